@@ -1,13 +1,32 @@
-# L1: a refused write can appear after a recovery
+# L1: a refused write could appear after a recovery
 
-Status: not reached
+Status: fixed
 
-**How it shows.** A `PUT` with `If-Match` reaches the leader just as its zone is cut off. The others go on, a rival wins, and the `PUT` gets a 412. If those zones are then lost, and the
-old leader's zone is recovered, the graph is the refused `PUT`'s.
+**How it showed.** A `PUT` with `If-Match` reached the leader just as its zone was cut off. The others went on, a rival won, and the `PUT` got a 412. Those zones were then lost, the
+old leader's zone was recovered, and the graph was the refused `PUT`'s. A 409, a 503 and an aborted load could come back in the same way.
 
-**Cause.** A recovery keeps a log's tail unless a survivor contradicts it. It has to, since a write is acknowledged before any disk says that it is committed.
+**Cause.** A recovery kept a log's tail unless a survivor contradicted it. It had to, since a write was acknowledged before any disk said that it was committed.
 
-**What is left.** No fix has been tried. The plan builds on the rule of two whole zones (B5): acknowledge a write only when a voter in each has also synced a mark that the commit was made, and
-let a recovery keep entries only up to that mark. It costs a second round of syncs for each batch.
+**Fix.** Each voter now syncs its commit index, in the note of [A10](bug-a10-last-entry-after-a-power-cut.md), whenever that rises, and tells the leader. The note has its room in advance, so this works on a full disk.
 
-**Test.** tests/known_bugs/L1-refused-write-appears-after-a-recovery.py, which is expected to fail.
+- A voter counts for [its zone](bug-b5-zone-that-missed-a-load.md) only up to the commit that it has noted (`voter/acknowledgement.rs`). So both zones of an acknowledged write know that it is committed.
+- A recovery keeps entries only as far as a note, a frame, a store or a saved layout of some survivor shows them to be committed (`recovery/history.rs`). The rest stays in `before-recovery`.
+- That alone would let a recovery take back a write that a query had shown, even with every folder at hand. So a snapshot, and the answer to any record, waits for the notes of a majority. A query does not
+  wait: it reads the last commit that a majority has noted. Splits and repairs still ask for the newest (`ReadPoint::newest`).
+- An old folder that meets a recovered zone counts only its committed writes (`last_write.rs`). Otherwise the very entries that the recovery left out would have stopped it.
+
+**If the note is damaged,** the last entries may have been acknowledged, and the first promise comes first. They are kept, but only with `--roll-back`, and the command says that they may be refused writes. No fix can do better, since
+the two cases then leave the same bytes. A note counts as damaged if it is missing, if both copies of its last record fail their checksum, or if it lacks more than one batch of the log's entries. The doubt is written into the new note,
+so a restart does not hide it. A note that has lost exactly its last batch looks like a power cut before that batch was acknowledged. That is an older copy of the file, and the write is then safe only in its other zone.
+
+**Cost.**
+
+- A write waits for a second round trip between the voters, and a third sync on each. Under load the note of one batch is written with the entries of the next.
+- A zone that was not one of a write's two may hold its entry and still leave it out, if the power failed before it noted the commit.
+- A new leader confirms snapshots one round later. That made the longest write of `writes_go_on_soon_after_the_election` too long, so writers now hear of a leader when it is elected, and their records wait there until it takes office.
+- The note's records are longer, and it holds 896 KiB. One that an earlier build wrote counts as damaged until the next commit. The messages between nodes, and the reports of `hexad recover`, have changed.
+
+**Tests.** replicas, `refusals.rs`: `a_write_whose_precondition_failed_is_not_recovered`, `a_write_that_met_a_conflict_is_not_recovered` and `a_load_that_was_aborted_is_not_recovered`. The others there guard
+the first promise and the snapshots. The simulation's judges of a recovery excused a deposed leader's entries, and no longer do ([replaced-tests.md](replaced-tests.md)).
+
+**Script.** It exits with 1 on 3cbfda1, and with 0 now.

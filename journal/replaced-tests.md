@@ -83,3 +83,12 @@ Each was checked by somebody who did not change it.
 
 Two tests demanded a cold start without members that were alive and could have been given a vote, which is [B3](bug-b3-old-disks-of-former-voters.md). Their demands are the same, but those members are now given up or retiring first:
 membership's `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original`, and the log's `every_voter_can_be_replaced_dead_or_alive`. These two changes have yet to be checked by somebody else.
+
+## A deposed leader's entries (L1)
+
+These have yet to be checked by somebody else.
+
+| test | change |
+| --- | --- |
+| replicas: `a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved` | It demanded the bug: that a deposed leader's entries are kept if no store contradicts them. It now deletes that leader's note first, which is the one case in which they still are, and demands the same. With the note, the plan must leave them out. |
+| simulation: `disaster.rs`, `operator/emergencies.rs`, `operator/mod.rs`, `releases/mod.rs` | Each excused a recovery that kept a deposed leader's entries, and the last required it. Now every commit that is kept must be the one that the clients were told of. `disaster.rs` keeps its excuse only for a plan with doubts. |

@@ -139,7 +139,7 @@ In three cases the judge was thought wrong, and was replaced. [A review](hunts.m
 - **502603, 506298, 508730.** The surviving zone was being retired and had given a shard away. The judge took the least commit of the shards that were left, and so demanded writes that the zone
   did not hold. The command had warned of the loss. A shard that has left now counts up to where it left.
 - **509777.** The graph was a whole release. The survivor, a deposed leader, held that load's commit as entry 476, and the client had been told 493 by the next leader. No survivor can know that.
-  The judge now reads the logs, and *requires* the release that such entries commit. So a recovery from a deposed leader can bring in a load that was later aborted, as it can any write that was in doubt.
+  The judge now reads the logs, and *requires* the release that such entries commit. So a recovery from a deposed leader could bring in a load that was later aborted. That was [L1](bug-l1-refused-write-returns.md), and the judge no longer allows it.
 - **502535, 503069, 507494, 507819, 509673.** A shard's only real store was damaged, and beside it lay one that had never synced a commit. The judge demanded a recovery to commit 0, which would drop every write.
   The change accepted the refusal there. What remains of it is that every refusal must pass a new check: with the damage undone, the same folders must give a plan that keeps every synced write.
 

@@ -10,8 +10,8 @@ use crate::entry::effect_of;
 use crate::storage::{Scan, ScanOptions, Scanned};
 use crate::voter::Handle;
 
-/// A write or a load that a voter's log holds. It need not be known as committed, since it may have been acknowledged
-/// before this voter heard so.
+/// A write or a load that a voter's log holds as committed, or may have before its files were damaged. Any later entry
+/// is one that a recovery from this very log would leave behind.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastWrite {
     /// Zero if there has been none.
@@ -38,13 +38,15 @@ impl LastWrite {
         })?;
         let Some(state) = &scan.state else { return Ok(None) };
         let applied = Self { commit: state.last_write, term: terms.term_at(state.last_write) };
-        Ok(Some(scan.uncommitted().fold(applied, Self::or_later)))
+        let later = scan.uncommitted().take_while(|entry| entry.index <= scan.acknowledged_max());
+        Ok(Some(later.fold(applied, Self::or_later)))
     }
 
     pub(crate) fn of_running(voter: &Handle) -> Option<Self> {
         let view = voter.view.borrow().clone();
         let commit = view.last_write?;
-        let unapplied = voter.store.cached(view.news.commit + 1, Commit::MAX, usize::MAX).unwrap_or_default();
+        let (first, last) = (view.news.commit + 1, voter.store.acknowledged_at_start);
+        let unapplied = voter.store.cached(first, last, usize::MAX).unwrap_or_default();
         Some(unapplied.iter().fold(Self { commit, term: voter.store.term_of_entry(commit) }, Self::or_later))
     }
 

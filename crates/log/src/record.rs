@@ -231,7 +231,11 @@ pub enum Outcome {
 /// A snapshot that holds every write acknowledged before it was asked for, and the layout that goes with it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadPoint {
+    /// The last commit that a client may see.
     pub commit: Commit,
+    /// The last commit that had been made. A recovery may yet drop those after `commit`.
+    pub newest: Commit,
+    /// As of `newest`.
     pub layout_version: Commit,
 }
 

@@ -186,8 +186,8 @@ impl Disaster<'_> {
             return Err(format!("a recovery stopped at commit {}, short of {remains:?}", plan.commit));
         }
         must_keep = must_keep.max(remains.commit_to_keep());
-        // A deposed leader's last entries may stand in for commits of which no survivor has heard.
-        if !is_deposed {
+        // Only with damage may a deposed leader's last entries stand in for commits of which no survivor has heard.
+        if !is_deposed || plan.doubts.is_empty() {
             must_keep = must_keep.max(plan.commit);
         }
 

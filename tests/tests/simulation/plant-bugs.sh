@@ -61,6 +61,7 @@ unknown_format_cuts_the_log() {
 # A recovery does not learn from the stores which of a deposed leader's entries were never committed.
 replay_a_deposed_leader() {
     replace crates/node/src/recovery/history.rs 'if agreed < shared_end {' 'if false {'
+    replace crates/node/src/recovery/history.rs 'doubted.min(last)' 'last'
 }
 
 # A cluster is known only by its name, and a founder that is alone in its zone founds it on any empty folder.

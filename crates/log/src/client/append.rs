@@ -89,7 +89,8 @@ impl Delivery<'_> {
                 let reply = tokio::select! {
                     biased;
                     reply = detour::send(shared, through, leader, append) => reply,
-                    () = way_ends(shared, term, through) => Ok(AppendReply::Unknown),
+                    () = shared.leader_after(term) => Ok(AppendReply::Unknown),
+                    () = way_ends(shared, through) => Ok(AppendReply::Unknown),
                 };
                 self.is_in_flight = false;
                 match reply {
@@ -124,7 +125,14 @@ impl Delivery<'_> {
             if has_other_way() {
                 continue;
             }
-            match shared.read_commit().await {
+            // A new leader takes records some time before it can confirm a snapshot. But one that nobody has confirmed
+            // may never answer, which costs nothing only if the outcome is unknown already.
+            let confirmed = tokio::select! {
+                biased;
+                () = shared.leader_after(tried.map_or(0, |(_, term)| term)), if self.is_astray => continue,
+                confirmed = shared.read_commit() => confirmed,
+            };
+            match confirmed {
                 Err(error) if !self.is_astray => return Err(error),
                 _ if has_other_way() => continue,
                 _ => {}
@@ -137,10 +145,10 @@ impl Delivery<'_> {
     }
 }
 
-/// Completes once a later leader is known, or another way to this one. One that is frozen or cut off would never
-/// say so itself.
-async fn way_ends(shared: &Shared, term: u64, through: Option<NodeId>) {
-    while shared.leader().is_some_and(|(_, newest)| newest <= term) && shared.detour() == through {
+/// Looks for a later leader, and completes once another way to this one is known. One that is frozen or cut off would
+/// never say so itself.
+async fn way_ends(shared: &Shared, through: Option<NodeId>) {
+    while shared.detour() == through {
         sleep(LOOK_INTERVAL).await;
         let _ = shared.read_commit().await;
     }

@@ -5,14 +5,14 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Error, NodeId, Result};
+use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::{Message, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use super::Shared;
 use crate::voter::messages::{Append, AppendReply, News};
 
-/// Its answer's commit is a confirmed snapshot.
+/// Its answer is a confirmed snapshot: the leader's news, and its last readable commit.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Confirm;
 
@@ -20,7 +20,7 @@ impl Message for Confirm {
     const NAME: &'static str = "log.confirm";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
-    type Reply = News;
+    type Reply = (News, Commit);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +57,10 @@ pub(super) fn serve(shared: &Arc<Shared>) {
             }
             let point = node.read_commit().await?;
             let (leader, term) = node.leader().map_or((None, 0), |(leader, term)| (Some(leader), term));
-            Ok(News { term, leader, commit: point.commit, layout_version: point.layout_version })
+            Ok((
+                News { term, leader, commit: point.newest, layout_version: point.layout_version },
+                point.commit,
+            ))
         }
     });
     let net = shared.env.net.clone();

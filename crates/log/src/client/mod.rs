@@ -82,7 +82,7 @@ pub(crate) struct Shared {
     pub is_folder_new: AtomicBool,
     pub reporter: Reporter,
     /// The latest leader that this node has heard of, and its term.
-    leader: Mutex<Option<(NodeId, u64)>>,
+    leader: watch::Sender<Option<(NodeId, u64)>>,
     contact: Mutex<Contact>,
     reader: Reader,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
@@ -106,7 +106,7 @@ impl Log {
             is_resigning: AtomicBool::new(false),
             clear_room: Mutex::default(),
             relays: Relays::default(),
-            leader: Mutex::default(),
+            leader: watch::Sender::default(),
             contact: Mutex::new(Contact::new()),
             reader: Reader::default(),
             durable: Mutex::default(),
@@ -277,25 +277,30 @@ impl Shared {
     }
 
     pub fn leader(&self) -> Option<(NodeId, u64)> {
-        *self.leader.lock()
+        *self.leader.borrow()
     }
 
     pub fn hear(&self, news: News) {
         self.expect(news.commit);
-        let mut heard = self.leader.lock();
-        if let Some(leader) = news.leader.filter(|_| heard.is_none_or(|(_, term)| term < news.term)) {
-            *heard = Some((leader, news.term));
-        }
+        self.take_leader_if(news, |heard| heard.is_none_or(|(_, term)| term < news.term));
+    }
+
+    fn take_leader_if(&self, news: News, is_outdated: impl FnOnce(Option<(NodeId, u64)>) -> bool) {
+        let Some(leader) = news.leader.map(|leader| (leader, news.term)) else { return };
+        self.leader.send_if_modified(|heard| is_outdated(*heard) && heard.replace(leader) != Some(leader));
+    }
+
+    /// Completes once a leader of a later term is known.
+    async fn leader_after(&self, term: u64) {
+        let _ =
+            self.leader.subscribe().wait_for(|heard| heard.is_some_and(|(_, newest)| newest > term)).await;
     }
 
     /// Takes a leader that a majority has confirmed in place of `known`, which was heard of before they were asked.
     ///
     /// That one can have had a higher term: a lone voter leads before its term is synced, and may then lose it.
     pub fn correct_leader(&self, known: Option<(NodeId, u64)>, confirmed: News) {
-        let mut heard = self.leader.lock();
-        if let Some(leader) = confirmed.leader.filter(|_| *heard == known) {
-            *heard = Some((leader, confirmed.term));
-        }
+        self.take_leader_if(confirmed, |heard| heard == known);
     }
 
     pub fn hear_from(&self, node: NodeId, news: News) {

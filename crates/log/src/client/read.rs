@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_model::{Error, History, NodeId, Result};
+use hexad_model::{Commit, Error, History, NodeId, Result};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -176,21 +176,21 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
                     Ok(Ok(reply)) => incarnations.is_current(voter, &reply.incarnations),
                     _ => true,
                 });
-                if let Some((news, confirmers)) = confirmed(&latest) {
+                if let Some((news, readable, confirmers)) = confirmed(&latest) {
                     shared.correct_leader(known_leader, news);
                     incarnations.establish(caller);
                     *shared.reader.usual.lock() = confirmers;
                     *shared.reader.detour.lock() = None;
                     shared.contact.lock().note_confirmed(started);
-                    return Ok(ReadPoint { commit: news.commit, layout_version: news.layout_version });
+                    return Ok(read_point(news, readable));
                 }
             }
             Some((voter, reply)) = detours.next() => {
-                if let Ok(news) = reply {
+                if let Ok((news, readable)) = reply {
                     shared.hear_from(voter, news);
                     *shared.reader.detour.lock() = Some(voter);
                     shared.contact.lock().note_confirmed(started);
-                    return Ok(ReadPoint { commit: news.commit, layout_version: news.layout_version });
+                    return Ok(read_point(news, readable));
                 }
             }
             () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
@@ -210,6 +210,10 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
     }
 }
 
+fn read_point(news: News, readable: Commit) -> ReadPoint {
+    ReadPoint { commit: readable, newest: news.commit, layout_version: news.layout_version }
+}
+
 /// A voter that heard the leader. One of this node's zone is likely to be cut off with it.
 fn go_between(shared: &Shared, latest: &BTreeMap<NodeId, Answer>, tried: &[NodeId]) -> Option<NodeId> {
     let (me, layout) = (shared.env.node, shared.layouts.current());
@@ -220,16 +224,16 @@ fn go_between(shared: &Shared, latest: &BTreeMap<NodeId, Answer>, tried: &[NodeI
     untried.min_by_key(|&voter| zone_of(voter) == zone_of(me))
 }
 
-/// The leader's news, and the majority that confirms its commit.
-fn confirmed(latest: &BTreeMap<NodeId, Answer>) -> Option<(News, Vec<NodeId>)> {
+/// The leader's news, its last readable commit, and the majority that confirms them.
+fn confirmed(latest: &BTreeMap<NodeId, Answer>) -> Option<(News, Commit, Vec<NodeId>)> {
     latest.iter().find_map(|(&leader, reply)| {
-        let Ok(Ok(ProbeReply { news, leads: Some(voters), .. })) = reply else { return None };
+        let Ok(Ok(ProbeReply { news, readable, leads: Some(voters), .. })) = reply else { return None };
         let backs =
             |voter: &NodeId| matches!(latest.get(voter), Some(Ok(Ok(reply))) if reply.news.term <= news.term);
         let mut backers: Vec<NodeId> = voters.iter().copied().filter(backs).collect();
         backers.sort_by_key(|&voter| voter != leader);
         backers.truncate(majority(voters.len()));
-        (backers.len() == majority(voters.len())).then_some((*news, backers))
+        (backers.len() == majority(voters.len())).then_some((*news, *readable, backers))
     })
 }
 

@@ -88,6 +88,7 @@ impl Script {
             message,
             disk: DiskHealth::Prompt,
             trimmed_through: 0,
+            noted_commit: 0,
             layout_version: 0,
             incarnations,
         };
@@ -163,6 +164,7 @@ fn a_replaced_process_does_not_help_to_confirm_a_snapshot() {
                         history: Default::default(),
                         news: News { term: 0, commit: 1, ..News::default() },
                         leads: (node == 3).then(|| PEERS.to_vec()),
+                        readable: 1,
                         is_fresh: false,
                         incarnations: incarnations.clone(),
                         caller: probe.caller,

@@ -1,8 +1,8 @@
 //! The commit log's part in a disaster recovery: reporting what a folder holds, and giving the log a new start.
 //!
-//! One survivor becomes the only voter. It keeps its entries as far as the plan says, which may be past those that
-//! it knew to be committed, since they may have been acknowledged elsewhere. One more entry brings in the new layout.
-//! If the logs are too damaged for that, their intact [entries](Frames) are [chained](Chain), and the log [begins again](NewBase).
+//! One survivor becomes the only voter. It keeps its entries as far as the plan says, and one more entry brings in
+//! the new layout. If the logs are too damaged for that, their intact [entries](Frames) are [chained](Chain), and the
+//! log [begins again](NewBase).
 
 mod chains;
 mod frames;
@@ -39,6 +39,8 @@ pub struct LogReport {
     pub term: u64,
     /// The last commit that the folder shows to have been made, even if it no longer holds it.
     pub known_committed: Commit,
+    /// The entries up to this one may have been noted as committed, in a record that was lost to damage.
+    pub doubted: Commit,
     /// Layouts that are known to be committed.
     pub layouts: Vec<Arc<Layout>>,
     /// The history that led to the layout which the node has saved.
@@ -133,6 +135,7 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
         entries: scan.state.is_some().then_some(entries),
         term: intact.pieces.iter().map(|piece| piece.term).fold(scan.hard_state.term, u64::max),
         known_committed: scan.known_committed.max(scan.hard_state.lost_through),
+        doubted: scan.doubted,
         layouts,
         saved_history: saved_history.unwrap_or_default(),
         damage: scan.damage,

@@ -88,8 +88,7 @@ impl HardState {
 
 /// The last commit that this log is known to have held, or 0.
 ///
-/// A frame records only the commits before it, so nothing in the segments says that the last frame was
-/// committed. This file does. It is a hint that is never synced, so damage to it is no error.
+/// It is a second witness, beside the [note](super::synced). It is never synced, so damage to it is no error.
 pub(crate) fn read_commit_index(disk: &Disk) -> Result<Commit> {
     match read_checked(disk, COMMIT_INDEX_FILE) {
         Err(Error::Corrupt(_)) => Ok(0),

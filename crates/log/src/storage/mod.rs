@@ -3,8 +3,8 @@
 //! ```text
 //! log/voter/base                 the Raft snapshot: the state at the commit just before the first entry
 //! log/voter/ballot               Raft's hard state: term and vote
-//! log/voter/committed            the commit index, noted when the log falls idle
-//! log/voter/synced               the last entry that was synced, noted and synced after every sync
+//! log/voter/committed            the commit index again, noted when the log falls idle
+//! log/voter/synced               the last entry that was synced and the commit index, noted and synced after every sync
 //! log/voter/<name>.<n>.damaged   a file that is set aside until the voter has caught up
 //! log/voter/<first>.segment      entries, each in a checksummed frame
 //! log/voter/<last>.keys          a generation of idempotency keys
@@ -80,6 +80,8 @@ pub(crate) struct Store {
     pub key_files: KeyFiles,
     /// The last entry that had been synced when the store was opened. If the log ends before it, it was damaged.
     pub synced_at_start: Position,
+    /// The last entry that the voter may have helped to acknowledge before the store was opened.
+    pub acknowledged_at_start: Commit,
     tail: Mutex<Tail>,
     segments: Mutex<VecDeque<Segment>>,
     /// Only the [`Writer`] uses it.

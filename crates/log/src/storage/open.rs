@@ -87,7 +87,7 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
 pub(crate) fn open_through(disk: &Disk, through: Commit) -> Result<Opened> {
     let mut scan = scan_and_file_keys(disk, ScanOptions { is_unreadable_damaged: false, through })?;
     // The entries that are cut off are given up, not lost.
-    scan.synced = Position::default();
+    (scan.synced, scan.doubted) = (Position::default(), 0);
     let opened = finish(disk, scan, true)?;
     opened
         .set_aside
@@ -127,7 +127,10 @@ pub(super) fn name_before_set_aside(name: &str) -> Option<&str> {
 /// Removes whatever is not part of the log that `scan` found. `has_shared_files` says that some of its files have
 /// second names, under which they must stay as they are.
 fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
-    let Scan { mut hard_state, state, applied, tail, key_files, segments, synced, .. } = scan;
+    let acknowledged_at_start = scan.acknowledged_max();
+    let Scan {
+        mut hard_state, state, applied, tail, key_files, segments, synced, noted_commit, doubted, ..
+    } = scan;
     // Files are about to be removed on the word of the Raft snapshot, and of the names that were set aside.
     disk.sync_dir(FOLDER)?;
     let mut set_aside = Vec::new();
@@ -155,7 +158,9 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     }
     disk.sync_dir(FOLDER)?;
     // The voter will acknowledge all that it has found, including entries that the last process never noted.
-    let noted = Synced { last: synced.max(end), ballot: (hard_state.term, hard_state.vote) };
+    let ballot = (hard_state.term, hard_state.vote);
+    let committed = noted_commit.min(end.index).max(applied);
+    let noted = Synced { last: synced.max(end), ballot, committed, doubted };
     let note = SyncedNote::open(disk, noted, has_shared_files)?;
 
     hard_state.term = hard_state.term.max(end.term);
@@ -163,6 +168,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         disk: disk.clone(),
         key_files,
         synced_at_start: synced,
+        acknowledged_at_start,
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),
         note: Mutex::new(note),

@@ -30,8 +30,12 @@ pub(crate) struct Scan {
     pub known_committed: Commit,
     /// The last entry that is known to have been synced, whether or not it can still be read.
     pub synced: Position,
+    /// The entries up to this one may have been noted as committed, in a record that was lost to damage.
+    pub doubted: Commit,
     /// What was found damaged. A last write that was plainly never finished does not count.
     pub damage: Vec<String>,
+    /// The commit index in the note.
+    pub(super) noted_commit: Commit,
     pub(super) tail: Tail,
     pub(super) key_files: KeyFiles,
     /// Every segment file, in order, each described as far as it is part of the log.
@@ -40,6 +44,10 @@ pub(crate) struct Scan {
     pub(super) damaged_files: Vec<String>,
     /// Whether the log has ended, so that further frames are only evidence.
     has_ended: bool,
+    /// The highest index of any intact frame.
+    last_frame: Commit,
+    /// The commit index of the first job whose entries the note lacks.
+    unnoted_job: Option<Commit>,
     options: ScanOptions,
 }
 
@@ -77,12 +85,16 @@ impl Scan {
             applied: 0,
             known_committed: 0,
             synced: Position::default(),
+            doubted: 0,
             damage: Vec::new(),
+            noted_commit: 0,
             tail: Tail::default(),
             key_files: KeyFiles::new(disk),
             segments: Vec::new(),
             damaged_files: Vec::new(),
             has_ended: true,
+            last_frame: 0,
+            unnoted_job: None,
             options,
         };
         let names = disk.list(FOLDER)?;
@@ -90,8 +102,10 @@ impl Scan {
         if !scan.damage.is_empty() {
             scan.damaged_files.push(HARD_STATE_FILE.into());
         }
-        scan.known_committed = scan.unless_damaged(read_commit_index(disk).map(Some))?.unwrap_or(0);
-        let Synced { last, ballot } = scan.unless_damaged(Synced::read(disk).map(Some))?.unwrap_or_default();
+        let hinted = scan.unless_damaged(read_commit_index(disk).map(Some))?.unwrap_or(0);
+        let Synced { last, ballot, committed, doubted } =
+            scan.unless_damaged(Synced::read(disk).map(Some))?.unwrap_or(Synced::LOST);
+        (scan.known_committed, scan.noted_commit, scan.doubted) = (hinted.max(committed), committed, doubted);
         let HardState { term, vote, .. } = &mut scan.hard_state;
         (scan.synced, (*term, *vote)) = (last, ballot.max((*term, *vote)));
         if let Some((snapshot, key_files)) = scan.unless_damaged(read_snapshot(disk))? {
@@ -107,6 +121,11 @@ impl Scan {
                 scan.read_segment(&mut segment, disk, &mut observe)?;
             }
             scan.segments.push(segment);
+        }
+        scan.doubted = scan.doubted.min(scan.last_frame.max(scan.synced.index));
+        // Unless the log has the entry that the note ends with, the two may not be about the same entries.
+        if !scan.has_lost_synced_entries() {
+            scan.apply_through(committed, &mut observe)?;
         }
         if scan.has_lost_synced_entries() && scan.tail.last < options.through {
             let (synced, last) = (scan.synced.index, scan.tail.last);
@@ -132,6 +151,11 @@ impl Scan {
         let noted = self.uncommitted().take_while(|entry| entry.index <= self.known_committed);
         noted.for_each(|entry| history.push(entry.index, entry.term));
         history
+    }
+
+    /// The last entry that this voter may have helped to acknowledge.
+    pub fn acknowledged_max(&self) -> Commit {
+        self.known_committed.max(self.hard_state.lost_through).max(self.doubted)
     }
 
     /// The entries that are not known to be committed.
@@ -176,6 +200,7 @@ impl Scan {
             // Even an entry that is left out must be one that this version understands.
             effect_of(&frame.entry).map_err(in_file)?;
             self.known_committed = self.known_committed.max(frame.committed);
+            self.last_frame = self.last_frame.max(frame.entry.index);
             self.has_ended |=
                 frame.entry.index != self.tail.last + 1 || frame.entry.index > self.options.through;
             let end = frame.end;
@@ -199,13 +224,27 @@ impl Scan {
 
     fn push(&mut self, frame: Frame, observe: &mut impl FnMut(Scanned<'_>) -> Result<()>) -> Result<()> {
         let Frame { mut entry, committed, .. } = frame;
+        // A job is noted before the next begins, and its frames have one commit index. So a note that lacks two jobs
+        // has been cut short.
+        if entry.index > self.synced.index.max(committed)
+            && *self.unnoted_job.get_or_insert(committed) != committed
+        {
+            self.doubted = Commit::MAX;
+        }
         // Copied, or an entry that stays in memory would keep the whole file there.
         entry.data = Bytes::copy_from_slice(&entry.data);
         entry.context = Bytes::copy_from_slice(&entry.context);
         observe(Scanned::Entry(&entry))?;
         self.tail.push(entry);
+        self.apply_through(committed, observe)
+    }
 
-        let state = self.state.as_mut().expect("a log without a snapshot has ended at once");
+    fn apply_through(
+        &mut self,
+        committed: Commit,
+        observe: &mut impl FnMut(Scanned<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let Some(state) = &mut self.state else { return Ok(()) };
         for entry in self.tail.cache.iter().take_while(|entry| entry.index <= committed) {
             let sealed = state.apply_entry(entry, &effect_of(entry)?);
             observe(Scanned::Applied { state, key_files: &self.key_files, sealed })?;

@@ -1,25 +1,29 @@
-//! A note of how far the segments have been synced.
+//! A note of how far the segments have been synced, and of how far their entries are committed.
 //!
 //! Nothing in a segment tells a damaged last frame from a write that a crash cut short. The difference matters,
 //! because only an entry that was synced can have been acknowledged. So after each sync, and before anybody is told of
 //! it, the writer appends the position of the last entry to a file of its own, and syncs that too. It writes each record
 //! twice, since the last one is the only witness of the last frame, and may be damaged with it.
 //!
+//! Nor does a segment tell a committed last entry from one that a later leader overruled. So the note also holds the
+//! commit index, which is [synced before a commit is acknowledged](crate::voter), and beyond which a recovery keeps nothing.
+//!
 //! The file has its room in advance. So it also takes the voter's term and vote while the disk is too full for a new
 //! ballot file.
 
-use hexad_model::Result;
+use hexad_model::{Commit, Result};
 use hexad_runtime::{Disk, File};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Position;
 
 const FILE: &str = "log/voter/synced";
-/// The four numbers of a [`Synced`], and their checksum.
-const RECORD_BYTES: usize = 40;
+/// The six numbers of a [`Synced`], and their checksum.
+const RECORD_BYTES: usize = 56;
 const COPIES: usize = 2;
+const WRITE_BYTES: usize = COPIES * RECORD_BYTES;
 /// The file is begun again when it is this long, so that it stays small.
-const BYTES_MAX: u64 = (4096 * COPIES * RECORD_BYTES) as u64;
+const BYTES_MAX: u64 = (4096 * WRITE_BYTES) as u64;
 /// On a full disk it cannot be begun again, and goes on into the second half of this.
 const ALLOCATED_BYTES: u64 = 2 * BYTES_MAX;
 
@@ -30,25 +34,42 @@ pub(super) struct Synced {
     pub last: Position,
     /// The latest term and vote for which no ballot file could be written.
     pub ballot: (u64, u64),
+    /// The log holds the entries up to this one, and they are committed.
+    pub committed: Commit,
+    /// The entries up to this one may have been noted as committed too, in a record that was lost to damage.
+    pub doubted: Commit,
 }
 
 impl Synced {
-    /// What the note says, or the default if there is none.
+    /// Stands for a note of which nothing is left.
+    pub const LOST: Self =
+        Self { last: Position { term: 0, index: 0 }, ballot: (0, 0), committed: 0, doubted: Commit::MAX };
+
+    /// What the note says. If its last record is lost, every entry is doubted.
     pub fn read(disk: &Disk) -> Result<Self> {
         let bytes = disk.read(FILE)?.unwrap_or_default();
-        Ok(bytes.as_chunks().0.iter().rev().find_map(Self::decode).unwrap_or_default())
+        let last_intact = |bytes: &[u8]| bytes.as_chunks().0.iter().rev().find_map(Self::decode);
+        // A write that ends within its first copy was never finished, so nobody was told of it.
+        let last_write = bytes.chunks(WRITE_BYTES).rfind(|write| write.len() >= RECORD_BYTES);
+        let earlier = || Self { doubted: Commit::MAX, ..last_intact(&bytes).unwrap_or(Self::LOST) };
+        Ok(last_write.and_then(last_intact).unwrap_or_else(earlier))
     }
 
     /// `None` if the record is damaged.
     fn decode(record: &[u8; RECORD_BYTES]) -> Option<Self> {
         let field = |number: usize| u64::from_le_bytes(record.as_chunks().0[number]);
-        let synced =
-            Self { last: Position { term: field(0), index: field(1) }, ballot: (field(2), field(3)) };
+        let synced = Self {
+            last: Position { term: field(0), index: field(1) },
+            ballot: (field(2), field(3)),
+            committed: field(4),
+            doubted: field(5),
+        };
         (synced.encode() == record).then_some(synced)
     }
 
     fn encode(self) -> Vec<u8> {
-        let fields = [self.last.term, self.last.index, self.ballot.0, self.ballot.1];
+        let Self { last, ballot, committed, doubted } = self;
+        let fields = [last.term, last.index, ballot.0, ballot.1, committed, doubted];
         let mut record = fields.map(u64::to_le_bytes).concat();
         record.extend(xxh3_64(&record).to_le_bytes());
         record
@@ -79,8 +100,8 @@ impl SyncedNote {
     pub fn open(disk: &Disk, current: Synced, is_shared: bool) -> Result<Self> {
         let mut note = Self { disk: disk.clone(), current, open: None, is_owed: true };
         if !is_shared && disk.exists(FILE)? {
-            // A part of a record at its end would put all the later ones out of step.
-            note.open = Some(note.open_file()?).filter(|(_, len)| len.is_multiple_of(RECORD_BYTES as u64));
+            // A part of a write at its end would put all the later ones out of step.
+            note.open = Some(note.open_file()?).filter(|(_, len)| len.is_multiple_of(WRITE_BYTES as u64));
         } else {
             note.settle()?;
         }
@@ -92,14 +113,19 @@ impl SyncedNote {
         if self.is_owed { self.write(self.current) } else { Ok(()) }
     }
 
-    /// Notes that the log is synced up to `last`. An entry beyond it that was lost stays noted.
-    pub fn raise(&mut self, last: Position) -> Result<()> {
-        self.write(Synced { last: last.max(self.current.last), ..self.current })
+    /// Notes that the log is synced up to `last`, and committed up to `committed`. An entry beyond it that was lost
+    /// stays noted.
+    pub fn raise(&mut self, last: Position, committed: Commit) -> Result<()> {
+        let (last, committed) = (last.max(self.current.last), committed.max(self.current.committed));
+        let raised = Synced { last, committed, ..self.current };
+        if raised == self.current { self.settle() } else { self.write(raised) }
     }
 
     /// Notes that the log ends at `last`. That must come before entries are removed, or they would count as lost.
     pub fn lower(&mut self, last: Position) -> Result<()> {
-        self.write(Synced { last, ..self.current })
+        let Synced { ballot, committed, doubted, .. } = self.current;
+        let (committed, doubted) = (committed.min(last.index), doubted.min(last.index));
+        self.write(Synced { last, ballot, committed, doubted })
     }
 
     /// Notes a term and a vote, in place of a ballot file.

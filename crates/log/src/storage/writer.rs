@@ -25,14 +25,17 @@ pub(crate) struct Job {
     pub entries: Vec<Entry>,
     /// The term of the entry before the first of them.
     pub previous_term: u64,
+    /// Once the job is done, the log holds this commit. It is then noted as committed.
     pub committed: Commit,
     /// Removes the segments that lie before the Raft snapshot, which is at this commit.
     pub trimmed_through: Commit,
 }
 
 impl Job {
-    pub fn is_empty(&self) -> bool {
-        self.hard_state.is_none()
+    /// Whether it would change nothing in a log that has noted the commit `noted`.
+    pub fn is_empty(&self, noted: Commit) -> bool {
+        self.committed <= noted
+            && self.hard_state.is_none()
             && self.snapshot.is_none()
             && self.entries.is_empty()
             && self.trimmed_through == 0
@@ -96,7 +99,8 @@ impl Writer {
             self.remove_from(first.index).map_err(|error| store.note_damage(error))?;
             self.append(job)?;
         }
-        Ok(())
+        let last = job.entries.last().map(|entry| Position { term: entry.term, index: entry.index });
+        store.note.lock().raise(last.unwrap_or_default(), job.committed)
     }
 
     fn write_hard_state(&self, hard_state: &HardState) -> Result<()> {
@@ -163,8 +167,7 @@ impl Writer {
         file.sync()?;
         *self.store.segments.lock().back_mut().expect("a segment is open") = segment;
         self.file = Some(file);
-        let last = entries.last().expect("there is a first entry");
-        self.store.note.lock().raise(Position { term: last.term, index: last.index })
+        Ok(())
     }
 
     fn take_open_segment(&mut self, next: Commit) -> Result<(Segment, File)> {

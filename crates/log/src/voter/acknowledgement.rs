@@ -4,6 +4,11 @@
 //! a load is acknowledged only once, in each of two [whole](crate::state::Zones) zones, a voter has synced it in a log
 //! that reaches back to the zone's base. Either zone could then recover it alone.
 //!
+//! Nor is it enough that they have the entry. A deposed leader's last entries look just the same, and their clients may
+//! have been refused, so a recovery keeps only what it knows to be committed. A voter therefore counts only for the
+//! commits that it has also *noted* on its disk, which takes a second round. For the same reason a commit is *readable*,
+//! and any record is answered, only once a majority has noted it: no recovery from most voters takes back what was seen.
+//!
 //! While there are no two such zones, writes are held unproposed, and after a while refused. Elections, reads and all
 //! other records need only Raft's majority, so repair never waits for this.
 
@@ -17,7 +22,7 @@ use super::Voter;
 use super::messages::AppendReply;
 use crate::loads::LoadRecord;
 use crate::record::Record;
-use crate::state::{State, zones_needed};
+use crate::state::{State, majority, zones_needed};
 use crate::storage::raft_id;
 
 /// How long writes are held for want of a second zone, before they are refused at once.
@@ -31,6 +36,8 @@ pub(super) struct Heard {
     pub process_id: u32,
     /// Its log has the entries after this one.
     pub trimmed_through: Commit,
+    /// Its disk says that its entries up to this one are committed.
+    pub noted_commit: Commit,
     pub at: Instant,
 }
 
@@ -54,7 +61,24 @@ impl Voter {
             return self.heard.get(&raft_id(voter.id)).copied();
         }
         let process_id = self.shared.incarnations.own().process_id;
-        Some(Heard { process_id, trimmed_through: self.store.trimmed_through(), at: Instant::now() })
+        let (trimmed_through, noted_commit) = (self.store.trimmed_through(), self.syncs.noted_commit());
+        Some(Heard { process_id, trimmed_through, noted_commit, at: Instant::now() })
+    }
+
+    /// The last commit that `voter` has synced, and noted as committed.
+    fn noted_by(&self, voter: &Member) -> Commit {
+        // Raft forgets what a voter had synced as soon as it is known to have restarted.
+        let synced = self.raw.raft.prs().get(raft_id(voter.id)).map_or(0, |progress| progress.matched);
+        self.heard_from(voter).map_or(0, |heard| heard.noted_commit.min(synced))
+    }
+
+    /// Lets clients see what a majority has noted.
+    pub(super) fn raise_readable(&mut self) {
+        let (Some(state), Some(_)) = (&self.state, &self.leader) else { return };
+        let voters = || state.layout.placement.voters();
+        let noted = nth_highest(voters().map(|voter| self.noted_by(voter)), majority(voters().count()));
+        let readable = noted.min(self.applied);
+        self.leader.iter_mut().for_each(|leader| leader.readable = leader.readable.max(readable));
     }
 
     /// Whether the entries that `voter` syncs are, with its zone's replicas, enough for a recovery.
@@ -70,12 +94,12 @@ impl Voter {
     pub(super) fn recoverable<'a>(&self, state: &'a State) -> BTreeMap<&'a str, Commit> {
         let mut zones: BTreeMap<&str, Commit> = BTreeMap::new();
         for voter in state.layout.placement.voters() {
-            let synced = self.raw.raft.prs().get(raft_id(voter.id)).map_or(0, |progress| progress.matched);
+            let noted = self.noted_by(voter);
             if self.heard_from(voter).is_some_and(|heard| self.could_recover_zone(state, voter, heard))
-                && state.zones.zone(&voter.zone).is_some_and(|zone| synced >= zone.cleared_at)
+                && state.zones.zone(&voter.zone).is_some_and(|zone| noted >= zone.cleared_at)
             {
                 let through = zones.entry(&voter.zone).or_default();
-                *through = synced.max(*through);
+                *through = noted.max(*through);
             }
         }
         zones
@@ -83,9 +107,9 @@ impl Voter {
 
     /// The last commit that may be acknowledged to a client.
     pub(super) fn acknowledged(&self) -> Commit {
-        let Some(state) = &self.state else { return 0 };
+        let (Some(state), Some(leader)) = (&self.state, &self.leader) else { return 0 };
         nth_highest(self.recoverable(state).into_values(), zones_needed(&state.layout.placement))
-            .min(self.applied)
+            .min(leader.readable)
     }
 
     /// The zones in which a new write would be recoverable as soon as their voters have synced it.

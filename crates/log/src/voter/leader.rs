@@ -41,7 +41,7 @@ pub(super) struct Request {
 
 enum Answer {
     Now(AppendReply),
-    /// The outcome holds once this commit is applied.
+    /// The outcome holds once this commit is readable.
     After(Commit, Outcome),
     /// The outcome may be given once two zones could each recover this commit.
     AfterZones(Commit, Outcome),
@@ -55,8 +55,12 @@ pub(super) struct Leader {
     pub sequencer: Sequencer,
     /// When it took office.
     since: Instant,
+    /// The commit with which it took office.
+    pub first_commit: Commit,
+    /// The last commit that a majority has noted as committed. A client sees no later one.
+    pub readable: Commit,
     pub clock: Clock,
-    /// Answers that hold once their commit is applied.
+    /// Answers that hold once their commit is readable.
     waiting: Waiting,
     /// Answers that say that data is safe, and so also wait until two zones could each recover their commit.
     pub awaiting_zones: Waiting,
@@ -126,6 +130,8 @@ impl Voter {
                 term,
                 sequencer: Sequencer::new(state.clone(), self.applied, &latest, self.shared.limits)?,
                 since: Instant::now(),
+                first_commit: self.applied,
+                readable: 0,
                 clock: Clock::starting_at(state.time_ms),
                 waiting: BTreeMap::new(),
                 awaiting_zones: BTreeMap::new(),
@@ -340,7 +346,7 @@ impl Voter {
         let news = self.news();
         let Some(leader) = &mut self.leader else { return };
         for (waiting, through) in
-            [(&mut leader.waiting, news.commit), (&mut leader.awaiting_zones, acknowledged)]
+            [(&mut leader.waiting, leader.readable), (&mut leader.awaiting_zones, acknowledged)]
         {
             while let Some(answers) = waiting.first_entry().filter(|answers| *answers.key() <= through) {
                 for (outcome, reply) in answers.remove() {

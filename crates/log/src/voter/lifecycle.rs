@@ -32,6 +32,8 @@ use crate::storage::{self, FOLDER, OnDamage, Opened, Position, RaftSnapshot};
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 /// Longer than an election takes to begin.
 const PROBE_HOLD: Duration = Duration::from_secs(1);
+/// How long a record waits for a voter that has been elected to take office.
+const APPEND_HOLD: Duration = Duration::from_millis(400);
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many starts in a row have failed with an I/O error, which takes half a minute, the voter is rebuilt
 /// from the others if they have a leader.
@@ -115,7 +117,7 @@ async fn discard_log(shared: &Shared) {
     };
     while shared.env.disk.exists(FOLDER) != Ok(false) && !has_vote() {
         if let Some(Ok(point)) = while_without_vote(shared, shared.read_commit()).await
-            && point.commit > point.layout_version
+            && point.newest > point.layout_version
             && shared.layouts.at_least(point.layout_version).await.is_ok()
             // First, or a restart would take this node for a voter with an empty disk.
             && shared.layouts.save().await.is_ok()
@@ -241,7 +243,8 @@ fn serve(shared: &Arc<Shared>) {
 }
 
 async fn answer_append(shared: &Shared, keys: &Keys, append: Append) -> Result<AppendReply> {
-    let Ok(voter) = shared.voter() else { return Ok(AppendReply::NotTaken) };
+    let Ok(mut voter) = shared.voter() else { return Ok(AppendReply::NotTaken) };
+    let _ = timeout(APPEND_HOLD, voter.view.wait_for(|view| !view.is_taking_office)).await;
     // Even a key that is found goes to the leader's task: no snapshot may yet hold what a follower has applied.
     let filed = match append.record.key() {
         Some(key) => Some(keys.look_up(&voter, key.name).await?),
@@ -275,7 +278,8 @@ fn take_signal(shared: &Shared, from: NodeId, signal: RaftSignal) -> Result<()> 
     let Some(&incarnation) = signal.incarnations.get(&from) else {
         return Err(Error::Corrupt("a Raft message does not name its sender's incarnation".into()));
     };
-    let sender = Sender { incarnation, disk: signal.disk, trimmed_through: signal.trimmed_through };
+    let RaftSignal { disk, trimmed_through, noted_commit, .. } = signal;
+    let sender = Sender { incarnation, disk, trimmed_through, noted_commit };
     pass_to_raft(shared, parse(&signal.message)?, Some(sender))
 }
 
@@ -297,9 +301,13 @@ async fn answer_probe(
     probe: Probe,
 ) -> Result<Result<ProbeReply, Surveying>> {
     if probe.awaits_lead {
-        let _ = timeout(PROBE_HOLD, shared.voter()?.view.wait_for(|view| view.leads.is_some())).await;
+        // The caller hears of the election too, so that its records are here when the leader takes office.
+        let mut view = shared.voter()?.view;
+        let was_elected = view.borrow().is_taking_office;
+        let has_news = |view: &View| view.leads.is_some() || (view.is_taking_office && !was_elected);
+        let _ = timeout(PROBE_HOLD, view.wait_for(has_news)).await;
     }
-    let View { news, leads, is_fresh, has_surveyed, is_voting, problem, disk_problem, .. } =
+    let View { news, leads, readable, is_fresh, has_surveyed, is_voting, problem, disk_problem, .. } =
         shared.voter()?.view.borrow().clone();
     if !has_surveyed {
         return Ok(Err(Surveying { problem }));
@@ -308,7 +316,17 @@ async fn answer_probe(
     let incarnations = shared.incarnations.vector();
     let caller = shared.incarnations.note_caller(from, probe.caller);
     let history = shared.env.net.forks().with_history(|own| own.since(probe.history_through));
-    Ok(Ok(ProbeReply { news, history, leads, is_fresh, is_voting, disk_problem, incarnations, caller }))
+    Ok(Ok(ProbeReply {
+        news,
+        history,
+        leads,
+        readable,
+        is_fresh,
+        is_voting,
+        disk_problem,
+        incarnations,
+        caller,
+    }))
 }
 
 /// Counts a record from when it arrives until it is answered.

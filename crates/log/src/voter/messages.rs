@@ -19,6 +19,8 @@ pub(crate) struct RaftSignal {
     pub disk: DiskHealth,
     /// The sender's log has the entries after this one.
     pub trimmed_through: Commit,
+    /// The sender's disk says that its entries up to this one are committed.
+    pub noted_commit: Commit,
     /// The sender's layout, for a receiver whose disk is older than the sender's membership.
     pub layout_version: Commit,
     pub incarnations: CrashVector,
@@ -81,7 +83,7 @@ pub(crate) struct News {
 /// Asks for a voter's term, to confirm a snapshot.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probe {
-    /// For a caller that has this voter's term already. It answers only once it leads, or after a while.
+    /// For a caller that has this voter's term already. It answers only once it is elected or leads, or after a while.
     pub awaits_lead: bool,
     pub caller: Incarnation,
     /// The last commit of the caller's history.
@@ -93,8 +95,10 @@ pub(crate) struct ProbeReply {
     pub news: News,
     /// From the end of the caller's on, and at least up to the commit in `news`.
     pub history: History,
-    /// The voters, if it leads them and has applied every commit of earlier terms.
+    /// The voters, if it leads them and every commit of earlier terms is readable.
     pub leads: Option<Vec<NodeId>>,
+    /// If it leads, the last commit that a client may see.
+    pub readable: Commit,
     /// Whether it learns of commits promptly.
     pub is_fresh: bool,
     /// Why it cannot write its log.

@@ -95,8 +95,12 @@ pub(crate) struct View {
     pub news: News,
     /// The last commit that it has both applied and synced.
     pub synced_commit: Commit,
-    /// The voters, if it leads them and has applied every commit of earlier terms.
+    /// The voters, if it leads them and every commit of earlier terms is readable.
     pub leads: Option<Vec<NodeId>>,
+    /// Whether it has been elected, and cannot take records yet.
+    pub is_taking_office: bool,
+    /// If it leads, the last commit that a client may see.
+    pub readable: Commit,
     /// Whether its term is at least any that it promised before it restarted.
     pub has_surveyed: bool,
     pub is_voting: bool,
@@ -122,6 +126,7 @@ struct Sender {
     incarnation: Incarnation,
     disk: DiskHealth,
     trimmed_through: Commit,
+    noted_commit: Commit,
 }
 
 enum Input {
@@ -327,11 +332,16 @@ impl Voter {
     }
 
     fn step(&mut self, mut message: Message, sender: Option<Sender>) {
-        if let Some(Sender { incarnation, disk, trimmed_through }) = sender {
+        if let Some(Sender { incarnation, disk, trimmed_through, noted_commit }) = sender {
             if !self.counts(message.from, incarnation) {
                 return;
             }
-            let heard = Heard { process_id: incarnation.process_id, trimmed_through, at: Instant::now() };
+            let heard = Heard {
+                process_id: incarnation.process_id,
+                trimmed_through,
+                noted_commit,
+                at: Instant::now(),
+            };
             self.heard.insert(message.from, heard);
             self.leader.iter_mut().for_each(|leader| leader.note_disk(message.from, disk));
         }
@@ -374,13 +384,20 @@ impl Voter {
     }
 
     /// Must come before any message is sent, so that no snapshot is confirmed by a term that it has left.
-    fn publish(&self) {
+    fn publish(&mut self) {
+        self.raise_readable();
         let raft = &self.raw.raft;
         let hears_leader = raft.leader_id != raft::INVALID_ID && raft.election_elapsed < FRESH_TICKS;
         let view = View {
             news: self.news(),
             synced_commit: self.applied.min(raft.raft_log.persisted),
-            leads: self.leader.as_ref().map(|_| self.raft_voters()),
+            leads: self
+                .leader
+                .as_ref()
+                .filter(|it| it.readable >= it.first_commit)
+                .map(|_| self.raft_voters()),
+            is_taking_office: self.is_leader() && self.leader.is_none(),
+            readable: self.leader.as_ref().map_or(0, |leader| leader.readable),
             has_surveyed: self.abstention.has_surveyed(),
             is_voting: self.abstention.is_over() && self.state.is_some(),
             trimmable: self.state.as_ref().map_or(0, |state| state.trimmable),

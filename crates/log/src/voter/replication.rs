@@ -3,11 +3,14 @@
 //! One job is with the disk at a time, and all that Raft asks for meanwhile is merged into the next: that is
 //! the group commit. A leader's entries go to the followers while it syncs them itself. Whatever a follower
 //! promises, a vote or an acknowledgement, is held back until the job that it depends on is durable.
+//!
+//! A rise of the commit index takes a job too. So a follower's answer to the message that told it of a commit says that
+//! it has noted that commit, which the leader [waits for](super::acknowledgement).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Error, Result};
+use hexad_model::{Commit, Error, Result};
 use hexad_runtime::Task;
 use protobuf::Message as _;
 use raft::prelude::{ConfChange, ConfChangeType, Entry, Message, MessageType};
@@ -33,6 +36,8 @@ pub(super) struct Syncs {
     running: Option<Batch>,
     next: Batch,
     next_job: Job,
+    /// The commit index of the last job that is durable.
+    noted_commit: Commit,
     busy_ticks: usize,
     failure: Option<Error>,
 }
@@ -44,6 +49,7 @@ struct Batch {
     ready_number: u64,
     messages: Vec<Message>,
     bytes: usize,
+    committed: Commit,
 }
 
 impl Syncs {
@@ -52,7 +58,7 @@ impl Syncs {
         let writer = Writer::new(store, shared.config.segment_bytes);
         let writer = shared.env.tasks.spawn(write_jobs(shared.clone(), writer, queue, inputs));
         let (next, next_job) = Default::default();
-        Self { jobs, writer, running: None, next, next_job, busy_ticks: 0, failure: None }
+        Self { jobs, writer, running: None, next, next_job, noted_commit: 0, busy_ticks: 0, failure: None }
     }
 
     /// Waits until nothing more can reach the disk. The inputs must have been closed.
@@ -63,7 +69,12 @@ impl Syncs {
 
     pub fn push(&mut self, job: Job) {
         self.next.bytes += job.entries.iter().map(size_bytes).sum::<usize>();
+        self.next.committed = self.next.committed.max(job.committed);
         self.next_job.merge(job);
+    }
+
+    pub fn noted_commit(&self) -> Commit {
+        self.noted_commit
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -156,7 +167,7 @@ impl Voter {
             self.follow_role()?;
             if self.raw.has_ready() {
                 self.take_ready()?;
-            } else if self.syncs.running.is_none() && !self.syncs.next_job.is_empty() {
+            } else if self.syncs.running.is_none() && !self.syncs.next_job.is_empty(self.syncs.noted_commit) {
                 let job = std::mem::take(&mut self.syncs.next_job);
                 self.syncs.running = Some(std::mem::take(&mut self.syncs.next));
                 self.syncs
@@ -266,6 +277,7 @@ impl Voter {
         if self.syncs.failure.is_none() {
             let batch = self.syncs.running.take().expect("a job was running");
             self.syncs.busy_ticks = 0;
+            self.syncs.noted_commit = self.syncs.noted_commit.max(batch.committed);
             self.release(batch);
         }
     }
@@ -308,10 +320,17 @@ impl Voter {
                 };
                 let layout_version = self.shared.layouts.current().version;
                 let incarnations = self.shared.incarnations.vector();
-                let trimmed_through = self.store.trimmed_through();
+                let (trimmed_through, noted_commit) = (self.store.trimmed_through(), self.syncs.noted_commit);
                 net.send(
                     to,
-                    RaftSignal { message: bytes, disk, trimmed_through, layout_version, incarnations },
+                    RaftSignal {
+                        message: bytes,
+                        disk,
+                        trimmed_through,
+                        noted_commit,
+                        layout_version,
+                        incarnations,
+                    },
                 );
             }
         }

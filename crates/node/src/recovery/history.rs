@@ -4,8 +4,14 @@
 //! that took their numbers. Replaying those entries would leave shards with parts of different writes. Stores hold
 //! only committed entries, and record their Raft terms. If a log and a store have the same term at some commit, they
 //! agree on everything up to it. So no guess is needed.
+//!
+//! Entries that no survivor knows to be committed are left out, even if none contradicts them: their clients may have
+//! been refused. No acknowledgement has relied on them, since a voter first notes on its disk that a commit was made.
+//! Only if that note is damaged are they kept, as a doubt.
 
-use hexad_log::recovery::Entries;
+use std::collections::BTreeMap;
+
+use hexad_log::recovery::{Entries, LogReport};
 use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
 
 use super::Report;
@@ -50,11 +56,45 @@ pub(super) fn committed_histories<'a>(
 pub(super) struct Usable {
     /// The entries up to this one were committed.
     pub confirmed: Commit,
-    /// No survivor holds another commit in place of an entry up to this one.
+    /// The entries up to this one may have been, and no survivor holds another commit in their place.
     pub last: Commit,
 }
 
-pub(super) fn usable_part(entries: &Entries, histories: &[Committed<'_>]) -> Usable {
+/// The part of `entries` that a recovery may keep. They are those of the log `own`, or else salvaged from all logs.
+pub(super) fn usable_part(
+    entries: &Entries,
+    own: Option<&LogReport>,
+    histories: &[Committed<'_>],
+    reports: &BTreeMap<NodeId, Report>,
+) -> Usable {
+    let Usable { confirmed, last } = uncontradicted_part(entries, histories);
+    let logs = || reports.values().map(|report| &report.log);
+    let noted = logs().map(|log| confirmed_by(log, entries)).chain(own.map(|own| own.known_committed));
+    let confirmed = confirmed.max(noted.fold(0, Commit::max).min(last));
+    let doubted = own.map_or_else(|| logs().map(unproven_commit).fold(0, Commit::max), |own| own.doubted);
+    Usable { confirmed, last: confirmed.max(doubted.min(last)) }
+}
+
+/// How far the small files of `log` show `entries` to be committed. They speak even if its own entries are lost.
+fn confirmed_by(log: &LogReport, entries: &Entries) -> Commit {
+    // The commits up to `committed` of the log that ends with the entry `end`, as far as `entries` are part of it.
+    let shared = |(term, end): (u64, Commit), committed: Commit| {
+        let shared_end = end.min(entries.last);
+        if entries.terms.term_at(shared_end) == Some(term) { committed.min(shared_end) } else { 0 }
+    };
+    // A node may save a layout a moment before its zone's voter notes that commit.
+    let saved = &log.saved_history;
+    let by_layout = shared((saved.last_term(), saved.through()), saved.through());
+    log.acknowledged_at_most.map_or(0, |end| shared(end, log.known_committed)).max(by_layout)
+}
+
+/// The last commit that `log` may have helped to acknowledge, if damage keeps it from showing which entry that was.
+fn unproven_commit(log: &LogReport) -> Commit {
+    let (claimed, shown) = (log.known_committed.max(log.doubted), log.entries.as_ref());
+    if claimed > shown.map_or(0, |entries| entries.committed) { claimed } else { 0 }
+}
+
+fn uncontradicted_part(entries: &Entries, histories: &[Committed<'_>]) -> Usable {
     let mut usable = Usable { confirmed: entries.committed, last: entries.last };
     for history in histories {
         let shared_end = history.through.min(entries.last);
@@ -84,12 +124,12 @@ mod tests {
         let entries =
             Entries { committed: 1, last: log.len() as u64, terms: terms(log), ..Entries::default() };
         let Usable { confirmed, last } =
-            usable_part(&entries, &[Committed { node: 1, terms: store, through: durable }]);
+            uncontradicted_part(&entries, &[Committed { node: 1, terms: store, through: durable }]);
         (confirmed, last)
     }
 
     #[test]
-    fn a_log_is_used_to_its_end_if_no_store_contradicts_it() {
+    fn a_log_may_be_used_to_its_end_if_no_store_contradicts_it() {
         assert_eq!(usable(&[1, 2, 2, 2], &terms(&[1, 2]), 2), (2, 4));
         assert_eq!(usable(&[1, 2, 2], &terms(&[1, 2, 2, 3, 3]), 5), (3, 3));
     }

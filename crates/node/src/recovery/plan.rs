@@ -1,7 +1,7 @@
 //! Choosing the commit that the cluster goes on from, and the replicas that it keeps.
 //!
 //! It is the newest commit that *every* shard can reach, so each write is either there whole or not at all. Nearly
-//! always that is the end of a surviving voter's log, which the replicas replay. If that log is missing, or behind
+//! always that is the last commit in a surviving voter's log, which the replicas replay. If that log is missing, or behind
 //! the replicas, it is the newest commit that all shards have synced. A replica that is further on holds parts of
 //! writes, and is rolled back. A running zone sees to it that there is such a commit: see `replicas::standing`.
 //! If logs are damaged, what is [salvaged](super::salvage) of them counts as further logs.
@@ -88,17 +88,18 @@ impl Plan {
         let histories = committed_histories(reports.values())?;
         let logs = reports.iter().filter_map(|(&node, report)| {
             let entries = report.log.entries.as_ref()?;
-            let usable = usable_part(entries, &histories);
-            let confirmed = usable.confirmed.max(report.log.known_committed.min(usable.last));
-            Some((node, entries, Usable { confirmed, ..usable }))
+            Some((node, entries, usable_part(entries, Some(&report.log), &histories, &reports)))
         });
         let mut survivors =
             Survivors { reports: &reports, logs: logs.collect(), salvaged: Vec::new(), founding };
         let salvaged = salvage::salvaged_logs(&reports, &histories, survivors.committed_layouts()[0]);
-        survivors.salvaged.extend(salvaged.iter().map(|entries| (entries, usable_part(entries, &histories))));
+        survivors.salvaged.extend(
+            salvaged.iter().map(|entries| (entries, usable_part(entries, None, &histories, &reports))),
+        );
 
         let cuts = survivors.cuts();
-        let best_end = cuts.first().map(Cut::end_of_source);
+        let best = cuts.iter().take_while(|cut| (cut.term, cut.commit) == (cuts[0].term, cuts[0].commit));
+        let best_end = best.map(Cut::end_of_source).max();
         for (node, report) in &reports {
             // Damage to a log hides no write, if the best log holds or overrules all that it can have acknowledged.
             let may_hide_writes = report.log.acknowledged_at_most.is_none_or(|last| Some(last) > best_end);
@@ -119,6 +120,15 @@ impl Plan {
                 (cut, outcome)
             }
         };
+        let confirmed = survivors.last_confirmed(cut);
+        if confirmed < cut.commit {
+            doubts.push(format!(
+                "the note of which entries are committed (log/voter/synced) is damaged. Those from {} to {} may have been \
+                 acknowledged, so they are kept even with --roll-back, but they may also be writes that were refused",
+                confirmed + 1,
+                cut.commit
+            ));
+        }
         // The folder that held such a shard may only have been left out, and may know of later commits.
         doubts.extend(holders.iter().filter(|holder| holder.folder.is_none()).map(|holder| {
             format!("there is no surviving replica of shard {}, so it is rebuilt from the log", holder.shard)
@@ -271,6 +281,15 @@ impl<'a> Survivors<'a> {
         cuts
     }
 
+    /// The last commit of the source of `cut` that is known to have been made.
+    fn last_confirmed(&self, cut: Cut<'_>) -> Commit {
+        match cut.source {
+            Source::Log(voter, _) => self.logs.iter().find(|it| it.0 == voter).map_or(0, |it| it.2.confirmed),
+            Source::Salvage(_, usable) => usable.confirmed,
+            Source::Store(_) => cut.commit,
+        }
+    }
+
     /// The layouts that are known to be committed, newest first.
     fn committed_layouts(&self) -> Vec<&Layout> {
         let saved = self.reports.values().flat_map(|report| &report.log.layouts);
@@ -318,11 +337,7 @@ impl<'a> Survivors<'a> {
             }
             Source::Store(_) => None,
         };
-        let is_confirmed = match cut.source {
-            Source::Log(voter, _) => self.logs.iter().any(|it| it.0 == voter && cut.commit <= it.2.confirmed),
-            Source::Salvage(_, usable) => cut.commit <= usable.confirmed,
-            Source::Store(_) => true,
-        };
+        let is_confirmed = cut.commit <= self.last_confirmed(cut);
         let mut copies = newest.placement.copies.clone();
         copies.retain(|node| members.iter().any(|member| member.id == node));
         let target = Target {

@@ -99,11 +99,11 @@ async fn remove_set_aside(
     let is_set_aside = move |it: Folder| it.shard == kept.shard && it != kept && it.generation < first_new;
     while !shared.env.retry_io(folders::list).await.is_ok_and(|all| !all.into_iter().any(is_set_aside)) {
         let (point, _) = confirmed_layout(&shared.log).await;
-        while store.applied() < point.commit || replica.state() != ReplicaState::Current {
+        while store.applied() < point.newest || replica.state() != ReplicaState::Current {
             sleep(RETRY_GAP_MIN).await;
         }
         replica.flush_wanted.notify_one();
-        while !shared.log.has_base(point.commit) || store.durable() < point.commit {
+        while !shared.log.has_base(point.newest) || store.durable() < point.newest {
             sleep(RETRY_GAP_MIN).await;
         }
         if let Err(error) = shared.env.retry_io(move |disk| folders::remove_if(disk, is_set_aside)).await {

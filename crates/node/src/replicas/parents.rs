@@ -43,7 +43,7 @@ pub(super) async fn derive_again(
     let (point, layout) = confirmed_layout(&shared.log).await;
     let cut_for = |parent: &ReplicaStatus| {
         // The layout says nothing of the hubs of later commits.
-        let at = last_commit_without_spreading(&layout.hubs, parent.applied.min(point.commit));
+        let at = last_commit_without_spreading(&layout.hubs, parent.applied.min(point.newest));
         let is_fit = parent.shard != half && parent.shard.covers(half) && at >= at_least.max(parent.horizon);
         is_fit.then_some((at, parent.shard))
     };

@@ -16,9 +16,9 @@ pub(super) async fn derive(shared: &Shared, replica: &Replica, whole: ShardId, f
     let _turn = shared.builds.acquire().await;
     let (point, layout) = confirmed_layout(&shared.log).await;
     if !layout.placement.splitting.contains(&whole) {
-        return Err(Error::Unavailable(format!("shard {whole} is not splitting at commit {}", point.commit)));
+        return Err(Error::Unavailable(format!("shard {whole} is not splitting at commit {}", point.newest)));
     }
-    derive_at(shared, replica, whole, folder, point.commit, layout).await
+    derive_at(shared, replica, whole, folder, point.newest, layout).await
 }
 
 /// Fills `folder` with what the half holds at commit `at`. `layout` must be at least as new as that.

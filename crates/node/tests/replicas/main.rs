@@ -20,6 +20,7 @@ mod moves;
 mod old_voters;
 mod parents;
 mod recovery;
+mod refusals;
 mod repair;
 mod replaced;
 mod sick_disks;

@@ -49,16 +49,20 @@ fn a_copy_tells_a_replica_of_a_term_that_it_missed() {
 #[test]
 fn a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved() {
     let kept = BTreeSet::from_iter(triples("kept"));
-    // If no survivor holds anything of the next term, the old leader's entries are a history like any other.
+    // If no survivor holds anything of the next term, the old leader's entries may have been acknowledged, for all that
+    // is known without its note.
     let with_strays = BTreeSet::from_iter(["kept", "a", "b", "c"].into_iter().flat_map(triples));
     let outcomes = RefCell::new(BTreeSet::new());
     for writes in 0..60 {
         for_each_seed(async |world| {
             let zone = deposed_leaders_zone(world, Twist::NeighbourStopsAfter { writes }).await;
+            let with_note = zone.plan().unwrap();
+            world.start(zone.survivors[0]).disk.remove("log/voter/synced").unwrap();
             let plan = zone.plan().unwrap();
             zone.apply(&plan).unwrap();
             let graph = zone.start_and_read().await;
             assert_eq!(&graph, if plan.newest_seen > plan.commit { &kept } else { &with_strays }, "{writes}");
+            assert_eq!(with_note.commit == plan.commit, graph == kept, "{writes}");
             outcomes.borrow_mut().insert(graph == kept);
         });
     }

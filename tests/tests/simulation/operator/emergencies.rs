@@ -141,15 +141,14 @@ impl Operator<'_> {
         apply(world, &plan, &survivors, None).map_err(|error| format!("a recovery failed: {error}"))?;
         survivors.iter().zip(&before).try_for_each(|(&id, before)| self.check_kept(id, before))?;
         self.epoch.set(Some(plan.epoch));
-        if let Some(Kept { synced, synced_by_remaining, agreed }) = last_kept {
+        if let Some(Kept { synced, synced_by_remaining }) = last_kept {
             if plan.commit < synced_by_remaining && plan.keeps_everything() {
                 let kept = plan.commit;
                 return Err(format!(
                     "commits after {kept}, up to {synced_by_remaining}, went without a warning"
                 ));
             }
-            let last_kept =
-                synced.max(plan.commit.min(agreed)).max(if must_keep_all { acknowledged } else { 0 });
+            let last_kept = synced.max(plan.commit).max(if must_keep_all { acknowledged } else { 0 });
             self.exceptions.borrow_mut().losses.push(Loss { moment, last_kept });
         }
         let from = if last_kept.is_some() { "one zone" } else { "every write's copy" };
@@ -175,16 +174,14 @@ impl Operator<'_> {
         let lose = async {
             self.wait(3000).await;
             self.perhaps_begin_changes().await?;
-            let mut agreed = Commit::MAX;
             if random.chance(0.5) {
-                agreed = cluster.node(leader).map_or(0, |node| node.status().commit);
                 cluster.zone_of(leader).into_iter().for_each(|id| world.isolate(id));
                 let doomed = join_all((0..4).map(|_| ledger::write(cluster, leader)));
                 futures::join!(doomed, self.wait(3000));
             }
             let (synced, synced_by_remaining) = self.synced_by(&cluster.zone_of(survivor));
             self.switch_off(&cluster.ids());
-            Ok(Kept { synced, synced_by_remaining, agreed })
+            Ok(Kept { synced, synced_by_remaining })
         };
         self.under_load(None, lose).await
     }
@@ -285,6 +282,4 @@ struct Kept {
     synced: Commit,
     /// The same, without the shards that the zone has given away. To stop short of it takes `--roll-back`.
     synced_by_remaining: Commit,
-    /// Up to this commit, the zone's logs agree with the cluster's. A deposed leader's entries come after it.
-    agreed: Commit,
 }

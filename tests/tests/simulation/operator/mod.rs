@@ -290,10 +290,11 @@ impl Operator<'_> {
         for graph in BTreeSet::from_iter(all.iter().map(|load| &load.graph)) {
             let loads = Vec::from_iter(all.iter().map(Rc::as_ref).filter(|load| load.graph == *graph));
             let last = loads.iter().copied().rfind(must_stay);
-            // A recovery from a deposed leader may also bring in a load that the cluster went on to abort.
+            // A load that was aborted must never come back.
             let is_in_doubt = |load: &&Load<'_>| {
                 let is_later = last.is_none_or(|last| last.began < load.began);
-                !load.has_ended() || (is_later && losses_after(load.began).next().is_some())
+                !load.has_ended()
+                    || (is_later && load.commit().is_some() && losses_after(load.began).next().is_some())
             };
             let possible = Vec::from_iter(loads.iter().copied().filter(is_in_doubt).map(Some).chain([last]));
             releases::check_release(self.cluster, graph, &loads, &possible).await?;

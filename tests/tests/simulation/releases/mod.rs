@@ -6,13 +6,11 @@
 mod loader;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_log::LoadId;
-use hexad_log::recovery::Entries;
 use hexad_model::{Commit, Error, Term};
 use hexad_node::recovery::Plan;
 use hexad_runtime::sim::World;
@@ -141,7 +139,6 @@ async fn lose_zones_and_recover(cluster: &Cluster) -> Result<(), String> {
         plan.map_err(|error| format!("a recovery was refused: {error}"))
     };
     let mut plan = make_plan()?;
-    let kept = Kept::read(cluster, &plan).map_err(disaster::unreadable)?;
     // Entries that the stores have synced are not needed, so the same history must be kept without them.
     let images = Vec::from_iter(survivors.iter().map(|&id| world.disk(id).image()));
     if random.chance(0.5) && disaster::damage_entries(cluster, &survivors)? {
@@ -162,67 +159,26 @@ async fn lose_zones_and_recover(cluster: &Cluster) -> Result<(), String> {
     cluster.ids().into_iter().for_each(|id| cluster.start(id));
     let loads = loads.take();
     for graph in ["g0", "g1"] {
-        check_graph(cluster, &Term::iri(&format!("{BASE}{graph}")), &loads, &kept).await?;
+        check_graph(cluster, &Term::iri(&format!("{BASE}{graph}")), &loads, plan.commit).await?;
     }
     Ok(())
 }
 
-/// The history that a recovery keeps.
-#[derive(Debug)]
-struct Kept {
-    /// Up to this commit, it is the history that the clients were told of.
-    agreed: Commit,
-    /// The loads that commit after that, in order, in the last entries of a deposed leader. The cluster has given
-    /// those numbers to other commits, and no survivor can know it.
-    later_loads: Vec<LoadId>,
-}
-
-impl Kept {
-    /// Reads the logs of all nodes, the lost ones included, before the plan is applied.
-    fn read(cluster: &Cluster, plan: &Plan) -> Result<Self, Error> {
-        let mut logs = BTreeMap::new();
-        for id in cluster.ids() {
-            let report = hexad_log::recovery::inspect(&cluster.world.start(id).disk);
-            cluster.world.kill(id);
-            logs.extend(report?.entries.map(|entries| (id, entries)));
-        }
-        let is_overruled = |log: &&Entries| {
-            let term = log.terms.term_at(plan.commit);
-            // If the other log no longer holds that commit, its oldest entry speaks for it.
-            logs.values().any(|it| {
-                it.committed >= plan.commit && it.terms.term_at(plan.commit.max(it.trimmed_through)) > term
-            })
-        };
-        let Some(log) = logs.get(&plan.voter()).filter(|_| plan.replays_log()).filter(is_overruled) else {
-            return Ok(Self { agreed: plan.commit, later_loads: Vec::new() });
-        };
-        let agreed = log.committed.min(plan.commit);
-        let adoptions = log.adoptions.iter().filter(|it| (agreed + 1..=plan.commit).contains(&it.commit));
-        // A load adopts its dictionaries earlier, which changes no graph.
-        let commits = adoptions.filter(|it| it.files.iter().any(|file| !file.starts_with("terms")));
-        Ok(Self { agreed, later_loads: commits.map(|it| it.load).collect() })
-    }
-}
-
-/// The graph must be what the last load that is `kept` made it, or what a load of unknown fate would have.
+/// The graph must be what the last load up to the commit `kept` made it, or what a load of unknown fate would have.
 async fn check_graph(
     cluster: &Cluster,
     graph: &Term,
     loads: &[Rc<Load<'_>>],
-    kept: &Kept,
+    kept: Commit,
 ) -> Result<(), String> {
     let of_graph = Vec::from_iter(loads.iter().map(Rc::as_ref).filter(|load| load.graph == *graph));
     let loads = || of_graph.iter().copied();
-    let last = loads()
-        .filter(|load| load.commit().is_some_and(|it| it <= kept.agreed))
-        .max_by_key(|load| load.commit());
+    let last =
+        loads().filter(|load| load.commit().is_some_and(|it| it <= kept)).max_by_key(|load| load.commit());
     let mut possible = vec![last];
     possible.extend(loads().filter(|load| !load.has_ended()).map(Some));
-    if let Some(later) = kept.later_loads.iter().rev().find_map(|&id| loads().find(|load| load.id == id)) {
-        possible = vec![Some(later)];
-    }
     let checked = check_release(cluster, graph, &of_graph, &possible).await;
-    checked.map_err(|violation| format!("after a recovery of {kept:?}, {violation}"))
+    checked.map_err(|violation| format!("after a recovery up to commit {kept}, {violation}"))
 }
 
 /// The graph must hold exactly the triples of one of its `loads`, which is among the `possible`. `None` is no triples.

@@ -1,0 +1,252 @@
+//! A recovery brings back no write that was refused, and takes back none that was acknowledged or seen.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep, ReadPattern, Reads, Staged};
+use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Order, Quad, TermRef};
+use hexad_node::load::{Call, Upload};
+use hexad_node::recovery::Plan;
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::{GraphVersions, Precondition, UpdateRequest, WriteRequest};
+use hexad_runtime::sim::World;
+use hexad_store::RunWriter;
+use spargebra::term::{GraphName, NamedNode};
+use tokio::time::{Instant, sleep};
+
+use crate::for_each_seed;
+use crate::lagging_zone::{recover, reports, start_and_read, written};
+use crate::recovery::triples;
+
+const SECOND: Duration = Duration::from_secs(1);
+const SNAPSHOT: &str = "log/voter/base";
+const NOTE: &str = "log/voter/synced";
+
+/// Six nodes, of which three vote, and a leader that is about to be deposed.
+struct Scene {
+    cluster: TestCluster,
+    /// The leader, and its neighbour.
+    zone: [NodeId; 2],
+    /// Two nodes of other zones, without a vote.
+    entry: NodeId,
+    rival: NodeId,
+}
+
+impl Scene {
+    async fn new(world: &World) -> Self {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        cluster.insert(1, &triples("kept")).await.unwrap();
+        sleep(5 * SECOND).await;
+        let leader = cluster.leader().unwrap();
+        Self { cluster, zone: [leader, leader + 3], entry: leader % 3 + 4, rival: (leader + 1) % 3 + 4 }
+    }
+
+    /// Lets `request` reach the leader's log and no other. The entry node then sleeps until `meanwhile` has run under
+    /// the next leader. Gives the request's answer.
+    async fn overrule<T>(&self, request: impl Future<Output = T>, meanwhile: impl Future) -> T {
+        let (world, leader) = (&self.cluster.world, self.zone[0]);
+        (1..=3).filter(|&voter| voter != leader).for_each(|voter| world.cut(leader, voter));
+        let depose = async {
+            sleep(SECOND / 5).await;
+            self.zone.into_iter().chain([self.entry]).for_each(|node| world.isolate(node));
+            meanwhile.await;
+            world.rejoin(self.entry);
+            self.zone.into_iter().for_each(|node| world.isolate(node));
+        };
+        futures::join!(request, depose).0
+    }
+
+    /// Recovers the old leader's zone, whose log must end in entries that are not committed. Gives the last commit.
+    async fn assert_zone_recovers_without_them(&self) -> Commit {
+        let world = &self.cluster.world;
+        let entries = hexad_log::recovery::inspect(&world.start(self.zone[0]).disk).unwrap().entries.unwrap();
+        assert!(entries.last > entries.committed, "the request never reached the old leader");
+        let plan = recover(&self.cluster, &self.zone);
+        assert!(plan.keeps_everything(), "{:?}", plan.doubts);
+        assert_eq!(start_and_read(&self.cluster, &self.zone).await, BTreeSet::from_iter(triples("kept")));
+        assert_eq!(count_rows(&self.cluster.node(self.zone[0]), "GRAPH ?g { ?s ?p ?o }").await, 0);
+        plan.commit
+    }
+}
+
+#[test]
+fn a_write_whose_precondition_failed_is_not_recovered() {
+    for_each_seed(async |world| {
+        let scene = Scene::new(world).await;
+        let create = async |node, author| {
+            let text = format!("INSERT DATA {{ GRAPH <x:/g> {{ <x:/doc> <x:/by> <x:/{author}> }} }}");
+            let graph = GraphName::NamedNode(NamedNode::new_unchecked("x:/g"));
+            let request = UpdateRequest {
+                id: 0,
+                update: hexad_sparql::parse_update(&text, None).unwrap(),
+                key: None,
+                precondition: Some(Precondition {
+                    graph,
+                    if_match: None,
+                    if_none_match: Some(GraphVersions::Any),
+                }),
+                union_default_graph: false,
+                client: "writer".into(),
+                deadline: Instant::now() + 30 * SECOND,
+                held_bytes: 0,
+            };
+            scene.cluster.node(node).update(request).await
+        };
+        let rival = async { create(scene.rival, "rival").await.unwrap() };
+        let answer = scene.overrule(create(scene.entry, "refused"), rival).await;
+        assert!(matches!(answer, Err(Error::PreconditionFailed)), "{answer:?}");
+        scene.assert_zone_recovers_without_them().await;
+    });
+}
+
+#[test]
+fn a_write_that_met_a_conflict_is_not_recovered() {
+    for_each_seed(async |world| {
+        let scene = Scene::new(world).await;
+        let (node, mut write) =
+            (scene.cluster.node(scene.entry), WriteRequest::new(Instant::now() + 30 * SECOND));
+        let id = write.terms.id(TermRef::from_encoded("<refused"));
+        write.inserts.push(Quad { subject: id, predicate: id, object: id, graph: Id::DEFAULT_GRAPH });
+        let everything =
+            ReadPattern { subject: None, predicate: None, object: None, graph: GraphTarget::All };
+        let snapshot = node.log().read_commit().await.unwrap().commit;
+        write.reads = Some(Reads { snapshot, patterns: vec![everything] });
+
+        let rival = async { scene.cluster.insert(scene.rival, &triples("rival")).await.unwrap() };
+        let answer = scene.overrule(node.write(write), rival).await;
+        assert!(matches!(answer, Err(Error::Conflict(_))), "{answer:?}");
+        scene.assert_zone_recovers_without_them().await;
+    });
+}
+
+#[test]
+fn a_load_that_was_aborted_is_not_recovered() {
+    for_each_seed(async |world| {
+        let scene = Scene::new(world).await;
+        let (cluster, node) = (&scene.cluster, scene.cluster.node(scene.entry));
+        let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
+        let (shard, holders) = (cluster.layout().placement.shards()[1].id, vec![4, 5, 6]);
+        for &holder in &holders {
+            let mut upload = Upload::begin(&cluster.node(holder), load, shard, "run", 0).await.unwrap();
+            upload.append(RunWriter::new(Vec::new(), Order::Spo).finish().unwrap().into()).await.unwrap();
+            upload.finish().await.unwrap();
+        }
+        let step = async |node, step| LoadRecord::Step(load, step).answer(&cluster.node(node)).await;
+        let Ok(LoadOutcome::Done(pinned)) = step(scene.entry, LoadStep::PinHubs(Vec::new())).await else {
+            panic!()
+        };
+        sleep(SECOND).await;
+
+        let commit =
+            LoadStep::Commit(vec![Staged { shard, files: vec!["run".into()], holders, offered_after: load }]);
+        let abort = async { step(scene.rival, LoadStep::Abort).await.unwrap() };
+        let answer = scene.overrule(step(scene.entry, commit), abort).await;
+        assert!(matches!(answer, Ok(LoadOutcome::Aborted)), "{answer:?}");
+        assert_eq!(scene.assert_zone_recovers_without_them().await, pinned);
+    });
+}
+
+/// With node 3 down, nodes 1 and 2 acknowledge ten writes on slow disks, and the power fails at once.
+async fn power_cut_after_writes(world: &World) -> (TestCluster, Commit) {
+    let cluster = TestCluster::start(world, 3).await;
+    world.kill(3);
+    sleep(5 * SECOND).await;
+    (1..=2).for_each(|node| world.disk(node).slow_down(Some(SECOND / 100)));
+    let mut commit = 0;
+    for round in 0..10 {
+        commit = cluster.insert(1, &Vec::from_iter(written(round..round + 1))).await.unwrap();
+    }
+    (1..=3).for_each(|node| world.crash(node));
+    (cluster, commit)
+}
+
+#[test]
+fn either_zone_knows_a_write_to_be_committed_as_soon_as_it_is_acknowledged() {
+    for_each_seed(async |world| {
+        let (cluster, commit) = power_cut_after_writes(world).await;
+        for node in 1..=2 {
+            let plan = Plan::new(&reports(&cluster, &[node]).unwrap()).unwrap();
+            assert!(plan.commit >= commit && plan.keeps_everything(), "{:?}", plan.doubts);
+        }
+    });
+}
+
+#[test]
+fn damage_to_the_note_of_commits_costs_no_acknowledged_write_even_after_a_restart() {
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        Vec::clear,
+        |note| note.truncate(note.len() - 1000),
+        |note| note.iter_mut().rev().take(200).for_each(|byte| *byte = 0),
+        |note| *note.last_mut().unwrap() ^= 1,
+    ];
+    for (damage, is_restarted) in damages.into_iter().flat_map(|damage| [(damage, false), (damage, true)]) {
+        for_each_seed(async |world| {
+            let (cluster, commit) = power_cut_after_writes(world).await;
+            assert!(world.disk(1).edit(NOTE, damage));
+            if is_restarted {
+                cluster.restart(1).await.unwrap();
+                sleep(5 * SECOND).await;
+            }
+            let plan = recover(&cluster, &[1]);
+            assert!(plan.commit >= commit);
+            assert!(plan.doubts.iter().all(|doubt| doubt.contains("may also be writes that were refused")));
+            assert_eq!(start_and_read(&cluster, &[1]).await, written(0..10));
+        });
+    }
+}
+
+#[test]
+fn the_note_speaks_for_entries_that_are_salvaged_from_a_log_without_its_snapshot() {
+    for_each_seed(async |world| {
+        let (cluster, _) = power_cut_after_writes(world).await;
+        assert!(world.disk(1).edit(SNAPSHOT, |bytes| bytes.fill(0)));
+        assert!(recover(&cluster, &[1]).keeps_everything());
+        assert_eq!(start_and_read(&cluster, &[1]).await, written(0..10));
+    });
+    for_each_seed(async |world| {
+        let scene = Scene::new(world).await;
+        let _ = scene.overrule(scene.cluster.insert(scene.entry, &triples("stray")), sleep(3 * SECOND)).await;
+        assert!(world.disk(scene.zone[0]).edit(SNAPSHOT, |bytes| bytes.fill(0)));
+        recover(&scene.cluster, &scene.zone);
+        assert_eq!(start_and_read(&scene.cluster, &scene.zone).await, BTreeSet::from_iter(triples("kept")));
+    });
+}
+
+#[test]
+fn without_its_note_a_log_that_ends_in_a_refused_write_is_a_doubt() {
+    for_each_seed(async |world| {
+        let scene = Scene::new(world).await;
+        let _ = scene.overrule(scene.cluster.insert(scene.entry, &triples("stray")), sleep(3 * SECOND)).await;
+        let disk = world.start(scene.zone[0]).disk;
+        disk.remove(NOTE).and_then(|()| disk.sync_dir("log/voter")).unwrap();
+        assert!(!recover(&scene.cluster, &scene.zone).keeps_everything());
+    });
+}
+
+#[test]
+fn a_write_that_a_query_has_shown_survives_a_recovery_without_any_one_zone() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        (1..=3).for_each(|node| world.disk(node).slow_down(Some(SECOND / 5)));
+        let (node, triples) = (cluster.node(1), triples("shown"));
+        let write = async {
+            cluster.insert(1, &triples).await.unwrap();
+            std::future::pending().await
+        };
+        let first_sight = async {
+            while count_rows(&node, "?s ?p ?o").await == 0 {
+                sleep(SECOND / 1000).await;
+            }
+            node.log().known_commit()
+        };
+        let commit = tokio::select! {
+            biased;
+            commit = first_sight => commit,
+            never = write => never,
+        };
+        (1..=3).for_each(|node| world.crash(node));
+        for survivors in [[1, 2], [1, 3], [2, 3]] {
+            assert!(Plan::new(&reports(&cluster, &survivors).unwrap()).unwrap().commit >= commit);
+        }
+    });
+}
