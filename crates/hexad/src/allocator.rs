@@ -6,14 +6,23 @@
 //! share a few of jemalloc's arenas, and a thread of its own has freed pages returned at once whenever the
 //! process nears its budget. Further from it they are kept, which saves a third of the processor time.
 //!
+//! That thread is one among many, and on busy cores the others free pages faster than it can return them. So near the
+//! budget they return their larger pieces themselves. On a small node each also caches only tiny allocations.
+//!
+//! What is still resident then, beyond all that the node has counted, is counted too. So memory that is fragmented, or
+//! that somebody has underestimated, is taken from the cache and from queries.
+//!
 //! A query mostly waits for memory, and half of that wait can be the translation of addresses. So a node with a
 //! large budget begins with huge pages, and returns nothing, since that would break them up. The first time
 //! that it nears its budget it stops asking for them, for good: the kernel would fill the holes that returned
 //! pages leave in them, and the allocator could not return those again.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
 use std::ptr::null_mut;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+
+use hexad_runtime::{Memory, Unpooled};
 
 /// Return freed pages when this much of the budget is resident.
 const PURGE_ABOVE_PERCENT: u64 = 70;
@@ -24,6 +33,14 @@ const HUGE_PAGE_SPEED: f64 = 8.0;
 /// Huge pages need a budget of this much, and some more for each thread, whose stack may take one too.
 const HUGE_PAGES_BUDGET_BYTES_MIN: usize = 1 << 30;
 const HUGE_PAGES_BUDGET_BYTES_PER_THREAD: usize = 64 << 20;
+/// The arenas that threads share, as in [`OPTIONS`].
+const ARENAS: usize = 4;
+/// A thread that frees a piece of this size returns it at once: near the budget, and otherwise.
+const RETURNED_BYTES_MIN: (usize, usize) = (16 << 10, 8 << 20);
+/// Without huge pages, a thread caches no larger allocations. With the default of 32 KiB, each kept a megabyte.
+const THREAD_CACHED_BYTES_MAX: usize = 1 << 10;
+/// What an idle node takes.
+const IDLE_BYTES: usize = 4 << 20;
 const IDLE_BELOW_PARTS: u64 = 8;
 const LOOK_INTERVAL_SECONDS: (f64, f64) = (0.005, 1.0);
 
@@ -50,28 +67,54 @@ static AT_START: extern "C" fn() = {
     refuse_huge_pages
 };
 
+/// Counts what the process holds besides its reservations, once it has been given the node's [`Memory`].
+#[derive(Clone, Default)]
+pub struct Guard(Arc<OnceLock<(Memory, Unpooled)>>);
+
+impl Guard {
+    pub fn count_against(&self, memory: &Memory) {
+        self.0.get_or_init(|| (memory.clone(), memory.unpooled()));
+    }
+
+    /// `held_bytes` is what is resident, if all freed pages have just been returned.
+    fn count(&self, held_bytes: Option<u64>) {
+        let Some((memory, own)) = self.0.get() else { return };
+        let counted_bytes = memory.total_bytes().saturating_sub(own.bytes());
+        let uncounted_bytes = (held_bytes.unwrap_or(0) as usize).saturating_sub(counted_bytes);
+        own.set(uncounted_bytes.max(IDLE_BYTES + hexad_runtime::threads_bytes()));
+    }
+}
+
 /// To be called before any other thread starts. The guard is not a task: it is needed most when the node is too
 /// busy to run one.
-pub fn guard(budget_bytes: usize, threads: usize) -> std::io::Result<()> {
+pub fn guard(budget_bytes: usize, threads: usize) -> std::io::Result<Guard> {
     let mark_bytes = budget_bytes as u64 / 100 * PURGE_ABOVE_PERCENT;
     let mut has_huge_pages = cfg!(target_os = "linux")
         && budget_bytes >= HUGE_PAGES_BUDGET_BYTES_MIN + threads * HUGE_PAGES_BUDGET_BYTES_PER_THREAD;
     if has_huge_pages {
         keep_freed_pages();
         allow_huge_pages(true);
+    } else {
+        hexad_runtime::prepare_threads_with(shrink_thread_cache);
     }
+    let guard = Guard::default();
+    let (counter, mut was_near) = (guard.clone(), false);
     let watch = move || {
         while let Some(resident_bytes) = hexad_server::resident_bytes() {
             let is_near = resident_bytes > mark_bytes;
             if is_near && std::mem::take(&mut has_huge_pages) {
                 allow_huge_pages(false);
             }
+            if std::mem::replace(&mut was_near, is_near) != is_near {
+                return_pieces_from(if is_near { RETURNED_BYTES_MIN.0 } else { RETURNED_BYTES_MIN.1 });
+            }
             // 4096 means all arenas. Left alone, they age their freed pages only while they are being used.
             command(if is_near { c"arena.4096.purge" } else { c"arena.4096.decay" });
+            counter.count(is_near.then(hexad_server::resident_bytes).flatten());
             std::thread::sleep(time_to_look_away(resident_bytes, mark_bytes, has_huge_pages));
         }
     };
-    std::thread::Builder::new().name("hexad-memory".into()).spawn(watch).map(drop)
+    std::thread::Builder::new().name("hexad-memory".into()).spawn(watch).map(|_| guard)
 }
 
 fn time_to_look_away(resident_bytes: u64, mark_bytes: u64, has_huge_pages: bool) -> Duration {
@@ -106,6 +149,26 @@ fn keep_freed_pages() {
     }
 }
 
+fn shrink_thread_cache() {
+    assert!(set_size(c"thread.tcache.max", THREAD_CACHED_BYTES_MAX), "jemalloc knows the setting");
+}
+
+/// Returns how many arenas took the setting. One that no thread has used yet does not exist.
+fn return_pieces_from(bytes: usize) -> usize {
+    let name =
+        |arena| CString::new(format!("arena.{arena}.oversize_threshold")).expect("it has no zero byte");
+    (0..ARENAS).filter(|&arena| set_size(&name(arena), bytes)).count()
+}
+
+/// False if jemalloc has no such setting.
+fn set_size(name: &CStr, mut bytes: usize) -> bool {
+    let value = (&raw mut bytes).cast();
+    // SAFETY: the name is a C string, and jemalloc reads no more of the value than the length says.
+    unsafe {
+        tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value, size_of::<usize>()) == 0
+    }
+}
+
 fn command(name: &CStr) {
     // SAFETY: the name is a C string, and with null pointers nothing is read or written.
     let status = unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
@@ -125,10 +188,26 @@ fn jemalloc_has_read_our_options_and_knows_our_commands() {
             0,
         )
     };
-    assert_eq!(arenas, 4);
+    assert_eq!(arenas as usize, ARENAS);
+    assert!(return_pieces_from(RETURNED_BYTES_MIN.1) > 0);
+    shrink_thread_cache();
     command(c"arena.4096.purge");
     command(c"arena.4096.decay");
     keep_freed_pages();
+}
+
+#[test]
+fn the_guard_counts_threads_and_whatever_else_is_resident_against_the_budget() {
+    let (guard, memory) = (Guard::default(), Memory::new(128 << 20));
+    guard.count_against(&memory);
+    let _threads = hexad_runtime::ordinary_threads(1, false).unwrap();
+    while hexad_runtime::threads_bytes() == 0 {
+        std::thread::yield_now();
+    }
+    guard.count(None);
+    assert!(memory.total_bytes() > IDLE_BYTES && !memory.is_short_of(0));
+    guard.count(Some(120 << 20));
+    assert!(memory.total_bytes() == 120 << 20 && memory.is_short_of(0));
 }
 
 #[test]

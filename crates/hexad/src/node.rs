@@ -138,7 +138,7 @@ pub fn run(args: Args) -> Result<()> {
         );
         plan.threads = threads_max;
     }
-    allocator::guard(plan.env.memory_bytes, plan.threads)?;
+    let guard = allocator::guard(plan.env.memory_bytes, plan.threads)?;
     let runtime = hexad_runtime::ordinary_threads(plan.threads, plan.is_crowded && plan.is_voter)
         .context("cannot start threads; is `ulimit -u` too low?")?;
     let outcome = runtime.block_on(async {
@@ -152,7 +152,7 @@ pub fn run(args: Args) -> Result<()> {
             std::future::pending().await
         };
         tokio::select! {
-            outcome = plan.serve(stop.clone()) => outcome,
+            outcome = plan.serve(stop.clone(), &guard) => outcome,
             never = drain_on_signal => never,
             _ = interrupt.recv() => Ok(()),
             () = owner_gone(args.owner) => Ok(()),
@@ -246,7 +246,7 @@ impl Plan {
         })
     }
 
-    async fn serve(self, stop: CancellationToken) -> Result<()> {
+    async fn serve(self, stop: CancellationToken, guard: &allocator::Guard) -> Result<()> {
         let listener = Listener::bind(self.http_address, self.http_tls)
             .with_context(|| format!("cannot listen on {}", self.http_address))?;
         let me = self.node.me.clone();
@@ -255,6 +255,7 @@ impl Plan {
         }
         let is_first_founder = self.node.founders.first().is_some_and(|founder| founder.id == me.id);
         let bootstrap = Bootstrap::new(Env::start(self.env).await?, self.node);
+        guard.count_against(&bootstrap.env().memory);
         if self.founding_permit.is_some() && is_first_founder {
             let founder = bootstrap.clone();
             bootstrap.env().tasks.spawn(async move { founder.found_when_possible().await }).detach();

@@ -19,7 +19,7 @@ mod threads;
 pub use cpu::Cpu;
 pub use disk::{Disk, DiskSickness, File, sync_ancestors};
 pub use env::{Env, EnvConfig};
-pub use memory::{Memory, Pool, Reservation};
+pub use memory::{Memory, Pool, Reservation, Unpooled};
 pub use network::{
     Backing, Forks, MESSAGE_BYTES_MAX, Message, Meter, Metered, Names, Network, PeerTls, RpcError,
     TLS_SEND_BYTES_MAX, Traffic, TrafficClass,
@@ -27,4 +27,4 @@ pub use network::{
 pub use prefetch::{CACHE_LINE_BYTES, prefetch};
 pub use random::Random;
 pub use tasks::{Task, Tasks};
-pub use threads::{ThreadPool, ordinary_threads};
+pub use threads::{ThreadPool, ordinary_threads, prepare_threads_with, threads_bytes};

@@ -3,20 +3,29 @@
 //! A buffer is reserved before it is filled, and the reservation is released when it is dropped. The budget
 //! is cut into fixed pools, so that no kind of work can starve another: a storm of queries cannot keep the
 //! log from taking a write. This is bookkeeping only; it allocates nothing.
+//!
+//! Some memory cannot be refused: overdrafts of the pools, and what is [`Unpooled`], such as connections and threads.
+//! Each kind has a bound, but the budget has no room for all those bounds beside full pools. So everything is also
+//! counted in one total. While that is at its ceiling the node is *short*: the cache and queries get nothing beyond a
+//! guaranteed part of their pools, and peers' connections are closed down to theirs.
 
 use std::fmt;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicIsize, AtomicUsize};
+use std::time::Duration;
 
 use hexad_model::{Error, Result};
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
-/// Kept out of the pools for stacks, connections and small allocations that nobody counts.
+/// Kept out of the pools for what is [`Unpooled`].
 const PROCESS_BYTES: usize = 24 << 20;
 /// Of the rest, this much is left for what the allocator holds on to.
 const ALLOCATOR_PERCENT: usize = 20;
+/// Anything that is freed may end a shortage, so those who wait for that look again at this interval.
+const SHORTAGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Pool {
@@ -40,8 +49,17 @@ impl Pool {
 
     /// Its limit on a node with this budget.
     pub fn limit_within(self, budget_bytes: usize) -> usize {
-        let usable_bytes = budget_bytes - PROCESS_BYTES.min(budget_bytes / 4);
-        self.limit_bytes(usable_bytes / 100 * (100 - ALLOCATOR_PERCENT))
+        self.limit_bytes(pooled_bytes(budget_bytes))
+    }
+
+    /// How much of its limit it can have even while the node is short of memory. Only those give way that can do with
+    /// less: the cache evicts, and queries spill or are refused.
+    fn guaranteed_bytes(self, limit_bytes: usize) -> usize {
+        match self {
+            Self::Cache => limit_bytes / 4,
+            Self::Query => limit_bytes / 2,
+            Self::Memtable | Self::Client | Self::Log | Self::Background => usize::MAX,
+        }
     }
 
     /// Its part of what all pools have together. Some need little more as the budget grows, and the cache
@@ -62,6 +80,12 @@ impl Pool {
     }
 }
 
+/// What all pools have together.
+fn pooled_bytes(budget_bytes: usize) -> usize {
+    let usable_bytes = budget_bytes - PROCESS_BYTES.min(budget_bytes / 4);
+    usable_bytes / 100 * (100 - ALLOCATOR_PERCENT)
+}
+
 struct Account {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
@@ -73,16 +97,22 @@ struct Account {
     released: Notify,
 }
 
+struct Accounts {
+    pools: [Account; 6],
+    /// Signed, because two changes of one [`Unpooled`] may arrive here in the other order.
+    unpooled_bytes: AtomicIsize,
+}
+
 #[derive(Clone)]
 pub struct Memory {
     budget_bytes: usize,
-    accounts: Arc<[Account; 6]>,
+    accounts: Arc<Accounts>,
 }
 
 impl Memory {
     /// `budget_bytes` is for the whole process; the pools together get less.
     pub fn new(budget_bytes: usize) -> Self {
-        let accounts = Pool::ALL.map(|pool| Account {
+        let pools = Pool::ALL.map(|pool| Account {
             limit_bytes: pool.limit_within(budget_bytes),
             used_bytes: AtomicUsize::new(0),
             overhead_bytes: AtomicUsize::new(0),
@@ -90,6 +120,7 @@ impl Memory {
             waiters: AtomicUsize::new(0),
             released: Notify::new(),
         });
+        let accounts = Accounts { pools, unpooled_bytes: AtomicIsize::new(0) };
         Self { budget_bytes, accounts: Arc::new(accounts) }
     }
 
@@ -105,7 +136,30 @@ impl Memory {
         self.account(pool).used_bytes.load(SeqCst)
     }
 
-    /// How often the pool has had no room for a reservation.
+    /// What all pools hold, and all that is [`Unpooled`].
+    pub fn total_bytes(&self) -> usize {
+        let pooled_bytes: usize = Pool::ALL.into_iter().map(|pool| self.used(pool)).sum();
+        pooled_bytes + self.accounts.unpooled_bytes.load(SeqCst).max(0).unsigned_abs()
+    }
+
+    /// Whether `more_bytes` would take the total beyond its ceiling, which is the budget less the allocator's part.
+    pub fn is_short_of(&self, more_bytes: usize) -> bool {
+        self.total_bytes().saturating_add(more_bytes) > pooled_bytes(self.budget_bytes) + PROCESS_BYTES
+    }
+
+    /// Whether the pool must do without `more_bytes` because of what the rest of the node holds.
+    fn must_give_way(&self, pool: Pool, more_bytes: usize) -> bool {
+        let wanted_bytes = self.used(pool).saturating_add(more_bytes);
+        (pool.guaranteed_bytes(self.limit(pool))..self.limit(pool)).contains(&wanted_bytes.saturating_sub(1))
+            && self.is_short_of(more_bytes)
+    }
+
+    /// A count of nothing, to be set.
+    pub fn unpooled(&self) -> Unpooled {
+        Unpooled { accounts: self.accounts.clone(), bytes: AtomicUsize::new(0) }
+    }
+
+    /// How often the pool itself has had no room for a reservation.
     pub fn refusals(&self, pool: Pool) -> usize {
         self.account(pool).refusals.load(SeqCst)
     }
@@ -150,12 +204,39 @@ impl Memory {
             if let Some(reservation) = self.try_reserve(pool, bytes) {
                 return Ok(reservation);
             }
-            released.await;
+            if self.used(pool) + bytes <= account.limit_bytes {
+                sleep(SHORTAGE_POLL_INTERVAL).await;
+            } else {
+                released.await;
+            }
         }
     }
 
     fn account(&self, pool: Pool) -> &Account {
-        &self.accounts[pool as usize]
+        &self.accounts.pools[pool as usize]
+    }
+}
+
+/// Memory that belongs to no pool and cannot be refused. It counts towards the node's total until this is dropped.
+pub struct Unpooled {
+    accounts: Arc<Accounts>,
+    bytes: AtomicUsize,
+}
+
+impl Unpooled {
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(SeqCst)
+    }
+
+    pub fn set(&self, bytes: usize) {
+        let before = self.bytes.swap(bytes, SeqCst);
+        self.accounts.unpooled_bytes.fetch_add(bytes.wrapping_sub(before).cast_signed(), SeqCst);
+    }
+}
+
+impl Drop for Unpooled {
+    fn drop(&mut self) {
+        self.set(0);
     }
 }
 
@@ -187,11 +268,21 @@ impl Reservation {
         self.bytes
     }
 
-    /// Adds `bytes`, if the pool has room for them.
+    /// Adds `bytes`, if the pool and the node have room for them.
     #[must_use]
     pub fn try_grow(&mut self, bytes: usize) -> bool {
+        self.try_overdraw(bytes, 0)
+    }
+
+    /// Adds `bytes`, unless that takes the pool more than `overdraft_bytes` over its limit.
+    #[must_use]
+    pub fn try_overdraw(&mut self, bytes: usize, overdraft_bytes: usize) -> bool {
+        if bytes > 0 && self.memory.must_give_way(self.pool, bytes) {
+            return false;
+        }
         let account = self.memory.account(self.pool);
-        let grow = |used: usize| used.checked_add(bytes).filter(|&total| total <= account.limit_bytes);
+        let bytes_max = account.limit_bytes + overdraft_bytes;
+        let grow = |used: usize| used.checked_add(bytes).filter(|&total| total <= bytes_max);
         let grown = bytes == 0 || account.used_bytes.fetch_update(SeqCst, SeqCst, grow).is_ok();
         if grown {
             self.note_growth(bytes);
@@ -249,5 +340,43 @@ impl Drop for Reservation {
 impl fmt::Debug for Reservation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} bytes of {:?} memory", self.bytes, self.pool)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// Takes all that the pool will give.
+    fn fill(memory: &Memory, pool: Pool) -> Reservation {
+        let mut reservation = memory.empty(pool);
+        while reservation.try_grow(1 << 10) {}
+        reservation
+    }
+
+    #[test]
+    fn the_cache_and_queries_give_way_to_overdrafts_and_to_what_no_pool_holds() {
+        let memory = Memory::new(128 << 20);
+        let (unpooled, mut overdraft) = (memory.unpooled(), memory.empty(Pool::Client));
+        unpooled.set(40 << 20);
+        overdraft.force_grow(2 * memory.limit(Pool::Client));
+        let _full = [Pool::Memtable, Pool::Log, Pool::Query, Pool::Cache].map(|pool| fill(&memory, pool));
+        assert!(memory.total_bytes() < 112 << 20, "{} MiB", memory.total_bytes() >> 20);
+        assert!(memory.used(Pool::Cache) > 0 && memory.used(Pool::Query) > memory.limit(Pool::Query) / 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shortage_leaves_queries_half_of_their_pool_and_its_end_wakes_those_who_wait_for_more() {
+        let memory = Memory::new(128 << 20);
+        let unpooled = memory.unpooled();
+        unpooled.set(memory.budget());
+        let half = fill(&memory, Pool::Query);
+        assert_eq!(half.bytes() >> 10, (memory.limit(Pool::Query) / 2) >> 10);
+        let mut waiting = pin!(memory.reserve(Pool::Query, 1 << 20));
+        assert!(waiting.as_mut().now_or_never().is_none());
+        drop(unpooled);
+        assert!(waiting.await.is_ok());
     }
 }

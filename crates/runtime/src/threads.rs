@@ -6,6 +6,8 @@
 use std::cell::{Cell, OnceCell};
 use std::future::poll_fn;
 use std::io;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -22,6 +24,10 @@ const NICENESS: i32 = 10;
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 /// A node has one control thread for this many cores. They mostly sleep, except on the leader of a busy log.
 const CORES_PER_CONTROL_THREAD: usize = 4;
+
+/// How many threads all the pools of this process have, including those that wait for the disk.
+static THREADS: AtomicUsize = AtomicUsize::new(0);
+static PREPARE_THREAD: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
     /// On an ordinary or a control thread, a permit for each thread of its pool that may block. That is all but one.
@@ -63,7 +69,17 @@ fn socket_threads(
         begin();
         SPARE_THREADS.with(|cell| _ = cell.set(spare.clone()));
     };
-    builder(name, threads).on_thread_start(begin).enable_all().build()
+    configure(&mut Builder::new_multi_thread(), name, begin).worker_threads(threads).enable_all().build()
+}
+
+/// Has every thread of a pool that starts from now on call `prepare` first. Only the first call counts.
+pub fn prepare_threads_with(prepare: fn()) {
+    PREPARE_THREAD.get_or_init(|| prepare);
+}
+
+/// The memory that the threads of this process may keep without a reservation.
+pub fn threads_bytes() -> usize {
+    THREADS.load(SeqCst) * stack::KEPT_BYTES
 }
 
 pub(crate) fn serves_sockets() -> bool {
@@ -135,11 +151,18 @@ fn begin_thread(niceness: i32) {
     }
 }
 
-fn builder(name: &str, threads: usize) -> Builder {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).thread_name(name);
-    builder.thread_stack_size(stack::SIZE_BYTES).thread_keep_alive(IDLE_THREAD_LIFE);
-    builder
+/// Each of the pool's threads is counted, and first calls `begin`.
+fn configure<'a>(
+    builder: &'a mut Builder,
+    name: &str,
+    begin: impl Fn() + Send + Sync + 'static,
+) -> &'a mut Builder {
+    builder.thread_name(name).thread_stack_size(stack::SIZE_BYTES).thread_keep_alive(IDLE_THREAD_LIFE);
+    builder.on_thread_stop(|| _ = THREADS.fetch_sub(1, SeqCst)).on_thread_start(move || {
+        THREADS.fetch_add(1, SeqCst);
+        PREPARE_THREAD.get().inspect(|prepare| prepare());
+        begin();
+    })
 }
 
 /// The number of cores that was given to [`ordinary_threads`].
@@ -196,11 +219,7 @@ impl Threads {
     ) -> JoinHandle<T> {
         let start = || {
             let (niceness, mut builder) = (own_niceness() + NICENESS, Builder::new_current_thread());
-            builder
-                .thread_name("hexad-long")
-                .thread_stack_size(stack::SIZE_BYTES)
-                .thread_keep_alive(IDLE_THREAD_LIFE);
-            builder.on_thread_start(move || begin_thread(niceness)).build().ok()
+            configure(&mut builder, "hexad-long", move || begin_thread(niceness)).build().ok()
         };
         let runtime = self.background_blocking.get_or_init(start).as_ref();
         runtime.map_or(&self.ordinary, Runtime::handle).spawn_blocking(work)
@@ -208,9 +227,9 @@ impl Threads {
 
     fn background(&self) -> Option<&Runtime> {
         let start = || {
-            let niceness = own_niceness() + NICENESS;
-            let mut builder = builder("hexad-long", cores(&self.ordinary));
-            builder.on_thread_start(move || begin_thread(niceness)).build().ok()
+            let (niceness, mut builder) = (own_niceness() + NICENESS, Builder::new_multi_thread());
+            builder.worker_threads(cores(&self.ordinary));
+            configure(&mut builder, "hexad-long", move || begin_thread(niceness)).build().ok()
         };
         self.background.get_or_init(start).as_ref()
     }
@@ -230,9 +249,6 @@ impl Drop for Threads {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicUsize;
-    use std::sync::atomic::Ordering::SeqCst;
-
     use super::*;
     use crate::Tasks;
 

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use axum::http::request::Parts;
 use hexad_model::Error;
+use hexad_runtime::{Memory, Unpooled};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -23,6 +24,9 @@ use tokio_util::sync::CancellationToken;
 
 /// A client that sends or reads this fast does not fall behind.
 pub const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
+
+/// What a connection takes beyond its [`Resource::BufferBytes`]: its task, its usual buffers and its TLS session.
+const SOCKET_BYTES: u64 = 32 << 10;
 
 /// How long a stream waits for an unread one to make way, and how often it looks.
 const STREAM_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -70,6 +74,8 @@ pub struct Connections {
     limits: [u64; RESOURCES],
     /// What is held by the connections that have not been told to close.
     totals: [AtomicU64; RESOURCES],
+    /// The memory that those totals stand for.
+    unpooled: Unpooled,
     /// The connections that are not waiting for their clients.
     working: AtomicUsize,
     /// A permit for each stream that may wait to begin.
@@ -123,10 +129,20 @@ impl State {
 }
 
 impl Connections {
-    pub fn new(Capacity { sockets, buffer_bytes, streams, spool_bytes }: Capacity) -> Arc<Self> {
+    pub fn new(
+        Capacity { sockets, buffer_bytes, streams, spool_bytes }: Capacity,
+        memory: &Memory,
+    ) -> Arc<Self> {
         let (totals, working, open) = Default::default();
         let limits = [sockets, buffer_bytes, streams, spool_bytes];
-        Arc::new(Self { limits, totals, working, stream_waiters: Semaphore::new(streams as usize), open })
+        Arc::new(Self {
+            limits,
+            totals,
+            unpooled: memory.unpooled(),
+            working,
+            stream_waiters: Semaphore::new(streams as usize),
+            open,
+        })
     }
 
     /// Adds a connection, which may close another.
@@ -174,6 +190,8 @@ impl Connections {
         while self.totals[resource as usize].load(Relaxed) > self.limits[resource as usize]
             && self.close_slowest(resource)
         {}
+        let total = |resource: Resource| self.totals[resource as usize].load(Relaxed);
+        self.unpooled.set((total(Resource::Sockets) * SOCKET_BYTES + total(Resource::BufferBytes)) as usize);
     }
 
     /// Closes one connection that holds some of the resource. Returns false if none can be closed.
@@ -382,7 +400,7 @@ pub(crate) mod tests {
 
     /// A connection that is the only one.
     pub(crate) fn lone_connection() -> Connection {
-        Connections::new(CAPACITY).register([127, 0, 0, 1].into()).connection.clone()
+        Connections::new(CAPACITY, &Memory::new(128 << 20)).register([127, 0, 0, 1].into()).connection.clone()
     }
 
     async fn connect(all: &Arc<Connections>, host: u8) -> Registration {
@@ -396,7 +414,7 @@ pub(crate) mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_longest_idle_connection_of_the_busiest_address_makes_way() {
-        let all = Connections::new(CAPACITY);
+        let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
         let (stranger, working) = (connect(&all, 1).await, connect(&all, 2).await);
         let _request = working.connection.busy();
         let (old, young) = (connect(&all, 2).await, connect(&all, 2).await);
@@ -409,7 +427,7 @@ pub(crate) mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_prompt_client_outlasts_a_burst_of_larger_requests_that_stall() {
-        let all = Connections::new(CAPACITY);
+        let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
         // It has been idle for longer than the others, as a connection in a client's pool may have.
         let (prompt, first, second) =
             (connect(&all, 1).await, connect(&all, 1).await, connect(&all, 1).await);
@@ -425,7 +443,7 @@ pub(crate) mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_stream_that_is_not_read_makes_way_only_when_there_are_too_many() {
-        let all = Connections::new(CAPACITY);
+        let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
         let stalled = connect(&all, 1).await;
         let _held = (stalled.connection.busy(), stalled.connection.hold(Resource::Streams, 1));
         stalled.connection.set_write_blocked(true);

@@ -91,7 +91,7 @@ impl Server {
         let server = Arc::new(Self {
             scheme: listener.scheme(),
             hosts: hosts::Hosts::new(&settings, &listener),
-            connections: connections::Connections::new(capacity),
+            connections: connections::Connections::new(capacity, &env.memory),
             // A start that was paused may have left old requests in the listener's backlog.
             known_commits: arrival::KnownCommits::new(listener.is_new()),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),

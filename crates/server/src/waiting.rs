@@ -58,7 +58,7 @@ async fn serve<Never>(bootstrap: &Bootstrap, settings: &Settings, listener: &Lis
         .fallback(unavailable)
         .layer(from_fn_with_state(Hosts::new(settings, listener), hosts::check))
         .with_state(Arc::new(Waiting { bootstrap: bootstrap.clone(), settings: settings.clone() }));
-    let connections = Connections::new(CAPACITY);
+    let connections = Connections::new(CAPACITY, &bootstrap.env().memory);
     loop {
         let Ok((socket, address)) = listener.accept_while_starting().await else {
             sleep(ACCEPT_RETRY_DELAY).await;

@@ -20,6 +20,8 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use crate::{Memory, Unpooled};
+
 /// The limit is this part of the node's memory budget, and comes out of what no pool gets.
 const BUDGET_PARTS: usize = 16;
 const LIMIT_BYTES_MIN: usize = 8 << 20;
@@ -34,6 +36,8 @@ const STALLED_TICKS_MAX: u32 = 32;
 pub(super) struct Backlog {
     limit_bytes: usize,
     bytes: AtomicUsize,
+    /// Follows `bytes`.
+    unpooled: Unpooled,
     /// It is no longer crowded.
     eased: Notify,
 }
@@ -45,9 +49,14 @@ pub(super) struct Held {
 }
 
 impl Backlog {
-    pub fn new(budget_bytes: usize) -> Arc<Self> {
-        let limit_bytes = (budget_bytes / BUDGET_PARTS).max(LIMIT_BYTES_MIN);
-        Arc::new(Self { limit_bytes, bytes: AtomicUsize::new(0), eased: Notify::new() })
+    pub fn new(memory: &Memory) -> Arc<Self> {
+        let limit_bytes = (memory.budget() / BUDGET_PARTS).max(LIMIT_BYTES_MIN);
+        Arc::new(Self {
+            limit_bytes,
+            bytes: AtomicUsize::new(0),
+            unpooled: memory.unpooled(),
+            eased: Notify::new(),
+        })
     }
 
     pub fn bytes(&self) -> usize {
@@ -110,7 +119,8 @@ impl Held {
     }
 
     pub fn grow(&mut self, bytes: usize) {
-        self.backlog.bytes.fetch_add(bytes, SeqCst);
+        let before = self.backlog.bytes.fetch_add(bytes, SeqCst);
+        self.backlog.unpooled.set(before + bytes);
         self.bytes += bytes;
     }
 
@@ -119,6 +129,7 @@ impl Held {
         let bytes = bytes.min(self.bytes);
         self.bytes -= bytes;
         let before = self.backlog.bytes.fetch_sub(bytes, SeqCst);
+        self.backlog.unpooled.set(before - bytes);
         if (before - bytes..before).contains(&self.backlog.crowded_bytes()) {
             self.backlog.eased.notify_waiters();
         }

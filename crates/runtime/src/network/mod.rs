@@ -51,7 +51,7 @@ pub use self::metered::{Meter, Metered, TLS_SEND_BYTES_MAX};
 pub use self::names::Names;
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
-use crate::{Tasks, ThreadPool};
+use crate::{Memory, Tasks, ThreadPool};
 
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -184,7 +184,7 @@ impl Network {
     pub(crate) fn new(
         node: NodeId,
         cluster: &str,
-        budget_bytes: usize,
+        memory: &Memory,
         tasks: &Tasks,
         dialer: impl Dialer + 'static,
     ) -> Self {
@@ -202,8 +202,8 @@ impl Network {
             outbound: RwLock::default(),
             sent: Counter::default(),
             received: Counter::default(),
-            leaving: Backlog::new(budget_bytes),
-            arriving: Backlog::new(budget_bytes),
+            leaving: Backlog::new(memory),
+            arriving: Backlog::new(memory),
         }))
     }
 
@@ -219,7 +219,7 @@ impl Network {
                 Box::pin(async { Err(io::ErrorKind::NetworkDown.into()) })
             }
         }
-        Self::new(node, "", 0, tasks, Offline)
+        Self::new(node, "", &Memory::new(0), tasks, Offline)
     }
 
     /// Sends `message` and waits for its handler's result, however long that takes. It fails with

@@ -4,7 +4,8 @@
 //! part of the budget, those on which nothing has moved for longest are closed: the idle and the stalled. The next
 //! message dials again. Connections between voters carry heartbeats, and so are the last to go.
 //!
-//! A busy node has no memory to spare for hundreds of them. So all but the first few are taken out of its pools.
+//! A busy node has no memory to spare for hundreds of them. So all but the first few are taken out of its pools, and
+//! while the whole node is short of memory they get only a part of their limit.
 
 use std::io;
 use std::sync::atomic::AtomicUsize;
@@ -20,6 +21,8 @@ use crate::{Memory, Pool, Reservation};
 
 /// The limit is this part of the node's memory budget.
 const BUDGET_PARTS: usize = 8;
+/// While the node is short of memory, they keep one part in this many of the limit.
+const GUARANTEED_PARTS: usize = 4;
 /// They are taken out of the pools in whole steps of this size, so a small cluster's connections never are.
 const POOL_STEP_BYTES: usize = 2 << 20;
 /// Each gives the whole amount. Connections are small, long-lived and scattered among a busy node's other memory, and
@@ -30,6 +33,7 @@ pub(super) const PLAIN_BYTES: usize = 4 << 10;
 pub(super) const TLS_BYTES: usize = 12 << 10;
 
 pub(super) struct Sockets {
+    memory: Memory,
     limit_bytes: usize,
     /// Of those that have not been told to close.
     bytes: AtomicUsize,
@@ -62,6 +66,7 @@ pub(super) struct SocketMeter {
 impl Sockets {
     pub fn new(memory: &Memory) -> Arc<Self> {
         Arc::new(Self {
+            memory: memory.clone(),
             limit_bytes: memory.budget() / BUDGET_PARTS,
             bytes: AtomicUsize::new(0),
             open: Mutex::default(),
@@ -99,15 +104,22 @@ impl Sockets {
         }
     }
 
-    /// Goes some way below the limit, so that the list is not sorted for every new connection.
+    fn must_close_some(&self) -> bool {
+        let bytes = self.bytes.load(Relaxed);
+        bytes > self.limit_bytes
+            || (bytes > self.limit_bytes / GUARANTEED_PARTS && self.memory.is_short_of(0))
+    }
+
+    /// Closes a sixteenth of them, so that the list is not sorted for every new connection.
     fn close_quietest(&self) {
         let open = self.open.lock();
-        if self.bytes.load(Relaxed) <= self.limit_bytes {
+        if !self.must_close_some() {
             return;
         }
+        let kept_bytes = self.bytes.load(Relaxed).min(self.limit_bytes) / 16 * 15;
         let mut sockets: Vec<Arc<Socket>> = open.iter().filter_map(Weak::upgrade).collect();
         sockets.sort_by_cached_key(|socket| socket.state.lock().moved_at);
-        let is_over = |_: &&Arc<Socket>| self.bytes.load(Relaxed) > self.limit_bytes / 16 * 15;
+        let is_over = |_: &&Arc<Socket>| self.bytes.load(Relaxed) > kept_bytes;
         sockets.iter().take_while(is_over).for_each(|socket| socket.close());
         tracing::warn!(open = sockets.len(), "closing the quietest connections of peers, for want of memory");
     }
@@ -124,7 +136,7 @@ impl Socket {
         // The addition wraps around, which makes it a subtraction if the charge has shrunk.
         self.all.bytes.fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
         drop(state);
-        if self.all.bytes.load(Relaxed) > self.all.limit_bytes {
+        if self.all.must_close_some() {
             self.all.close_quietest();
         }
         self.all.update_reservations();
@@ -228,5 +240,14 @@ mod tests {
         assert_eq!(used(), [12 << 20; 2]);
         open.truncate(100);
         assert_eq!(used(), [0; 2]);
+    }
+
+    #[tokio::test]
+    async fn on_a_node_that_is_short_of_memory_they_keep_only_their_guaranteed_part() {
+        let memory = Memory::new(128 << 20);
+        let (sockets, others) = (Sockets::new(&memory), memory.unpooled());
+        others.set(memory.budget());
+        let _open: Vec<_> = (0..1024).map(|_| sockets.add(TLS_BYTES)).collect();
+        assert!((3 << 20..=4 << 20).contains(&sockets.bytes.load(Relaxed)));
     }
 }

@@ -55,7 +55,7 @@ impl Network {
             names: Names::default(),
             sockets: Sockets::new(memory),
         };
-        let network = Self::new(config.node, &config.cluster, config.memory_bytes, tasks, tcp.clone());
+        let network = Self::new(config.node, &config.cluster, memory, tasks, tcp.clone());
         network.set_address(config.node, &address.to_string());
         let strangers = Strangers::new(config.memory_bytes);
         control.spawn(network.clone().accept_from(listener, tcp, strangers)).detach();

@@ -98,11 +98,12 @@ impl World {
             machines.clock += START_GAP_MICROS;
             machines.clock
         };
+        let memory = Memory::new(memory_bytes);
         let env = Env {
             node,
-            net: self.0.switch.plug_in(node, memory_bytes, &tasks),
+            net: self.0.switch.plug_in(node, &memory, &tasks),
             disk: self.disk(node).mount(&tasks),
-            memory: Memory::new(memory_bytes),
+            memory,
             cpu: Cpu::simulated(),
             tasks,
             random: self.0.random.fork(),

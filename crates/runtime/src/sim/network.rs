@@ -19,7 +19,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::World;
 use crate::network::{Dialer, Stream, TrafficClass};
-use crate::{Network, Random, Tasks};
+use crate::{Memory, Network, Random, Tasks};
 
 /// A writer waits once this much is on its way.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -71,9 +71,8 @@ impl Switch {
         })))
     }
 
-    pub fn plug_in(&self, node: NodeId, budget_bytes: usize, tasks: &Tasks) -> Network {
-        let network =
-            Network::new(node, World::CLUSTER, budget_bytes, tasks, Port { switch: self.clone(), node });
+    pub fn plug_in(&self, node: NodeId, memory: &Memory, tasks: &Tasks) -> Network {
+        let network = Network::new(node, World::CLUSTER, memory, tasks, Port { switch: self.clone(), node });
         self.0.lock().listeners.insert(node, network.clone());
         network
     }
