@@ -1,4 +1,4 @@
-//! Everything that changes a store's folder: flushes, adopted bulk loads, and finished merges.
+//! Everything that changes a store's folder: flushes, commits that find no memory, adopted bulk loads, and finished merges.
 //!
 //! Each writes and syncs new runs, then replaces the manifest, and only then tells readers and removes what
 //! is no longer listed. A failure at any point leaves the store as it was.
@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result};
+use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result, ShardChanges, TermRef};
 use hexad_runtime::{Pool, Reservation};
 use parking_lot::Mutex;
 
@@ -16,7 +16,7 @@ use crate::compaction::{MERGE_MEMORY_BYTES, merge_next};
 use crate::entry::Entry;
 use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
 use crate::manifest::Manifest;
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, sorted_entries};
 use crate::run::{Run, RunFilter, Runs, run_name};
 use crate::store::ShardStore;
 
@@ -47,8 +47,8 @@ struct Change {
     listed: Vec<(u64, Commit)>,
     added: Vec<NewRun>,
     adopted_at: Commit,
-    /// A graph that the adoption replaces.
-    cleared_graph: Option<Id>,
+    /// What the commit `durable` clears, unless it has been applied already.
+    clears: Vec<GraphTarget>,
 }
 
 impl ShardStore {
@@ -131,7 +131,7 @@ impl ShardStore {
             listed,
             added,
             adopted_at: 0,
-            cleared_graph: None,
+            clears: Vec::new(),
         };
         let result = result.and_then(|()| self.publish(change));
         self.state.lock().flushing = 0;
@@ -146,32 +146,73 @@ impl ShardStore {
         mut finish: impl FnMut(u64, W, Option<RunFilter>) -> Result<()>,
     ) -> Result<()> {
         for order in Order::ALL {
-            let mut inputs: Vec<&[Entry]> =
-                memtables.iter().map(|memtable| &*memtable.indexes[order as usize]).collect();
-            if inputs.iter().any(|entries| !entries.is_empty()) {
-                let (number, sink) = create()?;
-                let (mut writer, mut merged) = (RunWriter::new(sink, order), Vec::new());
-                let entries = inputs.iter().map(|entries| entries.len()).sum();
-                let mut filter = RunFilter::new(order, [entries; 3], &self.cache);
-                while merge_next(&mut inputs, &mut merged)? {
-                    if let Some(RunFilter { filter, .. }) = &mut filter {
-                        filter.add(order, &merged);
-                    }
-                    merged.iter().try_for_each(|entry| writer.push_entry(*entry))?;
-                }
-                finish(number, writer.finish()?, filter)?;
+            let inputs = memtables.iter().map(|memtable| &*memtable.indexes[order as usize]).collect();
+            self.write_index(order, inputs, &create, &mut finish)?;
+        }
+        write_dictionary(
+            memtables.iter().flat_map(|memtable| memtable.terms.iter()).collect(),
+            create,
+            finish,
+        )
+    }
+
+    /// Merges sorted `inputs` into one run, unless they are all empty.
+    fn write_index<W: Write>(
+        &self,
+        order: Order,
+        mut inputs: Vec<&[Entry]>,
+        create: impl FnOnce() -> Result<(u64, W)>,
+        finish: impl FnOnce(u64, W, Option<RunFilter>) -> Result<()>,
+    ) -> Result<()> {
+        let entries = inputs.iter().map(|entries| entries.len()).sum();
+        if entries == 0 {
+            return Ok(());
+        }
+        let (number, sink) = create()?;
+        let (mut writer, mut merged) = (RunWriter::new(sink, order), Vec::new());
+        let mut filter = RunFilter::new(order, [entries; 3], &self.cache);
+        while merge_next(&mut inputs, &mut merged)? {
+            if let Some(RunFilter { filter, .. }) = &mut filter {
+                filter.add(order, &merged);
             }
+            merged.iter().try_for_each(|entry| writer.push_entry(*entry))?;
         }
-        let mut terms: Vec<_> = memtables.iter().flat_map(|memtable| memtable.terms.iter()).collect();
-        terms.sort_by_key(|(id, _)| term_key(*id));
-        terms.dedup_by_key(|(id, _)| *id);
-        if !terms.is_empty() {
-            let (number, sink) = create()?;
-            let mut writer = DictionaryWriter::new(sink);
-            terms.into_iter().try_for_each(|(id, term)| writer.push(id, term))?;
-            finish(number, writer.finish()?, None)?;
+        finish(number, writer.finish()?, filter)
+    }
+
+    /// Applies a commit without a memtable, by writing it as runs. It is sorted for one ordering at a time, which takes
+    /// at most a third of the memory, and only one shard does so at a time. The caller holds `applying`.
+    pub(crate) fn write_through(&self, commit: Commit, changes: &ShardChanges) -> Result<()> {
+        // Everything older must be in the folder before these runs are.
+        let layers = self.layers();
+        let has_older = !layers.memtables.is_empty() || !layers.unlisted.is_empty();
+        drop(layers);
+        if has_older {
+            self.flush()?;
         }
-        Ok(())
+        let (_flushing, _turn) = (self.flushing.lock(), CROWDED_FLUSH.lock());
+        let mut charge = self.charge_merge();
+        charge.force_grow(Memtable::bytes_for(changes) / 3);
+        let mut added = Vec::new();
+        let mut finish =
+            |number, sink: Sink, filter| sink.finish().map(|()| added.push(NewRun { number, filter }));
+        let result = Order::ALL.into_iter().try_for_each(|order| {
+            let entries = sorted_entries(commit, changes, order);
+            self.write_index(order, vec![&entries], || self.create_run(), &mut finish)
+        });
+        let terms = changes.term_ids.iter().copied().zip(changes.terms.iter());
+        result
+            .and_then(|()| write_dictionary(terms.collect(), || self.create_run(), finish))
+            .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)))?;
+        self.publish(Change {
+            durable: commit,
+            horizon: 0,
+            replaced: Vec::new(),
+            listed: Vec::new(),
+            added,
+            adopted_at: 0,
+            clears: changes.clears.clone(),
+        })
     }
 
     /// Applies a bulk load's commit: links its synced run and dictionary files in, durably. Does nothing if
@@ -200,7 +241,7 @@ impl ShardStore {
             listed: Vec::new(),
             added,
             adopted_at: commit,
-            cleared_graph,
+            clears: cleared_graph.map(GraphTarget::One).into_iter().collect(),
         })
     }
 
@@ -212,7 +253,7 @@ impl ShardStore {
             listed: Vec::new(),
             added: vec![output],
             adopted_at: 0,
-            cleared_graph: None,
+            clears: Vec::new(),
         })
     }
 
@@ -238,7 +279,7 @@ impl ShardStore {
         });
         let durable = on_disk.manifest.durable.max(change.durable);
         let mut clears = self.layers().clears.clone();
-        clears.add(change.adopted_at, change.cleared_graph.map(GraphTarget::One).as_slice());
+        clears.add(change.durable, &change.clears);
         let clears = clears.filtered(|commit, target| {
             commit <= durable && runs.indexes.iter().flatten().any(|run| run.is_touched_by(commit, target))
         });
@@ -281,4 +322,21 @@ impl ShardStore {
         self.remove_runs(unused);
         Ok(())
     }
+}
+
+/// Writes `terms` as one run, unless there are none.
+fn write_dictionary<W: Write>(
+    mut terms: Vec<(Id, TermRef<'_>)>,
+    create: impl FnOnce() -> Result<(u64, W)>,
+    finish: impl FnOnce(u64, W, Option<RunFilter>) -> Result<()>,
+) -> Result<()> {
+    if terms.is_empty() {
+        return Ok(());
+    }
+    terms.sort_by_key(|(id, _)| term_key(*id));
+    terms.dedup_by_key(|(id, _)| *id);
+    let (number, sink) = create()?;
+    let mut writer = DictionaryWriter::new(sink);
+    terms.into_iter().try_for_each(|(id, term)| writer.push(id, term))?;
+    finish(number, writer.finish()?, None)
 }

@@ -44,21 +44,11 @@ impl Memtable {
     pub fn new(commit: Commit, changes: &ShardChanges, charge: Reservation) -> Self {
         let mut indexes: [Vec<Entry>; 6] = Default::default();
         for side in Side::BOTH {
-            let changed = || {
-                let deletes = changes.deletes.iter().map(|change| (change, false));
-                let inserts = changes.inserts.iter().map(|change| (change, true));
-                deletes.chain(inserts).filter(|((of, _), _)| *of == side)
-            };
             let (sorted_order, derived_orders) = match side {
                 Side::Subject => (Order::Spo, [Order::Sop, Order::Pso]),
                 Side::Object => (Order::Ops, [Order::Osp, Order::Pos]),
             };
-            let mut sorted = Vec::with_capacity(changed().count());
-            sorted.extend(changed().map(|(&(_, quad), is_insert)| {
-                Entry::new(sorted_order.key(quad).map(|id| id.0), commit, is_insert)
-            }));
-            sorted.sort_unstable_by(Entry::order);
-            sorted.dedup_by_key(|entry| entry.columns);
+            let sorted = sorted_entries(commit, changes, sorted_order);
             // Each of the other two orderings swaps two neighbouring columns, which leaves far less to sort.
             let swapped = |column: usize| {
                 let mut entries = sorted.clone();
@@ -110,6 +100,23 @@ impl Memtable {
             charge,
         })
     }
+}
+
+/// What a commit adds to one ordering.
+pub(crate) fn sorted_entries(commit: Commit, changes: &ShardChanges, order: Order) -> Vec<Entry> {
+    let changed = || {
+        let deletes = changes.deletes.iter().map(|change| (change, false));
+        let inserts = changes.inserts.iter().map(|change| (change, true));
+        deletes.chain(inserts).filter(|((side, _), _)| *side == order.side())
+    };
+    let mut sorted = Vec::with_capacity(changed().count());
+    sorted.extend(
+        changed()
+            .map(|(&(_, quad), is_insert)| Entry::new(order.key(quad).map(|id| id.0), commit, is_insert)),
+    );
+    sorted.sort_unstable_by(Entry::order);
+    sorted.dedup_by_key(|entry| entry.columns);
+    sorted
 }
 
 /// Merges two sorted slices. An item of `older` goes first only if `is_before` says so.

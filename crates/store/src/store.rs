@@ -24,11 +24,8 @@ const MEMTABLE_SIZE_RATIO: usize = 4;
 const FLUSH_BYTES: usize = 16 << 20;
 /// Clears take memory, and only a flush finds those that hide nothing.
 const FLUSH_CLEARS: usize = 1000;
-/// A commit that takes the memory for memtables beyond this part of its limit is flushed at once.
-const OVERDRAWN_PERCENT: usize = 125;
-
-/// Held by the one shard of the process that is applying and flushing such a commit.
-static LARGE_OVERDRAFT: Mutex<()> = Mutex::new(());
+/// Shards that have flushed all that they have may together overdraw the memory for memtables by one part in this many.
+const OVERDRAFT_PARTS: usize = 4;
 
 /// What a snapshot reads. It is replaced, never changed.
 #[derive(Clone, Default)]
@@ -239,7 +236,8 @@ impl ShardStore {
     }
 
     /// Makes a commit visible, or does nothing if it is applied already. If memory for memtables has run out, it
-    /// flushes first. After an error nothing has changed, and the call can be repeated.
+    /// flushes first, and if that frees too little it writes the commit as runs. After an error nothing has changed, and
+    /// the call can be repeated.
     pub fn apply(&self, commit: Commit, changes: &ShardChanges) -> Result<()> {
         let _applying = self.applying.lock();
         if commit <= self.applied() || changes.is_empty() {
@@ -248,20 +246,15 @@ impl ShardStore {
         }
         self.check_terms(changes)?;
         let (mut charge, bytes) = (self.memory.empty(Pool::Memtable), Memtable::bytes_for(changes));
-        let mut overdraft = None;
         if !charge.try_grow(bytes) {
-            // Waiting for other shards or for old snapshots to let go could take for ever. Instead each shard
-            // may overdraw the pool by one commit.
             if !self.layers().memtables.is_empty() {
                 self.flush()?;
             }
-            // With many shards that adds up, as when they all replay large commits. They then take turns.
-            if self.memory.used(Pool::Memtable) + bytes
-                > self.memory.limit(Pool::Memtable) / 100 * OVERDRAWN_PERCENT
-            {
-                overdraft = Some(LARGE_OVERDRAFT.lock());
+            // Waiting for other shards or for old snapshots to let go could take for ever. But a memtable cannot simply
+            // be made and flushed either: a snapshot that is taken meanwhile keeps it for as long as its query runs.
+            if !charge.try_overdraw(bytes, self.memory.limit(Pool::Memtable) / OVERDRAFT_PARTS) {
+                return self.write_through(commit, changes);
             }
-            charge.force_grow(bytes);
         }
         let memtable = Arc::new(Memtable::new(commit, changes, charge));
         let arranging = self.arranging.lock();
@@ -273,11 +266,6 @@ impl ShardStore {
             state.applied = state.applied.max(commit);
         });
         drop(arranging);
-        if overdraft.is_some()
-            && let Err(error) = self.flush()
-        {
-            tracing::warn!(%error, "a commit stays in memory until the next flush");
-        }
         self.merge_memtables();
         Ok(())
     }

@@ -19,6 +19,8 @@ pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
 const REST_PER_STEP: u32 = 5;
 /// A step that takes longer has waited for the disk or for a core, which earns it no rest.
 const STEP_TIME_MAX: Duration = Duration::from_millis(50);
+/// How soon a merge that found no memory is tried again.
+const MERGE_RETRY_GAP: Duration = Duration::from_millis(50);
 /// The horizon moves in steps of this part of the longest query's time.
 const HORIZON_STEPS: u32 = 16;
 /// The rest between two scrubs of a store is the flush interval times this.
@@ -93,19 +95,22 @@ async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardSt
     }
 }
 
-/// Merges give way to queries, until there are so many runs that queries gain more from having them merged.
+/// Merges give way to queries, until there are so many runs that queries gain more from having them merged, or
+/// other shards may be waiting for their memory.
 async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
     while store.needs_compaction() {
         let turn = shared.compactions.acquire().await;
         let (start, stepping) = (Instant::now(), store.clone());
         let step = move || stepping.compact_step();
-        if store.is_compaction_urgent() {
-            shared.env.tasks.blocking(step).await?;
+        let has_stepped = if store.is_compaction_urgent() {
+            shared.env.tasks.blocking(step).await?
         } else {
-            shared.env.tasks.blocking_in_background(step).await?;
-        }
+            shared.env.tasks.blocking_in_background(step).await?
+        };
         drop(turn);
-        if !store.is_compaction_overdue() {
+        if !has_stepped {
+            sleep(MERGE_RETRY_GAP).await;
+        } else if !store.is_compaction_overdue() && store.has_room_to_merge() {
             sleep(start.elapsed().min(STEP_TIME_MAX) * REST_PER_STEP).await;
         }
     }

@@ -28,6 +28,8 @@ pub(crate) const MERGE_WIDTH_MAX: usize = 16;
 pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
 /// A step takes some milliseconds.
 const STEP_ENTRIES: usize = 256 << 10;
+/// While a node has no memory for another unfinished merge, those of up to this size are made in one step.
+const SMALL_MERGE_BYTES: u64 = 1 << 20;
 /// Merging is behind once later runs have grown to this part of what made a merge due.
 const OVERDUE_PERCENT: u64 = 150;
 /// Runs are rewritten, whatever their sizes, once one in this many entries is cleared or a tombstone.
@@ -56,6 +58,16 @@ pub(crate) struct Plan {
 enum Merge {
     Index(Box<IndexMerge>),
     Dictionary(Box<DictionaryMerge>),
+}
+
+impl Merge {
+    /// True once it is done.
+    fn step(&mut self) -> Result<bool> {
+        match self {
+            Self::Index(merge) => merge.step(STEP_ENTRIES),
+            Self::Dictionary(merge) => merge.step(STEP_ENTRIES / 8),
+        }
+    }
 }
 
 pub(crate) struct Job {
@@ -197,27 +209,35 @@ impl ShardStore {
         lists(&layers).map(|(_, files)| later(files)).max().unwrap_or(0).saturating_sub(USUAL_RUNS_MAX)
     }
 
-    /// Does some milliseconds of the most urgent merge. False if there was nothing to do. An error abandons
-    /// that merge and loses nothing.
+    /// Whether the node has memory for one more unfinished merge, besides a flush. A merge keeps its buffers between
+    /// its steps, so taking turns with the steps does not bound them. Two may be under way on any node.
+    pub fn has_room_to_merge(&self) -> bool {
+        let bytes_max = self.memory.limit(Pool::Background).max(3 * MERGE_MEMORY_BYTES);
+        self.memory.used(Pool::Background) + 2 * MERGE_MEMORY_BYTES <= bytes_max
+    }
+
+    /// Does some milliseconds of the most urgent merge. False if there was nothing to do, or no memory to begin it. An
+    /// error abandons that merge and loses nothing.
     pub fn compact_step(&self) -> Result<bool> {
         let mut jobs = self.jobs.lock();
         let (layers, horizon) = self.layers_and_horizon();
         let busy: Vec<u64> = jobs.iter().flat_map(|job| job.inputs.iter().copied()).collect();
+        let (has_room, mut must_finish) = (self.has_room_to_merge(), false);
         // Only a much smaller merge interrupts one, which bounds how many are under way.
         if let Some(plan) = plan(&layers, horizon, &busy, &self.memory)
             && jobs.last().is_none_or(|job| plan.bytes < job.bytes / 8)
+            && (has_room || plan.bytes <= SMALL_MERGE_BYTES)
         {
+            must_finish = !has_room;
             jobs.push(self.start_job(plan, &layers, horizon)?);
         }
         drop(layers);
         let Some(mut job) = jobs.pop() else { return Ok(false) };
-        let is_done = match &mut job.merge {
-            Merge::Index(merge) => merge.step(STEP_ENTRIES)?,
-            Merge::Dictionary(merge) => merge.step(STEP_ENTRIES / 8)?,
-        };
-        if !is_done {
-            jobs.push(job);
-            return Ok(true);
+        while !job.merge.step()? {
+            if !must_finish {
+                jobs.push(job);
+                return Ok(true);
+            }
         }
         let filter = match job.merge {
             Merge::Index(merge) => merge.finish()?,

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use hexad_model::{Commit, GraphTarget, Id, Order, Quad, ShardChanges, ShardId, Side, Term, TermParts};
-use hexad_runtime::Env;
 use hexad_runtime::sim::{self, World};
+use hexad_runtime::{Env, Pool};
 use hexad_store::{Cache, DamagedStore, ShardStore, Snapshot, Unreadable};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -353,6 +353,35 @@ fn loads_that_are_adopted_in_memory_are_exact_through_crashes_merges_and_splits(
                 history.step();
                 if step % 3 == 0 {
                     history.commit(true).unwrap();
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn commits_that_find_no_memory_are_exact_through_crashes_and_no_snapshot_keeps_them_in_memory() {
+    for seed in sim::seeds(4000..4012) {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let mut history = History { adopts_in_memory: seed % 2 == 0, ..History::new(world, seed) };
+            for _ in 0..STEPS / 2 {
+                history.step();
+                let mut hoard = history.env.memory.empty(Pool::Memtable);
+                hoard.force_grow(2 * history.env.memory.limit(Pool::Memtable));
+                // The process may end at any of the calls that write the commit.
+                history.world.disk(1).stop_process_after(history.random.random_range(0..200));
+                let applied = history.store.applied();
+                let outcome = history.commit(false);
+                assert_eq!(history.store.applied() > applied, outcome.is_ok(), "{outcome:?}");
+                assert!(outcome.is_err() || history.store.stats().memtable_bytes == 0);
+                let at = history.store.applied();
+                if outcome.is_ok() && history.random.random() {
+                    history.world.disk(1).stop_process_after(u64::MAX);
+                    history.check(&history.store.snapshot(at).unwrap(), &history.state(at));
+                } else {
+                    history.restart();
+                    assert!(history.store.applied() >= at || outcome.is_err());
                 }
             }
         });

@@ -320,3 +320,24 @@ fn many_entries_of_one_hash_are_merged_and_looked_up_in_linear_time() {
         }
     });
 }
+
+#[test]
+fn the_unfinished_merges_of_many_shards_stay_within_their_pool_and_all_end() {
+    sim::run(0, async |world| {
+        let env = world.start_with_memory(1, 128 << 20);
+        let fill = |number| {
+            let store =
+                ShardStore::open(&env, &format!("shard-{number}"), WHOLE, &Cache::new(&env.memory)).unwrap();
+            for commit in 1..=2 {
+                store.apply(commit, &numbered_commit(commit, 70_000)).unwrap();
+                store.flush().unwrap();
+            }
+            store
+        };
+        let stores: Vec<_> = (0..6).map(fill).collect();
+        while stores.iter().any(ShardStore::needs_compaction) {
+            assert!(stores.iter().filter(|store| store.compact_step().unwrap()).count() > 0);
+            assert!(env.memory.used(Pool::Background) <= env.memory.limit(Pool::Background));
+        }
+    });
+}
