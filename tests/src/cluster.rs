@@ -263,6 +263,13 @@ impl Cluster {
         kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 
+    /// What the budget bounds, as it is now: `RssAnon` and `RssShmem`.
+    pub fn resident_mib(&self, id: NodeId) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid(id).unwrap())).unwrap();
+        let lines = status.lines().filter(|line| line.starts_with("RssAnon") || line.starts_with("RssShmem"));
+        lines.map(|line| line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()).sum::<u64>() >> 10
+    }
+
     fn signal(&self, id: NodeId, signal: Signal) {
         let pid = self.pid(id).and_then(Pid::from_raw).unwrap_or_else(|| panic!("node {id} is not running"));
         kill_process(pid, signal).unwrap();

@@ -9,6 +9,9 @@ use crate::storage::FILTER_BITS_PER_KEY;
 /// An entry holds a quad up to three times, and an encoded id may take ten bytes.
 const ENTRY_BYTES_PER_RECORD_BYTE: usize = 4;
 
+/// That is a quarter of a megabyte on the smallest node.
+const BUDGET_PARTS_PER_USUAL_SLICE: usize = 512;
+
 /// The default of [`LogConfig::segment_bytes`].
 pub(crate) const SEGMENT_BYTES: u64 = 8 << 20;
 
@@ -93,6 +96,11 @@ impl Limits {
     /// No record that was let in for this node's budget gives a shard a larger slice than this.
     pub fn slice_bytes(self) -> usize {
         ENTRY_BYTES_PER_RECORD_BYTE * self.pending_bytes
+    }
+
+    /// Every shard of this node may fetch a slice of this size at once. For larger ones they take turns.
+    pub fn usual_slice_bytes(self) -> usize {
+        (self.budget_bytes / BUDGET_PARTS_PER_USUAL_SLICE).min(self.slice_bytes())
     }
 
     /// Refuses a commit of `bytes` that the smallest member could not hold. `advice` says what to do instead.

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use hexad_tests::{Cluster, wait_until};
 
-use crate::{assert_within_budget, pieces};
+use crate::{assert_within_budget, peak_mib_during, pieces};
 
 /// The longest term that there can be.
 const TERM_BYTES_MAX: usize = 2_560 << 10;
@@ -185,4 +185,37 @@ fn drops_count_once_for_each_shard_in_the_overlay_of_an_update() {
     let update = drops(30_000) + "INSERT { ?s <urn:q> 1 } WHERE { GRAPH ?g { ?s ?p ?o } }";
     assert_eq!(cluster.update(1, &update).status, 422);
     assert!(cluster.peak_mib(1) < 256, "{} MiB", cluster.peak_mib(1));
+}
+
+/// Node 3, with 64 shards, misses the `updates` and returns. Gives the number of triples that it then finds.
+fn catch_up_within_budget(updates: impl Iterator<Item = String>) -> String {
+    let cluster = Cluster::builder().flag("--shards=64").memory("128MiB").start();
+    cluster.kill(3);
+    for update in updates {
+        wait_until("the update is taken", || cluster.update(1, &update).is_ok());
+    }
+    let peak_mib = std::thread::scope(|scope| {
+        let starting = scope.spawn(|| cluster.up());
+        wait_until("the node runs", || cluster.pid(3).is_some());
+        peak_mib_during(&cluster, &[1, 2, 3], || starting.join().unwrap())
+    });
+    println!("a node took {peak_mib} MiB");
+    assert!(peak_mib < 128);
+    cluster.select(3, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }").concat().concat()
+}
+
+/// Each shard fetches a quarter of a megabyte of the log at a time, which is eight times as much once it is decoded.
+#[test]
+fn a_node_with_many_shards_catches_up_with_large_commits_within_its_budget() {
+    let (predicates, objects) = (pieces(220, |n| format!("<urn:p{n}>")), pieces(220, |n| n.to_string()));
+    let pairs = format!("VALUES ?p {{ {predicates} }} VALUES ?o {{ {objects} }}");
+    let update = |n| format!("INSERT {{ <urn:s{n}> ?p ?o }} WHERE {{ {pairs} }}");
+    assert_eq!(catch_up_within_budget((0..40).map(update)), "1936000");
+}
+
+/// Each commit is nearly all for one shard, so each shard meets another one.
+#[test]
+fn a_node_with_many_shards_catches_up_with_long_terms_within_its_budget() {
+    let update = |n| format!("INSERT DATA {{ <urn:s> <urn:p> \"{n}{}\" }}", "x".repeat(1_200_000));
+    assert_eq!(catch_up_within_budget((0..100).map(update)), "100");
 }

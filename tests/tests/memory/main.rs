@@ -2,10 +2,13 @@
 
 mod answers;
 mod commits;
+mod connections;
 mod datasets;
 mod large_nodes;
 mod nesting;
 mod stages;
+
+use std::time::Duration;
 
 use hexad_tests::Cluster;
 
@@ -17,6 +20,19 @@ fn small_node() -> Cluster {
 #[track_caller]
 fn assert_within_budget(cluster: &Cluster, node: u32) {
     assert!(cluster.peak_mib(node) < 128, "node {node} took {} MiB", cluster.peak_mib(node));
+}
+
+/// Runs `work`, and gives the most that any of the `nodes` held meanwhile. Unlike [`Cluster::peak_mib`], that leaves out
+/// the program's own pages.
+fn peak_mib_during(cluster: &Cluster, nodes: &[u32], work: impl FnOnce() + Send) -> u64 {
+    std::thread::scope(|scope| {
+        let (working, mut peak_mib) = (scope.spawn(work), 0);
+        while !working.is_finished() {
+            peak_mib = nodes.iter().map(|&node| cluster.resident_mib(node)).fold(peak_mib, u64::max);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        peak_mib
+    })
 }
 
 /// Loads N-Triples or Turtle.

@@ -29,7 +29,7 @@ use self::read::Reader;
 use self::standing::Reporter;
 use crate::ClearRoom;
 use crate::config::{Limits, LogConfig};
-use crate::feed::{self, Feed, Relays};
+use crate::feed::{self, Feed, Relays, TickRoom};
 use crate::incarnation::Incarnations;
 use crate::record::{IdempotencyKey, KeyState, Outcome, ReadPoint, Record};
 use crate::voter::messages::{News, Pin, ReportDurable};
@@ -76,6 +76,7 @@ pub(crate) struct Shared {
     /// Whether this node is about to stop, and so should not lead.
     pub is_resigning: AtomicBool,
     pub relays: Relays,
+    pub tick_room: TickRoom,
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
     /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit.
@@ -96,6 +97,7 @@ impl Log {
             layouts: Layouts::open(&env, &config.founding).await?,
             incarnations: Incarnations::open(&env).await?,
             limits: Limits::of(&env.memory),
+            tick_room: TickRoom::new(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
             is_folder_new: AtomicBool::new(config.is_folder_new),
             reporter: Reporter::default(),

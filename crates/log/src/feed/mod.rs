@@ -20,8 +20,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Commit, History, RaftTerms, ShardId};
-use hexad_runtime::{Message, TrafficClass};
+use hexad_runtime::{Memory, Message, Pool, TrafficClass, Unpooled};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::relay::Relays;
 pub(crate) use self::source::serve;
@@ -35,6 +36,30 @@ use crate::voter::messages::News;
 pub(crate) const HOLD: Duration = Duration::from_secs(3);
 /// About the most that one answer holds.
 const BATCH_BYTES: usize = 256 << 10;
+
+/// An entry of five bytes takes forty once it is decoded.
+const DECODED_BYTES_PER_BYTE: usize = 8;
+/// A batch of at most this size is decoded without waiting for [`TickRoom`].
+const SMALL_BATCH_BYTES: usize = 8 << 10;
+
+/// The memory for the large ticks of all of a node's feeds. Each could be megabytes, so with many shards they take turns.
+pub(crate) struct TickRoom {
+    kibibytes: Arc<Semaphore>,
+    kibibytes_max: usize,
+}
+
+impl TickRoom {
+    pub fn new(memory: &Memory) -> Self {
+        let kibibytes_max = (memory.limit(Pool::Memtable) / 2) >> 10;
+        Self { kibibytes: Arc::new(Semaphore::new(kibibytes_max)), kibibytes_max }
+    }
+
+    /// A tick that is larger than the whole room has it to itself.
+    async fn wait_for(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let kibibytes = (bytes >> 10).min(self.kibibytes_max) as u32;
+        self.kibibytes.clone().acquire_many_owned(kibibytes).await.expect("the semaphore is never closed")
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Fetch {
@@ -91,18 +116,33 @@ pub struct Feed {
     range: ShardId,
     after: Commit,
     upstream: Upstream,
+    /// For the last tick, if that was large.
+    room: Option<(OwnedSemaphorePermit, Unpooled)>,
 }
 
 impl Feed {
     pub(crate) fn new(shared: Arc<Shared>, range: ShardId, after: Commit) -> Self {
-        Self { upstream: Upstream::of_replica(range), shared, range, after }
+        Self { upstream: Upstream::of_replica(range), shared, range, after, room: None }
+    }
+
+    /// Whether the last tick holds memory that the node's other feeds may be waiting for. It does until the next is
+    /// asked for, so a caller that cannot use it soon should drop both it and the feed.
+    pub fn holds_room(&self) -> bool {
+        self.room.is_some()
     }
 
     /// Waits for as long as it takes. With nothing to deliver, it gives an empty tick at first and then every
     /// few seconds. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Tick, Trimmed> {
+        self.room = None;
         loop {
-            let batch = self.upstream.fetch(&self.shared, self.after).await?;
+            let (batch, permit) = match self.upstream.fetch_usual(&self.shared, self.after).await? {
+                Some(batch) => (batch, None),
+                None => {
+                    let whole_room = self.shared.tick_room.wait_for(usize::MAX).await;
+                    (self.upstream.fetch(&self.shared, self.after).await?, Some(whole_room))
+                }
+            };
             if self.shared.learn_or_halt(&History::new(&batch.terms, batch.through)).is_err() {
                 return std::future::pending().await;
             }
@@ -112,6 +152,18 @@ impl Feed {
             let needs_hubs = batch.slices.iter().any(|slice| !self.range.covers(slice.shard));
             let version = if needs_hubs { batch.news.layout_version } else { layout_version };
             let Ok(layout) = self.shared.layouts.at_least(version).await else { continue };
+            let batch_bytes: usize = batch.slices.iter().map(|slice| slice.event.len()).sum();
+            if batch_bytes > SMALL_BATCH_BYTES {
+                let (counted, tick_bytes) =
+                    (self.shared.env.memory.unpooled(), batch_bytes * DECODED_BYTES_PER_BYTE);
+                counted.set(batch_bytes);
+                let permit = match permit {
+                    Some(permit) => permit,
+                    None => self.shared.tick_room.wait_for(tick_bytes).await,
+                };
+                counted.set(tick_bytes);
+                self.room = Some((permit, counted));
+            }
             let events = match narrow::events_for(self.range, &batch.slices, &layout.hubs) {
                 Ok(events) => events.ok_or(Trimmed)?,
                 Err(error) => {

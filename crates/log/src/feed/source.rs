@@ -36,7 +36,7 @@ pub(crate) fn serve(shared: &Arc<Shared>) {
     });
 }
 
-async fn answer(shared: &Shared, readers: &Semaphore, fetch: Fetch) -> Result<FetchReply> {
+async fn answer(shared: &Shared, readers: &Arc<Semaphore>, fetch: Fetch) -> Result<FetchReply> {
     let mut voter = shared.voter()?;
     if !voter.view.borrow().is_voting {
         return Err(shared.unreachable("its copy of the commit log is catching up"));
@@ -77,11 +77,12 @@ async fn answer(shared: &Shared, readers: &Semaphore, fetch: Fetch) -> Result<Fe
         let first = batch.through + 1;
         let cached = voter.store.cached(first, last, BATCH_BYTES);
         let is_from_disk = cached.is_none();
-        let entries = match cached {
-            Some(entries) => Some(entries),
+        let (entries, _reading) = match cached {
+            Some(entries) => (Some(entries), None),
             None => {
-                let (_reading, store) = (readers.acquire().await, voter.store.clone());
-                shared.env.tasks.blocking(move || store.read(first, last)).await?
+                // The permit goes with the read, which runs to its end even if the caller has turned to another source.
+                let (reading, store) = (readers.clone().acquire_owned().await.ok(), voter.store.clone());
+                shared.env.tasks.blocking(move || store.read(first, last).map(|read| (read, reading))).await?
             }
         };
         let Some(entries) = entries else { return Ok(FetchReply::Gone) };

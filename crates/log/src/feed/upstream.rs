@@ -40,6 +40,9 @@ struct Source {
     group: Option<ShardId>,
 }
 
+/// The first commit whose slice is larger than the caller would take.
+struct TooLarge(Commit);
+
 pub(super) struct Upstream {
     range: ShardId,
     is_relay: bool,
@@ -71,10 +74,39 @@ impl Upstream {
 
     /// The next batch after `after`, from whichever source has it first.
     pub async fn fetch(&mut self, shared: &Arc<Shared>, after: Commit) -> Result<Batch, Trimmed> {
+        match self.fetch_within(shared, after, shared.limits.slice_bytes()).await? {
+            Ok(batch) => Ok(batch),
+            // Its replicas then ask a voter themselves.
+            Err(_) if self.is_relay => Err(Trimmed),
+            Err(TooLarge(commit)) => {
+                shared.env.halt(hexad_model::Error::OverBudget(format!(
+                    "this node has yet to apply commit {commit}, which is too large for its memory. Start it with \
+                     the memory that it had before, and lower that once it has been ready for `flush_interval`"
+                )));
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// As [`Upstream::fetch`], but `None` if the batch has a slice that not every shard could hold at once.
+    pub async fn fetch_usual(
+        &mut self,
+        shared: &Arc<Shared>,
+        after: Commit,
+    ) -> Result<Option<Batch>, Trimmed> {
+        Ok(self.fetch_within(shared, after, shared.limits.usual_slice_bytes()).await?.ok())
+    }
+
+    async fn fetch_within(
+        &mut self,
+        shared: &Arc<Shared>,
+        after: Commit,
+        slice_bytes_max: usize,
+    ) -> Result<Result<Batch, TooLarge>, Trimmed> {
         loop {
-            if let Some(batch) = self.race(shared, after).await? {
-                self.is_current = batch.is_current();
-                return Ok(batch);
+            if let Some(fetched) = self.race(shared, after, slice_bytes_max).await? {
+                self.is_current = fetched.as_ref().map_or(self.is_current, Batch::is_current);
+                return Ok(fetched);
             }
             self.is_current = false;
             sleep(shared.retry_pause()).await;
@@ -82,9 +114,13 @@ impl Upstream {
     }
 
     /// Asks each source at most once. `None` if none of them had anything to say.
-    async fn race(&mut self, shared: &Arc<Shared>, after: Commit) -> Result<Option<Batch>, Trimmed> {
-        let sources = self.sources(shared);
-        let (range, wait, slice_bytes_max) = (self.range, self.is_current, shared.limits.slice_bytes());
+    async fn race(
+        &mut self,
+        shared: &Arc<Shared>,
+        after: Commit,
+        slice_bytes_max: usize,
+    ) -> Result<Option<Result<Batch, TooLarge>>, Trimmed> {
+        let (sources, range, wait) = (self.sources(shared), self.range, self.is_current);
         let ask = |(rank, source): (usize, Source)| async move {
             let layout_version = shared.layouts.current().version;
             let fetch = Fetch { range, after, wait, group: source.group, layout_version, slice_bytes_max };
@@ -112,19 +148,11 @@ impl Upstream {
                         }
                         // One that is not fresh delivers, but late. The next may do better.
                         self.leave(shared, &sources[..rank + usize::from(!batch.is_fresh)], patience);
-                        return Ok(Some(batch));
+                        return Ok(Some(Ok(batch)));
                     }
                 }
                 Some((rank, Ok(FetchReply::Gone))) => is_gone |= sources[rank].group.is_none(),
-                // Its replicas then ask a voter themselves.
-                Some((_, Ok(FetchReply::TooLarge(_)))) if self.is_relay => return Err(Trimmed),
-                Some((_, Ok(FetchReply::TooLarge(commit)))) => {
-                    shared.env.halt(hexad_model::Error::OverBudget(format!(
-                        "this node has yet to apply commit {commit}, which is too large for its memory. Start it with \
-                         the memory that it had before, and lower that once it has been ready for `flush_interval`"
-                    )));
-                    return std::future::pending().await;
-                }
+                Some((_, Ok(FetchReply::TooLarge(commit)))) => return Ok(Some(Err(TooLarge(commit)))),
                 Some((_, Err(_))) => {}
                 None => self.late = Some((Instant::now(), doublings + 1)),
             }

@@ -19,7 +19,7 @@ const INLINE_ENTRIES_MAX: usize = 256;
 const BACKLOG_RUNS_MAX: usize = 72;
 
 /// A failure names its commit.
-type Applied = Result<(), (Commit, Error)>;
+type Applied<T = ()> = Result<T, (Commit, Error)>;
 
 /// Ends only if the feed cannot be applied, with the least commit that a copy must hold to get past that.
 pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
@@ -32,31 +32,38 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
     let is_done = |role| matches!(role, Role::Retired { at, .. } if at <= store.applied());
     loop {
         replica.rest_until(|role| !is_done(role)).await;
-        let mut feed = shared.log.follow(shard, store.applied());
+        let (mut feed, mut delayed) = (shared.log.follow(shard, store.applied()), None);
         while !is_done(replica.role()) {
-            let tick = match feed.next().await {
-                Ok(tick) => tick,
-                Err(Trimmed) => return store.applied() + 1,
+            let tick = match delayed.take() {
+                Some(tick) => tick,
+                None => match feed.next().await {
+                    Ok(tick) => Arc::new(tick),
+                    Err(Trimmed) => return store.applied() + 1,
+                },
             };
-            while !tick.events.is_empty()
-                && (store.flush_backlog() > BACKLOG_RUNS_MAX || must_forget_clears(shared, replica, &tick))
-            {
-                replica.note_progress(false);
-                replica.compaction_wanted.notify_one();
-                sleep(DISK_RETRY_GAP).await;
-            }
-            let is_current = tick.is_current;
-            replica.changed_at.fetch_max(tick.events.last().map_or(0, |(commit, _)| *commit), Relaxed);
-            if let Err((commit, error)) = apply_patiently(shared, replica, store, Arc::new(tick)).await {
-                tracing::warn!(%shard, commit, %error, "cannot apply a commit");
-                if let Error::UnknownFormat(_) = error {
-                    shared.env.halt(error);
+            match try_apply(shared, replica, store, &tick).await {
+                Ok(true) => {
+                    replica.note_progress(tick.is_current);
+                    if store.needs_flush() {
+                        replica.flush_wanted.notify_one();
+                    }
                 }
-                return commit;
-            }
-            replica.note_progress(is_current);
-            if store.needs_flush() {
-                replica.flush_wanted.notify_one();
+                Ok(false) => {
+                    // A large tick is fetched again, since other shards may be waiting for its memory.
+                    delayed = Some(tick).filter(|_| !feed.holds_room());
+                    if delayed.is_none() {
+                        feed = shared.log.follow(shard, store.applied());
+                    }
+                    replica.note_progress(false);
+                    sleep(DISK_RETRY_GAP).await;
+                }
+                Err((commit, error)) => {
+                    tracing::warn!(%shard, commit, %error, "cannot apply a commit");
+                    if let Error::UnknownFormat(_) = error {
+                        shared.env.halt(error);
+                    }
+                    return commit;
+                }
             }
         }
         replica.note_stranded();
@@ -75,35 +82,40 @@ fn must_forget_clears(shared: &Shared, replica: &Replica, tick: &Tick) -> bool {
         && tick.events.iter().any(|(_, event)| has_clears(event))
 }
 
-/// With a full disk and no memory left for memtables, a replica falls behind rather than outgrow its budget.
-async fn apply_patiently(
+/// False if the tick, or the rest of it, has to wait. With a full disk and no memory left for memtables, a replica falls
+/// behind rather than outgrow its budget.
+async fn try_apply(
     shared: &Shared,
     replica: &Replica,
     store: &Arc<ShardStore>,
-    tick: Arc<Tick>,
-) -> Applied {
+    tick: &Arc<Tick>,
+) -> Applied<bool> {
+    if !tick.events.is_empty()
+        && (store.flush_backlog() > BACKLOG_RUNS_MAX || must_forget_clears(shared, replica, tick))
+    {
+        replica.compaction_wanted.notify_one();
+        return Ok(false);
+    }
+    replica.changed_at.fetch_max(tick.events.last().map_or(0, |(commit, _)| *commit), Relaxed);
     let memory = &shared.env.memory;
     // A store that finds no memory flushes, which must not happen on this thread.
     let has_room = || memory.used(Pool::Memtable) < memory.limit(Pool::Memtable) / 4 * 3;
-    loop {
-        let applied = if tick.events.is_empty() || is_small(&tick) && has_room() {
-            apply_tick(store, &tick)
-        } else {
-            let (store, tick) = (store.clone(), tick.clone());
-            shared.env.tasks.blocking(move || apply_tick(&store, &tick)).await
-        };
-        let is_adoption = |at| {
-            tick.events
-                .iter()
-                .any(|(commit, event)| *commit == at && !matches!(event, ShardEvent::Changes(_)))
-        };
-        match applied {
-            Err((commit, error @ Error::Disk(_))) if !is_adoption(commit) => replica.note_disk(Some(&error)),
-            applied => return applied,
+    let applied = if tick.events.is_empty() || is_small(tick) && has_room() {
+        apply_tick(store, tick)
+    } else {
+        let (store, tick) = (store.clone(), tick.clone());
+        shared.env.tasks.blocking(move || apply_tick(&store, &tick)).await
+    };
+    let is_adoption = |at| {
+        tick.events.iter().any(|(commit, event)| *commit == at && !matches!(event, ShardEvent::Changes(_)))
+    };
+    match applied {
+        Err((commit, error @ Error::Disk(_))) if !is_adoption(commit) => {
+            replica.note_disk(Some(&error));
+            replica.flush_wanted.notify_one();
+            Ok(false)
         }
-        replica.note_progress(false);
-        replica.flush_wanted.notify_one();
-        sleep(DISK_RETRY_GAP).await;
+        applied => applied.map(|()| true),
     }
 }
 
