@@ -14,3 +14,5 @@ Status: fixed
 
 **Attempts to break it.** Beside floods of queries on one core, no update was refused, but some `PUT`s and `POST`s at `/store` still were. A write there first asks whether its graph exists, and that was an ordinary query, in the
 queue of its client's other queries. It now waits as a `WHERE` clause does (graph_store: `a_write_is_not_refused_for_want_of_a_core`, which fails without that).
+
+The fix had also gone too far: a query with `stream=true` was taken for part of an update, and so was never refused. That is mended (overload: `streamed_queries_are_refused_like_any_others`).

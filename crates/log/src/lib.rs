@@ -36,6 +36,7 @@ mod state;
 mod storage;
 mod voter;
 
+pub use client::outage::is_unanswered;
 pub use client::standing::{Standing, StoreProgress};
 pub use client::{Log, LogStatus, learn_from_entries, saved_history, saved_layout};
 pub use config::LogConfig;

@@ -16,6 +16,7 @@
 mod config;
 mod hand_over;
 mod hubs;
+mod late_log;
 pub mod load;
 mod lowering;
 mod membership;

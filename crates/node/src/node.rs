@@ -84,7 +84,8 @@ impl Node {
         let this = node.clone();
         node.peers.report_health(move || {
             let lag = this.replicas().lag().max(this.env.disk.query_stall().unwrap_or_default());
-            Health { is_ready: this.is_fit_to_serve(), lag }
+            let is_ready = this.is_fit_to_serve();
+            Health { is_ready, is_outrun: !is_ready && this.is_only_outrun(), lag }
         });
         tasks.spawn(check_disk(node.env.clone())).detach();
         tasks.spawn(watch_for_sick_disk(node.env.clone())).detach();

@@ -165,6 +165,17 @@ impl Node {
             && self.holds_current(&layout, &replicas, |_, it| it.serving)
     }
 
+    /// Whether it would be fit to serve, but for replicas that the writers have left behind.
+    pub(crate) fn is_only_outrun(&self) -> bool {
+        let (layout, replicas, disk) = (self.log().layout(), self.replicas().statuses(), &self.env().disk);
+        self.log().status().is_in_touch
+            && disk.sickness().is_none()
+            && disk.query_stall().is_none()
+            && self.holds_current(&layout, &replicas, |shard, it| {
+                it.serving && !self.replicas().is_outrun(shard.id)
+            })
+    }
+
     /// Whether this node's replicas are current, of those that `count`.
     fn holds_current(
         &self,

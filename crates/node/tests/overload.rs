@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Error, NodeId, Result};
-use hexad_node::UpdateRequest;
+use hexad_model::{AnswerRows, Error, NodeId, Result};
 use hexad_node::testing::{TestCluster, try_count_rows};
+use hexad_node::{AnswerSink, Explain, QueryRequest, UpdateRequest};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
 
@@ -150,5 +150,39 @@ fn updates_that_outrun_the_cores_are_slowed_and_not_refused() {
         let outcomes = join_all((0..rate * SECONDS).map(update)).await;
         let refusals: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
         assert!(refusals.is_empty(), "{} were refused: {}", refusals.len(), refusals[0]);
+    });
+}
+
+#[test]
+fn streamed_queries_are_refused_like_any_others() {
+    struct Discard;
+    impl AnswerSink for Discard {
+        async fn rows(&mut self, _: AnswerRows) -> Result<()> {
+            Ok(())
+        }
+    }
+    sim::run(4, async |world| {
+        let cluster = loaded(&world).await;
+        let stream = async |number: u32| {
+            sleep(SECOND * number / 500).await;
+            let node = cluster.node(number % NODES + 1);
+            let text = "SELECT ?d { <x:0> <x:p> ?a . ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d }";
+            let request = QueryRequest {
+                id: number.into(),
+                query: hexad_sparql::parse_query(text, None)?.into(),
+                union_default_graph: false,
+                deadline: Instant::now() + 120 * SECOND,
+                explain: Explain::No,
+                restartable: false,
+                client: "test".into(),
+                at: Some(node.log().read_commit().await?),
+                overlay: None,
+                held_bytes: 0,
+            };
+            node.query(request, || Ok(Discard)).await.map(drop)
+        };
+        (1..=NODES).for_each(|node| world.set_slowness(node, 10 * SLOWNESS));
+        let mut refusals = join_all((0..600).map(stream)).await.into_iter().filter_map(Result::err);
+        assert!(refusals.any(|error| error.to_string().contains("for a core")));
     });
 }

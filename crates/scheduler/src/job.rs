@@ -139,6 +139,17 @@ impl Job {
         }
     }
 
+    /// For calls that take about `cost` in all, and of which the job makes one lot at a time. If the job is long,
+    /// they rank as a new query of that cost would. Otherwise each lot would wait behind all other long work.
+    pub fn priority_by_own_size(&self, cost: Duration) -> Priority {
+        let inherited = self.priority();
+        if !inherited.is_long {
+            return inherited;
+        }
+        let class = Class { level: level_of(cost).min(inherited.class.level), ..inherited.class };
+        Priority { class, is_long: false, age_ms: 0, waited_ms: 0, ..inherited }
+    }
+
     /// A job may overrun its expected level by one before it is moved down. Otherwise a large part of each
     /// class's work would end up in the next class, where admission would not see it.
     pub fn class(&self) -> Class {

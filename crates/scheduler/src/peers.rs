@@ -7,21 +7,26 @@
 //!
 //! A peer that is down or slow is pinged again whenever somebody asks about it, so an idle node sends nothing.
 //! What is learnt here only orders the choice of replicas. It never decides an answer.
+//!
+//! A late ping is reason enough to go round a peer. It takes more to tell a client that a shard is out of reach:
+//! see [`Peers::is_lost`].
 
 use std::future::ready;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use hexad_model::{NodeId, Placement, Shard};
-use hexad_runtime::{Env, Message, TrafficClass};
+use hexad_runtime::{Env, Message, RpcError, TrafficClass};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::tuning::{
-    ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
-    TIMEOUTS_PER_LAG,
+    LATENESS_HALF_LIFE, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, QUEUE_DELAY_MAX, ROUNDS_PER_TIMEOUT,
+    SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN, TIMEOUTS_PER_LAG,
+    UNAVAILABLE_AFTER,
 };
 use crate::{Class, Scheduler};
 
@@ -33,6 +38,8 @@ struct Ping;
 pub struct Health {
     /// Whether the replicas that the node is meant to serve are current.
     pub is_ready: bool,
+    /// It is not ready, but only because commits come faster than it can apply them.
+    pub is_outrun: bool,
     /// How long one of them has been keeping readers waiting, for a commit or for the disk. A node whose feed is cut may be unable
     /// to call anybody, so this is how its callers hear of that.
     pub lag: Duration,
@@ -40,7 +47,7 @@ pub struct Health {
 
 impl Health {
     /// The health of a node that has nothing to report.
-    pub const GOOD: Self = Self { is_ready: true, lag: Duration::ZERO };
+    pub const GOOD: Self = Self { is_ready: true, is_outrun: false, lag: Duration::ZERO };
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -84,6 +91,9 @@ struct State {
     peers: FxHashMap<NodeId, Peer>,
     /// The longest round trip of a recent ping to any peer, and when it was measured.
     slowest_ping: Option<(Duration, Instant)>,
+    /// The longest that some peer has lately taken over each of two pings in a row, and when. A peer that wakes
+    /// from a freeze is late only once, so this tells of machines that are short of cores.
+    lateness: Option<(Duration, Instant)>,
 }
 
 #[derive(Default)]
@@ -98,12 +108,33 @@ struct Peer {
     blamed_at: Option<Instant>,
     /// A moving average.
     round_trip: Duration,
+    /// That of the last ping that was answered.
+    last_round_trip: Duration,
+    /// When the first ping was sent since the last answer that showed it [fit](Peer::was_fit).
+    unconfirmed_since: Option<Instant>,
+    /// Whether the last ping could not even be sent, and that was plain at once.
+    refuses_connections: bool,
+}
+
+fn faded(sample: Option<(Duration, Instant)>, half_life: Duration) -> Duration {
+    let Some((value, at)) = sample else { return Duration::ZERO };
+    value.mul_f64(0.5f64.powf(at.elapsed().div_duration_f64(half_life)))
 }
 
 impl State {
     fn slowest_ping(&self) -> Duration {
-        let Some((round_trip, at)) = self.slowest_ping else { return Duration::ZERO };
-        round_trip.mul_f64(0.5f64.powf(at.elapsed().div_duration_f64(SLOW_PING_HALF_LIFE)))
+        faded(self.slowest_ping, SLOW_PING_HALF_LIFE)
+    }
+
+    fn lateness(&self) -> Duration {
+        faded(self.lateness, LATENESS_HALF_LIFE)
+    }
+
+    fn is_lost(&self, node: NodeId) -> bool {
+        let limit = (self.lateness() * LOST_AFTER_LATE_PINGS).clamp(UNAVAILABLE_AFTER, LOST_AFTER_MAX);
+        self.peers.get(&node).is_some_and(|peer| {
+            peer.refuses_connections || peer.unconfirmed_since.is_some_and(|since| since.elapsed() >= limit)
+        })
     }
 
     fn timeout(&self) -> Duration {
@@ -123,6 +154,11 @@ impl Peer {
             .map(|pong| pong.health.lag)
             .filter(|&lag| lag >= TIMEOUT_MIN * TIMEOUTS_PER_LAG)
             .unwrap_or_default()
+    }
+
+    /// Whether the last ping was answered, and showed nothing worse than too much work.
+    fn was_fit(&self) -> bool {
+        self.pong.as_ref().is_some_and(|pong| pong.health.is_ready || pong.health.is_outrun)
     }
 
     fn fails_pings(&self, timeout: Duration) -> bool {
@@ -223,6 +259,60 @@ impl Peers {
         state.peers.get(&node).is_some_and(|peer| peer.fails_pings(state.timeout()))
     }
 
+    /// Whether `node` refuses connections, or has been silent or unfit for longer than a lack of cores would explain.
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.0.state.lock().is_lost(node)
+    }
+
+    /// Whether `node` is alive, and there is so much work that it may well fail a call for that reason alone.
+    pub fn is_late(&self, node: NodeId) -> bool {
+        let state = self.0.state.lock();
+        let peer = state.peers.get(&node).filter(|peer| peer.was_fit() && !state.is_lost(node));
+        peer.and_then(|peer| peer.pong.as_ref()).is_some_and(|pong| {
+            // Long queries may queue on a node that has cores to spare for all else.
+            let is_backed_up = |&(class, delay): &(Class, Duration)| {
+                class != Class::background(class.client) && delay >= QUEUE_DELAY_MAX
+            };
+            pong.health.is_outrun || state.lateness() >= TIMEOUT_MIN || pong.delays.iter().any(is_backed_up)
+        })
+    }
+
+    /// Whether pings keep coming late, because this machine or others are short of cores.
+    pub fn is_crowded(&self) -> bool {
+        self.0.state.lock().lateness() >= TIMEOUT_MIN
+    }
+
+    /// Asks `nodes` now, and says whether `count` of them answer at all before the transport gives up.
+    pub async fn are_alive(&self, count: usize, nodes: &[NodeId]) -> bool {
+        let mut pings: FuturesUnordered<_> =
+            nodes.iter().map(|&node| self.0.env.net.call(node, Ping)).collect();
+        let mut answers = 0;
+        while answers < count && answers + pings.len() >= count {
+            answers += usize::from(matches!(pings.next().await, Some(Ok(_))));
+        }
+        answers >= count
+    }
+
+    /// Pings `nodes` until one of them turns out to be fit, or all of them [lost](Peers::is_lost).
+    pub async fn are_all_lost(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().for_each(|&node| self.check(node));
+        let began = Instant::now();
+        loop {
+            // Also before the first look, since this node may have been the one that did not run.
+            sleep(self.timeout() / ROUNDS_PER_TIMEOUT).await;
+            let has_shown_itself_fit = |node: &NodeId| {
+                self.0.state.lock().peers[node].unconfirmed_since.is_none_or(|since| since > began)
+            };
+            if nodes.iter().any(has_shown_itself_fit) {
+                return false;
+            }
+            if nodes.iter().all(|&node| self.is_lost(node)) {
+                return true;
+            }
+            nodes.iter().for_each(|&node| self.check(node));
+        }
+    }
+
     /// Asks `node` now, and waits at most `limit` for it to say that its replicas are current.
     pub async fn is_ready(&self, node: NodeId, limit: Duration) -> bool {
         matches!(timeout(limit, self.0.env.net.call(node, Ping)).await, Ok(Ok(pong)) if pong.health.is_ready)
@@ -293,19 +383,27 @@ impl Peers {
     fn ping_unless_recent(&self, node: NodeId, peer: &mut Peer, timeout: Duration) {
         if peer.pinged_at.is_none() && peer.ping_ended_at.is_none_or(|at| at.elapsed() >= timeout) {
             peer.pinged_at = Some(Instant::now());
+            peer.unconfirmed_since = peer.unconfirmed_since.or(peer.pinged_at);
             self.0.env.tasks.spawn(self.clone().ping(node)).detach();
         }
     }
 
     /// It waits until the transport gives the connection up, so there is never more than one ping to a peer.
     async fn ping(self, node: NodeId) {
-        let pong = self.0.env.net.call(node, Ping).await.ok();
+        let outcome = self.0.env.net.try_call(node, Ping).await;
         let mut state = self.0.state.lock();
         let peer = state.peers.entry(node).or_default();
         let (round_trip, now) = (peer.silence(), Instant::now());
+        peer.refuses_connections = matches!(outcome, Err(RpcError::NotSent(_))) && round_trip <= TIMEOUT_MAX;
+        let pong = outcome.ok();
+        let lateness =
+            pong.as_ref().map(|_| round_trip.min(std::mem::replace(&mut peer.last_round_trip, round_trip)));
         // A longer wait tells of a fault, and nothing about how quick a healthy peer is.
         let is_sample = pong.is_some() && round_trip <= TIMEOUT_MAX;
         (peer.pinged_at, peer.ping_ended_at, peer.pong) = (None, Some(now), pong);
+        if peer.was_fit() {
+            peer.unconfirmed_since = None;
+        }
         // A node can answer pings and still fail queries, as one does that cannot dial out.
         peer.blamed_at.take_if(|at| at.elapsed() >= TIMEOUT_MAX);
         if is_sample {
@@ -313,6 +411,9 @@ impl Peers {
             if round_trip > state.slowest_ping() {
                 state.slowest_ping = Some((round_trip, now));
             }
+        }
+        if let Some(lateness) = lateness.filter(|&lateness| lateness > state.lateness()) {
+            state.lateness = Some((lateness, now));
         }
     }
 }
@@ -342,6 +443,25 @@ mod tests {
             world.resume(2);
             sleep(TIMEOUT_MIN).await;
             assert!(!peers.is_down(2));
+        });
+    }
+
+    #[test]
+    fn a_peer_is_given_up_later_while_pings_are_late_but_not_because_one_was_frozen() {
+        sim::run(1, async |world| {
+            let (peers, _other) = (start(&world, 1), start(&world, 2));
+            let is_lost_within = async |freeze: Duration| {
+                world.pause(2);
+                let is_lost = timeout(freeze, peers.are_all_lost(&[2])).await == Ok(true);
+                world.resume(2);
+                sleep(TIMEOUT_MAX + TIMEOUT_MIN).await;
+                is_lost
+            };
+            let (long, short) = (UNAVAILABLE_AFTER * 5 / 4, UNAVAILABLE_AFTER / 2);
+            assert!(!is_lost_within(short).await);
+            assert!(is_lost_within(long).await);
+            assert!(!is_lost_within(long).await, "it has been late twice in a row");
+            assert!(is_lost_within(2 * LOST_AFTER_MAX).await);
         });
     }
 

@@ -384,6 +384,30 @@ mod tests {
     }
 
     #[test]
+    fn a_long_jobs_small_call_does_not_wait_for_older_long_jobs() {
+        sim::run(0, async |world| {
+            let scheduler = scheduler(&world);
+            let long_job = || Some(job("a", Duration::ZERO)).inspect(|job| job.expect_long(1)).unwrap();
+            let run = async |job: Job, cost: Duration| {
+                let (own, job, began) = (scheduler.clone(), Arc::new(job), Instant::now());
+                let work = |job: Arc<Job>| async move {
+                    while job.service() < cost {
+                        own.checkpoint(&job, 1_000).await.unwrap();
+                    }
+                };
+                scheduler.run_movable(job.clone(), Box::pin(work(job))).await;
+                began.elapsed()
+            };
+            let call = async {
+                sleep(5 * MILLISECOND).await;
+                run(Job::for_call(long_job().priority_by_own_size(MILLISECOND)), MILLISECOND).await
+            };
+            let (_, took) = tokio::join!(run(long_job(), LONG_QUERY), call);
+            assert!(took < 10 * MILLISECOND, "{took:?}");
+        });
+    }
+
+    #[test]
     fn a_job_stops_at_its_deadline() {
         sim::run(0, async |world| {
             let job = job("a", Duration::ZERO);

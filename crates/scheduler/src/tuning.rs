@@ -59,3 +59,14 @@ pub const ATTEMPTS_AT_ONCE_MAX: usize = 4;
 /// How long a request goes on trying a shard all of whose replicas fail, before the client is told. A node that
 /// restarts, or a shard that moves, is usually back by then.
 pub const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
+
+/// Where pings keep coming late, a silent peer counts as lost only after this many times their delay. On a machine
+/// that is short of cores, the worst delay is several times the usual one.
+pub const LOST_AFTER_LATE_PINGS: u32 = 8;
+
+/// However late pings have been, a peer that is silent for this long is lost. By then the transport has given up
+/// two connections to it.
+pub const LOST_AFTER_MAX: Duration = Duration::from_secs(8);
+
+/// Late pings are also rare ones, so what they say of the machines has to last for a few of them.
+pub const LATENESS_HALF_LIFE: Duration = Duration::from_secs(4);

@@ -137,7 +137,8 @@ async fn confirmed_layout(server: &Server, head: &Parts, arrived: Instant) -> Re
     let late = |_| {
         Error::Timeout("the commit log did not confirm in time who may do this; nothing was changed".into())
     };
-    Ok(timeout_at(deadline, server.confirmed_layout()).await.map_err(late)??)
+    let layout = timeout_at(deadline, server.confirmed_layout()).await.map_err(late)?;
+    Ok(server.node.unless_log_is_late(layout, deadline).await?)
 }
 
 /// Admits an administrator to a node that has no commit log yet, and so knows only the token in its file.

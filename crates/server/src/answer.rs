@@ -150,8 +150,7 @@ impl Question {
 
     /// The status line waits for the first chunk, so a query that fails early still gets its proper status.
     async fn streamed(mut self, server: &Arc<Server>) -> Result<Response, Problem> {
-        let read_point = tokio::time::timeout_at(self.job.deadline, server.node.log().read_commit()).await;
-        let read_point = read_point.map_err(|_| Error::Timeout("waiting for the commit log".into()))??;
+        let read_point = server.node.read_commit(self.job.deadline).await?;
         let (format, commit, hang_up) = (self.format, read_point.commit, self.hang_up.clone());
         let mut gzip = self.may_gzip.then(Gzip::new);
         self.request.at = Some(read_point);

@@ -272,7 +272,7 @@ impl Operation<'_> {
         let (client, at) = match self.job.kind {
             Kind::Query => (self.job.client.clone(), None),
             Kind::Update => {
-                (writer_name(&self.job.client), Some(self.server.node.log().read_commit().await?))
+                (writer_name(&self.job.client), Some(self.server.node.read_commit(self.job.deadline).await?))
             }
         };
         let request = QueryRequest {

@@ -207,7 +207,8 @@ impl Clears {
         commit < cleared_at
     }
 
-    fn cleared_at(&self, graph: Id) -> Commit {
+    /// The last commit that cleared `graph`, or zero.
+    pub fn cleared_at(&self, graph: Id) -> Commit {
         let with_all_named = if graph == Id::DEFAULT_GRAPH { 0 } else { self.named };
         let own = self.segments.iter().rev().find_map(|(segment, at)| segment.cleared_at(graph, *at));
         own.unwrap_or(0).max(with_all_named)

@@ -52,7 +52,9 @@ pub(crate) fn estimate_between(
         total.entries += layer.entries;
         total.distinct_next += layer.distinct_next.max(1).min(layer.entries);
     };
-    for run in view.runs().index(order).iter().filter(|run| run.filter().is_none_or(may_have)) {
+    for run in
+        view.runs().index(order).iter().filter(|run| view.needs(run) && run.filter().is_none_or(may_have))
+    {
         add(in_run(run, prefix_len, bounds.as_ref())?);
     }
     for memtable in view.memtables().filter(|memtable| may_have(&memtable.filters[order as usize])) {
@@ -93,7 +95,8 @@ pub(crate) fn split_points(
     parts: usize,
 ) -> Result<Vec<Id>> {
     let ranks = |run| Ok((run, rank(run, &bounds.start)?.entries..rank(run, &bounds.end)?.entries));
-    let in_runs = view.runs().index(order).iter().map(|run| ranks(&**run)).collect::<Result<Vec<_>>>()?;
+    let runs = view.runs().index(order).iter().filter(|run| view.needs(run));
+    let in_runs = runs.map(|run| ranks(&**run)).collect::<Result<Vec<_>>>()?;
     let mut points = Vec::new();
     if let Some((run, ranks)) = in_runs.into_iter().max_by_key(|(_, ranks)| ranks.end - ranks.start) {
         for part in 1..parts as u64 {

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use hexad_model::{Commit, Id, Order, Quad, Result, ShardChanges, ShardId, TermList};
+use hexad_model::{Commit, GraphTarget, Id, Order, Quad, Result, ShardChanges, ShardId, TermList};
 use hexad_runtime::{Memory, Pool};
 
 use crate::clears::{CLEAR_BYTES_MAX, Clears};
 use crate::entry::Key;
 use crate::memtable::Memtable;
-use crate::run::Runs;
+use crate::run::{IndexRun, Runs};
 use crate::scan::Request;
 use crate::store::Layers;
 use crate::{Estimate, Matches, Scan};
@@ -28,6 +28,8 @@ pub(crate) struct View {
     /// Each counts as one more commit after `at`.
     pub overlays: Vec<Arc<Memtable>>,
     pub clears: Clears,
+    /// The only graph that the reader cares about, if it has said so.
+    pub graph: Option<Id>,
     pub memory: Memory,
 }
 
@@ -35,6 +37,16 @@ impl View {
     #[inline]
     pub fn runs(&self) -> &Runs {
         &self.layers.runs
+    }
+
+    /// False if `run` has nothing that the reader cares about.
+    #[inline]
+    pub fn needs(&self, run: &IndexRun) -> bool {
+        self.graph.is_none_or(|graph| {
+            // A clear that hides a run's tombstones also hides all that they would.
+            run.summary.entries_in(GraphTarget::One(graph)) != Some(0)
+                && run.summary.last_commit >= self.clears.cleared_at(graph)
+        })
     }
 
     #[inline]
@@ -107,6 +119,13 @@ impl Snapshot {
             layers: self.0.layers.clone(),
             ..View::clone(&other.0)
         }))
+    }
+
+    /// This snapshot for a reader that keeps only the quads of `graph`. Its scans and estimates leave out the runs
+    /// that have none. What they give of other graphs is meaningless: it may be incomplete, or long deleted.
+    #[must_use]
+    pub fn for_graph(&self, graph: Id) -> Self {
+        Self(Arc::new(View { graph: Some(graph), ..View::clone(&self.0) }))
     }
 
     /// The quads whose first `prefix_len` columns in `order` are one of `keys`. The keys are sorted and

@@ -316,6 +316,7 @@ impl ShardStore {
         }
         let (clears, memory) = (layers.clears.up_to(at), self.memory.clone());
         Ok(Snapshot(Arc::new(View {
+            graph: None,
             shard: self.shard,
             at,
             applied,

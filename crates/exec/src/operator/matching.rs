@@ -60,9 +60,19 @@ impl Match {
             .collect()
     }
 
+    /// No index begins with the graph. So a long scan of one graph would read all the others too, but for this.
+    pub fn snapshot(&self, context: &Context) -> Snapshot {
+        match self.graphs {
+            // No graph has the greatest id.
+            Graphs::Only(graph) if self.may_be_long => context.snapshot().for_graph(graph.unwrap_or(Id::MAX)),
+            _ => context.snapshot().clone(),
+        }
+    }
+
     /// About how many entries it reads, if it has no bound variable.
     pub fn entries(&self, context: &Context) -> Result<u64> {
-        Ok(estimate(context.snapshot(), self.order, &self.constant_prefix(), self.within.as_deref())?.entries)
+        Ok(estimate(&self.snapshot(context), self.order, &self.constant_prefix(), self.within.as_deref())?
+            .entries)
     }
 
     /// The variables that it binds, each with its column in the index.
@@ -115,6 +125,7 @@ pub(super) fn join_index<'a>(
 ) -> Rows<'a> {
     Box::pin(try_stream! {
         let (mut matches, mut semijoin) = (Matches::default(), Semijoin::default());
+        let snapshot = pattern.snapshot(context);
         let only_counts = pattern.free().all(|(_, var)| pattern.dropped.contains(&var))
             && !matches!(pattern.graph, Some(Place::Bound(_)));
         while let Some(batch) = input.try_next().await? {
@@ -130,9 +141,9 @@ pub(super) fn join_index<'a>(
             let mut counts = vec![0; if only_counts { keys.len() } else { 0 }];
             let mut range = batch.columns.is_empty().then(Progress::default);
             let mut scans = match &pattern.within {
-                None => vec![context.snapshot().scan(pattern.order, pattern.prefix_len(), keys)],
+                None => vec![snapshot.scan(pattern.order, pattern.prefix_len(), keys)],
                 Some(ranges) => {
-                    let scan = |range: &ops::Range<Id>| context.snapshot().scan_range(pattern.order, &keys[0][..pattern.prefix_len()], range.clone());
+                    let scan = |range: &ops::Range<Id>| snapshot.scan_range(pattern.order, &keys[0][..pattern.prefix_len()], range.clone());
                     ranges.iter().rev().map(scan).collect()
                 }
             };

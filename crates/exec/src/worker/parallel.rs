@@ -127,7 +127,7 @@ fn idle_cores(context: &Context) -> usize {
 /// The same scan as about so many `parts`, in the order of the index.
 fn key_ranges(context: &Context, scan: &Match, parts: usize) -> Result<Vec<Match>> {
     let mut bounds = vec![Id(0)];
-    bounds.extend(context.snapshot().split_points(scan.order, &scan.constant_prefix(), parts)?);
+    bounds.extend(scan.snapshot(context).split_points(scan.order, &scan.constant_prefix(), parts)?);
     bounds.push(Id::MAX);
     let whole = [Id(0)..Id::MAX];
     let part = |bounds: &[Id]| {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_model::{AnswerRows, Commit, Error, Id, Inline, Result, TermList, TermRef};
@@ -24,6 +25,8 @@ const REQUEST_TERMS: f64 = 8_192.0;
 const REQUESTS_PER_SHARD_MAX: usize = 8;
 /// Requests take turns by this many buckets, so that few blocks of the dictionary are read for two of them.
 const REQUEST_BUCKETS: usize = 64;
+/// About what it costs a shard to find the text of one term among many.
+const COST_PER_TERM: Duration = Duration::from_nanos(500);
 const NO_TERM: u32 = AnswerRows::UNBOUND;
 
 /// The terms of some columns, for a range of rows. Inline and unbound ids have none.
@@ -136,10 +139,16 @@ impl Context {
         }
 
         let total: usize = wanted.iter().map(Vec::len).sum();
+        // The entry node fetches the text of an answer batch after batch, and so would wait its turn again for each.
+        // A shard's task is one of many, and their fetches are much of a long query's work.
+        let priority = match self.snapshot {
+            None => self.job.priority_by_own_size(COST_PER_TERM * total as u32),
+            Some(_) => self.job.priority(),
+        };
         let ask = |(shard, ids): (ShardIndex, &mut Vec<Id>)| {
             let max_bytes = (max_bytes / total).saturating_mul(ids.len()).max(FETCH_BYTES_MIN.min(max_bytes));
             let ids = Batch::blank(ids.len()).bind([(0, std::mem::take(ids))]);
-            (shard, TermsOf { target: self.target(shard), ids, max_bytes })
+            (shard, TermsOf { target: self.header.target(shard, priority), ids, max_bytes })
         };
         let mut calls = Vec::new();
         for of_turn in wanted.chunks_mut(shards) {

@@ -10,6 +10,7 @@ use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::RpcError::{Failed, NotSent};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::outage;
 use super::{Shared, detour};
 use crate::record::{IdempotencyKey, KeyState, Outcome, Record};
 use crate::state::Key;
@@ -40,7 +41,7 @@ pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -
         )),
         Ok(result) => result,
         Err(_) if delivery.is_astray || delivery.is_in_flight => Err(unknown()),
-        Err(_) => Err(Error::Unavailable("the commit log could not be reached in time".into())),
+        Err(_) => Err(Error::Unavailable(outage::NOT_REACHED.into())),
     }
 }
 

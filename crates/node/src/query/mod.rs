@@ -44,11 +44,17 @@ pub struct QueryRequest {
     /// False if the sink passes rows on at once. A failure after its first rows is then final.
     pub restartable: bool,
     pub client: String,
-    /// The snapshot to read, if it is part of an update. Any other query reads the latest.
+    /// The snapshot to read, if it is part of an update or is streamed. Any other query reads the latest.
     pub at: Option<ReadPoint>,
     pub overlay: Option<Arc<SharedOverlay>>,
     /// How much of this node's query memory the request holds already, for its text and syntax tree.
     pub held_bytes: usize,
+}
+
+impl QueryRequest {
+    fn is_part_of_update(&self) -> bool {
+        self.at.is_some() && self.restartable
+    }
 }
 
 pub struct Answer<S> {
@@ -180,10 +186,11 @@ impl Node {
         let route = router.choose(&layout.placement)?;
         let backlog = route.backlog.max(scheduler.total_delay(estimate.main_class));
         // Writers are slowed, not dropped: an update's query waits in the queues, within the update's own timeout.
-        if request.at.is_none() {
-            admission
-                .admit(&estimate, backlog)
-                .map_err(|refusal| router.explain_refusal(&layout.placement, refusal))?;
+        if !request.is_part_of_update()
+            && let Err(refusal) = admission.admit(&estimate, backlog)
+        {
+            let time_max = (deadline - Instant::now()) * 3 / 4;
+            return Err(Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await);
         }
         retry_budget.deposit();
 
@@ -256,7 +263,8 @@ impl Node {
         let leader = self.log().leader();
         let rivals = self.queries.under_way.load(Relaxed).saturating_sub(1);
         let slack = (SNAPSHOT_SLACK * (rivals / RIVALS_PER_SLACK)).min(SNAPSHOT_SLACK_MAX);
-        let point = self.log().read_commit_with_slack(slack).await?;
+        let point = self.log().read_commit_with_slack(slack).await;
+        let point = self.unless_log_is_late(point, request.deadline).await?;
         // A query that has waited out an election should not go on to wait for the node that caused it.
         if let Some(deposed) = leader.filter(|_| self.log().leader() != leader) {
             self.blame_machine_of(&self.log().layout().placement, deposed);

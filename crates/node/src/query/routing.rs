@@ -7,17 +7,27 @@
 //! Once a node has let a query down, the query leaves that node's zone altogether: the zone may be cut off, and a
 //! query cannot wait for each of its nodes in turn. Its own zone gets a second chance, since a node is seldom cut
 //! off from that.
+//!
+//! A shard is reported as unreachable only if all of its replicas are lost or broken. If one is merely late, the
+//! query is refused as overload, so that nobody looks for a dead machine.
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hexad_model::{CopyNumber, Error, NodeId, Placement, Result, Shard};
+use hexad_runtime::QUEUES_FULL;
 use hexad_scheduler::tuning::{STEERING_MARGIN, UNAVAILABLE_AFTER};
 use hexad_scheduler::{Class, Condition, Peers};
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// A node that answers its pings, and yet fails a query this often, will go on failing it. Its disk may be full.
 const UNEXPLAINED_FAILURES_MAX: usize = 4;
+/// The first failure may come before any ping has shown what is wrong with the node.
+const LATE_FAILURES_MAX: usize = 2;
+/// A refused query waits for a verdict on at most this many shards, because refusing has to stay cheap.
+const DOUBTS_AT_ONCE_MAX: usize = 8;
 
 /// One query's choice of replicas, from one attempt to the next.
 pub(super) struct Router<'a> {
@@ -36,6 +46,15 @@ struct Failure {
     first_at: Instant,
     /// How often the node failed an attempt although it was answering pings.
     unexplained: usize,
+    /// How often it failed one while it had too much work. Those are not counted as unexplained.
+    late: usize,
+}
+
+/// Why another attempt on a node would do no better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Hopeless {
+    Unreachable,
+    Overloaded,
 }
 
 /// The replicas for one attempt.
@@ -134,7 +153,12 @@ impl<'a> Router<'a> {
         let before = self.failures.iter().position(|failure| failure.node == node);
         let failure = before.map(|position| self.failures.remove(position));
         let failing_for = failure.as_ref().map(|failure| failure.first_at.elapsed());
-        self.failures.push(failure.unwrap_or(Failure { node, first_at: Instant::now(), unexplained: 0 }));
+        self.failures.push(failure.unwrap_or(Failure {
+            node,
+            first_at: Instant::now(),
+            unexplained: 0,
+            late: 0,
+        }));
         failing_for
     }
 
@@ -149,43 +173,85 @@ impl<'a> Router<'a> {
     ) -> Result<Option<Duration>> {
         let failing_for = self.note_stall(node);
         let failure = self.failures.last_mut().expect("it has just been noted");
-        failure.unexplained += usize::from(!self.peers.fails_pings(node));
+        if reason == QUEUES_FULL || self.peers.is_late(node) {
+            failure.late += 1;
+        } else if !self.peers.fails_pings(node) {
+            failure.unexplained += 1;
+        }
 
-        let is_lost = |shard: &&Shard| shard.serving().all(|replica| self.is_hopeless(replica));
-        let held = placement.shards().iter().filter(|shard| shard.serving().any(|replica| replica == node));
-        let lost: Vec<String> = held.filter(is_lost).map(|shard| shard.id.to_string()).collect();
-        if !lost.is_empty() {
-            let shards = lost.join(" or ");
+        let shards_that_are = |verdict: Hopeless| {
+            let held =
+                placement.shards().iter().filter(|shard| shard.serving().any(|replica| replica == node));
+            let hopeless = held.filter(|shard| self.verdict_on_shard(shard) == Some(verdict));
+            let ids: Vec<String> = hopeless.map(|shard| shard.id.to_string()).collect();
+            (!ids.is_empty()).then(|| ids.join(" or "))
+        };
+        if let Some(shards) = shards_that_are(Hopeless::Unreachable) {
             return Err(Error::Unavailable(format!(
                 "no replica of shard {shards} can be reached (node {node}: {reason})"
             )));
         }
-        // The entry node is the one that no choice of replicas can avoid.
-        if !replicas.contains(&node) && self.is_hopeless(node) {
-            return Err(Error::Unavailable(format!("no shard can be reached through node {node}: {reason}")));
+        if let Some(shards) = shards_that_are(Hopeless::Overloaded) {
+            return Err(Error::Overloaded(format!(
+                "no replica of shard {shards} keeps up with its work (node {node}: {reason})"
+            )));
         }
-        Ok(failing_for)
+        // The entry node is the one that no choice of replicas can avoid.
+        match self.verdict_on(node).filter(|_| !replicas.contains(&node)) {
+            Some(Hopeless::Unreachable) => {
+                Err(Error::Unavailable(format!("no shard can be reached through node {node}: {reason}")))
+            }
+            Some(Hopeless::Overloaded) => {
+                Err(Error::Overloaded(format!("node {node} does not keep up with its work: {reason}")))
+            }
+            None => Ok(failing_for),
+        }
     }
 
     /// Gives the error for a query that `refusal` turns away. If a shard is out of reach, that is the news that the
-    /// client needs, and often the cause of the overload.
-    pub fn explain_refusal(&self, placement: &Placement, refusal: Error) -> Error {
-        let is_lost = |shard: &&Shard| shard.serving().all(|node| self.peers.fails_pings(node));
-        match placement.shards().iter().find(is_lost) {
-            Some(shard) => Error::Unavailable(format!(
-                "no replica of shard {} can be reached, and the rest is {refusal}",
-                shard.id
+    /// client needs, and often the cause of the overload. But overload also makes pings late. So if all replicas of
+    /// some shard are failing theirs, this waits for up to `time_max` to see which it is.
+    pub async fn explain_refusal(&self, placement: &Placement, refusal: Error, time_max: Duration) -> Error {
+        let mut verdicts = FuturesUnordered::new();
+        for shard in placement.shards() {
+            if verdicts.len() < DOUBTS_AT_ONCE_MAX && shard.serving().all(|node| self.peers.fails_pings(node))
+            {
+                let replicas = Vec::from_iter(shard.serving());
+                verdicts.push(async move { self.peers.are_all_lost(&replicas).await.then_some(shard.id) });
+            }
+        }
+        let first_lost = async {
+            loop {
+                if let Some(shard) = verdicts.next().await? {
+                    return Some(shard);
+                }
+            }
+        };
+        match timeout(time_max, first_lost).await {
+            Ok(Some(shard)) => Error::Unavailable(format!(
+                "no replica of shard {shard} can be reached, and the rest is {refusal}"
             )),
-            None => refusal,
+            _ => refusal,
         }
     }
 
-    /// Whether `node` failed this query some time ago, and shows no sign of doing better now.
-    fn is_hopeless(&self, node: NodeId) -> bool {
-        self.failures.iter().find(|failure| failure.node == node).is_some_and(|failure| {
-            failure.first_at.elapsed() >= UNAVAILABLE_AFTER
-                && (self.peers.fails_pings(node) || failure.unexplained >= UNEXPLAINED_FAILURES_MAX)
-        })
+    /// `None` if some replica is still worth an attempt. One that is only late makes the whole shard so.
+    fn verdict_on_shard(&self, shard: &Shard) -> Option<Hopeless> {
+        shard
+            .serving()
+            .try_fold(Hopeless::Unreachable, |so_far, node| Some(so_far.max(self.verdict_on(node)?)))
+    }
+
+    /// `None` unless `node` failed this query some time ago, and shows no sign of doing better now.
+    fn verdict_on(&self, node: NodeId) -> Option<Hopeless> {
+        let failure = self.failures.iter().find(|failure| failure.node == node)?;
+        if failure.first_at.elapsed() < UNAVAILABLE_AFTER {
+            return None;
+        }
+        if self.peers.is_lost(node) || failure.unexplained >= UNEXPLAINED_FAILURES_MAX {
+            return Some(Hopeless::Unreachable);
+        }
+        (failure.late >= LATE_FAILURES_MAX).then_some(Hopeless::Overloaded)
     }
 }
 
@@ -194,8 +260,8 @@ mod tests {
     use std::collections::BTreeSet;
 
     use hexad_runtime::sim::{self, World};
-    use hexad_scheduler::Scheduler;
     use hexad_scheduler::tuning::TIMEOUT_MIN;
+    use hexad_scheduler::{Health, Scheduler};
     use tokio::time::sleep;
 
     use super::*;
@@ -208,9 +274,13 @@ mod tests {
     }
 
     fn start(world: &World, node: NodeId) -> Peers {
+        start_with(world, node, Health::GOOD)
+    }
+
+    fn start_with(world: &World, node: NodeId, health: Health) -> Peers {
         let env = world.start(node);
         let peers = Peers::start(&env, &Scheduler::new(&env));
-        peers.report_health(|| hexad_scheduler::Health::GOOD);
+        peers.report_health(move || health);
         peers
     }
 
@@ -290,6 +360,89 @@ mod tests {
             sleep(TIMEOUT_MIN).await;
             router.note_failure(&placement, &[1, 4, 7], 1, "silent").unwrap();
             assert_eq!(router.choose(&placement).unwrap().replicas[0], 2);
+        });
+    }
+
+    #[test]
+    fn a_refusal_names_a_shard_that_is_lost_and_not_one_whose_pings_are_late() {
+        let second = Duration::from_secs(1);
+        let faults = [World::pause, World::isolate, World::kill];
+        for (fault, lasts) in
+            faults.map(|fault| (fault, 60 * second)).into_iter().chain([(faults[0], second)])
+        {
+            sim::run(1, async |world| {
+                let (placement, peers) = (placement(), start(&world, 7));
+                let _replicas = [1, 2, 3].map(|node| start(&world, node));
+                for node in 1..=3 {
+                    fault(&world, node);
+                    peers.check(node);
+                }
+                sleep(2 * TIMEOUT_MIN).await;
+                let (router, refusal) = (router(&peers, 0), Error::Overloaded("no core".into()));
+                let recovery = async {
+                    sleep(lasts).await;
+                    world.resume(2);
+                    std::future::pending::<Error>().await
+                };
+                let error = tokio::select! {
+                    biased;
+                    error = router.explain_refusal(&placement, refusal, 3 * second) => error,
+                    never = recovery => never,
+                };
+                assert_eq!(matches!(error, Error::Unavailable(_)), lasts > second, "{error}");
+            });
+        }
+    }
+
+    /// The error that ends a query whose attempts all fail for `reason` on the replicas of the first shard.
+    async fn last_error(peers: &Peers, reason: &str) -> Error {
+        let (placement, mut router) = (placement(), router(peers, 0));
+        loop {
+            let replicas = router.choose(&placement).unwrap().replicas;
+            peers.blame(replicas[0]);
+            if let Err(error) = router.note_failure(&placement, &replicas, replicas[0], reason) {
+                return error;
+            }
+            sleep(3 * TIMEOUT_MIN).await;
+        }
+    }
+
+    #[test]
+    fn replicas_that_fail_for_having_too_much_work_are_overload_and_broken_ones_are_not() {
+        let unready = Health { is_ready: false, ..Health::GOOD };
+        let cases = [
+            (Health::GOOD, QUEUES_FULL, true),
+            (Health { is_outrun: true, ..unready }, "it has not yet applied the commit", true),
+            (unready, "it is being copied", false),
+            (Health::GOOD, "its disk is full", false),
+        ];
+        for (health, reason, is_overload) in cases {
+            sim::run(1, async |world| {
+                let _replicas = [1, 2, 3].map(|node| start_with(&world, node, health));
+                let error = last_error(&start(&world, 7), reason).await;
+                assert_eq!(matches!(error, Error::Overloaded(_)), is_overload, "{error}");
+            });
+        }
+    }
+
+    #[test]
+    fn replicas_that_seldom_get_a_core_are_overload() {
+        sim::run(1, async |world| {
+            let (peers, _replicas) = (start(&world, 7), [1, 2, 3].map(|node| start(&world, node)));
+            let starve = async {
+                loop {
+                    (1..=3).for_each(|node| world.pause(node));
+                    sleep(Duration::from_millis(1_500)).await;
+                    (1..=3).for_each(|node| world.resume(node));
+                    sleep(Duration::from_millis(10)).await;
+                }
+            };
+            let error = tokio::select! {
+                biased;
+                never = starve => never,
+                error = last_error(&peers, "its rows did not arrive") => error,
+            };
+            assert!(matches!(error, Error::Overloaded(_)), "{error}");
         });
     }
 }

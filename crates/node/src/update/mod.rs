@@ -89,7 +89,7 @@ impl Node {
                         .into(),
                 ))
             } else {
-                attempt::run(self, &request).await
+                self.unless_log_is_late(attempt::run(self, &request).await, request.deadline).await
             };
             let ran_out =
                 matches!(outcome, Err(Error::Overloaded(_))) && memory.refusals(Pool::Query) != refusals;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use hexad_log::Log;
 use hexad_model::{Bucket, Commit, Error, Id, NodeId, Placement, Result, Shard, ShardId, TermList};
-use hexad_runtime::{Env, Message, TrafficClass};
+use hexad_runtime::{Env, Message, QUEUES_FULL, TrafficClass};
 use hexad_scheduler::Peers;
 use hexad_scheduler::tuning::{TIMEOUT_MIN, UNAVAILABLE_AFTER};
 use parking_lot::Mutex;
@@ -165,7 +165,8 @@ impl Dictionary {
                 LookUp { shard: shard.id, at_least: question.at_least, terms: part.terms(question) };
             let replicas = self.peers.preferred_replicas(placement, shard, &self.zone);
             let reply = self.peers.first_answer(&replicas, request.clone(), part.work()).await;
-            let reply = reply.map_err(|failures| all_failed(&format!("shard {}", shard.id), failures))?;
+            let reply =
+                reply.map_err(|failures| self.all_failed(&format!("shard {}", shard.id), failures))?;
             let reply = self.second_opinion(&replicas, request, part.work(), reply).await;
             if reply.pause.is_zero() {
                 self.all_clear.lock().insert(shard.id, Instant::now());
@@ -219,10 +220,24 @@ impl Dictionary {
             let reply = self.peers.first_answer(&nodes, request, part.work() + self.peers.timeout()).await;
             Ok::<_, Error>((
                 part,
-                reply.map_err(|failures| all_failed(&format!("buckets {}", group.buckets), failures))?,
+                reply.map_err(|failures| self.all_failed(&format!("buckets {}", group.buckets), failures))?,
             ))
         });
         Ok(self.gather(question, found, try_join_all(calls).await?))
+    }
+
+    /// A replica that is only outrun, or late, is worth waiting for.
+    fn all_failed(&self, what: &str, mut failures: Vec<Error>) -> Error {
+        if let Some(error) = failures.pop_if(|error| matches!(error, Error::OverBudget(_))) {
+            return error;
+        }
+        let reasons: Vec<String> = failures.iter().map(Error::to_string).collect();
+        let message = format!("{what}: {}", reasons.join("; "));
+        let is_overload = failures.iter().any(|error| match error {
+            Error::Unreachable { node, reason } => reason == QUEUES_FULL || self.peers.is_late(*node),
+            error => matches!(error, Error::Overloaded(_)),
+        });
+        if is_overload { Error::Overloaded(message) } else { Error::Unavailable(message) }
     }
 
     /// What the cache knows, and the rest in `count` parts.
@@ -284,17 +299,6 @@ fn written_buckets(placement: &Placement, request: &WriteRequest) -> Vec<Bucket>
         }
     }
     buckets
-}
-
-/// A replica that is only outrun is worth waiting for.
-fn all_failed(what: &str, mut failures: Vec<Error>) -> Error {
-    if let Some(error) = failures.pop_if(|error| matches!(error, Error::OverBudget(_))) {
-        return error;
-    }
-    let reasons: Vec<String> = failures.iter().map(Error::to_string).collect();
-    let message = format!("{what}: {}", reasons.join("; "));
-    let is_outrun = failures.iter().any(|error| matches!(error, Error::Overloaded(_)));
-    if is_outrun { Error::Overloaded(message) } else { Error::Unavailable(message) }
 }
 
 async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<Found> {

@@ -25,6 +25,9 @@ pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_secs(4);
 /// Requests beyond this many, on one connection, are refused as overload.
 const RUNNING_HANDLERS_MAX: usize = 16_384;
+/// The reason that a caller is given when its request was handled, but there is no room for the reply. The error
+/// cannot be [`Error::Overloaded`], which says that nothing has changed.
+pub const QUEUES_FULL: &str = "its queues are full";
 
 struct Inbound {
     network: Arc<Shared>,
@@ -149,7 +152,7 @@ impl Inbound {
 
     fn reply(&self, call: Option<u64>, encoded: Result<Vec<u8>>) {
         let Some(call) = call else { return };
-        let no_room = || Error::Unreachable { node: self.network.node, reason: "its queues are full".into() };
+        let no_room = || Error::Unreachable { node: self.network.node, reason: QUEUES_FULL.into() };
         let encoded =
             encoded.and_then(|it| self.network.leaving.takes(it.len()).then_some(it).ok_or_else(no_room));
         // An error is encoded alike whatever the type of the reply that it replaces.

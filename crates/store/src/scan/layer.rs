@@ -49,7 +49,9 @@ impl Layer {
             }
             Ok(())
         };
-        for (index, run) in runs.iter().enumerate().filter(|(_, run)| run.summary.first_commit <= view.at) {
+        for (index, run) in
+            runs.iter().enumerate().filter(|(_, run)| run.summary.first_commit <= view.at && view.needs(run))
+        {
             open(run.filter(), &|| Search::Run(RunSearch::new(index, run)))?;
         }
         for index in 0..view.memtable_count() {

@@ -11,7 +11,9 @@ use hexad_store::{Cache, DamagedStore, ShardStore, Snapshot, Unreadable};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::model::{Quads, WHOLE, check_graphs, check_order, check_page, check_terms, id_for, scan, stage};
+use crate::model::{
+    Quads, WHOLE, check_each_graph, check_graphs, check_order, check_page, check_terms, id_for, scan, stage,
+};
 
 const STEPS: usize = 70;
 
@@ -205,7 +207,9 @@ impl History {
     }
 
     fn check(&mut self, snapshot: &Snapshot, quads: &Quads) {
-        check_order(snapshot, quads, Order::ALL[self.random.random_range(0..6)], &mut self.random);
+        let order = Order::ALL[self.random.random_range(0..6)];
+        check_order(snapshot, quads, order, &mut self.random);
+        check_each_graph(snapshot, quads, order);
         check_graphs(snapshot, quads);
         check_page(snapshot, quads, &mut self.random);
     }

@@ -136,6 +136,17 @@ pub fn check_graphs(snapshot: &Snapshot, quads: &Quads) {
     assert_eq!(snapshot.graphs(|_| Ok(())).unwrap(), Vec::from_iter(graphs));
 }
 
+/// Scans each graph that has quads, and a few that may have lost all of theirs, in the runs that it needs.
+pub fn check_each_graph(snapshot: &Snapshot, quads: &Quads, order: Order) {
+    let rows = quads.sorted(order);
+    let graphs: BTreeSet<Id> = rows.iter().map(|row| row[3]).chain((0..4).map(Id)).collect();
+    for graph in graphs.into_iter().take(8) {
+        let mut found = scan(&snapshot.for_graph(graph), order, 0, &[[Id(0); 3]], 700).unwrap();
+        found.retain(|row| row[3] == graph);
+        assert!(found.iter().eq(rows.iter().filter(|row| row[3] == graph)), "{order:?} in {graph:?}");
+    }
+}
+
 pub fn check_terms(snapshot: &Snapshot, terms: &BTreeMap<Term, Id>) {
     let mut list: TermList = terms.keys().map(Term::as_ref).collect();
     let ids: Vec<Id> = terms.values().copied().collect();

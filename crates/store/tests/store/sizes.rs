@@ -341,3 +341,25 @@ fn the_unfinished_merges_of_many_shards_stay_within_their_pool_and_all_end() {
         }
     });
 }
+
+#[test]
+fn a_scan_of_one_graph_reads_no_run_that_lacks_it_or_from_which_it_was_cleared() {
+    sim::run(0, async |world| {
+        let (store, graph) = (open(&world.start(1)), Id(7));
+        let quad = Quad { subject: Id(1), predicate: Id(2), object: Id(3), graph };
+        let mut large = numbered_commit(1, 500);
+        large.inserts.push((Side::Subject, quad));
+        store.apply(1, &large).unwrap();
+        store.flush().unwrap();
+        let clears = vec![GraphTarget::One(graph)];
+        store
+            .apply(2, &ShardChanges { clears, inserts: vec![(Side::Subject, quad)], ..Default::default() })
+            .unwrap();
+        let rows_read = |at, graph| {
+            scan(&store.snapshot(at).unwrap().for_graph(graph), Order::Spo, 0, &[[Id(0); 3]], 100)
+                .unwrap()
+                .len()
+        };
+        assert_eq!([rows_read(1, graph), rows_read(1, Id(8)), rows_read(2, graph)], [501, 0, 1]);
+    });
+}

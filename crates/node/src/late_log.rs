@@ -1,0 +1,76 @@
+//! Tells a commit log that is out of reach from one whose voters, or whose caller, hardly get a core.
+//!
+//! The log's client gives up after a fixed time, and cannot know why nobody answered. The failure detector can.
+
+use hexad_log::ReadPoint;
+use hexad_model::{Error, NodeId, Result};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Node;
+
+impl Node {
+    /// The snapshot for a client's request.
+    pub async fn read_commit(&self, deadline: Instant) -> Result<ReadPoint> {
+        match timeout_at(deadline, self.log().read_commit()).await {
+            Ok(outcome) => self.unless_log_is_late(outcome, deadline).await,
+            Err(_) => Err(Error::Timeout("waiting for the commit log".into())),
+        }
+    }
+
+    /// Turns a failure to reach the log into overload, if pings are late and a majority of the voters is alive.
+    /// Both errors say that nothing has changed.
+    pub async fn unless_log_is_late<T>(&self, outcome: Result<T>, deadline: Instant) -> Result<T> {
+        let error = match outcome {
+            Err(error) if hexad_log::is_unanswered(&error) && self.peers().is_crowded() => error,
+            outcome => return outcome,
+        };
+        let voters: Vec<NodeId> = self.log().layout().placement.voters().map(|voter| voter.id).collect();
+        let (majority, time_max) = (voters.len() / 2 + 1, (deadline - Instant::now()) * 3 / 4);
+        let has_majority = Box::pin(timeout(time_max, self.peers().are_alive(majority, &voters))).await;
+        let not_lost = || voters.iter().filter(|&&voter| !self.peers().is_lost(voter)).count();
+        if !has_majority.unwrap_or_else(|_| not_lost() >= majority) {
+            return Err(error);
+        }
+        Err(Error::Overloaded("the nodes are so short of cores that the commit log answers too late".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use hexad_runtime::sim;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::testing::{TestCluster, TestConfig};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// The voters hardly run for a while, and then not at all for `stop`.
+    fn read_after_starving(stop: Duration) -> Result<ReadPoint> {
+        sim::run(1, async |world| {
+            let cluster = TestCluster::start_with(&world, TestConfig::with_three_voters(6)).await;
+            let node = cluster.node(4);
+            let freeze = async |time| {
+                (1..=3).for_each(|voter| world.pause(voter));
+                (1..=3).for_each(|voter| node.peers().check(voter));
+                sleep(time).await;
+                (1..=3).for_each(|voter| world.resume(voter));
+                sleep(SECOND).await;
+            };
+            for _ in 0..3 {
+                freeze(2 * SECOND).await;
+            }
+            tokio::join!(biased; freeze(stop), node.read_commit(Instant::now() + 60 * SECOND)).1
+        })
+    }
+
+    #[test]
+    fn voters_that_are_late_are_overload_and_lost_ones_are_an_outage() {
+        let late = read_after_starving(SECOND * 9 / 2);
+        assert!(matches!(late, Err(Error::Overloaded(_))), "{late:?}");
+        let lost = read_after_starving(20 * SECOND);
+        assert!(matches!(lost, Err(Error::Unavailable(_))), "{lost:?}");
+    }
+}
