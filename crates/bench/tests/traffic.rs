@@ -12,6 +12,7 @@ use axum::routing::{get, post};
 use clap::Parser;
 use hexad_bench::{BenchArgs, Graph};
 use reference::Reference;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -134,6 +135,9 @@ struct Rig {
 
 impl Rig {
     fn start(quirk: Quirk) -> Rig {
+        // As `hexad` does when it starts. On busy cores each late request has a connection, with both ends in this process.
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
         let store = Store {
             quirk,
             data: LOADED.clone(),
