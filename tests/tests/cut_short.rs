@@ -3,11 +3,11 @@
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hexad_tests::{Cluster, Request, hexad, preloadable, web_server};
+use hexad_tests::{Cluster, Request, hexad, preloadable, wait_until, web_server};
 use rustix::process::{Pid, Signal, kill_process};
 
 const REPLACE: [&str; 3] = ["load", "--graph=urn:g", "--replace"];
@@ -92,6 +92,39 @@ fn an_update_from_a_pipe_leaves_time_for_the_signal_that_may_have_ended_it() {
     drop(listener.accept().unwrap());
     assert!(ended.elapsed() >= Duration::from_millis(200));
     update.wait().unwrap();
+}
+
+/// Starts a command under `nohup`, and hangs up on it while it reads `text`.
+fn hang_up_on(cluster: &Cluster, args: &[&str], text: &str) -> Child {
+    let mut nohup = Command::new("nohup");
+    nohup.arg(hexad().get_program()).args(args).env("HEXAD_ENDPOINT", cluster.url(1));
+    nohup.env_remove("HEXAD_TOKEN").env_remove("HEXAD_CA");
+    let mut command =
+        nohup.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // More than a pipe holds, so the command is reading by the time that it is written.
+    command
+        .stdin
+        .as_ref()
+        .unwrap()
+        .write_all((text.to_owned() + &"# padding\n".repeat(20_000)).as_bytes())
+        .unwrap();
+    kill_process(Pid::from_child(&command), Signal::HUP).unwrap();
+    command.stdin.as_mut().unwrap().write_all("# padding\n".repeat(20_000).as_bytes()).unwrap();
+    command
+}
+
+#[test]
+fn under_nohup_a_stream_is_whole_only_if_it_has_outlived_the_hangup() {
+    let cluster = Cluster::start(1);
+    run(&cluster, &REPLACE, triples(100), 0);
+    assert!(finish(hang_up_on(&cluster, &REPLACE, &triples(10)), b"", 1).contains("SIGHUP"));
+    assert!(finish(hang_up_on(&cluster, &["update"], "DROP ALL ;"), b"", 1).contains("SIGHUP"));
+    assert_eq!(size(&cluster), 100);
+
+    let load = hang_up_on(&cluster, &REPLACE, &triples(10));
+    std::thread::sleep(Duration::from_millis(2_100));
+    finish(load, "# padding\n".repeat(200_000).as_bytes(), 0);
+    assert_eq!(size(&cluster), 10);
 }
 
 #[test]
@@ -235,7 +268,7 @@ fn commands_end_when_their_node_is_frozen() {
         (&["token", "list"], 1),
     ];
     for (mut command, status) in commands.map(|(args, status)| (start(&url, args), status)) {
-        hexad_tests::wait_until("the command has ended", || command.try_wait().unwrap().is_some());
+        wait_until("the command has ended", || command.try_wait().unwrap().is_some());
         assert_eq!(command.wait().unwrap().code(), Some(status));
     }
 }

@@ -87,6 +87,9 @@ fn run(command: Command) -> Result<ExitCode> {
         process::give_way();
         hexad_load::block_interruptions();
     }
+    if matches!(command, Command::Load(_) | Command::Update(_)) {
+        hexad_load::keep_ignored_hangup();
+    }
     match command {
         Command::Demo(args) => block_on(demo::run(args))?,
         Command::Cluster(command) => block_on(command.run())?,

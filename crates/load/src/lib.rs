@@ -48,4 +48,4 @@ pub use cluster::Connection;
 pub use command::{LoadArgs, OUTCOME_UNKNOWN, load};
 pub use export::backup::{BackupArgs, RestoreArgs, backup, restore};
 pub use export::dump::{DumpArgs, dump};
-pub use signals::{SIGNAL_SPREAD_TIME, block_interruptions};
+pub use signals::{SIGNAL_SPREAD_TIME, Stream, block_interruptions, keep_ignored_hangup};

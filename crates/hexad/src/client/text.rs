@@ -1,8 +1,12 @@
 //! The text of a query or an update: where it comes from, and showing a place in it.
 
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use hexad_load::Stream;
 
 /// How much of a long line is shown on either side of a syntax error.
 const CONTEXT_CHARS: usize = 60;
@@ -25,16 +29,24 @@ impl Text {
     pub fn read(&self) -> Result<(String, bool)> {
         let named = self.text.as_ref().map(PathBuf::from).filter(|path| path.exists());
         if let Some(path) = self.file.clone().or(named) {
-            let text =
-                std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            let text = File::open(&path)
+                .and_then(read_whole)
+                .with_context(|| format!("cannot read {}", path.display()))?;
             return Ok((text, !path.is_file()));
         }
         match self.text.as_deref() {
-            None | Some("-") => Ok((std::io::read_to_string(std::io::stdin())?, true)),
+            None | Some("-") => {
+                let stdin = io::stdin().as_fd().try_clone_to_owned().map(File::from);
+                Ok((stdin.and_then(read_whole).context("cannot read standard input")?, true))
+            }
             Some(word) if !word.contains([' ', '\n', '\t', '{', '<']) => bail!("there is no file {word}"),
             Some(text) => Ok((text.into(), false)),
         }
     }
+}
+
+fn read_whole(file: File) -> io::Result<String> {
+    if file.metadata()?.is_file() { io::read_to_string(file) } else { io::read_to_string(Stream::new(file)) }
 }
 
 pub fn point_at(text: &str, line: usize, column: usize) -> String {

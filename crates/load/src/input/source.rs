@@ -14,6 +14,7 @@ use walkdir::WalkDir;
 use super::allowance::Allowance;
 use crate::export::backup::is_part_of_backup;
 use crate::settings::Settings;
+use crate::signals::Stream;
 
 pub(crate) type Reader = Box<dyn Read + Send>;
 
@@ -126,7 +127,7 @@ fn version_of(metadata: &Metadata) -> Option<FileVersion> {
 fn reader_of(file: File, version: Option<FileVersion>) -> Reader {
     match version {
         Some(version) => Box::new(version.reader(file)),
-        None => Box::new(file),
+        None => Box::new(Stream::new(file)),
     }
 }
 

@@ -1,0 +1,16 @@
+# A hang-up on `producer | nohup hexad load` committed the part that was read
+
+Status: fixed
+
+**How it showed.** A hang-up ended the producer, and not the load, which ignored it. The load took the end of its pipe for the end of the data, and `--replace` left only the part that had come.
+`hexad update` did the same with `DROP ALL ;`.
+
+**Cause.** The fix of [C3](bug-c3-interrupted-pipeline.md) relies on the signal's ending the load too. `nohup` prevents that.
+
+**Fix.** If SIGHUP is ignored, both commands block it, and Linux then keeps it pending. A pipe or a device that ends after a hang-up is an error, unless its producer has outlived the signal:
+from 2 s after it, more must have come than the largest pipe holds, which is 1 MiB. Files are not affected. See `Stream` in crates/load/src/signals.rs.
+
+**Cost.** Under `nohup`, the end of a stream takes 200 ms longer. A stream that is whole, but has less than that left at a hang-up, is refused with exit status 1.
+If the hang-up ends only an earlier process of a longer pipeline, and the last goes on to send that much, the stream still passes for whole, as after any failure of a producer.
+
+**Test.** cut_short: `under_nohup_a_stream_is_whole_only_if_it_has_outlived_the_hangup`.
