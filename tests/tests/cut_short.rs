@@ -128,6 +128,21 @@ fn under_nohup_a_stream_is_whole_only_if_it_has_outlived_the_hangup() {
 }
 
 #[test]
+fn an_update_that_is_sent_again_during_an_outage_is_not_told_that_nothing_changed() {
+    let cluster = Cluster::start(3);
+    let (keyed, text) = (["update", "--idempotency-key=K"], "INSERT DATA { <urn:s> <urn:p> 1 }");
+    run(&cluster, &keyed, text, 0);
+    run(&cluster, &keyed, "DROP ALL", 1);
+    run(&cluster, &["update", "--idempotency-key=L"], "INSERT nonsense", 1);
+    cluster.kill_all(&[2, 3]);
+    wait_until("the node has missed the log", || cluster.query(1, "ASK {}").status == 503);
+    assert!(run(&cluster, &keyed, text, 3).contains("an earlier one"));
+    cluster.kill(1);
+    run(&cluster, &keyed, text, 3);
+    run(&cluster, &["update"], text, 1);
+}
+
+#[test]
 fn a_dump_that_is_cut_between_two_lines_is_refused_by_every_reader() {
     let cluster = Cluster::start(1);
     run(&cluster, &["load"], triples(100), 0);

@@ -5,13 +5,14 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use hexad_load::{OUTCOME_UNKNOWN, SIGNAL_SPREAD_TIME};
 use hexad_model::REFUSED_HEADER;
-use reqwest::RequestBuilder;
+use reqwest::{RequestBuilder, StatusCode};
 
 use super::text::Text;
 use super::{Endpoint, checked};
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown.")]
+#[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown, \
+                        if only that of an earlier sending with the same key.")]
 pub struct Args {
     #[command(flatten)]
     text: Text,
@@ -28,6 +29,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if is_from_stream {
         tokio::time::sleep(SIGNAL_SPREAD_TIME).await;
     }
+    let may_be_repeat = args.idempotency_key.is_some();
     let key = args.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
     let doubt = match args.endpoint.attend(send(request.header("Idempotency-Key", &key), &text)).await {
@@ -35,7 +37,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             println!("Committed as {commit}.");
             return Ok(ExitCode::SUCCESS);
         }
-        Ok(Outcome::NothingChanged(error)) => return Err(error),
+        Ok(Outcome::TurnedAway(error)) if may_be_repeat => {
+            error.context("this sending changed nothing, but an earlier one with its key may have committed")
+        }
+        Ok(Outcome::NothingChanged(error) | Outcome::TurnedAway(error)) => return Err(error),
         Err(doubt) => doubt,
     };
     eprintln!(
@@ -46,21 +51,33 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
 enum Outcome {
     Committed(String),
+    /// The update itself is at fault, and no sending of it has committed.
     NothingChanged(anyhow::Error),
+    /// This sending changed nothing. That says nothing of an earlier one with the same key.
+    TurnedAway(anyhow::Error),
 }
+
+/// A node gives these only if the log says that the key has not committed this update, or if no sending could have.
+const JUDGEMENTS: [StatusCode; 4] = [
+    StatusCode::BAD_REQUEST,
+    StatusCode::CONFLICT,
+    StatusCode::PAYLOAD_TOO_LARGE,
+    StatusCode::UNPROCESSABLE_ENTITY,
+];
 
 /// After an error the outcome is unknown.
 async fn send(request: RequestBuilder, text: &str) -> Result<Outcome> {
     let response = match request.send().await {
-        Err(error) if error.is_connect() || error.is_builder() => {
-            return Ok(Outcome::NothingChanged(error.into()));
-        }
+        Err(error) if error.is_builder() => return Ok(Outcome::NothingChanged(error.into())),
+        Err(error) if error.is_connect() => return Ok(Outcome::TurnedAway(error.into())),
         sent => sent?,
     };
     // A proxy may answer with any status after it has passed the update on, so only a node's own word counts.
     let is_refusal = response.headers().contains_key(REFUSED_HEADER);
+    let is_judgement = JUDGEMENTS.contains(&response.status());
     let response = match checked(response, text).await {
-        Err(error) if is_refusal => return Ok(Outcome::NothingChanged(error)),
+        Err(error) if is_refusal && is_judgement => return Ok(Outcome::NothingChanged(error)),
+        Err(error) if is_refusal => return Ok(Outcome::TurnedAway(error)),
         other => other?,
     };
     let commit = response.headers().get("hexad-commit").and_then(|value| value.to_str().ok());
