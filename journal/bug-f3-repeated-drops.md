@@ -32,5 +32,6 @@ and it took 91 MiB when it returned. That led to the paragraph above. Its tests 
 `drops_are_limited_by_a_small_node_even_while_it_is_down` then failed in two runs of four. The running nodes count their clears by memory, so they can hold twice as many as they report, and the absent node's room
 was reckoned from that. It is now reckoned from twice the report, and the test is unchanged. While a node is down, the 429 can so come at half as many clears.
 
-Three nodes of 128 MiB with eight shards took 17,000 drops at once, up to the 429, and one was then killed. A `PUT` every three seconds got a 204 for 50 s, and the node peaked at 44 MiB when it returned. By reading, a
-cluster whose clears have slowly filled over half of their room refuses even a `PUT` when a node goes down, until old clears are forgotten.
+Three nodes of 128 MiB with eight shards took 17,000 drops at once, up to the 429, and one was then killed. A `PUT` every three seconds got a 204 for 50 s, and the node peaked at 44 MiB when it returned. But a
+cluster whose clears had slowly filled over half of their room refused even a `PUT` when a node went down, until old clears were forgotten. So the doubling is gone again. Instead, every clear is charged
+its full 32 bytes, and a node's report is exact (memory: `a_node_that_goes_down_takes_none_of_the_room_that_is_kept_for_a_put`). A node therefore takes as many clears as its capacity says, and no longer up to twice that.

@@ -138,6 +138,12 @@ impl ClearLog {
         self.segments.iter().map(|it| size_of_val(&*it.clears) + it.last_of_graph.allocation_size()).sum()
     }
 
+    /// What they are charged. Each counts as [`CLEAR_BYTES_MAX`] even if it takes less, so that a node's charge tells how many
+    /// it keeps, and the room of a node that is down can be reckoned from it.
+    pub fn charged_bytes(&self) -> usize {
+        self.size_bytes().max(self.len() * CLEAR_BYTES_MAX)
+    }
+
     /// The clears that a snapshot at commit `at` sees.
     pub fn up_to(&self, at: Commit) -> Clears {
         let mut clears = Clears::default();

@@ -125,7 +125,7 @@ impl ShardStore {
         let manifest = Manifest::expect_of_shard(Manifest::read(&disk, dir)?, dir, shard)?;
         let runs = Arc::new(manifest.open_runs(&disk, dir, cache)?);
         let mut clears_charge = env.memory.overhead(Pool::Memtable);
-        clears_charge.force_grow(manifest.clears.size_bytes());
+        clears_charge.force_grow(manifest.clears.charged_bytes());
         let state = State {
             durable_clears: manifest.clears.len(),
             clears_charge,
@@ -227,7 +227,7 @@ impl ShardStore {
         let mut state = self.state.lock();
         let mut layers = Layers::clone(&state.layers);
         change(&mut layers, &mut state);
-        let (charge, bytes) = (&mut state.clears_charge, layers.clears.size_bytes());
+        let (charge, bytes) = (&mut state.clears_charge, layers.clears.charged_bytes());
         charge.shrink(charge.bytes().saturating_sub(bytes));
         charge.force_grow(bytes - charge.bytes());
         let old = std::mem::replace(&mut state.layers, Arc::new(layers));

@@ -1,6 +1,7 @@
 //! A replica cannot refuse a commit, so none is made that the smallest node could not hold.
 
-use std::time::Instant;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use hexad_tests::{Cluster, wait_until};
 
@@ -75,6 +76,28 @@ fn drops_are_limited_by_a_small_node_even_while_it_is_down() {
     let taken = replies.filter(|reply| reply.is_ok()).count();
     assert!(taken < 30, "{taken} updates were taken");
     wait_until("a single graph is dropped", || cluster.update(1, "DROP SILENT GRAPH <urn:g3000>").is_ok());
+}
+
+#[test]
+fn a_node_that_goes_down_takes_none_of_the_room_that_is_kept_for_a_put() {
+    let builder = Cluster::builder().nodes(3).flag("--shards=8").memory("128MiB");
+    let cluster = builder.set("review_interval", "200ms").start();
+    add_graphs(&cluster, 4_000);
+    // Each review may find a little more room.
+    for _ in 0..6 {
+        fill_with_drops(&cluster);
+        sleep(Duration::from_millis(400));
+    }
+    let leader = cluster.leader();
+    cluster.kill(leader % 3 + 1);
+    for _ in 0..15 {
+        cluster
+            .request(leader, "PUT", "/store?graph=urn:g1")
+            .body("text/turtle", "<urn:s> <urn:p> 2 .")
+            .send()
+            .ok();
+        sleep(Duration::from_millis(200));
+    }
 }
 
 #[test]

@@ -11,8 +11,6 @@ use crate::{Node, ReplicaState, ReplicaStatus};
 const MEMORY_PARTS: usize = 2;
 /// A split makes three replicas of one, each with all its clears.
 const COPIES_MAX: usize = 3;
-/// A node counts its clears by their memory, and one may take as little as half of [`CLEAR_BYTES_MAX`].
-const UNDERCOUNT_MAX: usize = 2;
 
 /// More memory than the clears that the leader lets in can take on a node that keeps up.
 pub(super) fn replay_bytes_max(memory: &Memory) -> usize {
@@ -25,11 +23,7 @@ pub(crate) fn room_of_absent(placement: &Placement, node: NodeId, kept: usize) -
     let Some(member) = placement.member(node).filter(|_| shards > 0) else { return ClearRoom::UNLIMITED };
     let capacity =
         Pool::Memtable.limit_within(member.memory_bytes) / MEMORY_PARTS / (shards * CLEAR_BYTES_MAX);
-    ClearRoom {
-        capacity,
-        free: capacity.saturating_sub(kept.saturating_mul(UNDERCOUNT_MAX)),
-        ..ClearRoom::UNLIMITED
-    }
+    ClearRoom { capacity, free: capacity.saturating_sub(kept), ..ClearRoom::UNLIMITED }
 }
 
 impl Node {
