@@ -18,5 +18,7 @@ an XML error with a namespace, as in XHTML or from a WebDAV server, fits the gra
 nothing is in RDF's namespace, is now refused (`an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused`). Such a document could describe only blank nodes, and loads once it is put in an `rdf:RDF`. An error with another root, or one that is itself written in RDF,
 cannot be told from data.
 
+The roots `fault` and `ServiceExceptionReport`, of API gateways and map servers, were still taken for data. They are now on the list, and in the same test.
+
 With `--lenient`, a hole of zero bytes, as a download in pieces leaves, counted as one invalid statement however long it was, in a line of N-Triples or an IRI of Turtle, and the rest replaced the graph. It now fails the load
 (`a_hole_in_a_download_is_not_left_out_as_one_statement`). A hole that begins and ends inside a literal is valid, and is stored.

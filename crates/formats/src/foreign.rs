@@ -84,9 +84,19 @@ pub(crate) fn begins_web_page(line: &[u8]) -> bool {
 
 /// Whether an XML element has the local name of a web page's root, or of a service's error message.
 pub(crate) fn is_root_of_error_page(name: &str) -> bool {
-    ["html", "error", "errors", "errorresponse", "exceptionreport", "problem", "envelope"]
-        .iter()
-        .any(|root| name.eq_ignore_ascii_case(root))
+    [
+        "html",
+        "error",
+        "errors",
+        "errorresponse",
+        "exceptionreport",
+        "serviceexceptionreport",
+        "fault",
+        "problem",
+        "envelope",
+    ]
+    .iter()
+    .any(|root| name.eq_ignore_ascii_case(root))
 }
 
 /// Whether an invalid line or IRI holds a hole, which a download leaves where a piece has not come.

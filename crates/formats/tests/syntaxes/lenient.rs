@@ -125,6 +125,8 @@ fn an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused() {
         "<html xmlns='http://www.w3.org/1999/xhtml'><body>Not found</body></html>",
         "<html xmlns='http://www.w3.org/1999/xhtml'><head><style type='text/css'/></head></html>",
         "<d:error xmlns:d='DAV:' xmlns:s='http://sabredav.org/ns'><s:exception>NotFound</s:exception></d:error>",
+        "<ams:fault xmlns:ams='http://wso2.org/apimanager/security'><ams:code>900901</ams:code></ams:fault>",
+        "<ServiceExceptionReport xmlns='http://www.opengis.net/ogc'><ServiceException/></ServiceExceptionReport>",
     ] {
         assert!(read(RdfFormat::RdfXml, page).is_err(), "{page}");
         assert!(read_leniently(RdfFormat::RdfXml, page).is_err(), "{page}");
