@@ -6,6 +6,7 @@ Status: fixed
 
 **Cause.** It demanded that two single random samples each be within a factor of five. A sample that misses the hubs is not, and that costs only speed.
 
-**Fix.** The test holds the median of nine samples to the same factor. It injects no fault, and the product is unchanged.
+**Fix.** The sample is drawn with a fixed seed, so the same edges give the same estimate and the same plan. The test again holds each single sample to that factor, on its old graph and on seven more.
+It had first been changed to judge the median of nine, which [was less strict](replaced-tests.md).
 
-**Cost.** The test would no longer notice if a minority of the samples became worse.
+**Cost.** A graph on which the sample misses the hubs now gets the same poor estimate every time, until its edges change, where any graph used to get one now and then. That costs only speed.

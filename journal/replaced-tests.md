@@ -79,6 +79,12 @@ Each was checked by somebody who did not change it.
 - The simulated tests in which voters must wait demanded refusals for 10 to 60 s, where the tests that they replaced went on for up to 200 s. Those of replicas, and four of the log's, now demand them for 180 s. The log's two
   tests of many seeds demand them for 60 s, which is as long as going on was allowed to take. That costs about a minute of CPU. The checker and the tests on real processes keep their shorter waits.
 
+## The sampled estimate, again
+
+graphs: `the_size_of_a_cycle_is_estimated_from_a_sample`. The median of nine, above, was less strict than the test before it, and is gone. [The sample now has a fixed seed](bug-sampled-estimate-test.md), so the
+first test's demands are back word for word: each single estimate, analysed and planned, is within a factor of five. They are made of the first graph and of seven larger ones, and the two estimates must now be equal too.
+This has yet to be checked by somebody else.
+
 ## Cold starts without a living member (B3)
 
 Two tests demanded a cold start without members that were alive and could have been given a vote, which is [B3](bug-b3-old-disks-of-former-voters.md). Their demands are the same, but those members are now given up or retiring first:

@@ -121,23 +121,21 @@ fn a_triangle_and_a_clique_get_a_multiway_join_on_many_shards() {
     }
 }
 
+/// The sample depends only on the edges, so each graph gives one of its own, and none is left to chance.
 #[test]
 fn the_size_of_a_cycle_is_estimated_from_a_sample() {
-    let cluster = start(Cluster::builder().nodes(1), &skewed_graph(3_000));
-    let query = "SELECT * { ?a <p> ?b, ?c, ?d . ?b <p> ?c, ?d . ?c <p> ?d }";
-    let analysed = |field: &str| {
-        let is_join = |stage: &Value| stage["steps"].to_string().contains("multiway join");
-        stages(&cluster, query).into_iter().find(is_join).unwrap()[field].as_f64().unwrap()
-    };
-    let planned = || {
+    for edges in (3_000..3_800).step_by(100) {
+        let cluster = start(Cluster::builder().nodes(1), &skewed_graph(edges));
+        let query = "SELECT * { ?a <p> ?b, ?c, ?d . ?b <p> ?c, ?d . ?c <p> ?d }";
+        let stages = stages(&cluster, query);
+        let join = stages.iter().find(|stage| stage["steps"].to_string().contains("multiway join")).unwrap();
+        let error = join["estimated_rows"].as_f64().unwrap() / join["actual_rows"].as_f64().unwrap();
+        assert!((0.2..5.0).contains(&error), "{join}");
+
         let plan = cluster.query_request(1, query).parameter("explain", "plan").send().ok().json();
-        plan["joins"][0][0]["estimated_rows"].as_f64().unwrap()
-    };
-    let actual_rows = analysed("actual_rows");
-    // Each sample is random, and about one in sixty misses the hubs.
-    for mut estimates in [[(); 9].map(|()| analysed("estimated_rows")), [(); 9].map(|()| planned())] {
-        estimates.sort_by(f64::total_cmp);
-        assert!((0.2..5.0).contains(&(estimates[4] / actual_rows)), "{estimates:?} for {actual_rows}");
+        let planned = plan["joins"][0][0]["estimated_rows"].as_f64().unwrap();
+        assert!((0.2..5.0).contains(&(planned / join["actual_rows"].as_f64().unwrap())), "{plan}");
+        assert_eq!(planned, join["estimated_rows"].as_f64().unwrap(), "the two samples differ");
     }
 }
 

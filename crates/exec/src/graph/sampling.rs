@@ -14,6 +14,8 @@ use super::tries::VARS_MAX;
 use super::{Meter, Node, Tries};
 
 const SAMPLES: usize = 256;
+/// The same edges in the same order give the same sample, so that a plan can be reproduced.
+const SEED: u64 = 0;
 /// An intersection is estimated from this many values of its shortest list.
 const PROBES: usize = 8;
 /// So many variables are tried as the first.
@@ -50,8 +52,8 @@ struct Extension {
 }
 
 /// The cheapest of a few greedy orders.
-pub(crate) async fn choose_order(tries: &Tries, random: &Random, meter: &mut Meter<'_>) -> Result<JoinOrder> {
-    let shape = &tries.shape;
+pub(crate) async fn choose_order(tries: &Tries, meter: &mut Meter<'_>) -> Result<JoinOrder> {
+    let (shape, random) = (&tries.shape, &Random::from_seed(SEED));
     let mut starts: Vec<usize> = (0..shape.vars()).collect();
     starts.sort_by_key(|&var| (!shape.is_read[var], tries.domains[var].len()));
     let mut best: Option<JoinOrder> = None;

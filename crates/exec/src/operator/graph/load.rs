@@ -79,7 +79,7 @@ pub(super) fn load<'a>(context: &'a Context, load: &'a Load, input: Rows<'a>) ->
             }
             Purpose::Join { shape, .. } => {
                 let tries = Tries::new(shape.clone(), numbering.ids, relations, &mut meter).await?;
-                let order = choose_order(&tries, &env.random.fork(), &mut meter).await?;
+                let order = choose_order(&tries, &mut meter).await?;
                 state.tries.lock().insert(key, (Arc::new((tries, grant)), 0));
                 Some(order)
             }
