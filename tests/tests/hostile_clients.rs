@@ -42,6 +42,58 @@ fn assert_others_are_served(cluster: &Cluster) {
     assert!(cluster.peak_mib(1) < MEMORY_MIB, "{} MiB", cluster.peak_mib(1));
 }
 
+/// Reads one response, which must be a problem, and gives its status.
+fn read_problem(socket: &mut TcpStream) -> u16 {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        let mut byte = [0];
+        socket.read_exact(&mut byte).unwrap();
+        head.push(byte[0].to_ascii_lowercase().into());
+    }
+    assert!(head.contains("content-type: application/problem+json"), "{head}");
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    let mut body = vec![0; length.parse().unwrap()];
+    socket.read_exact(&mut body).unwrap();
+    let problem: serde_json::Value = serde_json::from_slice(&body).unwrap();
+    assert_eq!(problem["status"].to_string(), head[9..12]);
+    head[9..12].parse().unwrap()
+}
+
+#[test]
+fn a_head_that_cannot_be_parsed_gets_a_problem_too() {
+    let cluster = start();
+    let get = |path: &str, headers: &str| format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n");
+    let cases = [
+        ("NOT HTTP AT ALL\r\n\r\n".to_owned(), 400),
+        (get("/sparql", "Content-Length: many\r\n"), 400),
+        (get(&format!("/sparql?query={}", "x".repeat(66_000)), ""), 414),
+        (get("/sparql", &"A: b\r\n".repeat(200)), 431),
+    ];
+    for (request, status) in cases {
+        assert_eq!(read_problem(&mut send(&cluster, &request)), status);
+        let mut reused = send(&cluster, &(get("/sparql?query=nonsense", "") + &request));
+        assert_eq!([(); 2].map(|()| read_problem(&mut reused)), [400, status]);
+    }
+}
+
+/// If the refusal had waited for the rest of the body, the node would have given the connection up by the time it came.
+#[test]
+fn a_body_that_stalls_does_not_delay_its_refusal() {
+    let cluster = start();
+    let (start, rest) = ("ASK ", "{ nonsense }");
+    let request = post("", "query", start.len() + rest.len(), start);
+    let cases = [
+        (request.replace("timeout=600", "timeout=1"), 504),
+        (request.replace("Host:", "Content-Encoding: br\r\nHost:"), 415),
+    ];
+    for (request, status) in cases {
+        let mut socket = send(&cluster, &request);
+        assert_eq!(read_problem(&mut socket), status);
+        socket.write_all((rest.to_owned() + &post("", "query", start.len(), start)).as_bytes()).unwrap();
+        assert_eq!(read_problem(&mut socket), 400);
+    }
+}
+
 #[test]
 fn silent_connections_make_way() {
     let cluster = start();

@@ -39,7 +39,7 @@ pub async fn read(
 ) -> Result<(Vec<u8>, Room), Problem> {
     let outcome = read_all(server, head, &mut body, deadline).await;
     if outcome.as_ref().is_err_and(|problem| problem.status != StatusCode::REQUEST_TIMEOUT) {
-        discard(&head.headers, body).await;
+        discard_meanwhile(server, &head.headers, body);
     }
     outcome
 }
@@ -169,9 +169,20 @@ pub fn refuse_missing(headers: &HeaderMap, bytes: &[u8]) -> Result<(), Problem> 
 
 /// Reads a refused body for a while. Most clients write all of it before they read anything, and would see a
 /// broken pipe in place of our reason. One that sent `Expect` is waiting to hear from us first.
-pub async fn discard(headers: &HeaderMap, mut body: Body) {
-    if !headers.contains_key(header::EXPECT) {
-        let _ = timeout(DISCARD_TIME_MAX, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+pub fn discard(headers: &HeaderMap, mut body: Body) -> impl Future<Output = ()> + use<> {
+    let is_coming = !headers.contains_key(header::EXPECT);
+    async move {
+        if is_coming {
+            let _ = timeout(DISCARD_TIME_MAX, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+        }
+    }
+}
+
+/// As [`discard`], but the refusal is sent at once, so that a body which stalls cannot hold it past the timeout.
+/// A connection has only one body under way, and the task ends with it.
+pub fn discard_meanwhile(server: &Server, headers: &HeaderMap, body: Body) {
+    if !body.is_end_stream() && !headers.contains_key(header::EXPECT) {
+        server.node.env().tasks.spawn(discard(headers, body)).detach();
     }
 }
 

@@ -103,7 +103,8 @@ struct State {
     held: [u64; RESOURCES],
     /// The number of [`Busy`] guards.
     busy: u32,
-    is_read_blocked: bool,
+    /// The body of a refused request may still be read when that of the next begins.
+    blocked_reads: usize,
     is_write_blocked: bool,
     /// The time up to which the client has kept pace with [`BYTES_PER_SECOND_MIN`].
     kept_pace_until: Instant,
@@ -124,7 +125,7 @@ struct ClosingRank {
 
 impl State {
     fn is_working(&self) -> bool {
-        self.busy > 0 && !self.is_read_blocked && !self.is_write_blocked && !self.is_closed
+        self.busy > 0 && self.blocked_reads == 0 && !self.is_write_blocked && !self.is_closed
     }
 }
 
@@ -150,7 +151,7 @@ impl Connections {
         let state = State {
             held: [0; RESOURCES],
             busy: 0,
-            is_read_blocked: false,
+            blocked_reads: 0,
             is_write_blocked: false,
             kept_pace_until: Instant::now(),
             is_between_requests: true,
@@ -261,9 +262,10 @@ impl Connection {
         Busy(self.clone())
     }
 
-    /// Notes whether a request waits for more of its body.
-    pub fn set_read_blocked(&self, is_blocked: bool) {
-        self.change(|state| state.is_read_blocked = is_blocked);
+    /// Notes that a request waits for more of its body, until the result is dropped.
+    pub fn block_read(&self) -> BlockedRead {
+        self.change(|state| state.blocked_reads += 1);
+        BlockedRead(self.clone())
     }
 
     /// Notes whether an answer waits for the client to read.
@@ -310,6 +312,15 @@ impl Connection {
             (true, false) => _ = self.0.all.working.fetch_sub(1, Relaxed),
             _ => {}
         }
+    }
+}
+
+/// See [`Connection::block_read`].
+pub struct BlockedRead(Connection);
+
+impl Drop for BlockedRead {
+    fn drop(&mut self) {
+        self.0.change(|state| state.blocked_reads -= 1);
     }
 }
 

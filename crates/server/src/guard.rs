@@ -51,7 +51,7 @@ pub async fn admit(
         }
         Err(problem) => problem,
     };
-    body::discard(&head.headers, unread).await;
+    body::discard_meanwhile(&server, &head.headers, unread);
     problem.into_response()
 }
 

@@ -37,6 +37,7 @@ mod running;
 mod settings;
 mod sink;
 mod spool;
+mod unparsed;
 mod unsupported;
 mod waiting;
 mod workbench;

@@ -25,6 +25,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::connections::{Capacity, Connection, Hold, Resource};
 use crate::patience::{BUFFER_BYTES_MAX, HangUp, Patient, WatchedBody};
+use crate::unparsed::Exchanges;
 use crate::{Server, Settings, guard};
 
 const BACKLOG: u32 = 4096;
@@ -210,6 +211,7 @@ impl Session {
             hang_up.clone(),
             sent_bytes,
         );
+        let exchanges = Exchanges::default();
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(self.address);
             let newest_commit = self.server.node.log().known_commit();
@@ -219,13 +221,12 @@ impl Session {
             let url_bytes = request.uri().query().map_or(0, str::len) * BYTES_PER_URL_BYTE;
             let held =
                 (self.connection.busy(), self.connection.hold(Resource::BufferBytes, url_bytes as u64));
-            let request =
-                request.map(|body| Body::new(WatchedBody { body, connection: self.connection.clone() }));
+            let request = request.map(|body| Body::new(WatchedBody::new(body, self.connection.clone())));
             let (server, router) = (&*self.server, &self.router);
-            async move {
+            exchanges.track(async move {
                 let _held = held;
                 Ok::<_, Infallible>(guard::handle(server, router, request).await)
-            }
+            })
         });
         let mut connection = pin!(
             http1::Builder::new()
@@ -233,7 +234,7 @@ impl Session {
                 .header_read_timeout(IDLE_TIME_MAX)
                 .max_buf_size(BUFFER_BYTES_MAX)
                 .title_case_headers(true)
-                .serve_connection(TokioIo::new(stream), service)
+                .serve_connection(TokioIo::new(exchanges.watch(stream)), service)
         );
         // Every poll takes the token's lock, so each connection has a token of its own.
         let draining = self.server.draining.child_token();

@@ -20,7 +20,7 @@ use prometheus::IntCounter;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
-use crate::connections::{BYTES_PER_SECOND_MIN, Connection, Hold, Resource};
+use crate::connections::{BYTES_PER_SECOND_MIN, BlockedRead, Connection, Hold, Resource};
 
 /// The most that hyper buffers in each direction. It bounds a request's head, and so the query of a GET.
 pub const BUFFER_BYTES_MAX: usize = 72 << 10;
@@ -162,8 +162,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for Patient<S> {
 
 /// A request's body, which notes when its handler waits for the client to send more.
 pub struct WatchedBody {
-    pub body: Incoming,
-    pub connection: Connection,
+    body: Incoming,
+    connection: Connection,
+    blocked: Option<BlockedRead>,
+}
+
+impl WatchedBody {
+    pub fn new(body: Incoming, connection: Connection) -> Self {
+        Self { body, connection, blocked: None }
+    }
 }
 
 impl Body for WatchedBody {
@@ -175,7 +182,7 @@ impl Body for WatchedBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         let frame = Pin::new(&mut self.body).poll_frame(context);
-        self.connection.set_read_blocked(frame.is_pending());
+        self.blocked = frame.is_pending().then(|| self.connection.block_read());
         frame
     }
 
@@ -185,12 +192,6 @@ impl Body for WatchedBody {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
-    }
-}
-
-impl Drop for WatchedBody {
-    fn drop(&mut self) {
-        self.connection.set_read_blocked(false);
     }
 }
 

@@ -34,6 +34,21 @@ impl Problem {
             "the request met a bug in hexad; the node's log has the place",
         )
     }
+
+    /// The response's body.
+    pub(crate) fn to_json(&self) -> String {
+        let mut body = json!({
+            "type": "about:blank",
+            "title": self.status.canonical_reason(),
+            "status": self.status.as_u16(),
+            "detail": self.detail,
+        });
+        if let Some((line, column)) = self.position {
+            body["line"] = line.into();
+            body["column"] = column.into();
+        }
+        format!("{body}\n")
+    }
 }
 
 impl From<Error> for Problem {
@@ -63,18 +78,8 @@ impl IntoResponse for Problem {
         if self.status == StatusCode::INTERNAL_SERVER_ERROR {
             tracing::error!(detail = self.detail, "a request met a bug");
         }
-        let mut body = json!({
-            "type": "about:blank",
-            "title": self.status.canonical_reason(),
-            "status": self.status.as_u16(),
-            "detail": self.detail,
-        });
-        if let Some((line, column)) = self.position {
-            body["line"] = line.into();
-            body["column"] = column.into();
-        }
         let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
-        let mut response = (self.status, content_type, format!("{body}\n")).into_response();
+        let mut response = (self.status, content_type, self.to_json()).into_response();
         if self.status.is_client_error() || self.status == StatusCode::SERVICE_UNAVAILABLE {
             response.headers_mut().insert(REFUSED_HEADER, HeaderValue::from_static("nothing-changed"));
         }

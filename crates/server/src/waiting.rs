@@ -21,6 +21,7 @@ use tower_service::Service;
 
 use crate::connections::{Capacity, Connection, Connections};
 use crate::hosts::{self, Hosts};
+use crate::unparsed::Exchanges;
 use crate::{Listener, Problem, Readiness, Settings, access, listen, probes};
 
 /// Few enough that their buffers need not be counted. Such a node has no streams and no spools.
@@ -93,14 +94,15 @@ async fn serve<Never>(bootstrap: &Bootstrap, settings: &Settings, listener: &Lis
 }
 
 async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, connection: Connection) {
+    let exchanges = Exchanges::default();
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        router.clone().call(request)
+        exchanges.track(router.clone().call(request))
     });
     let mut builder = http1::Builder::new();
     builder.keep_alive(false).max_buf_size(CONNECTION_BUFFER_BYTES_MAX).title_case_headers(true);
     // An error here is the client's hanging up.
-    let _ = builder.serve_connection(TokioIo::new(stream), service).await;
+    let _ = builder.serve_connection(TokioIo::new(exchanges.watch(stream)), service).await;
 }
 
 async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
