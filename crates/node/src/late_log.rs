@@ -17,15 +17,18 @@ impl Node {
         }
     }
 
-    /// Turns a failure to reach the log into overload, if pings are late and a majority of the voters is alive.
-    /// Both errors say that nothing has changed.
+    /// Turns a failure to reach the log into overload, if pings are late and a majority of the voters is alive and
+    /// able to vote. Both errors say that nothing has changed.
     pub async fn unless_log_is_late<T>(&self, outcome: Result<T>, deadline: Instant) -> Result<T> {
         let error = match outcome {
             Err(error) if hexad_log::is_unanswered(&error) && self.peers().is_crowded() => error,
             outcome => return outcome,
         };
-        let voters: Vec<NodeId> = self.log().layout().placement.voters().map(|voter| voter.id).collect();
+        let mut voters: Vec<NodeId> = self.log().layout().placement.voters().map(|voter| voter.id).collect();
         let (majority, time_max) = (voters.len() / 2 + 1, (deadline - Instant::now()) * 3 / 4);
+        // These answer their pings, but more cores would not help them. The error says what would.
+        let hindered = self.log().hindered_voters();
+        voters.retain(|voter| !hindered.contains(voter));
         let has_majority = Box::pin(timeout(time_max, self.peers().are_alive(majority, &voters))).await;
         let not_lost = || voters.iter().filter(|&&voter| !self.peers().is_lost(voter)).count();
         if !has_majority.unwrap_or_else(|_| not_lost() >= majority) {
@@ -39,7 +42,7 @@ impl Node {
 mod tests {
     use std::time::Duration;
 
-    use hexad_runtime::sim;
+    use hexad_runtime::sim::{self, World};
     use tokio::time::sleep;
 
     use super::*;
@@ -47,18 +50,20 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
+    async fn freeze_voters(world: &World, observer: &Node, time: Duration) {
+        (1..=3).for_each(|voter| world.pause(voter));
+        (1..=3).for_each(|voter| observer.peers().check(voter));
+        sleep(time).await;
+        (1..=3).for_each(|voter| world.resume(voter));
+        sleep(SECOND).await;
+    }
+
     /// The voters hardly run for a while, and then not at all for `stop`.
     fn read_after_starving(stop: Duration) -> Result<ReadPoint> {
         sim::run(1, async |world| {
             let cluster = TestCluster::start_with(&world, TestConfig::with_three_voters(6)).await;
             let node = cluster.node(4);
-            let freeze = async |time| {
-                (1..=3).for_each(|voter| world.pause(voter));
-                (1..=3).for_each(|voter| node.peers().check(voter));
-                sleep(time).await;
-                (1..=3).for_each(|voter| world.resume(voter));
-                sleep(SECOND).await;
-            };
+            let freeze = |time| freeze_voters(&world, &node, time);
             for _ in 0..3 {
                 freeze(2 * SECOND).await;
             }
@@ -72,5 +77,26 @@ mod tests {
         assert!(matches!(late, Err(Error::Overloaded(_))), "{late:?}");
         let lost = read_after_starving(20 * SECOND);
         assert!(matches!(lost, Err(Error::Unavailable(_))), "{lost:?}");
+    }
+
+    #[test]
+    fn a_log_that_waits_for_a_dead_voter_is_an_outage_even_while_pings_are_late() {
+        sim::run(1, async |world| {
+            let cluster = TestCluster::start_with(&world, TestConfig::with_three_voters(6)).await;
+            let node = cluster.node(4);
+            for _ in 0..3 {
+                freeze_voters(&world, &node, 2 * SECOND).await;
+            }
+            (1..=3).for_each(|voter| world.kill(voter));
+            for voter in [1, 2] {
+                cluster.launch(voter).await.unwrap();
+            }
+            let outcome = node.read_commit(Instant::now() + 60 * SECOND).await;
+            assert!(node.peers().is_crowded() && node.peers().are_alive(2, &[1, 2]).await);
+            assert!(
+                matches!(&outcome, Err(Error::Unavailable(it)) if it.contains("node 3 (")),
+                "{outcome:?}"
+            );
+        });
     }
 }

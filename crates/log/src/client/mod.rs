@@ -153,6 +153,11 @@ impl Log {
         self.0.limits.record_bytes(&self.layout().placement)
     }
 
+    /// If the last attempt to reach the log failed, the voters that said that they have restarted or cannot write.
+    pub fn hindered_voters(&self) -> Vec<NodeId> {
+        self.0.hindered_voters()
+    }
+
     /// Tells this node, which leads the log in `term`, how many more clears the members have memory for.
     pub fn note_clear_room(&self, term: u64, room: ClearRoom) {
         *self.0.clear_room.lock() = Some((term, room));

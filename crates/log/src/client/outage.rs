@@ -28,6 +28,20 @@ pub(super) enum Standing {
     },
 }
 
+impl Standing {
+    /// Whether the voter has answered, and said that it may be unable to vote.
+    pub fn is_hindered(&self) -> bool {
+        matches!(self, Self::Restarted { .. } | Self::InTerm { disk_problem: Some(_), .. })
+    }
+}
+
+/// What the last attempt to reach the log found, if it failed.
+pub(super) struct Outage {
+    pub description: String,
+    /// The voters that are [hindered](Standing::is_hindered).
+    pub hindered: Vec<NodeId>,
+}
+
 /// The body of a 503.
 pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing>) -> String {
     let mut facts = Vec::new();

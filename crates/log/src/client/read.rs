@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::Shared;
 use super::detour::Confirm;
 use super::history::another_history;
-use super::outage::{self, NO_LEADER, Standing};
+use super::outage::{self, NO_LEADER, Outage, Standing};
 use crate::record::ReadPoint;
 use crate::state::majority;
 use crate::voter::messages::{News, Probe, ProbeReply, Surveying};
@@ -57,7 +57,7 @@ pub(super) struct Reader {
     /// The voter that went between in the last round, if one had to.
     detour: Mutex<Option<NodeId>>,
     /// Why the last round failed, until the log is heard from again.
-    outage: Mutex<Option<String>>,
+    outage: Mutex<Option<Outage>>,
 }
 
 impl Shared {
@@ -66,7 +66,11 @@ impl Shared {
     }
 
     pub(super) fn outage(&self) -> Option<String> {
-        self.reader.outage.lock().clone()
+        self.reader.outage.lock().as_ref().map(|outage| outage.description.clone())
+    }
+
+    pub(super) fn hindered_voters(&self) -> Vec<NodeId> {
+        self.reader.outage.lock().as_ref().map(|outage| outage.hindered.clone()).unwrap_or_default()
     }
 
     pub(super) fn end_outage(&self) {
@@ -249,7 +253,8 @@ fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Answer>) -> Error {
     };
     let layout = shared.layouts.current();
     let voters = layout.placement.voters().map(|voter| (voter.id, standing(voter.id))).collect();
-    let outage = outage::describe(&layout.placement, &voters);
-    *shared.reader.outage.lock() = Some(outage.clone());
-    Error::Unavailable(outage)
+    let description = outage::describe(&layout.placement, &voters);
+    let hindered = voters.iter().filter(|(_, it)| it.is_hindered()).map(|(&voter, _)| voter).collect();
+    *shared.reader.outage.lock() = Some(Outage { description: description.clone(), hindered });
+    Error::Unavailable(description)
 }
