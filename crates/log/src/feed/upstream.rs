@@ -32,6 +32,8 @@ const CALM_AFTER: Duration = Duration::from_secs(5);
 /// The pauses between the questions to a source that was left.
 const RECHECK_GAP_MIN: Duration = Duration::from_millis(50);
 const RECHECK_GAP_MAX: Duration = Duration::from_secs(3);
+/// Once every source has been asked, those that are still silent get this long. One whose disk blocks never answers.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct Source {
@@ -138,6 +140,7 @@ impl Upstream {
                 biased;
                 reply = calls.next() => reply,
                 () = lateness(shared, after, wait, patience), if untried.len() > 0 => None,
+                () = sleep(SILENCE_MAX), if untried.len() == 0 => break,
             };
             match reply {
                 Some((rank, Ok(FetchReply::Batch(batch)))) => {
