@@ -16,3 +16,6 @@ and its voter writes its notes (`synced`, `committed` and `incarnations`) only a
 
 **Found on the way.** With the new timing, `a_recovered_zone_that_has_taken_no_write_gives_way_to_later_ones_and_can_be_undone` failed. A starting node showed its epoch in handshakes one read of the disk before it answered questions.
 Old nodes that asked in between got no answer and stopped, so the recovered node never heard of their later write, and served without it. It now answers first. The test is unchanged.
+
+**Attempts to break it.** One file still changed. If the log held a later layout than `log/layout`, a node that reached nobody saved that layout, and the test above failed once voters noted their commits.
+A layout that only the folder's own log vouches for is now saved after the voter's survey.

@@ -59,6 +59,8 @@ pub(crate) struct Layouts {
     recent: Mutex<Recent>,
     /// The newest version that it has heard of, and from whom.
     rumour: watch::Sender<(Commit, Option<NodeId>)>,
+    /// The version that is not saved yet, because only this folder's log vouches for it. 0 if there is none.
+    unconfirmed: watch::Sender<Commit>,
     file: Arc<LayoutFile>,
 }
 
@@ -162,6 +164,7 @@ impl Layouts {
             recent: Mutex::new(Recent { changes: VecDeque::new(), voters: voters(&layout) }),
             current: watch::Sender::new(layout.clone()),
             rumour: watch::Sender::default(),
+            unconfirmed: watch::Sender::default(),
             file: Arc::new(LayoutFile {
                 env: env.clone(),
                 writing: Mutex::default(),
@@ -185,6 +188,20 @@ impl Layouts {
     /// Takes `layout` if it is newer.
     pub fn adopt(&self, layout: Arc<Layout>) {
         self.replace(layout, None);
+    }
+
+    /// As [`Layouts::adopt`], for the layout in a log that has just been opened. The folder may be another history's, so
+    /// this layout is saved only once it is [confirmed](Self::confirm).
+    pub fn adopt_unconfirmed(&self, layout: Arc<Layout>) {
+        if layout.version > self.current().version {
+            self.unconfirmed.send_replace(layout.version);
+            self.adopt(layout);
+        }
+    }
+
+    /// Says that the other voters have the same history.
+    pub fn confirm(&self) {
+        self.unconfirmed.send_if_modified(|version| std::mem::take(version) != 0);
     }
 
     /// As [`Layouts::adopt`], for the layout that `change` made.
@@ -354,12 +371,19 @@ async fn chase_rumours(shared: Arc<Shared>) {
 }
 
 async fn keep_saved(shared: Arc<Shared>) {
-    let mut layouts = shared.layouts.watch();
+    let (mut layouts, mut unconfirmed) = (shared.layouts.watch(), shared.layouts.unconfirmed.subscribe());
     loop {
         // Replicas and loads change in bursts, so those changes are saved together. A store that syncs in the
         // meantime has the layout saved at once.
         let due = Instant::now() + SAVE_DELAY_MAX;
         while shared.layouts.is_saved_in_essence() && timeout_at(due, layouts.changed()).await.is_ok() {}
+        if *unconfirmed.borrow_and_update() == shared.layouts.current().version {
+            tokio::select! {
+                biased;
+                _ = unconfirmed.changed() => continue,
+                _ = layouts.changed() => continue,
+            }
+        }
         match shared.layouts.save().await {
             Ok(()) => drop(layouts.changed().await),
             Err(error) => {

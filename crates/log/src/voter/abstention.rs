@@ -124,6 +124,7 @@ impl Voter {
                 // It may have voted in this term, so it does not vote in it again.
                 raft.vote = raft.id;
                 self.abstention.stage = Stage::Below(floor);
+                self.shared.layouts.confirm();
                 // The first job notes the entries that were found as synced, and every promise waits for it.
                 self.syncs.push(Job { hard_state: Some(self.hard_state), ..Job::default() });
             }

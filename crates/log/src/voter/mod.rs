@@ -212,7 +212,7 @@ impl Voter {
             .map_err(|error| Error::Internal(format!("cannot start Raft: {error}")))?;
         if let Some(state) = &state {
             shared.learn_or_halt(&state.history)?;
-            shared.layouts.adopt(state.layout.clone());
+            shared.layouts.adopt_unconfirmed(state.layout.clone());
         }
         let mut removal = Removal::default();
         removal.note(&store.cached(applied + 1, Commit::MAX, usize::MAX).unwrap_or_default());
