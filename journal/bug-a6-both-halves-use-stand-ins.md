@@ -17,3 +17,8 @@ The two histories then have different terms, and a folder of one is not taken fo
 The first half went on, and the second waited, but only because the replicas had flushed the first half's write. Without that it would have been lost. So a folder that has joined, and has lost `log/` or `log/voter/`, now counts as new again until a quorum has answered it
 (replicas: `voters_wait_while_half_have_lost_their_logs_but_not_their_folders`, which fails without that). A first try counted every voter without a log. The simulated operator showed that a node which had just
 been given a vote, and one emptied disk, then stopped three voters for good.
+
+A second attempt found two faults in that. If only the *contents* of `log/` or `log/voter/` were removed, the folder was no stand-in, and three such voters of six went on. An empty folder now counts like a missing one
+(replicas: `voters_wait_while_half_have_nothing_left_in_the_folders_of_their_logs`). The exception is an empty `log/` of a founder that had no vote at first, which is exactly what an old copy of it has.
+And the loss was noted by forgetting that the node had joined. So a retired founder with a damaged layout, which then goes by the founding and misses its log, joined the cluster again. The identity now has a field
+of its own for this (replicas: `a_retired_founder_whose_layout_is_damaged_stays_out`). Both tests fail without the change.

@@ -46,7 +46,7 @@ impl Node {
         env.retry_io(crate::recovery::make_final).await?;
         let log_config = LogConfig {
             known_commit: identity.known_commit,
-            is_folder_new: !identity.has_joined && !identity.is_original,
+            is_folder_new: identity.has_lost_log || (!identity.has_joined && !identity.is_original),
             has_replicas: true,
             ..LogConfig::new(identity.founding.placement()?)
         };

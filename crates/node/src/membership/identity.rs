@@ -66,6 +66,8 @@ pub struct Identity {
     /// Whether this folder was in place when the cluster was founded. However empty it is, it then cannot be standing
     /// in for a disk that holds commits.
     pub is_original: bool,
+    /// Whether the folder was found without its log, and no quorum has answered the node since.
+    pub has_lost_log: bool,
     /// After a recovery, the other nodes that the configuration listed when this folder first started. It does not
     /// wait to hear from them.
     pub given_up: Vec<NodeId>,
@@ -93,6 +95,7 @@ impl Identity {
             known_commit,
             has_joined: false,
             is_original: false,
+            has_lost_log: false,
             given_up: Vec::new(),
             founding,
             recovery: None,
@@ -168,6 +171,7 @@ impl Identity {
             self.known_commit,
             self.has_joined,
             self.is_original,
+            self.has_lost_log,
             &self.given_up,
             &self.founding,
             &self.recovery,
@@ -233,6 +237,7 @@ impl Identity {
             known_commit: 0,
             has_joined: false,
             is_original: false,
+            has_lost_log: false,
             ..self
         }
     }

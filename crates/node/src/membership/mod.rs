@@ -30,7 +30,7 @@ use std::sync::{Arc, OnceLock};
 
 use hexad_log::{LastWrite, Log};
 use hexad_model::{Epoch, Error, Layout, Result};
-use hexad_runtime::Env;
+use hexad_runtime::{Disk, Env};
 use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
 use tokio::time::{Instant, timeout};
 
@@ -161,10 +161,16 @@ impl Bootstrap {
     /// new, and its voter as a stand-in, until a quorum has answered it. That is saved, since it is about to get a log.
     async fn note_if_log_is_gone(&self, identity: &mut Identity) -> Result<()> {
         let is_voter = self.layout().is_some_and(|it| it.placement.voters().any(|it| it.id == identity.node));
-        // Without `log` the layout is gone too, and so is any sign that the node had been given a vote.
-        let folder = if is_voter { hexad_log::recovery::VOTER_FOLDER } else { "log" };
-        if identity.has_joined && !self.env().retry_io(move |disk| disk.exists(folder)).await? {
-            (identity.has_joined, identity.is_original) = (false, false);
+        let is_founder = identity.founding.members.iter().any(|it| it.id == identity.node);
+        let is_gone = move |disk: &Disk| match (is_voter, is_founder) {
+            (true, _) => Ok(disk.list(hexad_log::recovery::VOTER_FOLDER)?.is_empty()),
+            // Without `log` the layout is gone too, and so is any sign that the node had been given a vote.
+            (false, false) => Ok(disk.list("log")?.is_empty()),
+            // The founding's layout is not saved, so here an empty `log` is what an old copy would have.
+            (false, true) => Ok(!disk.exists("log")?),
+        };
+        if identity.has_joined && !identity.has_lost_log && self.env().retry_io(is_gone).await? {
+            identity.has_lost_log = true;
             if let Err(error) = self.save(identity.clone()).await {
                 tracing::warn!(%error, "cannot note that this folder has lost its log");
             }

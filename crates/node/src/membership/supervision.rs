@@ -86,8 +86,9 @@ impl Bootstrap {
             }
         };
         let mut identity = node.identity().clone();
-        if !identity.has_joined {
-            (identity.known_commit, identity.has_joined) = (arrival.commit, true);
+        if !identity.has_joined || identity.has_lost_log {
+            identity.known_commit = arrival.commit;
+            (identity.has_joined, identity.has_lost_log) = (true, false);
             while let Err(error) = self.save(identity.clone()).await {
                 tracing::warn!(%error, "cannot note that this node has joined");
                 sleep(self.discovery_pause()).await;

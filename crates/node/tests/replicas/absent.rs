@@ -183,7 +183,6 @@ fn emptied_voters_do_not_give_a_majority_to_the_half_that_was_left_behind() {
     }
 }
 
-/// Nothing would keep the disks that were replaced from doing the same, each half with a history of its own.
 /// Each half would go on without the other's log, and the second would not know of the first one's writes.
 #[test]
 fn voters_wait_while_half_have_lost_their_logs_but_not_their_folders() {
@@ -209,6 +208,27 @@ fn voters_wait_while_half_have_lost_their_logs_but_not_their_folders() {
     }
 }
 
+/// The layout goes with `log`, and these three nodes had no vote at the founding.
+#[test]
+fn voters_wait_while_half_have_nothing_left_in_the_folders_of_their_logs() {
+    for folder in ["log", "log/voter"] {
+        for_each_seed(async |world| {
+            let (cluster, emptied) = (TestCluster::start(world, 3).await, [4, 5, 6]);
+            restart_all(&cluster, &emptied).await;
+            cluster.wait_ready().await;
+            insert(&cluster, 1, "kept", 5).await;
+            (1..=6).for_each(|node| world.crash(node));
+            for node in emptied {
+                let disk = world.start(node).disk;
+                disk.remove_dir(folder).and_then(|()| disk.create_dir(folder)).unwrap();
+            }
+            restart_all(&cluster, &[1, 2, 3, 4, 5, 6]).await;
+            assert_waits(&cluster, 1, &emptied).await;
+        });
+    }
+}
+
+/// Nothing would keep the disks that were replaced from doing the same, each half with a history of its own.
 #[test]
 fn voters_wait_while_half_or_more_are_empty_stand_ins_in_several_zones() {
     for emptied in [&[2, 4, 6][..], &[1, 2, 3, 4]] {

@@ -233,6 +233,21 @@ fn a_cluster_that_has_left_its_first_zone_starts_with_or_without_the_retired_fou
     }
 }
 
+/// Without its layout it goes by the founding, at which it had a vote, and so takes its log for lost.
+#[test]
+fn a_retired_founder_whose_layout_is_damaged_stays_out() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        retire(&cluster, &[1]).await;
+        sleep(LONG).await;
+        world.crash(1);
+        assert!(world.disk(1).edit("log/layout", |bytes| *bytes.last_mut().unwrap() ^= 1));
+        launch(&cluster, [1]).await;
+        sleep(LONG).await;
+        assert!(cluster.layout().placement.member(1).is_none(), "it has joined again");
+    });
+}
+
 /// Node 1 is recovered behind a cut, while the other two go on and take a second write.
 async fn recovered_behind_a_cut(world: &hexad_runtime::sim::World, is_single_copy: bool) -> TestCluster {
     let cluster = TestCluster::start(world, 3).await;
