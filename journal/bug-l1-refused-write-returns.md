@@ -24,9 +24,17 @@ so a restart does not hide it. A note that has lost exactly its last batch looks
 - A write waits for a second round trip between the voters, and a third sync on each. Under load the note of one batch is written with the entries of the next.
 - A zone that was not one of a write's two may hold its entry and still leave it out, if the power failed before it noted the commit.
 - A new leader confirms snapshots one round later. That made the longest write of `writes_go_on_soon_after_the_election` too long, so writers now hear of a leader when it is elected, and their records wait there until it takes office.
-- The note's records are longer, and it holds 896 KiB. One that an earlier build wrote counts as damaged until the next commit. The messages between nodes, and the reports of `hexad recover`, have changed.
+- The note's records are longer, and it holds 896 KiB. A folder that 3cbfda1 wrote is refused, since its format is 7. The messages between nodes, and the reports of `hexad recover`, have changed.
 
 **Tests.** replicas, `refusals.rs`: `a_write_whose_precondition_failed_is_not_recovered`, `a_write_that_met_a_conflict_is_not_recovered` and `a_load_that_was_aborted_is_not_recovered`. The others there guard
 the first promise and the snapshots. The simulation's judges of a recovery excused a deposed leader's entries, and no longer do ([replaced-tests.md](replaced-tests.md)).
 
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** Damage to two files of one voter did, which is [fixed](bug-doubt-lost-behind-a-damaged-entry.md). These did not:
+
+- Real processes were killed all at once under five writers, with a zone already down, and each remaining zone was recovered alone: 1, 3, 4 and 6 nodes, in one to three zones.
+  All twelve recoveries kept every acknowledged write, without `--roll-back`, and every write could be read at once on any node.
+- Every user of a snapshot was read for whether it needs the newest commit. Those that do ask for it, or append a record first, whose answer waits until it is readable.
+- The scripts of the A, B and L bugs hold, and so does the checker with `--faults short --also rivals,graphs`.
+- A folder of 3cbfda1 is refused by `cluster up` and by every form of `recover`, with no byte changed, and runs again under 3cbfda1. Its backup and its dump load exactly.

@@ -92,9 +92,10 @@ membership's `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_origi
 
 ## A deposed leader's entries (L1)
 
-These have yet to be checked by somebody else.
+Somebody who did not change them has checked these. The simulation's four judges are stricter than before: each has only lost an excuse. The first test had become weaker, since it no longer recovered
+the undamaged folders, and asked only that their plan differ from the other. It now recovers and reads them too.
 
 | test | change |
 | --- | --- |
-| replicas: `a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved` | It demanded the bug: that a deposed leader's entries are kept if no store contradicts them. It now deletes that leader's note first, which is the one case in which they still are, and demands the same. With the note, the plan must leave them out. |
+| replicas: `a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved` | It demanded the bug: that a deposed leader's entries are kept if no store contradicts them. It now demands that the recovered graph lacks them. Then it deletes that leader's note from the same folders, which is the one case in which they are still kept, and demands the same as before. |
 | simulation: `disaster.rs`, `operator/emergencies.rs`, `operator/mod.rs`, `releases/mod.rs` | Each excused a recovery that kept a deposed leader's entries, and the last required it. Now every commit that is kept must be the one that the clients were told of. `disaster.rs` keeps its excuse only for a plan with doubts. |

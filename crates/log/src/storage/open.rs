@@ -76,6 +76,8 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
     scan.damaged_files.iter().try_for_each(|path| set_aside(disk, path))?;
     if scan.known_committed > last.max(scan.hard_state.lost_through) {
         scan.hard_state.lost_through = scan.known_committed;
+        // The note's commit index must come down to the log's end. This is a second witness of where it was.
+        scan.doubted = scan.doubted.max(scan.known_committed);
     }
     if !scan.damaged_files.is_empty() || scan.known_committed > last {
         scan.hard_state.write(disk)?;

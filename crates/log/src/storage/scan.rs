@@ -13,6 +13,7 @@ use hexad_runtime::Disk;
 use raft::prelude::Entry;
 
 use super::files::HARD_STATE_FILE;
+use super::salvage::list_stretches;
 use super::segment::{Frame, Segment, is_unfinished_frame, read_frame};
 use super::synced::Synced;
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
@@ -122,7 +123,11 @@ impl Scan {
             }
             scan.segments.push(segment);
         }
-        scan.doubted = scan.doubted.min(scan.last_frame.max(scan.synced.index));
+        // A doubt reaches beyond the log, into the files that an earlier start has set aside.
+        if scan.doubted == Commit::MAX {
+            let set_aside = list_stretches(disk, 0, false)?.into_iter().map(|stretch| stretch.end().index);
+            scan.doubted = set_aside.fold(scan.last_frame.max(scan.synced.index), Commit::max);
+        }
         // Unless the log has the entry that the note ends with, the two may not be about the same entries.
         if !scan.has_lost_synced_entries() {
             scan.apply_through(committed, &mut observe)?;
@@ -199,8 +204,7 @@ impl Scan {
             };
             // Even an entry that is left out must be one that this version understands.
             effect_of(&frame.entry).map_err(in_file)?;
-            self.known_committed = self.known_committed.max(frame.committed);
-            self.last_frame = self.last_frame.max(frame.entry.index);
+            self.take_evidence(&frame);
             self.has_ended |=
                 frame.entry.index != self.tail.last + 1 || frame.entry.index > self.options.through;
             let end = frame.end;
@@ -222,8 +226,10 @@ impl Scan {
         Ok(())
     }
 
-    fn push(&mut self, frame: Frame, observe: &mut impl FnMut(Scanned<'_>) -> Result<()>) -> Result<()> {
-        let Frame { mut entry, committed, .. } = frame;
+    /// Notes what an intact frame shows, even if the log has ended before it.
+    fn take_evidence(&mut self, &Frame { ref entry, committed, .. }: &Frame) {
+        self.known_committed = self.known_committed.max(committed);
+        self.last_frame = self.last_frame.max(entry.index);
         // A job is noted before the next begins, and its frames have one commit index. So a note that lacks two jobs
         // has been cut short.
         if entry.index > self.synced.index.max(committed)
@@ -231,6 +237,10 @@ impl Scan {
         {
             self.doubted = Commit::MAX;
         }
+    }
+
+    fn push(&mut self, frame: Frame, observe: &mut impl FnMut(Scanned<'_>) -> Result<()>) -> Result<()> {
+        let Frame { mut entry, committed, .. } = frame;
         // Copied, or an entry that stays in memory would keep the whole file there.
         entry.data = Bytes::copy_from_slice(&entry.data);
         entry.context = Bytes::copy_from_slice(&entry.context);

@@ -56,13 +56,19 @@ fn a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved() {
     for writes in 0..60 {
         for_each_seed(async |world| {
             let zone = deposed_leaders_zone(world, Twist::NeighbourStopsAfter { writes }).await;
-            let with_note = zone.plan().unwrap();
+            let images = zone.survivors.map(|node| (node, world.disk(node).image()));
+            zone.apply(&zone.plan().unwrap()).unwrap();
+            assert_eq!(zone.start_and_read().await, kept, "{writes}");
+
+            for (node, image) in &images {
+                world.kill(*node);
+                world.disk(*node).restore(image);
+            }
             world.start(zone.survivors[0]).disk.remove("log/voter/synced").unwrap();
             let plan = zone.plan().unwrap();
             zone.apply(&plan).unwrap();
             let graph = zone.start_and_read().await;
             assert_eq!(&graph, if plan.newest_seen > plan.commit { &kept } else { &with_strays }, "{writes}");
-            assert_eq!(with_note.commit == plan.commit, graph == kept, "{writes}");
             outcomes.borrow_mut().insert(graph == kept);
         });
     }

@@ -195,6 +195,54 @@ fn damage_to_the_note_of_commits_costs_no_acknowledged_write_even_after_a_restar
     }
 }
 
+fn damage_oldest_entry(world: &World) {
+    let segments = world.disk(1).files().into_iter().filter(|file| file.ends_with(".segment"));
+    assert!(world.disk(1).edit(segments.min().unwrap(), |bytes| bytes[50] ^= 1));
+}
+
+#[test]
+fn damage_to_the_note_and_to_an_old_entry_costs_no_acknowledged_write_even_after_a_restart() {
+    const NOTED_WRITE_BYTES: usize = 112;
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        Vec::clear,
+        |note| note.truncate(note.len() - 1000),
+        |note| note.truncate(note.len() - 9 * NOTED_WRITE_BYTES),
+        |note| note.iter_mut().rev().take(200).for_each(|byte| *byte = 0),
+    ];
+    for (damage, is_restarted) in damages.into_iter().flat_map(|damage| [(damage, false), (damage, true)]) {
+        for_each_seed(async |world| {
+            let (cluster, commit) = power_cut_after_writes(world).await;
+            damage_oldest_entry(world);
+            assert!(world.disk(1).edit(NOTE, damage));
+            if is_restarted {
+                cluster.restart(1).await.unwrap();
+                sleep(SECOND).await;
+            }
+            let plan = recover(&cluster, &[1]);
+            assert!(plan.commit >= commit, "{} of {commit}, {:?}", plan.commit, plan.doubts);
+            assert_eq!(start_and_read(&cluster, &[1]).await, written(0..10));
+        });
+    }
+}
+
+#[test]
+fn further_damage_after_entries_were_set_aside_costs_no_acknowledged_write() {
+    for (before, after) in [(Some(NOTE), NOTE), (None, NOTE), (None, "log/voter/ballot")] {
+        for_each_seed(async |world| {
+            let (cluster, _) = power_cut_after_writes(world).await;
+            let damage = |file| assert!(world.disk(1).edit(file, |bytes| bytes.fill(0)));
+            damage_oldest_entry(world);
+            before.into_iter().for_each(damage);
+            cluster.restart(1).await.unwrap();
+            sleep(SECOND).await;
+            world.crash(1);
+            damage(after);
+            recover(&cluster, &[1]);
+            assert_eq!(start_and_read(&cluster, &[1]).await, written(0..10));
+        });
+    }
+}
+
 #[test]
 fn the_note_speaks_for_entries_that_are_salvaged_from_a_log_without_its_snapshot() {
     for_each_seed(async |world| {
