@@ -31,6 +31,8 @@ the first promise and the snapshots. The simulation's judges of a recovery excus
 
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
 
+**A fault of this fix.** A new leader could answer a write before it could confirm a snapshot, and until then its status said that it did not lead. It now says so from when it takes office (log: `a_leader_whose_disk_fails_hands_over`).
+
 **Attempts to break it.** Damage to two files of one voter did, which is [fixed](bug-doubt-lost-behind-a-damaged-entry.md). These did not:
 
 - Real processes were killed all at once under five writers, with a zone already down, and each remaining zone was recovered alone: 1, 3, 4 and 6 nodes, in one to three zones.

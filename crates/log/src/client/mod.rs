@@ -255,7 +255,7 @@ impl Log {
         LogStatus {
             leader: leader.map(|(leader, _)| leader),
             term: leader.map_or(0, |(_, term)| term),
-            is_leader: view.leads.is_some(),
+            is_leader: view.news.leader == Some(self.0.env.node) && !view.is_taking_office,
             is_abstaining: !view.is_voting && self.0.layouts.voters().contains(&self.0.env.node),
             is_in_touch,
             outage: self.0.outage(),

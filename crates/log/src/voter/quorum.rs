@@ -53,6 +53,13 @@ pub(super) fn has_admitted_majority(replies: &BTreeMap<NodeId, SurveyReply>, vot
     replies.values().filter(|reply| !reply.is_abstaining).count() >= majority(voters)
 }
 
+/// Whether the votes are sure to be still with `voters`. A majority must have taken any change, and every majority has
+/// one of any half. So it is enough that half of them are admitted, and hold no change.
+pub(super) fn are_votes_unmoved(replies: &BTreeMap<NodeId, SurveyReply>, voters: &[NodeId]) -> bool {
+    let is_witness = |reply: &&SurveyReply| !reply.is_abstaining && reply.voters.as_deref() == Some(voters);
+    replies.values().filter(is_witness).count() * 2 >= voters.len()
+}
+
 /// Whether a leader has answered, and so has an admitted majority that is in its term.
 pub(super) fn has_confirmed_leader(replies: &BTreeMap<NodeId, SurveyReply>, voters: usize) -> bool {
     let term = replies.values().map(|reply| reply.term).max();

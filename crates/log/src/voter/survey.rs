@@ -17,7 +17,8 @@
 //! disks may only be unmounted.
 //!
 //! Voters that have all just started may all be old copies, whose votes have since gone to other members. Any member
-//! that could have got one may be the only node to know that, so each of them must answer too.
+//! that could have got one may be the only node to know that, so each of them must answer too, unless half of the
+//! voters are admitted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,7 +30,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Canvass, Seen, Survey, SurveyReply};
 use super::quorum::{
-    Basis, allows_stand_ins, basis, has_admitted_majority, has_confirmed_leader, may_have_lost_a_commit,
+    Basis, allows_stand_ins, are_votes_unmoved, basis, has_admitted_majority, has_confirmed_leader,
+    may_have_lost_a_commit,
 };
 use super::{Handle, Input};
 use crate::client::Shared;
@@ -172,7 +174,7 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
 
     let is_vouched_for = has_admitted_majority(&second, voters.len());
     let silent = Vec::from_iter(placement.possible_voters().filter(|node| !members.contains_key(node)));
-    if !is_vouched_for && !has_leader && !silent.is_empty() {
+    if !is_vouched_for && !has_leader && !silent.is_empty() && !are_votes_unmoved(&second, &voters) {
         let (named, others) = silent.split_at(silent.len().min(MEMBERS_NAMED_MAX));
         let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
         return (started.elapsed() > MEMBER_GRACE).then(|| {
