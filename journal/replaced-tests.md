@@ -99,3 +99,10 @@ the undamaged folders, and asked only that their plan differ from the other. It 
 | --- | --- |
 | replicas: `a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved` | It demanded the bug: that a deposed leader's entries are kept if no store contradicts them. It now demands that the recovered graph lacks them. Then it deletes that leader's note from the same folders, which is the one case in which they are still kept, and demands the same as before. |
 | simulation: `disaster.rs`, `operator/emergencies.rs`, `operator/mod.rs`, `releases/mod.rs` | Each excused a recovery that kept a deposed leader's entries, and the last required it. Now every commit that is kept must be the one that the clients were told of. `disaster.rs` keeps its excuse only for a plan with doubts. |
+
+## Stores that a restart was taken to sync
+
+recover: `sync_stores`, which sets up `machines_whose_logs_each_lack_entries_recover_every_write_from_their_reports` and `writes_and_a_load_after_the_lost_entries_of_a_split_and_a_load_are_recovered`. It restarted
+the cluster, and took it that the stores had then synced every commit. Nothing promises that, and it had stopped happening. So the first test destroyed all three copies of an entry that no store had synced, and the recovery
+was right to refuse. The cluster now runs with a short `flush_interval` until every replica reports the commit as durable, and then with the long one again. The damage and the demands are unchanged.
+This has yet to be checked by somebody else.

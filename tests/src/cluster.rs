@@ -280,7 +280,7 @@ impl Cluster {
         wait_until("the nodes have exited", || ids.iter().all(|&id| self.pid(id).is_none()));
     }
 
-    fn up_with(&self, flags: &[&str]) {
+    pub fn up_with(&self, flags: &[&str]) {
         self.manage("up", &[flags, &[&format!("--owner={}", std::process::id()), "--wait=120"]].concat());
     }
 

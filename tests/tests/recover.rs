@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use hexad_tests::{Cluster, NodeId, NodeStatus, wait_until};
+use serde_json::Value;
 
 fn write(cluster: &Cluster, node: NodeId, number: usize) -> u64 {
     let triples: String =
@@ -383,10 +384,22 @@ fn writes_after_an_entry_that_only_the_shards_still_hold_are_recovered() {
     }
 }
 
-/// Restarts a cluster that flushes only then, so that its stores have synced all commits so far, and no later one.
-fn sync_stores(cluster: &Cluster) {
-    cluster.down();
-    cluster.up();
+/// Lets a cluster that hardly ever flushes do so for a while, so that its stores have synced `commit`, and no later write.
+fn sync_stores(cluster: &Cluster, commit: u64) {
+    let restart = |flush_interval: &str| {
+        cluster.down();
+        cluster.up_with(&[&format!("--set=flush_interval={flush_interval}")]);
+    };
+    let has_synced = |node: &Value| {
+        let replicas = node["report"]["status"]["replicas"].as_array();
+        replicas.is_some_and(|all| all.iter().all(|replica| replica["durable"].as_u64() >= Some(commit)))
+    };
+    restart("100ms");
+    wait_until("the stores have synced", || {
+        let view = cluster.request(1, "GET", "/admin/cluster").send();
+        view.is_ok() && view.json()["nodes"].as_array().unwrap().iter().all(has_synced)
+    });
+    restart("1h");
 }
 
 /// Loads the same triples as [`write`], in bulk.
@@ -418,8 +431,7 @@ fn writes_and_a_load_after_the_lost_entries_of_a_split_and_a_load_are_recovered(
     let split = cluster.hexad(&["cluster", "split", "--endpoint", &cluster.status()[0].http, "0000-4096"]);
     assert!(split.status.success(), "{split:?}");
     load(&cluster, 1000..2000);
-    write(&cluster, 1, 1);
-    sync_stores(&cluster);
+    sync_stores(&cluster, write(&cluster, 1, 1));
     write(&cluster, 1, 2);
     load(&cluster, 2000..3000);
     let last = write(&cluster, 1, 3);
@@ -467,8 +479,8 @@ fn the_entries_of_logs_that_have_lost_their_raft_snapshots_are_recovered() {
 #[test]
 fn machines_whose_logs_each_lack_entries_recover_every_write_from_their_reports() {
     let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
-    (0..3).for_each(|number| _ = write(&cluster, 1, number));
-    sync_stores(&cluster);
+    (0..2).for_each(|number| _ = write(&cluster, 1, number));
+    sync_stores(&cluster, write(&cluster, 1, 2));
     (3..10).for_each(|number| _ = write(&cluster, 1, number));
     let nodes = cluster.status();
     wait_for_logs(&nodes, 9);
