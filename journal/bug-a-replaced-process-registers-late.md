@@ -14,3 +14,5 @@ A process that has been replaced stops at that confirmation, so the two do not t
 **Cost.** None. The wrong addresses can still be listed for about two seconds.
 
 **Test.** replicas: `a_node_registers_again_if_the_process_that_it_replaced_is_registered_late`, for a voter and for another node. It fails without the fix. The seed fails on the commit before the fix, and passes with it.
+
+**Attempts to break it.** By reading only. A node that is listed at the wrong address still reaches the voters, since peers keep the address of their last connection. No way was found for two processes to take turns.

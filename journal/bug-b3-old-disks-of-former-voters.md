@@ -34,3 +34,8 @@ and none can be ruled out in advance, since the rest may die. So no smaller set 
 **What no fix can reach.** The images still go on if every member that their layout takes to be alive answers, and none knows better. The votes have then gone to nodes that were given up or retired when the images were made,
 or that neither the layout nor the file knows. Every disk and every message is exactly what it would be after a power cut at that moment, with those machines gone for good. A cluster that has replaced a dead machine must start without it,
 so these nodes start too. They stop when they meet the others, and keep their files ([B4](bug-b4-two-histories-mix.md)).
+
+**Attempts to break it.** No lost write or old answer was found. Real clusters of 12 and 30 nodes were stopped and started while they grew, after it, after a rolling restart, after two retirements, without a zone that had been given up,
+with empty nodes for one member and for a whole zone, and after recoveries from all folders but one and from one zone. Each served within 5 s. Without a living member or zone they waited, and for a single member, both the 503 and `hexad cluster status` named it and the three ways on.
+
+One new hang was found, which is [fixed](bug-second-voter-waits-for-a-silent-member.md).

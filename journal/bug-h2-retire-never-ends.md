@@ -20,3 +20,6 @@ the zone's other nodes are dead or have no room, since there is nowhere to put t
 **Tests.** replicas: `six_nodes_retire_down_to_one_zone_and_refuse_what_they_could_not_finish`, and `a_dead_voter_is_replaced_while_only_two_zones_vote`, which was expected to fail until the swap was allowed. The reproduction script showed the bug before, and holds now.
 
 **Attempts to break it.** Three nodes were retired down to one with `--fewer-zones`, and seven down to four under loads. Each command ended. A voter's retirement beside a zone that is down waits for that zone, and says that its vote cannot move yet.
+
+The swap was cut in the middle: the dead voter's zone was isolated, and the zone with two votes of three had to elect a leader again. It took no write, and the swap ended when the cut did
+(replicas: `a_zone_that_rules_in_the_middle_of_a_swap_takes_no_write`). A new leader finds the heir in the log's state, and commits only its own empty entry and the addition. Apart from that, no write is acknowledged before two zones have noted it.

@@ -88,7 +88,11 @@ This has yet to be checked by somebody else.
 ## Cold starts without a living member (B3)
 
 Two tests demanded a cold start without members that were alive and could have been given a vote, which is [B3](bug-b3-old-disks-of-former-voters.md). Their demands are the same, but those members are now given up or retiring first:
-membership's `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original`, and the log's `every_voter_can_be_replaced_dead_or_alive`. These two changes have yet to be checked by somebody else.
+membership's `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original`, and the log's `every_voter_can_be_replaced_dead_or_alive`.
+
+Both were checked by somebody who did not change them. Every assertion is as before, and the drill still fails if a node lets in a caller that it knows only by hearsay. But neither kept its old case, in which the absent members are
+alive, with the stricter end that the cluster waits. Those cases are back as membership's `a_copy_waits_for_its_own_member_and_does_not_count_the_originals`, and the log's
+`a_cold_start_waits_for_former_voters_that_could_get_their_votes_back`. With them the tests are as strict as before.
 
 ## A deposed leader's entries (L1)
 

@@ -60,6 +60,22 @@ fn a_copy_whose_nodes_start_one_by_one_serves_its_own_data_and_leaves_the_origin
     assert_eq!([1, 2, 3].map(|id| (original.count(id), copy.count(id))), [(10, 8); 3]);
 }
 
+/// The copy's layout has the original's address for that member, where a node of the same number is running.
+#[test]
+fn a_copy_waits_for_its_own_member_and_does_not_count_the_originals() {
+    let (original, copy) = original_and_copy(&["a", "b", "c", "d"], &[]);
+    copy.start(&[1, 2, 3]);
+    wait_until("it names the member", || {
+        let reply = copy.write(1, 99);
+        assert_ne!(reply.status, 204, "it has heard from the original's node");
+        reply.status == 503 && String::from_utf8_lossy(&reply.body).contains("waits for node 4")
+    });
+    copy.start(&[4]);
+    copy.wait_ready(&[1, 2, 3, 4]);
+    write_some(&copy, 1, 20..22);
+    assert_eq!([1, 2, 3, 4].map(|id| (original.count(id), copy.count(id))), [(10, 7); 4]);
+}
+
 /// A member that was given up is not needed for a start, so the copy's layout keeps the original's addresses for it.
 #[test]
 fn a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original() {

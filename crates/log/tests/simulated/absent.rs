@@ -292,3 +292,23 @@ fn an_empty_stand_in_does_not_end_the_wait_if_the_only_log_left_is_long_but_a_de
         assert_comes_back(&mut cluster, &[away], &[1]).await;
     });
 }
+
+#[test]
+fn a_cold_start_waits_for_former_voters_that_could_get_their_votes_back() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 9, 3).await;
+        for voter in 0..3 {
+            cluster.write(6, insert(voter.into())).await;
+            cluster.set_votes(6, &[(voter, false), (voter + 3, true)]).await.unwrap();
+            sleep(3 * SECOND).await;
+            cluster.settle().await;
+        }
+        (0..9).for_each(|node| cluster.world.crash(node));
+        for node in 3..9 {
+            cluster.restart(node).await;
+        }
+        sleep(5 * SECOND).await;
+        assert_waits(&cluster, 8, &[0, 1, 2], 60).await;
+        assert_comes_back(&mut cluster, &[0, 1, 2], &[0, 1, 2]).await;
+    });
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hexad_model::NodeId;
 use hexad_node::PlacementOrder;
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::for_each_seed;
 use crate::membership::write;
@@ -109,6 +109,69 @@ fn a_dead_voter_is_replaced_while_only_two_zones_vote() {
             sleep(Duration::from_secs(60)).await;
             write(&cluster, cluster.running()[0].env().node, "late").await.unwrap();
             assert_eq!(count_rows(&cluster.running()[0], "?s <p> ?o").await, 2);
+        });
+    }
+}
+
+/// In the middle of the swap the other zone has two votes of three. It is then cut off, and has to elect a leader again.
+#[test]
+fn a_zone_that_rules_in_the_middle_of_a_swap_takes_no_write() {
+    for position in 0..4 {
+        for_each_seed(async |world| {
+            let mut config = TestConfig::new(9);
+            config.settings.dead_after = Duration::from_secs(10);
+            let cluster = TestCluster::start_with(world, config).await;
+            retire(&cluster, &[3, 6, 9]).await;
+            [3, 6, 9].into_iter().for_each(|id| world.kill(id));
+            write(&cluster, 1, "early").await.unwrap();
+            let voters = || Vec::from_iter(cluster.layout().placement.voters().map(|voter| voter.id));
+            let dead = voters()[position];
+            world.kill(dead);
+            let has_begun = async {
+                let mut layouts = cluster.node(voters()[(position + 1) % 4]).log().watch_layout();
+                layouts.wait_for(|layout| layout.placement.voters().count() == 3).await.map(drop)
+            };
+            timeout(Duration::from_secs(60), has_begun).await.expect("the swap begins").unwrap();
+
+            let (own_zone, ruling): (Vec<NodeId>, Vec<NodeId>) =
+                [1, 2, 4, 5, 7, 8].into_iter().partition(|id| id % 3 == dead % 3);
+            own_zone.iter().for_each(|&id| world.isolate(id));
+            ruling.iter().for_each(|&from| ruling.iter().for_each(|&to| world.cut(from, to)));
+            sleep(Duration::from_secs(3)).await;
+            ruling.iter().for_each(|&from| ruling.iter().for_each(|&to| world.mend(from, to)));
+            assert!(write(&cluster, ruling[0], "alone").await.is_err());
+
+            world.heal();
+            cluster.wait_until("four vote", || voters().len() == 4 && !voters().contains(&dead)).await;
+            cluster.wait_ready().await;
+            write(&cluster, ruling[0], "late").await.unwrap();
+            assert_eq!(count_rows(&cluster.node(ruling[0]), "?s <p> ?o").await, 2);
+        });
+    }
+}
+
+/// If the second voter waited for it, as voters do at a cold start, there would be no log in which to give it up.
+#[test]
+fn a_member_that_dies_before_the_second_vote_is_given_does_not_stop_the_log() {
+    for zones in [1, 3] {
+        for_each_seed(async |world| {
+            let mut config = TestConfig { zones, ..TestConfig::new(1) };
+            config.settings.dead_after = Duration::from_secs(10);
+            let cluster = TestCluster::start_with(world, config).await;
+            write(&cluster, 1, "early").await.unwrap();
+            cluster.restart(2).await.unwrap();
+            let mut layouts = cluster.node(1).log().watch_layout();
+            layouts.wait_for(|layout| layout.placement.member(2).is_some()).await.map(drop).unwrap();
+            world.kill(2);
+            for id in 3..=5 {
+                cluster.restart(id).await.unwrap();
+            }
+            for _ in 0..30 {
+                sleep(Duration::from_secs(1)).await;
+                assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 1);
+            }
+            cluster.wait_until("three vote", || cluster.layout().placement.voters().count() >= 3).await;
+            write(&cluster, 1, "late").await.unwrap();
         });
     }
 }
