@@ -110,3 +110,9 @@ recover: `sync_stores`, which sets up `machines_whose_logs_each_lack_entries_rec
 the cluster, and took it that the stores had then synced every commit. Nothing promises that, and it had stopped happening. So the first test destroyed all three copies of an entry that no store had synced, and the recovery
 was right to refuse. The cluster now runs with a short `flush_interval` until every replica reports the commit as durable, and then with the long one again. The damage and the demands are unchanged.
 This has yet to be checked by somebody else.
+
+## The checker's `fork`, on a node without a vote
+
+**The old fault was wrong.** It stopped the copy straight after its write. A node without a vote has no log, so unless it had flushed, its folder was only an old one of the original's history. It rightly joined, and
+seed 16002 failed. By hand, such a folder had the same bytes as before the copy started; after a flush it differed, and its node stopped. The copy now runs for 8 s more if a struck node has no vote.
+The demands are the same, and so is the timing for voters. This has yet to be checked by somebody else.

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::prelude::*;
@@ -90,7 +91,9 @@ impl Nemesis<'_> {
     /// their files. This happens twice: at once, and when the log has been trimmed past the fork.
     pub(super) fn fork(&mut self, blow: &Blow) -> Result<()> {
         let copy = self.copy_cluster(&blow.all)?;
-        self.run_out_of_reach(&copy, &blow.struck[0], &stray_write())?;
+        // A node without a vote has no log. Its folder has nothing of the copy's history until it has flushed.
+        let linger = if blow.struck.iter().all(|node| node.voter) { Duration::ZERO } else { 2 * HOLD };
+        self.run_out_of_reach(&copy, &blow.struck[0], &stray_write(), linger)?;
         self.cluster.start(&blow.all)?;
         for wait in [0, 5] {
             self.settle()?;
@@ -147,14 +150,14 @@ impl Nemesis<'_> {
         Ok(copy)
     }
 
-    /// Starts the cluster in `dir` on a network of its own, sends one of its nodes an update, and stops it.
-    fn run_out_of_reach(&self, dir: &Path, to: &Node, update: &str) -> Result<()> {
+    /// Starts the cluster in `dir` on a network of its own, sends one of its nodes an update, and stops it after `linger`.
+    fn run_out_of_reach(&self, dir: &Path, to: &Node, update: &str, linger: Duration) -> Result<()> {
         let script = r#"ip link set lo up && "$0" cluster up --dir "$1" && "$0" update --endpoint "$2" "$3"
-            status=$?; "$0" cluster down --dir "$1"; exit $status"#;
+            status=$?; sleep "$4"; "$0" cluster down --dir "$1"; exit $status"#;
         run(Command::new("unshare")
             .args(["--net", "sh", "-c", script])
             .args([&self.clients.options.binary, dir])
-            .args([&to.http, update]))
+            .args([&to.http, update, &linger.as_secs().to_string()]))
         .map(drop)
     }
 
