@@ -1,7 +1,7 @@
 //! One run in which the power fails everywhere under load, and one voter's machine stays away.
 //!
 //! The cluster must refuse every request, and name that machine. A zone's disks may be old or empty. When the machine
-//! returns, the cluster must take writes again unaided.
+//! returns, the cluster must take writes again unaided. In another run, it is most of the voters' disks that stay away.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -31,23 +31,35 @@ pub async fn run(world: World, seed: u64) -> History {
         // A log that is trimmed past a lagging replica leaves its shard on two disks, and both may be hit here.
         config.settings.log_retained_bytes = 1 << 20;
     });
+    under_load(&cluster, strike(&cluster, if nodes < 6 { 3 } else { 6 })).await
+}
+
+/// A run in which the power comes back with most of the voters on empty folders, and the rest have lagged.
+pub async fn run_with_unmounted_disks(world: World, seed: u64) -> History {
+    let cluster = Cluster::found_with(world, seed, |config| {
+        (config.nodes, config.zones) = ([3, 6][seed as usize % 2], 3);
+    });
+    under_load(&cluster, unmount_most_disks(&cluster)).await
+}
+
+async fn under_load(cluster: &Cluster, strike: impl Future<Output = Result<(), String>>) -> History {
     let is_over = Cell::new(false);
     let faults = async {
-        let outcome = strike(&cluster, if nodes < 6 { 3 } else { 6 }).await;
+        let outcome = strike.await;
         is_over.set(true);
         outcome
     };
     let client = async |is_writer: bool| {
         while !is_over.get() {
             match is_writer {
-                true => clients::keep_writing(&cluster, Instant::now() + SECOND).await,
-                false => clients::keep_reading(&cluster, Instant::now() + SECOND).await,
+                true => clients::keep_writing(cluster, Instant::now() + SECOND).await,
+                false => clients::keep_reading(cluster, Instant::now() + SECOND).await,
             }
         }
     };
     let strike_and_recover = async {
         futures::join!(faults, join_all((0..2 * CLIENTS).map(|it| client(it < CLIENTS)))).0?;
-        recover(&cluster).await
+        recover(cluster).await
     };
     let failure = strike_and_recover.await.err();
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
@@ -117,4 +129,37 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
         eventually(cluster, &format!("take a write with node {away} back"), writes).await?;
     }
     eventually(cluster, "become whole", &is_whole).await
+}
+
+async fn unmount_most_disks(cluster: &Cluster) -> Result<(), String> {
+    let Cluster { world, random, .. } = cluster;
+    let mut ids = cluster.ids();
+    let all_vote = || cluster.layout().is_some_and(|it| it.placement.voters().count() == ids.len());
+    eventually(cluster, "become whole", async || cluster.is_whole() && all_vote()).await?;
+    sleep(random.duration(SECOND, 3 * SECOND)).await;
+
+    random.shuffle(&mut ids);
+    let (laggards, unmounted) = ids.split_at((ids.len() - 1) / 2);
+    laggards.iter().for_each(|&id| world.isolate(id));
+    sleep(random.duration(Duration::ZERO, 2 * SECOND)).await;
+    ids.iter().for_each(|&id| world.crash(id));
+    world.heal();
+    let disks = Vec::from_iter(unmounted.iter().map(|&id| (id, world.disk(id).image())));
+    unmounted.iter().for_each(|&id| world.disk(id).wipe());
+    tracing::info!(?unmounted, "the power is back");
+    ids.iter().for_each(|&id| cluster.start(id));
+
+    let number = clients::new_write(cluster);
+    for _ in 0..REFUSALS {
+        sleep(2 * SECOND).await;
+        let read = clients::read(cluster, requests::WHOLE_STORE[0], cluster.any_id());
+        if futures::join!(read, clients::send(cluster, number, cluster.any_id())) != (false, false) {
+            return Err(format!("the cluster went on without the disks of nodes {unmounted:?}"));
+        }
+    }
+    for (id, image) in &disks {
+        world.crash(*id);
+        world.disk(*id).restore(image);
+    }
+    Ok(())
 }

@@ -62,6 +62,16 @@ fn a_cluster_that_starts_cold_without_one_voter_waits_for_it() {
 }
 
 #[test]
+fn voters_that_lagged_wait_for_the_unmounted_disks_of_the_others() {
+    check_seeds(|seed| {
+        catch_unwind(|| {
+            sim::run(seed, async |world| cold_starts::run_with_unmounted_disks(world, seed).await)
+        })
+        .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
 fn the_promises_hold_when_files_cannot_be_read() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed, true).await))
