@@ -26,6 +26,6 @@ store: `a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common`,
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** With real processes: a different file deleted or cut in half on each replica, the same byte or the footer of the same ordering changed on all three, and a flipped bit in every manifest. The shard came back each time.
-If *both* copies in the manifest are gone on all three (the file deleted, cut or zeroed), it stays out of service, with an error that names the file.
-If the log still holds the whole shard, `hexad recover --roll-back` builds it again. Otherwise no copy is intact, although the runs may be. The manifest is the only record of
+If *both* copies in the manifest are gone on all three (the file deleted, zeroed, or cut within its first copy), it stays out of service, with an error that names the file.
+If the log still holds the whole shard, `hexad recover --roll-back` builds it again (replicas: `a_shard_that_has_lost_every_manifest_is_recovered_if_the_log_holds_all_of_it`). Otherwise no copy is intact, although the runs may be. The manifest is the only record of
 the shard's `DROP` and `CLEAR` operations, of the commit at which each load's runs came in, and of which runs there were. Runs without it could bring dropped quads back, or lack some unnoticed.

@@ -1,6 +1,6 @@
 # J5: faults that were steered around known bugs
 
-Status: tried
+Status: fixed
 
 Several tests had been loosened so that they passed beside a bug. Each was restored with that bug's fix, at no cost to the product. [replaced-tests.md](replaced-tests.md) has the independent verdicts.
 
@@ -14,4 +14,4 @@ Several tests had been loosened so that they passed beside a bug. Each was resto
 | the simulation never retired down to fewer zones | `retiring_down_to_fewer_zones_ends_and_breaks_no_promise` does, under load and faults (H2). |
 | a crowd in `hostile_clients` was halved | It is eight again (J2). |
 
-**What is left.** 7ab7cc2, which lets a recovery use a removed node's replicas, still has no test.
+7ab7cc2, which lets a recovery use a removed node's replicas, had no test. It now has `a_recovery_uses_the_replica_of_a_node_that_has_been_removed` (replicas), which fails if that change is taken out.

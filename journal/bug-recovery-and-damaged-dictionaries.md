@@ -13,10 +13,12 @@ however far behind, or from a committed entry of any log. Each must fit its hash
 If the root is lost, or a patch would take over 4 MiB, a recovery takes whole buckets from a replica that has synced at least as much, as running nodes do. It then cannot roll back to before that replica's last commit.
 It looks in all folders of its machine, and in those named with `--log-from` (`crates/node/src/recovery/mending.rs`).
 
-**What is still refused.** A term whose text and hash are both lost, or a run without its root, needs such a replica, or a log that holds the whole shard. Nothing else shows that the terms which can be found are all
-that were there. Lost hashes are not made again if a bulk load gave one of their terms a second id, since only their order told which counts. The command names the file, and changes nothing.
+**What is still refused.** One run for which none of this is enough is [written again](bug-recovery-and-whole-files.md) from its terms. Two or more in one replica need a replica with the same files or with whole buckets, or a log that holds the whole shard.
+Lost hashes are not guessed if a bulk load gave one of their terms a second id, since only their order told which counts. The command names the file, and changes nothing.
 
 **Cost.** A report on a damaged dictionary reads the other replicas and the logs again. A repair takes up to 4 MiB more memory.
 
 **Tests.** replicas: `a_zone_with_a_damaged_dictionary_is_recovered_with_everything_if_its_log_has_the_terms`, `a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other`.
 recover: `dictionaries_that_are_damaged_in_different_places_are_mended_from_each_other`. store: `lost_pages_of_a_dictionary_are_patched_exactly_or_not_at_all`, `lost_hashes_are_not_guessed_if_a_term_has_two_ids`.
+
+**Attempts to break it.** With several files damaged at random on every node, no term was ever wrong. Runs that had lost their roots were given up [too soon](bug-recovery-and-whole-files.md).

@@ -116,3 +116,8 @@ This has yet to be checked by somebody else.
 **The old fault was wrong.** It stopped the copy straight after its write. A node without a vote has no log, so unless it had flushed, its folder was only an old one of the original's history. It rightly joined, and
 seed 16002 failed. By hand, such a folder had the same bytes as before the copy started; after a flush it differed, and its node stopped. The copy now runs for 8 s more if a struck node has no vote.
 The demands are the same, and so is the timing for voters. This has yet to be checked by somebody else.
+
+## A recovery from a voter without its log
+
+replicas: `a_load_that_the_stores_have_adopted_is_kept_without_the_log` demanded that a plan claims to keep everything although the only voter's log is gone, which is [a bug](bug-lost-notes-hide-lost-entries.md).
+It now demands that this is the plan's only doubt, and all else as before. This has yet to be checked by somebody else.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cache;
 use crate::clears::ClearLog;
-use crate::file::{FOOTER_BYTES, body_before, seal, unseal_before, with_footer};
+use crate::file::{body_before, footer_ends, seal, unseal_before, with_footer};
 use crate::run::{RUN_EXTENSION, Run, RunName, Runs, run_name};
 
 /// The manifest's name within a store's folder. A copy of a store is whole once this is written.
@@ -90,9 +90,10 @@ impl Manifest {
             Err(damage @ Error::Corrupt(_)) => damage,
             read => return read,
         };
-        let file = disk.open(format!("{dir}/{MANIFEST_FILE}"))?;
-        let copies_bytes = file.len()?.saturating_sub(FOOTER_BYTES as u64);
-        for end in [copies_bytes / 2, copies_bytes] {
+        let path = format!("{dir}/{MANIFEST_FILE}");
+        let (file, bytes) = (disk.open(&path)?, disk.read(&path)?.unwrap_or_default());
+        // The file may have been cut short, so its length does not say where the copies end.
+        for end in footer_ends(&bytes) {
             match unseal_before(&file, end) {
                 Err(Error::Corrupt(_)) => {}
                 copy => return Ok(Some(copy?.0)),

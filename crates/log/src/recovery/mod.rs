@@ -10,7 +10,9 @@ mod new_base;
 
 use std::sync::Arc;
 
-use hexad_model::{BUCKETS, Commit, Error, History, Id, Layout, NodeId, RaftTerms, Result, ShardId};
+use hexad_model::{
+    BUCKETS, Commit, Error, History, Id, Layout, NodeId, Placement, RaftTerms, Result, ShardId,
+};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
@@ -85,6 +87,10 @@ pub struct Restart {
     pub keeps_entries: bool,
     /// The Raft term of the first new commit. It is higher than any that a survivor knows of.
     pub term: u64,
+    /// The Raft term of the last commit that is kept.
+    pub previous_term: u64,
+    /// The placement that the cluster was founded with.
+    pub founding: Arc<Placement>,
     /// Its version is the first new commit.
     pub layout: Arc<Layout>,
     /// Ids that some dictionary holds, and that must not be given out again.
@@ -208,8 +214,10 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         |id: &Id| id.kind().is_some_and(|kind| id.counter() >= state.counters.get(kind, id.bucket()));
     let mut new_ids: Vec<Id> = used_ids.iter().copied().filter(is_new).collect();
     new_ids.sort_unstable();
+    // The layout of a new base has the founding's version, so the change must fit the founding's own layout too.
+    let old = if restart.keeps_entries { &state.layout.placement } else { &restart.founding };
     let change = LayoutChange::new(&state.layout, layout.version)
-        .with_placement(&state.layout.placement, &layout.placement)
+        .with_placement(old, &layout.placement)
         .awaiting_second_zone(layout.awaits_second_zone)
         .with_retired(layout.retired.clone())
         .with_hubs(layout.hubs.iter().collect())

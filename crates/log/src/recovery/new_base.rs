@@ -1,19 +1,19 @@
 //! The Raft snapshot of a log that begins again, because the recovery keeps no voter's log as it is.
 //!
-//! The layout and the counters come with the recovery's own entry. So all that is worth carrying over from the old
+//! The counters come with the recovery's own entry. So all that is worth carrying over from the old
 //! entries is the clients' idempotency keys.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hexad_model::{Commit, History, RaftTerms, Result};
+use hexad_model::{Commit, History, Layout, RaftTerms, Result};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 
 use super::{Frames, Restart, VOTER_FOLDER};
 use crate::entry::{Effect, effect_of};
 use crate::loads::Loads;
-use crate::state::State;
+use crate::state::{FOUNDING_COMMIT, FOUNDING_TERM, State};
 use crate::storage::{self, Job, Position, RaftSnapshot, Store, Writer};
 
 /// A Raft snapshot that is being put together. All its methods block.
@@ -27,10 +27,13 @@ impl NewBase {
     /// links, since none is changed in place.
     pub fn begin(disk: &Disk, restart: &Restart, through: Commit) -> Result<Self> {
         disk.create_dir(VOTER_FOLDER)?;
-        let position = Position { term: restart.term - 1, index: restart.layout.version - 1 };
+        let position =
+            Position { term: restart.previous_term.max(FOUNDING_TERM), index: restart.layout.version - 1 };
         let mut state = State {
             // The terms of the earlier commits went with the log. The recovery vouches for the stores that it keeps.
             history: History::default(),
+            // If the recovery's own entry is ever lost, this is all that says which objects are hubs, and who has access.
+            layout: Arc::new(Layout { version: FOUNDING_COMMIT, ..Layout::clone(&restart.layout) }),
             loads: Loads::forgotten_through(position.index),
             ..State::founding(&restart.layout.placement)
         };

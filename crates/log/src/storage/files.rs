@@ -4,7 +4,7 @@ use hexad_model::{Commit, Error, Result};
 use hexad_runtime::Disk;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::Position;
 use crate::entry::{decode, encode};
@@ -62,12 +62,15 @@ impl RaftSnapshot {
 
     fn read_copies(disk: &Disk) -> Result<Option<[Result<Self>; 2]>> {
         let Some(bytes) = disk.read(SNAPSHOT_FILE)? else { return Ok(None) };
+        let (mut first, mut second) = bytes.split_at(bytes.len() / 2);
+        // The file may have been cut short, and then its length does not say where the first copy ends.
         if checked_body(&bytes).is_some() {
-            return Err(Error::UnknownFormat(format!(
-                "{SNAPSHOT_FILE} passes its checksum but holds one copy"
-            )));
+            (first, second) = (&bytes, &[]);
+        } else if checked_body(first).or(checked_body(second)).is_none()
+            && let Some(end) = end_of_first_checksum(&bytes)
+        {
+            (first, second) = bytes.split_at(end);
         }
-        let (first, second) = bytes.split_at(bytes.len() / 2);
         Ok(Some([first, second].map(|copy| decode_checked(copy, SNAPSHOT_FILE))))
     }
 
@@ -116,6 +119,17 @@ fn decode_checked<T: DeserializeOwned>(bytes: &[u8], path: &str) -> Result<T> {
 fn checked_body(bytes: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk()?;
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
+}
+
+/// The length of the shortest beginning of `bytes` that ends with its own checksum.
+fn end_of_first_checksum(bytes: &[u8]) -> Option<usize> {
+    let mut body = Xxh3::new();
+    let is_checksum = |next: &[u8]| {
+        let checksum = body.digest().to_le_bytes();
+        body.update(&next[..1]);
+        next == checksum
+    };
+    bytes.windows(size_of::<u64>()).position(is_checksum).map(|start| start + size_of::<u64>())
 }
 
 pub(crate) fn write_checked(disk: &Disk, path: &str, value: &impl Serialize) -> Result<()> {

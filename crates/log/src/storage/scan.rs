@@ -47,6 +47,10 @@ pub(crate) struct Scan {
     has_ended: bool,
     /// The highest index of any intact frame.
     last_frame: Commit,
+    /// The last intact frame, or if other bytes follow that, the earliest entry that they can have been.
+    written: Position,
+    /// Whether the note has lost more than any crash can take from it.
+    is_note_lost: bool,
     /// The commit index of the first job whose entries the note lacks.
     unnoted_job: Option<Commit>,
     options: ScanOptions,
@@ -95,6 +99,8 @@ impl Scan {
             damaged_files: Vec::new(),
             has_ended: true,
             last_frame: 0,
+            written: Position::default(),
+            is_note_lost: false,
             unnoted_job: None,
             options,
         };
@@ -104,7 +110,7 @@ impl Scan {
             scan.damaged_files.push(HARD_STATE_FILE.into());
         }
         let hinted = scan.unless_damaged(read_commit_index(disk).map(Some))?.unwrap_or(0);
-        let Synced { last, ballot, committed, doubted } =
+        let note @ Synced { last, ballot, committed, doubted } =
             scan.unless_damaged(Synced::read(disk).map(Some))?.unwrap_or(Synced::LOST);
         (scan.known_committed, scan.noted_commit, scan.doubted) = (hinted.max(committed), committed, doubted);
         let HardState { term, vote, .. } = &mut scan.hard_state;
@@ -122,6 +128,10 @@ impl Scan {
                 scan.read_segment(&mut segment, disk, &mut observe)?;
             }
             scan.segments.push(segment);
+        }
+        // Then nothing shows that a damaged end of the log was never acknowledged.
+        if scan.is_note_lost || note == Synced::LOST {
+            (scan.synced, scan.doubted) = (scan.synced.max(scan.written), Commit::MAX);
         }
         // A doubt reaches beyond the log, into the files that an earlier start has set aside.
         if scan.doubted == Commit::MAX {
@@ -197,14 +207,17 @@ impl Scan {
         };
         self.has_ended |= segment.first != self.tail.last + 1;
         let (mut offset, mut frames_left_out) = (0, 0);
+        let mut next =
+            Position { term: self.written.term.max(self.tail.snapshot.term), index: segment.first };
         while offset < bytes.len() {
             let Some(frame) = read_frame(&bytes, offset).map_err(in_file)? else {
-                (self.has_ended, offset) = (true, offset + 1);
+                (self.has_ended, self.written, offset) = (true, next, offset + 1);
                 continue;
             };
             // Even an entry that is left out must be one that this version understands.
             effect_of(&frame.entry).map_err(in_file)?;
             self.take_evidence(&frame);
+            next = Position { index: self.written.index + 1, ..self.written };
             self.has_ended |=
                 frame.entry.index != self.tail.last + 1 || frame.entry.index > self.options.through;
             let end = frame.end;
@@ -230,12 +243,13 @@ impl Scan {
     fn take_evidence(&mut self, &Frame { ref entry, committed, .. }: &Frame) {
         self.known_committed = self.known_committed.max(committed);
         self.last_frame = self.last_frame.max(entry.index);
+        self.written = Position { term: entry.term, index: entry.index };
         // A job is noted before the next begins, and its frames have one commit index. So a note that lacks two jobs
         // has been cut short.
         if entry.index > self.synced.index.max(committed)
             && *self.unnoted_job.get_or_insert(committed) != committed
         {
-            self.doubted = Commit::MAX;
+            self.is_note_lost = true;
         }
     }
 

@@ -51,8 +51,6 @@ pub(super) struct Target<'a> {
     pub log: Option<(NodeId, &'a Entries)>,
     /// Whether that log is salvaged, and so is not kept.
     pub is_salvaged: bool,
-    /// Whether the commit is known to have been made, rather than only not contradicted.
-    pub is_confirmed: bool,
     pub members: &'a [Member],
     pub copies: &'a Copies,
     pub reports: &'a BTreeMap<NodeId, Report>,
@@ -138,11 +136,6 @@ impl Target<'_> {
     /// A log that has never been trimmed holds the whole shard, unless a bulk load went around it.
     fn empty_holder(&self, shard: &Shard) -> Option<Holder> {
         let (voter, _) = self.log?;
-        // The lost store may have been the only witness that the log's last entries are a deposed leader's.
-        let mut damaged = self.reports.values().flat_map(|report| &report.damaged_stores);
-        if !self.is_confirmed && damaged.any(|(id, lineage)| id.overlaps(shard.id) && lineage.is_none()) {
-            return None;
-        }
         let nodes = shard.serving().chain([voter]);
         nodes.filter(|&node| self.members.iter().any(|member| member.id == node)).find_map(|node| {
             let bridges = self.replay_from(0, shard.id, &self.reports[&node]).ok()?;

@@ -1,4 +1,4 @@
-//! Finding what a damaged store's dictionary has lost, in the other folders that are at hand.
+//! Finding what a damaged store has lost, in the other folders that are at hand.
 //!
 //! Running replicas mend each other, but only once a quorum has confirmed the placement. A recovery has none.
 
@@ -7,7 +7,7 @@ use std::path::Path;
 use hexad_log::recovery::Frames;
 use hexad_model::{Error, Result};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, DamagedStore, Unreadable};
+use hexad_store::{Cache, DamagedStore, TermVisitor, Unreadable};
 
 use super::apply::original_files;
 use crate::replicas::folders::{self, Folder};
@@ -42,11 +42,14 @@ impl Mending {
             }
         }
         let history = store.history();
-        store.patch_dictionary(&donors, |visit| {
+        donors.iter().try_for_each(|donor| store.borrow_identical_runs(donor))?;
+        let offer_logged = |visit: TermVisitor<'_>| {
             disks
                 .iter()
                 .try_for_each(|disk| Frames::find(disk)?.for_each_term(folder.shard, &history, &mut *visit))
-        })?;
+        };
+        store.patch_dictionary(&donors, offer_logged)?;
+        store.rebuild_dictionary_run(&donors, offer_logged)?;
         Ok(Self { store, donors })
     }
 }

@@ -133,6 +133,9 @@ impl Plan {
         doubts.extend(holders.iter().filter(|holder| holder.folder.is_none()).map(|holder| {
             format!("there is no surviving replica of shard {}, so it is rebuilt from the log", holder.shard)
         }));
+        if doubts.is_empty() {
+            doubts.extend(survivors.doubt_about_lost_notes());
+        }
         let committed = histories.iter().map(|history| history.through);
         let committed =
             committed.chain(reports.values().map(|it| it.log.known_committed.max(it.identity.known_commit)));
@@ -152,6 +155,8 @@ impl Plan {
             voter,
             keeps_entries: matches!(cut.source, Source::Log(..)),
             term: newest_term + 1,
+            previous_term: cut.term,
+            founding: survivors.founding.placement.clone(),
             rolled_back: holders.iter().filter(|it| it.durable > cut.commit).map(|it| it.shard).collect(),
             layout: Arc::new(layout),
             used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().chain(salvaged_ids).collect(),
@@ -290,6 +295,26 @@ impl<'a> Survivors<'a> {
         }
     }
 
+    /// A log that has lost its last files looks whole, and only its note shows that it is not. Each acknowledged write is
+    /// noted in two zones, so the notes of one may be lost if another's are at hand.
+    fn doubt_about_lost_notes(&self) -> Option<String> {
+        let placement = &self.committed_layouts()[0].placement;
+        // A voter that has no store may have started on an empty folder, which holds nothing to lose.
+        let voters = placement.voters().filter_map(|voter| self.reports.get(&voter.id));
+        let (noted, lost): (Vec<_>, Vec<_>) = voters
+            .filter(|report| !report.stores.is_empty() || !report.damaged_stores.is_empty())
+            .partition(|report| report.log.acknowledged_at_most.is_some());
+        let zone = &lost.first()?.identity.zone;
+        let is_in_zone = |report: &&Report| report.identity.zone == *zone;
+        (!lost.iter().all(is_in_zone) || noted.iter().all(is_in_zone)).then(|| {
+            format!(
+                "the note of how far the commit log went (log/voter/synced) is missing or damaged on nodes {:?}, so \
+                 nothing shows that its last entries are not missing too",
+                Vec::from_iter(lost.iter().map(|report| report.identity.node))
+            )
+        })
+    }
+
     /// The layouts that are known to be committed, newest first.
     fn committed_layouts(&self) -> Vec<&Layout> {
         let saved = self.reports.values().flat_map(|report| &report.log.layouts);
@@ -337,14 +362,12 @@ impl<'a> Survivors<'a> {
             }
             Source::Store(_) => None,
         };
-        let is_confirmed = cut.commit <= self.last_confirmed(cut);
         let mut copies = newest.placement.copies.clone();
         copies.retain(|node| members.iter().any(|member| member.id == node));
         let target = Target {
             commit: cut.commit,
             log,
             is_salvaged: matches!(cut.source, Source::Salvage(..)),
-            is_confirmed,
             members: &candidates,
             copies: &copies,
             reports: self.reports,

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hexad_model::{NodeId, Order};
+use hexad_node::PlacementOrder;
 use hexad_node::recovery::{Plan, inspect, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::{ReadFaults, World};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::audit::{Triple, read_graph};
 use crate::for_each_seed;
-use crate::lagging_zone::{recover, reports, start_and_read};
+use crate::lagging_zone::{recover, reports, start_and_read, write, written};
 use crate::recovery::triples;
 use crate::two_zones::load_on;
 
@@ -33,12 +34,12 @@ pub async fn cluster_at_rest(world: &World) -> (TestCluster, BTreeSet<Triple>) {
 pub fn runs_of(world: &World, node: NodeId, order: Option<Order>) -> Vec<String> {
     // A run ends in its root and a footer. The root begins with the kind of run, and for an index, the ordering.
     let is_wanted = |bytes: &[u8]| {
-        let (rest, footer) = bytes.split_last_chunk::<28>().unwrap();
-        let root = &rest[rest.len() - u32::from_le_bytes(*footer.first_chunk().unwrap()) as usize..];
-        order.map_or(root[0] == 1, |order| root[..2] == [0, order as u8])
+        let (rest, footer) = bytes.split_last_chunk::<28>()?;
+        let root = &rest[rest.len().checked_sub(u32::from_le_bytes(*footer.first_chunk()?) as usize)?..];
+        Some(order.map_or(root.starts_with(&[1]), |order| root.starts_with(&[0, order as u8])))
     };
     let runs = world.disk(node).contents().into_iter().filter(|(file, _)| file.ends_with(".run"));
-    runs.filter(|(_, bytes)| is_wanted(bytes)).map(|(file, _)| file).collect()
+    runs.filter(|(_, bytes)| is_wanted(bytes) == Some(true)).map(|(file, _)| file).collect()
 }
 
 fn damage(world: &World, node: NodeId, order: Option<Order>) {
@@ -157,6 +158,168 @@ fn a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other() {
                 plan.apply_with_logs(env, report, &at_hand).unwrap();
             }
             assert!(start_and_read(&cluster, &[1, 2]).await == written);
+        });
+    }
+}
+
+/// A load has gone around the log, so the shard cannot be built again from that alone.
+#[test]
+fn a_lost_run_of_the_dictionary_is_written_again_if_the_log_has_its_terms() {
+    // With many flushes, the run comes from a merge.
+    for flushes in [1, 20] {
+        for_each_seed(async |world| {
+            let cluster = cluster_with_a_long_log(world).await;
+            load_on(&cluster, cluster.layout().placement.shards()[0].id, vec![1, 2, 3]).await.unwrap();
+            write(&cluster, 0..flushes).await;
+            (1..=3).for_each(|node| world.kill(node));
+            world.disk(1).edit(largest_dictionary_run(world, 1), Vec::clear);
+
+            assert!(recover(&cluster, &[1]).keeps_everything());
+            assert_eq!(start_and_read(&cluster, &[1]).await, written(0..flushes));
+        });
+    }
+}
+
+/// The log has been trimmed, and neither replica has a bucket left that is sure to be whole.
+#[test]
+fn replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered() {
+    for_each_seed(async |world| {
+        let (cluster, mut written) = cluster_at_rest(world).await;
+        cluster.insert(1, &triples("late")).await.unwrap();
+        written.extend(triples("late"));
+        sleep(Duration::from_secs(3)).await;
+        (1..=3).for_each(|node| world.kill(node));
+        let runs = [largest_dictionary_run(world, 1), runs_of(world, 2, None).pop().unwrap()];
+        assert_ne!(runs[1], largest_dictionary_run(world, 2));
+        (1..).zip(runs).for_each(|(node, run)| _ = world.disk(node).edit(run, Vec::clear));
+
+        let envs = [1, 2].map(|node| world.start(node));
+        let at_hand = envs.each_ref().map(|env| env.disk.read_only());
+        let reports = envs.each_ref().map(|env| inspect_beside(env, &at_hand).unwrap().unwrap());
+        let plan = Plan::new(&reports).unwrap();
+        assert!(plan.keeps_everything(), "{:?}", plan.doubts);
+        for (env, report) in envs.iter().zip(&reports) {
+            plan.apply_with_logs(env, report, &at_hand).unwrap();
+        }
+        assert!(start_and_read(&cluster, &[1, 2]).await == written);
+    });
+}
+
+/// Three nodes with one shard, whose log is never trimmed.
+async fn cluster_with_a_long_log(world: &World) -> TestCluster {
+    let mut config = TestConfig { shards: Some(1), ..TestConfig::new(3) };
+    config.settings.log_retained_bytes = 64 << 20;
+    TestCluster::start_with(world, config).await
+}
+
+/// Cuts the power, and edits each file whose name ends with `suffix` on all three nodes.
+fn edit_everywhere(world: &World, suffix: &str, edit: impl Fn(&mut Vec<u8>)) {
+    for node in 1..=3 {
+        world.crash(node);
+        let files = world.disk(node).files().into_iter().filter(|file| file.ends_with(suffix));
+        files.for_each(|file| _ = world.disk(node).edit(file, &edit));
+    }
+}
+
+#[test]
+fn a_manifest_or_a_raft_snapshot_that_is_cut_behind_its_first_copy_costs_nothing() {
+    for (file, percent) in [("/manifest", 50), ("/manifest", 90), ("/base", 50), ("/base", 90)] {
+        for_each_seed(async |world| {
+            let (cluster, written) = cluster_at_rest(world).await;
+            edit_everywhere(world, file, |bytes| bytes.truncate(bytes.len() * percent / 100));
+            assert!(start_and_read(&cluster, &[1, 2, 3]).await == written);
+        });
+    }
+}
+
+#[test]
+fn voters_that_have_lost_their_notes_do_not_go_on_without_a_damaged_last_entry() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.flush_interval = Duration::from_secs(3600);
+        let cluster = TestCluster::start_with(world, config).await;
+        cluster.insert(1, &triples("last")).await.unwrap();
+        ["/synced", "/committed"].into_iter().for_each(|file| edit_everywhere(world, file, Vec::clear));
+        edit_everywhere(world, ".segment", |bytes| {
+            let at = bytes.windows(4).position(|text| text == b"last");
+            at.into_iter().for_each(|at| bytes[at] ^= 1);
+        });
+        for node in 1..=3 {
+            cluster.launch(node).await.unwrap();
+        }
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(cluster.leader(), None);
+        assert!(!recover(&cluster, &[1, 2, 3]).keeps_everything());
+    });
+}
+
+#[test]
+fn logs_that_look_whole_but_have_no_notes_are_a_doubt() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_long_log(world).await;
+        write(&cluster, 0..1).await;
+        let earlier = [1, 2, 3].map(|node| world.disk(node).contents());
+        cluster.insert(1, &triples("lost")).await.unwrap();
+        ["/synced", "/committed"].into_iter().for_each(|file| edit_everywhere(world, file, Vec::clear));
+        for (node, files) in (1..).zip(earlier) {
+            for (file, bytes) in files.iter().filter(|(file, _)| file.ends_with(".segment")) {
+                world.disk(node).edit(file, |segment| segment.truncate(bytes.len()));
+            }
+        }
+        assert!(!recover(&cluster, &[1, 2, 3]).keeps_everything());
+    });
+}
+
+/// The first recovery begins the log again. The second has only its entries to tell the layout.
+#[test]
+fn a_log_that_a_recovery_has_begun_again_can_be_salvaged_in_turn() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_long_log(world).await;
+        for (round, shards) in [(0, 2), (1, 3)] {
+            let split = PlacementOrder::Split(cluster.layout().placement.shards()[0].id);
+            cluster.node(1).order(&split, Instant::now() + Duration::from_secs(30)).await.unwrap();
+            cluster.wait_until("it has split", || cluster.layout().placement.shards().len() == shards).await;
+            write(&cluster, round..round + 1).await;
+            ["/base", "/layout"].into_iter().for_each(|file| edit_everywhere(world, file, Vec::clear));
+            assert!(recover(&cluster, &[1, 2, 3]).keeps_everything());
+            assert_eq!(start_and_read(&cluster, &[1, 2, 3]).await, written(0..round + 1));
+            assert_eq!(cluster.layout().placement.shards().len(), shards);
+        }
+    });
+}
+
+#[test]
+fn the_raft_snapshot_of_a_log_that_a_recovery_has_begun_again_knows_the_hubs() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { shards: Some(2), ..TestConfig::new(3) };
+        config.settings.log_retained_bytes = 64 << 20;
+        let cluster = TestCluster::start_with(world, config).await;
+        let star = Vec::from_iter((0..100).map(|it| [format!("<{it}"), "<p".into(), "<hub".into()]));
+        cluster.insert(1, &star).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let hubs = cluster.layout().hubs.clone();
+        assert_eq!(hubs.iter().count(), 1);
+        for lost in [&["/base"][..], &[".segment", "/layout"]] {
+            lost.iter().for_each(|file| edit_everywhere(world, file, Vec::clear));
+            recover(&cluster, &[1, 2, 3]);
+            assert!(start_and_read(&cluster, &[1, 2, 3]).await == BTreeSet::from_iter(star.clone()));
+            assert_eq!(cluster.layout().hubs, hubs);
+            sleep(Duration::from_secs(5)).await;
+        }
+    });
+}
+
+#[test]
+fn a_shard_that_has_lost_every_manifest_is_recovered_if_the_log_holds_all_of_it() {
+    // Without the notes, nothing shows that the last write was committed. It may have been acknowledged all the same.
+    for lost in [&["/manifest"][..], &["/manifest", "/synced", "/committed"]] {
+        for_each_seed(async |world| {
+            let cluster = cluster_with_a_long_log(world).await;
+            write(&cluster, 0..1).await;
+            cluster.insert(1, &Vec::from_iter(written(1..2))).await.unwrap();
+            lost.iter().for_each(|file| edit_everywhere(world, file, |bytes| bytes.fill(0)));
+            recover(&cluster, &[1, 2, 3]);
+            assert_eq!(start_and_read(&cluster, &[1, 2, 3]).await, written(0..2));
         });
     }
 }

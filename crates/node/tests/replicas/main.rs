@@ -28,6 +28,7 @@ mod traffic;
 mod two_zones;
 mod unreadable;
 mod votes;
+mod wreckage;
 mod writes;
 
 use hexad_model::NodeId;

@@ -250,7 +250,8 @@ fn a_load_that_the_stores_have_adopted_is_kept_without_the_log() {
         let (zone, commit) = zone_after_a_load(world, true).await;
         world.start(1).disk.remove_dir("log/voter").unwrap();
         let plan = zone.plan().unwrap();
-        assert!(plan.commit >= commit && plan.keeps_everything());
+        assert!(plan.commit >= commit && plan.newest_seen == plan.commit);
+        assert!(matches!(&plan.doubts[..], [doubt] if doubt.contains("how far the commit log went")));
         zone.apply(&plan).unwrap();
         assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")));
     });

@@ -125,6 +125,16 @@ pub(crate) fn with_footer(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
+/// The checksum of the body that a footer follows.
+pub(crate) fn checksum_in(footer: &[u8; FOOTER_BYTES]) -> u64 {
+    u64::from_le_bytes(*footer[4..].first_chunk().expect("a footer is longer"))
+}
+
+/// The offsets in `bytes` at which a footer may end.
+pub(crate) fn footer_ends(bytes: &[u8]) -> impl Iterator<Item = u64> {
+    (MAGIC.len()..=bytes.len()).filter(|&end| bytes[..end].ends_with(&MAGIC)).map(|end| end as u64)
+}
+
 /// Reads what [`seal`] put at the end of a file. Also returns its checksum, which covers the whole file.
 pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)> {
     unseal_before(file, file.len()?)
@@ -160,7 +170,7 @@ pub(crate) fn body_before(file: &File, end: u64) -> Result<(Vec<u8>, u64)> {
             field(12)
         )));
     }
-    let (len, checksum) = (field(0), u64::from(field(4)) | u64::from(field(8)) << 32);
+    let (len, checksum) = (field(0), checksum_in(&footer));
     let offset = footer_offset.checked_sub(len.into()).ok_or_else(damaged)?;
     Ok((Extent { offset, len, checksum }.read(file)?, checksum))
 }

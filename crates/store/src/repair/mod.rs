@@ -7,27 +7,33 @@
 //! Only the dictionary has no second copy within the store. For that there are *donors*: other replicas of the shard,
 //! which may be damaged too. One may have the very same run, or two may have copies of it that [outvote](majority)
 //! the damage. If not, a few lost pages are [patched](patch) term by term, and otherwise the [dictionary] is put together
-//! by buckets.
+//! by buckets. A recovery can also [rebuild] one whole run from wherever its terms are.
 //!
 //! No damaged folder is ever changed. The new one shares their sound runs, by hard links.
 
 mod dictionary;
 mod majority;
 mod patch;
+mod rebuild;
 mod sort;
+
+use std::io::Write;
 
 use hexad_model::{Commit, Error, History, Id, Order, Result, ShardId};
 use hexad_runtime::Env;
 
 use self::patch::Patch;
 pub use self::patch::TermVisitor;
+use self::rebuild::Rebuild;
 use self::sort::Sorter;
 use crate::Cache;
 use crate::compaction::for_each_id;
 use crate::copy::HighestIds;
 use crate::file::Sink;
 use crate::manifest::{Lineage, Manifest};
-use crate::run::{Run, RunName, Runs, run_name};
+use crate::run::{Run, RunFile, RunName, Runs, run_name};
+
+const COPY_BYTES: u64 = 1 << 20;
 
 /// What a failure to read a run means.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -57,6 +63,17 @@ struct Inspected {
     damage: Option<Error>,
     /// What a damaged run of the dictionary has lost, if all of that has been found.
     patch: Option<Patch>,
+    /// The terms of a damaged run of the dictionary that has no patch, if they make the same file again.
+    rebuild: Option<Rebuild>,
+    /// Whether `run` may be on another disk, so that it has to be copied.
+    is_borrowed: bool,
+}
+
+impl Inspected {
+    /// Its damage, unless that has been made up for.
+    fn loss(&self) -> Option<&Error> {
+        self.damage.as_ref().filter(|_| self.patch.is_none() && self.rebuild.is_none())
+    }
 }
 
 impl DamagedStore {
@@ -85,6 +102,8 @@ impl DamagedStore {
                 run: opened.ok(),
                 damage,
                 patch: None,
+                rebuild: None,
+                is_borrowed: false,
             });
         }
         Ok(Self { env: env.clone(), cache: cache.clone(), manifest, runs })
@@ -119,9 +138,10 @@ impl DamagedStore {
     /// No lower than [`ShardStore::highest_ids`](crate::ShardStore::highest_ids) after a repair. This blocks.
     pub fn highest_ids(&self, donors: &[Self]) -> Result<Vec<Id>> {
         let mut highest = HighestIds::default();
-        for Inspected { run, damage, patch, .. } in
+        for Inspected { run, damage, patch, rebuild, .. } in
             self.dictionary_sources(donors).iter().flat_map(|it| &it.runs)
         {
+            rebuild.iter().flat_map(Rebuild::ids).for_each(|id| highest.note(id));
             let Some(Run::Dictionary(run)) = run else { continue };
             match (damage, patch) {
                 (None, _) => for_each_id(run, |id| highest.note(id))?,
@@ -171,8 +191,53 @@ impl DamagedStore {
         Ok(())
     }
 
+    /// If just one run of the dictionary is left without a [patch](Self::patch_dictionary), looks for all of its terms in
+    /// the same places. That takes more memory than a running node can spare. This blocks.
+    pub fn rebuild_dictionary_run(
+        &mut self,
+        donors: &[Self],
+        offer_terms: impl FnOnce(TermVisitor<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let (history, mut rebuild) = (self.history(), Rebuild::default());
+        rebuild.lent = self.opened_runs().dictionaries;
+        let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
+        let (later, no_later): (Vec<_>, Vec<_>) = donors.partition(|donor| donor.durable() > self.durable());
+        let (mut lost, others): (Vec<_>, Vec<_>) =
+            self.runs.iter_mut().filter(|it| it.name.order.is_none()).partition(|it| it.loss().is_some());
+        let [lost] = &mut lost[..] else { return Ok(()) };
+        for Inspected { run, patch, .. } in others {
+            if let Some(Run::Dictionary(run)) = run {
+                rebuild.kept.push(run.clone());
+                rebuild.patched.extend(patch.iter().flat_map(|patch| patch.terms.clone()));
+            }
+        }
+        offer_terms(&mut |id, term| {
+            if self.manifest.shard.contains(id.bucket()) {
+                rebuild.offer(id, term);
+            }
+        })?;
+        // A donor that is ahead may have terms that this store never had, so it is tried last.
+        for donors in [no_later, later] {
+            rebuild.lent.extend(donors.iter().flat_map(|donor| donor.opened_runs().dictionaries));
+            if rebuild.matches(lost.name.checksum)? {
+                lost.rebuild = Some(rebuild);
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Uses the sound runs of `donor` in place of the damaged ones that had the same bytes. This blocks.
     pub fn take_identical_runs(&mut self, donor: &Self) -> Result<()> {
+        self.use_identical_runs(donor, false)
+    }
+
+    /// As [`Self::take_identical_runs`], from a donor on any disk. A repair copies them.
+    pub fn borrow_identical_runs(&mut self, donor: &Self) -> Result<()> {
+        self.use_identical_runs(donor, true)
+    }
+
+    fn use_identical_runs(&mut self, donor: &Self, is_borrowed: bool) -> Result<()> {
         for own in self.runs.iter_mut().filter(|own| own.damage.is_some()) {
             // The checksum of a run's root covers every page of it.
             let is_same =
@@ -180,7 +245,8 @@ impl DamagedStore {
             let Some(theirs) = donor.runs.iter().find(is_same) else { continue };
             let (dir, _) = theirs.path.rsplit_once('/').expect("a run is in a folder");
             let run =
-                Run::open(&self.env.disk, dir, theirs.name.number, own.name.adopted_at, None, &self.cache)?;
+                Run::open(&donor.env.disk, dir, theirs.name.number, own.name.adopted_at, None, &self.cache)?;
+            own.is_borrowed = is_borrowed;
             (own.path, own.run, own.damage, own.patch) = (theirs.path.clone(), Some(run), None, None);
         }
         Ok(())
@@ -234,10 +300,18 @@ impl DamagedStore {
                 let patched = Run::open(disk, dir, number, kept.name.adopted_at, None, &self.cache)?;
                 manifest.runs.push(patched.file().name);
                 manifest.next_run_number += 1;
-            } else {
-                disk.hard_link(&kept.path, format!("{dir}/{}", run_name(kept.name.number)))?;
-                manifest.runs.push(kept.name);
+                continue;
             }
+            let path = format!("{dir}/{}", run_name(kept.name.number));
+            match (&kept.rebuild, kept.run.as_ref().filter(|_| kept.is_borrowed)) {
+                (Some(rebuild), _) => rebuild.write(Sink::create(disk, &path)?)?.finish()?,
+                (None, Some(run)) => copy(run.file(), Sink::create(disk, &path)?)?,
+                (None, None) => disk.hard_link(&kept.path, &path)?,
+            }
+            if kept.rebuild.is_some() || kept.is_borrowed {
+                Run::open_listed(disk, dir, kept.name, &self.cache)?.verify()?;
+            }
+            manifest.runs.push(kept.name);
         }
 
         let (mut sorter, runs) =
@@ -261,16 +335,22 @@ impl DamagedStore {
         runs
     }
 
-    /// The first damage to the runs of an ordering, or with `None`, to those of the dictionary that have no patch.
+    /// The first damage to the runs of an ordering, or with `None`, to those of the dictionary that has not been made up for.
     fn damage_to(&self, order: Option<Order>) -> Option<&Error> {
-        self.runs
-            .iter()
-            .filter(|run| run.name.order == order && run.patch.is_none())
-            .find_map(|run| run.damage.as_ref())
+        self.runs.iter().filter(|run| run.name.order == order).find_map(Inspected::loss)
     }
 
     /// A sound ordering that holds the same entries as `order`.
     fn source_for(&self, order: Order) -> Option<Order> {
         order.side().orders().into_iter().find(|&other| self.damage_to(Some(other)).is_none())
     }
+}
+
+fn copy(run: &RunFile, mut sink: Sink) -> Result<()> {
+    for offset in (0..run.bytes).step_by(COPY_BYTES as usize) {
+        let mut bytes = vec![0; COPY_BYTES.min(run.bytes - offset) as usize];
+        run.file.read_at(offset, &mut bytes)?;
+        sink.write_all(&bytes).map_err(|error| Error::Disk(error.to_string()))?;
+    }
+    sink.finish()
 }

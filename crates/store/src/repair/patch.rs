@@ -25,7 +25,7 @@ pub type TermVisitor<'a> = &'a mut dyn FnMut(Id, TermRef<'_>);
 /// All the entries that a run has lost.
 pub(super) struct Patch {
     /// By term key.
-    terms: BTreeMap<u64, String>,
+    pub terms: BTreeMap<u64, String>,
     hashes: BTreeSet<Key>,
 }
 

@@ -1,0 +1,237 @@
+//! Recoveries from folders in which several files are damaged at random, on several nodes at once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hexad_log::IdempotencyKey;
+use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Quad, Result, TermRef};
+use hexad_node::recovery::{Plan, inspect_beside};
+use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::{PlacementOrder, WriteRequest};
+use hexad_runtime::Env;
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep};
+
+use crate::audit::{Triple, read_graph};
+use crate::damage::runs_of;
+use crate::for_each_seed;
+use crate::lagging_zone::start_and_read;
+use crate::recovery::triples;
+use crate::two_zones::load_on;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A cluster, and what its clients know of it.
+struct Scene {
+    cluster: TestCluster,
+    nodes: Vec<NodeId>,
+    /// Each acknowledged write with its key, and the graph after it.
+    writes: Vec<(Commit, String, BTreeSet<Triple>)>,
+}
+
+impl Scene {
+    async fn new(world: &World) -> Self {
+        let random = world.random();
+        let mut config = match random.below(4) {
+            0 => TestConfig::with_three_voters(6),
+            1 => TestConfig::new(6),
+            _ => TestConfig::new(3),
+        };
+        config.settings.log_retained_bytes = if random.chance(0.5) { 16 << 10 } else { 64 << 20 };
+        config.settings.flush_interval = *random.choose(&[SECOND, 3 * SECOND, 3600 * SECOND]).unwrap();
+        let nodes = Vec::from_iter(1..=config.nodes);
+        Self { cluster: TestCluster::start_with(world, config).await, nodes, writes: Vec::new() }
+    }
+
+    fn graph_at(&self, commit: Commit) -> BTreeSet<Triple> {
+        self.writes.iter().rfind(|write| write.0 <= commit).map(|write| write.2.clone()).unwrap_or_default()
+    }
+
+    fn request(key: &str) -> WriteRequest {
+        WriteRequest {
+            key: Some(IdempotencyKey::new(key, 0)),
+            ..WriteRequest::new(Instant::now() + 30 * SECOND)
+        }
+    }
+
+    /// Inserts triples with new terms and a common object. It deletes some others, or now and then all.
+    async fn write(&mut self) {
+        let (random, mut graph) = (self.cluster.world.random(), self.graph_at(Commit::MAX));
+        let key = format!("{}/", random.u64());
+        let (mut request, mut inserts) = (Self::request(&key), triples(&key));
+        inserts.extend((0..4).map(|part| [format!("<{key}{part}"), "<kind".into(), "<common".into()]));
+        let deletes = Vec::from_iter(graph.iter().filter(|_| random.chance(0.02)).cloned());
+        let mut quad = |triple: &Triple| {
+            let ids = triple.each_ref().map(|term| request.terms.id(TermRef::from_encoded(term)));
+            Quad { subject: ids[0], predicate: ids[1], object: ids[2], graph: Id::DEFAULT_GRAPH }
+        };
+        request.deletes = deletes.iter().map(&mut quad).collect();
+        request.inserts = inserts.iter().map(&mut quad).collect();
+        if random.chance(0.08) {
+            request.clears.push(GraphTarget::One(Id::DEFAULT_GRAPH));
+            graph.clear();
+        }
+        graph.retain(|triple| !deletes.contains(triple));
+        graph.extend(inserts);
+        self.writes.push((self.cluster.node(1).write(request).await.unwrap(), key, graph));
+    }
+
+    async fn make_history(&mut self) {
+        let cluster = self.cluster.clone();
+        let random = cluster.world.random();
+        for _ in 0..random.below(30) {
+            let placement = cluster.layout().placement.clone();
+            let shard = random.choose(placement.shards()).unwrap();
+            match random.below(20) {
+                0 => {
+                    let order = PlacementOrder::Split(shard.id);
+                    let _ = cluster.node(1).order(&order, Instant::now() + 30 * SECOND).await;
+                }
+                1 if placement.splitting.is_empty() => {
+                    load_on(&cluster, shard.id, shard.serving().collect()).await.unwrap();
+                }
+                2 => {
+                    cluster.restart(cluster.leader().unwrap()).await.unwrap();
+                    cluster.wait_ready().await;
+                }
+                3..7 => sleep(random.duration(Duration::ZERO, 2 * SECOND)).await,
+                _ => self.write().await,
+            }
+        }
+        self.write().await;
+        sleep(*random.choose(&[Duration::ZERO, SECOND / 5, 2 * SECOND]).unwrap()).await;
+        self.cut_power();
+    }
+
+    fn cut_power(&self) {
+        self.nodes.iter().for_each(|&node| self.cluster.world.crash(node));
+    }
+
+    /// Damages a few kinds of file, each on most nodes. Says what it has done.
+    fn damage(&self) -> String {
+        const KINDS: [&str; 12] = [
+            ".segment",
+            ".segment",
+            "/synced",
+            "/base",
+            "/layout",
+            "/manifest",
+            ".run",
+            "dictionary",
+            "loads/",
+            "/committed",
+            "/ballot",
+            "log/",
+        ];
+        let (world, random) = (&self.cluster.world, self.cluster.world.random());
+        let dictionaries = Vec::from_iter(self.nodes.iter().map(|&node| runs_of(world, node, None)));
+        let mut lines = Vec::new();
+        for _ in 0..=random.below(6) {
+            let (kind, share) = (*random.choose(&KINDS).unwrap(), *random.choose(&[0.6, 1.0, 1.0]).unwrap());
+            let common = random.chance(0.5).then(|| random.below(6));
+            for (&node, dictionary) in self.nodes.iter().zip(&dictionaries).filter(|_| random.chance(share)) {
+                let mut files = world.disk(node).files();
+                files.retain(|file| !file.starts_with("before-recovery"));
+                files.retain(|file| file.contains(kind) || kind == "dictionary" && dictionary.contains(file));
+                let chosen = if random.chance(0.5) { files.last() } else { random.choose(&files) };
+                let Some(file) = chosen else { continue };
+                let how = common.unwrap_or_else(|| random.below(6));
+                lines.push(format!(
+                    "{node}:{file}:{}",
+                    ["flip", "flip", "hole", "zero", "cut", "rm"][how as usize]
+                ));
+                if how == 5 {
+                    let disk = world.start(node).disk;
+                    disk.remove(file).and_then(|()| disk.sync_dir(file.rsplit_once('/').unwrap().0)).unwrap();
+                    continue;
+                }
+                world.disk(node).edit(file, |bytes| {
+                    let at = random.below(bytes.len().max(1) as u64) as usize;
+                    match how {
+                        0 | 1 => bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1),
+                        2 => bytes.iter_mut().skip(at).take(512).for_each(|byte| *byte = 0),
+                        3 => bytes.fill(0),
+                        _ => bytes.truncate(at),
+                    }
+                });
+            }
+        }
+        lines.join(" ")
+    }
+
+    /// Does what `hexad recover --roll-back` does. With `cut_short`, a node loses power after that many writes.
+    fn recover(&self, cut_short: Option<(NodeId, u64)>) -> Result<(Plan, Result<()>)> {
+        let world = &self.cluster.world;
+        let envs: Vec<Env> = self.nodes.iter().map(|&node| world.start(node)).collect();
+        let at_hand = Vec::from_iter(envs.iter().map(|env| env.disk.read_only()));
+        let reports = envs.iter().map(|env| Ok(inspect_beside(env, &at_hand)?.expect("the folder was used")));
+        let reports = reports.collect::<Result<Vec<_>>>()?;
+        let plan = Plan::new(&reports)?;
+        cut_short.into_iter().for_each(|(node, writes)| world.disk(node).stop_process_after(writes));
+        let mut folders = envs.iter().zip(&reports);
+        let applied = folders.try_for_each(|(env, it)| plan.apply_with_logs(env, it, &at_hand).map(drop));
+        self.cut_power();
+        Ok((plan, applied))
+    }
+
+    /// Reads the graph from each replica of each shard.
+    async fn assert_every_replica_is_exact(&self) {
+        let cluster = &self.cluster;
+        let (layout, at) = (cluster.layout(), cluster.node(1).log().read_commit().await.unwrap().commit);
+        for turn in 0..3 {
+            let mut snapshots = Vec::new();
+            for shard in layout.placement.shards() {
+                let holder = cluster.node(shard.serving().take(turn + 1).last().unwrap());
+                snapshots.push(holder.replicas().snapshot(shard.id, at).await.unwrap());
+            }
+            assert!(read_graph(&layout, at, &snapshots).unwrap() == self.graph_at(at));
+        }
+    }
+}
+
+#[test]
+fn whatever_is_damaged_a_recovery_is_exact_and_admits_any_loss() {
+    for_each_seed(async |world| {
+        let (mut scene, random, mut keeps_keys) = (Scene::new(world).await, world.random(), true);
+        for _ in 0..2 {
+            scene.make_history().await;
+            let acknowledged = scene.writes.last().unwrap().0;
+            let damage = scene.damage();
+            println!("{damage}");
+            // Voters that have lost their last entries together with their notes are old copies, and would go on.
+            if random.chance(0.3) && !damage.contains("/synced") {
+                let boots = Vec::from_iter(scene.nodes.iter().map(|&node| scene.cluster.boot(node)));
+                let starts = futures::future::join_all(boots.iter().map(|it| scene.cluster.start_node(it)));
+                let _ = futures::join!(
+                    tokio::time::timeout(5 * SECOND, starts),
+                    sleep(random.duration(Duration::ZERO, 8 * SECOND))
+                );
+                scene.cut_power();
+            }
+            let cut_short = (*random.choose(&scene.nodes).unwrap(), random.below(150));
+            let first = match scene.recover(Some(cut_short)) {
+                Ok((plan, _)) => plan,
+                Err(Error::Unavailable(_)) => return,
+                Err(error) => panic!("{error}"),
+            };
+            let (plan, applied) = scene.recover(None).unwrap();
+            applied.unwrap();
+            assert_eq!((first.commit, first.keeps_everything()), (plan.commit, plan.keeps_everything()));
+            assert!(
+                plan.commit >= acknowledged || !plan.keeps_everything(),
+                "a write is lost, and nobody is told"
+            );
+
+            scene.writes.retain(|write| write.0 <= plan.commit);
+            assert!(start_and_read(&scene.cluster, &scene.nodes).await == scene.graph_at(plan.commit));
+            sleep(10 * SECOND).await;
+            scene.cluster.wait_ready().await;
+            keeps_keys &= plan.keeps_keys();
+            if let Some((commit, key, _)) = scene.writes.last().filter(|_| keeps_keys) {
+                assert_eq!(scene.cluster.node(1).write(Scene::request(key)).await, Ok(*commit));
+            }
+            scene.write().await;
+            scene.assert_every_replica_is_exact().await;
+        }
+    });
+}

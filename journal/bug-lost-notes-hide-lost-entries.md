@@ -1,0 +1,20 @@
+# Voters that had lost their notes went on without their last entries
+
+Status: fixed
+
+**How it showed.** `log/voter/synced` was emptied or cut on most voters, and the last entry was damaged too. The voters went on without that write and used its number again, once even though one of them had it intact, behind
+a hole. And `hexad recover` claimed to keep everything although notes and last entries were gone, or a voter's whole log.
+
+**Cause.** Only the note told damage from an unfinished write, and a lost note was read as one that claims nothing.
+
+**Fix.** If a note has lost more than a crash can take from it, everything in the segments counts as synced, and so does one more entry if they end in damage (`crates/log/src/storage/scan.rs`). The voters then mend their logs, or stop.
+A recovery has a doubt if voters' notes are lost, unless those are of one zone and another zone's note is at hand.
+
+With the notes and every manifest of a shard lost, a recovery also dropped the last entries, in case they were a deposed leader's. They may have been acknowledged, so they are now kept, [as elsewhere](bug-l1-refused-write-returns.md).
+
+**What no fix can do.** If the entries are gone from every log without a trace, no copy is left. Notes that were cut back as well make the disks older copies.
+
+**Cost.** Such recoveries need `--roll-back`, even if nothing turns out to be lost.
+
+**Tests.** replicas: `voters_that_have_lost_their_notes_do_not_go_on_without_a_damaged_last_entry`, `logs_that_look_whole_but_have_no_notes_are_a_doubt`, `a_shard_that_has_lost_every_manifest_is_recovered_if_the_log_holds_all_of_it`.
+One test [changed](replaced-tests.md).
