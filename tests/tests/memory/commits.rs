@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hexad_tests::{Cluster, wait_until};
 
-use crate::{assert_within_budget, peak_mib_during, pieces};
+use crate::{assert_within_budget, peak_mib_during, pieces, select_patiently};
 
 /// The longest term that there can be.
 const TERM_BYTES_MAX: usize = 2_560 << 10;
@@ -213,18 +213,20 @@ fn drops_count_once_for_each_shard_in_the_overlay_of_an_update() {
 /// Node 3, with 64 shards, misses the `updates` and returns. Gives the number of triples that it then finds.
 fn catch_up_within_budget(updates: impl Iterator<Item = String>) -> String {
     let cluster = Cluster::builder().flag("--shards=64").memory("128MiB").start();
+    let killed = cluster.pid(3);
     cluster.kill(3);
     for update in updates {
         wait_until("the update is taken", || cluster.update(1, &update).is_ok());
     }
     let peak_mib = std::thread::scope(|scope| {
         let starting = scope.spawn(|| cluster.up());
-        wait_until("the node runs", || cluster.pid(3).is_some());
+        // The launcher locks the pid file before it empties it.
+        wait_until("the node runs", || cluster.pid(3).is_some_and(|pid| Some(pid) != killed));
         peak_mib_during(&cluster, &[1, 2, 3], || starting.join().unwrap())
     });
     println!("a node took {peak_mib} MiB");
     assert!(peak_mib < 128);
-    cluster.select(3, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }").concat().concat()
+    select_patiently(&cluster, 3, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }").concat().concat()
 }
 
 /// Each shard fetches a quarter of a megabyte of the log at a time, which is eight times as much once it is decoded.

@@ -1,6 +1,7 @@
 //! Requests that multiply something after its memory was reserved. None may take a node beyond its budget.
 
 mod answers;
+mod calls;
 mod commits;
 mod connections;
 mod datasets;
@@ -10,7 +11,7 @@ mod stages;
 
 use std::time::Duration;
 
-use hexad_tests::Cluster;
+use hexad_tests::{Cluster, wait_until};
 
 /// One node with the least memory that there can be.
 fn small_node() -> Cluster {
@@ -33,6 +34,13 @@ fn peak_mib_during(cluster: &Cluster, nodes: &[u32], work: impl FnOnce() + Send)
         }
         peak_mib
     })
+}
+
+/// As [`Cluster::select`], but it asks again after a 429. On busy cores, a node with many shards may well give one.
+fn select_patiently(cluster: &Cluster, node: u32, text: &str) -> Vec<Vec<String>> {
+    let mut reply = None;
+    wait_until("the query is admitted", || reply.insert(cluster.query(node, text)).status != 429);
+    reply.unwrap().ok().rows()
 }
 
 /// Loads N-Triples or Turtle.

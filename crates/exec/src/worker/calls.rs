@@ -1,13 +1,29 @@
 //! Asks many shards at once, with one message for each cell.
+//!
+//! Each task of a stage may ask every shard, so on a node with many shards the calls grow with the square of their
+//! number. The tasks therefore share an allowance, and one that finds it taken makes its calls a few at a time.
 
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use hexad_model::{Error, Result};
-use hexad_runtime::Message;
+use hexad_runtime::{Memory, Message, Pool};
+use tokio::sync::Semaphore;
 
 use super::{Context, Engine};
 use crate::protocol::{Bundle, ShardIndex};
+
+/// About what a call takes while it is under way: a future here, and a task where it is served.
+const CALL_BYTES: usize = 4 << 10;
+/// The allowance is as large as one part in this many of the memory for queries.
+const ALLOWANCE_PARTS: usize = 4;
+/// A task may make so many calls at once without the allowance. So it never waits for the calls of another.
+const OWN_CALLS: usize = 4;
+
+/// A permit for each further call that the tasks of a node may have under way.
+pub(super) fn allowance(memory: &Memory) -> Semaphore {
+    Semaphore::new(memory.limit(Pool::Query) / ALLOWANCE_PARTS / CALL_BYTES)
+}
 
 impl Context {
     /// A future for each call. Those to other nodes come first, so that they overlap with the local work.
@@ -27,7 +43,26 @@ impl Context {
         })
     }
 
+    /// Gives the replies in no particular order.
     pub async fn call_each<M: Message>(
+        &self,
+        mut calls: Vec<(ShardIndex, M)>,
+    ) -> Result<Vec<(ShardIndex, M::Reply)>>
+    where
+        Bundle<M>: Message<Reply = Vec<M::Reply>>,
+    {
+        let (allowance, mut replies) = (&self.engine.call_allowance, Vec::with_capacity(calls.len()));
+        while !calls.is_empty() {
+            let further = calls.len().saturating_sub(OWN_CALLS).min(allowance.available_permits());
+            let permits = allowance.try_acquire_many(further as u32).ok();
+            let count = OWN_CALLS + permits.as_ref().map_or(0, |permits| permits.num_permits());
+            let now = calls.drain(..count.min(calls.len())).collect();
+            replies.extend(self.call_at_once(now).await?);
+        }
+        Ok(replies)
+    }
+
+    async fn call_at_once<M: Message>(
         &self,
         calls: Vec<(ShardIndex, M)>,
     ) -> Result<Vec<(ShardIndex, M::Reply)>>

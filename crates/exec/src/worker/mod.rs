@@ -27,6 +27,7 @@ use hexad_scheduler::{Job, Peers, Priority, Scheduler};
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::address::Addressed;
@@ -73,6 +74,7 @@ pub struct Engine {
     /// The overlays of the updates that entered here.
     overlays: Mutex<FxHashMap<AttemptId, Offer>>,
     tasks_running: AtomicUsize,
+    call_allowance: Semaphore,
 }
 
 #[derive(Default)]
@@ -117,6 +119,7 @@ impl Engine {
             attempts: Mutex::default(),
             overlays: Mutex::default(),
             tasks_running: AtomicUsize::new(0),
+            call_allowance: calls::allowance(&env.memory),
         });
         engine.serve(|engine, cell: RunCell| {
             engine.run_reporting(cell.priority, |engine, job| head::run(engine, job, cell))
