@@ -14,7 +14,7 @@ use super::{Context, Engine};
 use crate::protocol::{Bundle, ShardIndex};
 
 /// About what a call takes while it is under way: a future here, and a task where it is served.
-const CALL_BYTES: usize = 4 << 10;
+pub(super) const CALL_BYTES: usize = 4 << 10;
 /// The allowance is as large as one part in this many of the memory for queries.
 const ALLOWANCE_PARTS: usize = 4;
 /// A task may make so many calls at once without the allowance. So it never waits for the calls of another.

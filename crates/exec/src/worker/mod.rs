@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
-use hexad_runtime::{Env, Message};
+use hexad_runtime::{Env, Message, Pool};
 use hexad_scheduler::{Job, Peers, Priority, Scheduler};
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
@@ -122,11 +122,14 @@ impl Engine {
             call_allowance: calls::allowance(&env.memory),
         });
         engine.serve(|engine, cell: RunCell| {
-            engine.run_reporting(cell.priority, |engine, job| head::run(engine, job, cell))
+            engine.run_reporting(cell.priority, cell.header.routes.len(), |engine, job| {
+                head::run(engine, job, cell)
+            })
         });
         engine.serve(|engine, task: RunTask| {
-            engine
-                .run_reporting(task.priority, |engine, job| task::run(engine, job, task, task::Role::Member))
+            engine.run_reporting(task.priority, task.header.routes.len(), |engine, job| {
+                task::run(engine, job, task, task::Role::Member)
+            })
         });
         engine.serve(|engine, call: TermsOf| {
             engine.clone().run_call(call.target.priority, dictionary::terms_of(engine, call))
@@ -201,9 +204,13 @@ impl Engine {
     }
 
     /// Runs part of a stage as a job of the scheduler, and adds the CPU time that it took to its report.
+    ///
+    /// A query has a task for each of its `shards`. They may wait in their thousands, for a core or for a replica that is
+    /// behind, so each reserves its own state first.
     fn run_reporting<F, W>(
         self: Arc<Self>,
         priority: Priority,
+        shards: usize,
         work: W,
     ) -> impl Future<Output = Result<Report>> + use<F, W>
     where
@@ -212,7 +219,12 @@ impl Engine {
     {
         let job = Arc::new(Job::for_call(priority));
         let work = Box::pin(work(self.clone(), job.clone()));
+        let bytes = size_of_val(&*work) + calls::CALL_BYTES + shards * size_of::<(ShardId, NodeId)>();
         async move {
+            let mut charge = self.env.memory.overhead(Pool::Query);
+            if !charge.try_grow(bytes) {
+                return Err(Error::Overloaded("other requests hold the memory for a task".into()));
+            }
             let mut report = self.scheduler.run_movable(job.clone(), work).await?;
             report.usage.expense.add_serial(job.expense());
             Ok(report)
@@ -354,5 +366,61 @@ impl Drop for Tidy {
         if states.get(&self.attempt).is_some_and(|state| Arc::strong_count(state) == 1 && state.is_spent()) {
             states.remove(&self.attempt);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use futures::StreamExt;
+    use futures::stream::FuturesUnordered;
+    use hexad_runtime::sim;
+    use hexad_scheduler::Class;
+
+    use super::*;
+
+    /// Its replicas never catch up.
+    struct Behind;
+
+    impl Host for Behind {
+        fn snapshot(&self, _: ShardId, _: Commit) -> BoxFuture<'_, Result<Snapshot>> {
+            Box::pin(pending())
+        }
+
+        fn layout(&self, _: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
+            Box::pin(pending())
+        }
+
+        fn report_corrupt(&self, _: ShardId, _: &Error) {}
+    }
+
+    #[test]
+    fn tasks_that_wait_for_a_replica_are_refused_once_they_fill_the_memory_for_queries() {
+        sim::run(0, async |world| {
+            let env = world.start_with_memory(1, 128 << 20);
+            let limits = Limits {
+                operator_bytes: 0,
+                batch_rows: 1,
+                scramble_plans: false,
+                spill_bytes: 0,
+                long_tasks: 1,
+            };
+            let scheduler = Scheduler::new(&env);
+            let engine =
+                Engine::start(&env, &scheduler, &Peers::start(&env, &scheduler), Behind, limits).unwrap();
+            let priority = Job::for_query(Class::default(), Instant::now(), Instant::now(), 1).priority();
+            let used_before = env.memory.used(Pool::Query);
+
+            let wait = async |engine: Arc<Engine>, _| {
+                engine.host.snapshot(ShardId::ALL, 1).await.map(|_| Report::default())
+            };
+            let mut tasks: FuturesUnordered<_> =
+                (0..10_000).map(|_| engine.clone().run_reporting(priority, 256, wait)).collect();
+            let first = timeout(Duration::from_secs(1), tasks.next()).await;
+            assert!(matches!(first, Ok(Some(Err(Error::Overloaded(_))))));
+            drop(tasks);
+            assert_eq!(env.memory.used(Pool::Query), used_before);
+        });
     }
 }
