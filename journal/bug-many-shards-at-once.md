@@ -22,3 +22,8 @@ apply such slices one after another. No format or message changed.
 **Tests.** memory: `a_node_with_many_shards_catches_up_with_large_commits_within_its_budget` took 139 MiB in one run of 41fd22b and 103 in another, and 89 MiB with the fix.
 `a_node_with_many_shards_catches_up_with_long_terms_within_its_budget` covers the slices that are asked for twice; that part of the cause was found by reading, and 41fd22b passed it with 92 MiB.
 store: `the_unfinished_merges_of_many_shards_stay_within_their_pool_and_all_end`.
+
+**Attempts to break it.** Three nodes of 128 MiB had 16, 64, 128 and 256 shards. Six writers made the largest updates, terms of a megabyte, deletions, clears and replacing loads, each in
+a graph of its own, which was counted after every change. Meanwhile heavy queries ran, 660 connections stalled, and in some runs nodes were killed or paused. No count was wrong, no feed hung,
+and the pools for queries and clients went back to their idle size. With 256 shards the budget was broken, but [by queries](bug-tasks-of-many-shards.md). Reading the code that writes a commit as runs, and that
+leaves runs out of the scan of one graph, found no fault. Full disks were not tried in these storms.

@@ -121,3 +121,8 @@ The demands are the same, and so is the timing for voters. This has yet to be ch
 
 replicas: `a_load_that_the_stores_have_adopted_is_kept_without_the_log` demanded that a plan claims to keep everything although the only voter's log is gone, which is [a bug](bug-lost-notes-hide-lost-entries.md).
 It now demands that this is the plan's only doubt, and all else as before. This has yet to be checked by somebody else.
+
+## Catching up with many shards
+
+memory: the two tests `a_node_with_many_shards_catches_up_…` could fail by chance in two ways, neither of which has been seen. They could take the number of the killed process for that of the new one,
+and they took a 429 to their final count for a failure. They now wait for another number, and ask again after a 429. The workload, the limit and the count are the same. Nobody else has checked this yet.
