@@ -126,3 +126,8 @@ It now demands that this is the plan's only doubt, and all else as before. This 
 
 memory: the two tests `a_node_with_many_shards_catches_up_…` could fail by chance in two ways, neither of which has been seen. They could take the number of the killed process for that of the new one,
 and they took a 429 to their final count for a failure. They now wait for another number, and ask again after a 429. The workload, the limit and the count are the same. Nobody else has checked this yet.
+
+## A query that finds no core
+
+differential: `closures_and_cycles_with_almost_no_memory` failed once, on two cores that several suites shared, with "queries like this one have waited 459 ms for a core". That 429 is what a node is meant to answer then.
+`Endpoint::post`, which the differential and W3C tests use, now sends a request again after that one refusal. Any other 429, and every wrong answer, is a failure as before. Nobody else has checked this yet.

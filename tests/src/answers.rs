@@ -8,7 +8,7 @@ use oxrdf::{GraphName, GraphNameRef, Quad, QuadRef, Term};
 use oxrdfio::{RdfFormat, RdfParser};
 use sparesults::{QueryResultsFormat, QueryResultsParser, SliceQueryResultsParserOutput};
 
-use crate::{Reply, Request};
+use crate::{Reply, Request, wait_until};
 
 /// From the name of a variable to its value.
 pub type Solution = BTreeMap<String, Term>;
@@ -120,10 +120,17 @@ impl Endpoint {
         Self { url: url.to_owned(), parameters: "" }
     }
 
-    /// Sent once. These clusters suffer no faults, so even a 503 is a failure.
+    /// These clusters suffer no faults, so even a 503 is a failure. It is sent again only if it was not admitted for want
+    /// of a core, which other tests may be using.
     pub fn post(&self, content_type: &str, accept: &str, text: &str) -> Reply {
         let url = format!("{}/sparql?{}", self.url, self.parameters);
-        Request::new("POST", &url).header("Accept", accept).body(content_type, text).send()
+        let mut reply = None;
+        wait_until("the request is admitted", || {
+            let request = Request::new("POST", &url).header("Accept", accept).body(content_type, text);
+            let reply = reply.insert(request.send());
+            reply.status != 429 || !reply.text().contains("for a core")
+        });
+        reply.expect("it was sent")
     }
 
     pub fn fetch(&self, query: &str, accept: &str) -> Result<Reply> {
