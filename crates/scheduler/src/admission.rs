@@ -1,6 +1,6 @@
 //! Admission control: a query that would wait too long for the cores is refused before it has done any work.
 //!
-//! Nothing is counted, and there is no limit on the number of queries. The only signal is the queueing delay of
+//! There is no limit on the number of queries. The only signal is the queueing delay of
 //! the query's own [`Class`]. Costly classes get the smaller share of the cores, so they are the first to back
 //! up, and the first to be refused.
 //!
@@ -8,10 +8,14 @@
 //! queues have lasted for a while, half the usual delay is allowed until they have gone: the cores serve no more for
 //! a long queue than for a short one, and those who are admitted wait much less.
 //!
+//! The delays are partly a memory, and after an outage they can stay high for seconds. A node would then answer
+//! nobody. So a class of short queries that it keeps refusing has a floor: one of them at a time is let through.
+//!
 //! Classes need a query's cost before it runs. Clients send the same few queries with other constants, so each node
 //! remembers what queries of the same shape have cost. A wrong guess costs time and never an answer: a query that
 //! outruns its class is moved down.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
@@ -21,7 +25,7 @@ use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
 use crate::tuning::{
-    LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS,
+    LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, SHORT_QUERY, TOLERATED_LOSS_PARTS,
 };
 use crate::{Class, ClientKey};
 
@@ -35,7 +39,23 @@ pub struct Admission {
     log_costs: Cache<Option<u64>, f64>,
     /// When queries first and last met a long queue, in the latest unbroken spell of that.
     long_queues: Mutex<Option<(Instant, Instant)>>,
+    /// The classes of short queries that are being refused, or that have a query under way by their floor.
+    floors: Mutex<Vec<Floor>>,
     random: Random,
+}
+
+struct Floor {
+    class: Class,
+    /// When its queries were first and last refused, since one was admitted or there was a pause.
+    refusals: (Instant, Instant),
+    /// That of the latest query that was let through.
+    permit: Weak<()>,
+}
+
+/// A query keeps this for as long as it runs.
+#[must_use]
+pub struct AdmissionPermit {
+    _floor: Option<Arc<()>>,
 }
 
 /// What a query is expected to cost, and what follows from that.
@@ -54,6 +74,7 @@ impl Admission {
         Self {
             log_costs: Cache::new(SHAPES_REMEMBERED),
             long_queues: Mutex::default(),
+            floors: Mutex::default(),
             random: env.random.clone(),
         }
     }
@@ -84,17 +105,40 @@ impl Admission {
     }
 
     /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
-    pub fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<()> {
-        let limit = self.limit(estimate.delay_max, backlog);
+    pub fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<AdmissionPermit> {
+        let (limit, class) = (self.limit(estimate.delay_max, backlog), estimate.main_class);
         // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
         // queue had emptied, and then all admitted until it had overshot again.
-        if backlog > limit && backlog > self.random.duration(limit, 2 * limit) {
-            let waited_ms = backlog.as_millis();
-            return Err(Error::Overloaded(format!(
-                "queries like this one have waited {waited_ms} ms for a core"
-            )));
+        if backlog <= limit || backlog <= self.random.duration(limit, 2 * limit) {
+            self.floors.lock().retain(|floor| floor.class != class || floor.permit.strong_count() > 0);
+            return Ok(AdmissionPermit { _floor: None });
         }
-        Ok(())
+        self.admit_by_floor(class).ok_or_else(|| {
+            let waited_ms = backlog.as_millis();
+            Error::Overloaded(format!("queries like this one have waited {waited_ms} ms for a core"))
+        })
+    }
+
+    /// Notes that a query of `class` is to be refused, and lets it through if the class has been shut out for a while.
+    ///
+    /// That takes a client who keeps asking. Otherwise a large cluster, where each node gets few queries, would refuse none.
+    fn admit_by_floor(&self, class: Class) -> Option<AdmissionPermit> {
+        if class.level >= Class::of(class.client, SHORT_QUERY).level {
+            return None;
+        }
+        let (now, mut floors) = (Instant::now(), self.floors.lock());
+        floors.retain(|floor| now - floor.refusals.1 <= QUEUE_DELAY_MAX || floor.permit.strong_count() > 0);
+        let Some(floor) = floors.iter_mut().find(|floor| floor.class == class) else {
+            floors.push(Floor { class, refusals: (now, now), permit: Weak::new() });
+            return None;
+        };
+        floor.refusals.1 = now;
+        if now - floor.refusals.0 < QUEUE_DELAY_MAX || floor.permit.strong_count() > 0 {
+            return None;
+        }
+        let permit = Arc::new(());
+        (floor.refusals.0, floor.permit) = (now, Arc::downgrade(&permit));
+        Some(AdmissionPermit { _floor: Some(permit) })
     }
 
     /// The backlog at which refusals begin, where `usual` is that of the query's class. It also notes `backlog`.
@@ -139,5 +183,29 @@ fn a_delay_that_is_allowed_in_a_burst_is_refused_while_long_queues_stand() {
         assert_eq!(admitted, [true, true, true, false]);
         tokio::time::sleep(QUEUE_DELAY_MAX).await;
         assert!(is_admitted(QUEUE_DELAY_MAX));
+    });
+}
+
+#[test]
+fn a_class_of_short_queries_is_never_shut_out_but_gets_only_one_through_at_a_time() {
+    hexad_runtime::sim::run(0, async |world| {
+        let admission = Admission::new(&world.start(1));
+        // Twelve queries are refused or admitted, and none of them ends meanwhile.
+        let admitted = async |cost: Duration, gap: Duration| {
+            let shape = cost.as_nanos() as u64;
+            admission.record(shape, cost);
+            let estimate = admission.estimate(ClientKey::default(), shape, 1, Instant::now());
+            let mut permits = Vec::new();
+            for _ in 0..12 {
+                permits.extend(admission.admit(&estimate, 8 * QUEUE_DELAY_MAX));
+                tokio::time::sleep(gap).await;
+            }
+            permits.len()
+        };
+        assert_eq!(admitted(SHORT_QUERY / 2, QUEUE_DELAY_MAX * 2).await, 0, "it is seldom asked for");
+        assert_eq!(admitted(SHORT_QUERY * 2, QUEUE_DELAY_MAX / 2).await, 0, "it is not short");
+        for _ in 0..2 {
+            assert_eq!(admitted(SHORT_QUERY / 2, QUEUE_DELAY_MAX / 2).await, 1);
+        }
     });
 }

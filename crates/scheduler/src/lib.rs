@@ -26,7 +26,7 @@ mod scheduler;
 pub mod tuning;
 mod waits;
 
-pub use admission::{Admission, Estimate};
+pub use admission::{Admission, AdmissionPermit, Estimate};
 pub use hedge::RetryBudget;
 pub use job::{Class, ClientKey, Expense, Job, Priority};
 pub use peers::{Condition, Health, Peers};

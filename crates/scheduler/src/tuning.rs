@@ -14,6 +14,10 @@ pub const LEVEL_FACTOR: u32 = 4;
 /// who sends such a query expects an instant answer.
 pub const LONG_QUERY: Duration = Duration::from_millis(500);
 
+/// Queries that cost less than this in the whole cluster are never shut out altogether. It is where a level ends,
+/// and takes in small joins on a crowded machine.
+pub const SHORT_QUERY: Duration = Duration::from_millis(64);
+
 /// New queries begin to be refused when their class has waited this long for a core, and all of them are refused
 /// at twice this, which is short enough to answer within a second. Lasting overload is allowed half as much.
 pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);

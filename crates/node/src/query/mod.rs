@@ -186,12 +186,14 @@ impl Node {
         let route = router.choose(&layout.placement)?;
         let backlog = route.backlog.max(scheduler.total_delay(estimate.main_class));
         // Writers are slowed, not dropped: an update's query waits in the queues, within the update's own timeout.
-        if !request.is_part_of_update()
-            && let Err(refusal) = admission.admit(&estimate, backlog)
-        {
-            let time_max = (deadline - Instant::now()) * 3 / 4;
-            return Err(Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await);
-        }
+        let verdict = (!request.is_part_of_update()).then(|| admission.admit(&estimate, backlog));
+        let _permit = match verdict.transpose() {
+            Ok(permit) => permit,
+            Err(refusal) => {
+                let time_max = (deadline - Instant::now()) * 3 / 4;
+                return Err(Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await);
+            }
+        };
         retry_budget.deposit();
 
         let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
