@@ -1,11 +1,17 @@
 # I2: an export on busy cores can run out of time
 
-Status: not reached
+Status: fixed
 
-**How it shows.** In seed 5005 of crates/checker/old-seeds.sh on 3cbfda1, exports took 403 to 539 s of the 600 that are allowed, and an earlier one broke off.
+**How it showed.** In seed 5005 of crates/checker/old-seeds.sh on 3cbfda1, exports took 403 to 539 s of the 600 that are allowed, and an earlier one broke off.
 
-**Cause.** The calls that fetch an export's terms inherit its being long, so each waits behind all other background work on another node.
+**Cause.** The calls that fetch an export's terms inherited its being long, so each of thousands waited behind all other background work on another node.
 
-**What is left.** No fix has been tried. The plan is to rank such a call by its own size, together with I1.
+**Fix.** [The entry node's fetches](../crates/exec/src/worker/terms.rs) rank as a new query of their own size would. Those of a shard's task still go with the task.
 
-**Test.** tests/known_bugs/I2-an-export-on-busy-cores.py, a short case that depends on the machine's speed and does not always show it.
+**Runs.** In seed 5005 the slowest of three exports of 18 million triples took 177 s on a8c96f9, and 132 s in a second run. Both runs [failed for I1](bug-i1-fault-on-busy-cores.md), and for nothing else.
+They were built without LTO, on eight cores of a busy machine. The figures for 3cbfda1 were not measured again beside them. Seeds 1003 and 13004, which have also shown it, were not repeated.
+
+**Cost.** An export's fetches now compete with short queries. Its scans are still background work, so enough overload can still make it run out of time.
+
+**Tests.** `the_text_of_a_long_answer_does_not_wait_for_older_long_queries` in crates/node/src/query/attempts.rs: without the fix the answer takes 4.2 s, where 1 s is allowed. In the scheduler,
+`a_long_jobs_small_call_does_not_wait_for_older_long_jobs`. The script in tests/known_bugs is gone. It was no evidence either way: when last run it passed on 3cbfda1 too.

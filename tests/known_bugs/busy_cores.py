@@ -1,4 +1,4 @@
-"""What the I scripts share: a cluster that has one core, and more clients than it can serve."""
+"""A cluster that has one core, and more clients than it can serve."""
 import threading
 
 from harness import *

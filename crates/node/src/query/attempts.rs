@@ -246,3 +246,79 @@ impl Query<'_> {
         Ok((point, log.layout_at_least(point.layout_version).await?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use hexad_runtime::sim;
+    use hexad_scheduler::Class;
+
+    use super::*;
+    use crate::Explain;
+    use crate::testing::{TestCluster, TestConfig};
+
+    /// Counts rows. With the first, the query turns out to be long.
+    struct Export<'a>(&'a Job, usize);
+
+    impl AnswerSink for Export<'_> {
+        async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
+            self.0.expect_long(1);
+            self.1 += batch.rows;
+            Ok(())
+        }
+    }
+
+    async fn compute_until_deadline(node: Arc<Node>, job: Job) -> Result<()> {
+        job.expect_long(1);
+        let (scheduler, job) = (node.queries.scheduler.clone(), Arc::new(job));
+        let work = |job: Arc<Job>| async move {
+            loop {
+                scheduler.checkpoint(&job, 10_000).await?;
+            }
+        };
+        node.queries.scheduler.run_movable(job.clone(), Box::pin(work(job))).await
+    }
+
+    #[test]
+    fn the_text_of_a_long_answer_does_not_wait_for_older_long_queries() {
+        sim::run(1, async |world| {
+            let mut config = TestConfig::new(6);
+            config.settings.batch_rows_max = 10;
+            let cluster = TestCluster::start_with(&world, config).await;
+            let triples = (0..200).map(|it| [format!("<x:s{it}"), "<x:p".into(), format!("<x:o{it}")]);
+            cluster.insert(1, &Vec::from_iter(triples)).await.unwrap();
+            (1..=6).for_each(|node| world.set_slowness(node, 1));
+
+            let (node, began) = (cluster.node(1), Instant::now());
+            let deadline = began + Duration::from_secs(5);
+            let new_job = || Job::for_query(Class::default(), Instant::now(), deadline, 1);
+            let rivals =
+                join_all(cluster.running().into_iter().map(|it| compute_until_deadline(it, new_job())));
+            let export = async {
+                sleep(TIMEOUT_MIN).await;
+                let request = QueryRequest {
+                    id: 1,
+                    query: hexad_sparql::parse_query("SELECT * { ?s ?p ?o }", None)?.into(),
+                    union_default_graph: false,
+                    deadline,
+                    explain: Explain::No,
+                    restartable: false,
+                    client: "test".into(),
+                    at: None,
+                    overlay: None,
+                    held_bytes: 0,
+                };
+                let program = &crate::lowering::lower(&node.env().tasks, &request.query).await?;
+                let (point, layout) = (node.log().read_commit().await?, cluster.layout());
+                let router = Router::new(node.peers(), 1, &node.config().me.zone, Class::default(), 0);
+                let first = Plan { replicas: router.choose(&layout.placement)?.replicas, point, layout };
+                let query = Query { node: &node, request: &request, program, job: Arc::new(new_job()) };
+                let answer = Box::pin(query.attempts(router, first, || Ok(Export(&query.job, 0)))).await?;
+                Ok::<_, Error>((answer.sink.1, began.elapsed()))
+            };
+            let (rows, took) = tokio::join!(biased; rivals, export).1.unwrap();
+            assert_eq!(rows, 200);
+            assert!(took < Duration::from_secs(1), "{took:?}");
+        });
+    }
+}
