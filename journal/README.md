@@ -60,18 +60,7 @@ figures come from a machine that was busy with other work, or from single runs o
 The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](replaced-tests.md) says which tests had to change, and [docs/benchmarks.md](../docs/benchmarks.md#what-the-fixes-for-correctness-cost) what the fixes cost.
 
 **Tried, and still open in part**
-- [A9: logs that were damaged in different places stopped the cluster](bug-a9-logs-damaged-in-different-places.md)
-- [B3: old disks of the former voters went on as a cluster of their own](bug-b3-old-disks-of-former-voters.md)
-- [H2: `hexad cluster retire` accepted an order that it could never finish](bug-h2-retire-never-ends.md)
-- [J5: faults that were steered around known bugs](bug-j5-tests-that-looked-away.md)
-- [J6: checks that nobody ran](bug-j6-checks-that-nobody-runs.md)
-- [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bug-l4-connections-outside-the-budget.md)
-
-**Not reached**
 - [I1: on busy cores, a fault stops reads for more than 2 s](bug-i1-fault-on-busy-cores.md)
-- [I2: an export on busy cores can run out of time](bug-i2-export-on-busy-cores.md)
-- [I4: overload is reported as an unreachable shard](bug-i4-overload-as-outage.md)
-- [L1: a refused write can appear after a recovery](bug-l1-refused-write-returns.md)
 
 **Fixed**
 - [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bug-a1-voters-lower-their-floor.md)
@@ -82,10 +71,12 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [A6: Each half of the voters can go on with empty stand-ins for the other half](bug-a6-both-halves-use-stand-ins.md)
 - [A7: Three voters that have been replaced serve again, once one more voter restarts beside them](bug-a7-replaced-half-serves-again.md)
 - [A8: A voter that returns with the only copy of a write deletes it, if the log has been trimmed meanwhile](bug-a8-returning-voter-deletes-its-log.md)
+- [A9: logs that were damaged in different places stopped the cluster](bug-a9-logs-damaged-in-different-places.md)
 - [A10: the last acknowledged write vanished without an error if it was damaged after a power cut](bug-a10-last-entry-after-a-power-cut.md)
 - [A11: The half that a `hexad cluster resume` left behind gets a majority from one zone's old disks](bug-a11-forgotten-resumption.md)
 - [B1: a copy of a cluster took over the original's nodes, and wrote into its data](bug-b1-copy-joins-the-original.md)
 - [B2: an old disk of a recovered zone acknowledged writes that were then lost](bug-b2-old-disk-of-a-recovered-node.md)
+- [B3: old disks of the former voters went on as a cluster of their own](bug-b3-old-disks-of-former-voters.md)
 - [B4: A folder from another history is accepted, so that nodes disagree or one history destroys the other](bug-b4-two-histories-mix.md)
 - [B5: a zone that missed a bulk load counted as one of the two zones of later writes](bug-b5-zone-that-missed-a-load.md)
 - [B6: a zone that was still copying counted as one of the two zones of a write](bug-b6-zone-that-is-still-copying.md)
@@ -158,6 +149,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [G10: a read of the log that raced a truncation was taken for damage](bug-g10-read-races-a-truncation.md)
 - [G11: A leader whose disk has stalled keeps the lead if the other disks are ever slow](bug-g11-stalled-leader-keeps-the-lead.md)
 - [H1: every node said `ready` while one zone held half of the votes](bug-h1-ready-before-the-votes-are-spread.md)
+- [H2: `hexad cluster retire` accepted an order that it could never finish](bug-h2-retire-never-ends.md)
 - [H3: the balancer could list one node twice among a shard's replicas](bug-h3-node-listed-twice.md)
 - [H4: one changed bit in `identity.json` kept a node from starting](bug-h4-damaged-identity.md)
 - [H5: a cluster that had left its first zone could wait for itself after a restart](bug-h5-retired-founder-blocks-the-restart.md)
@@ -166,21 +158,42 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [H8: a `LOAD` that was reading its document was not listed, and could not be cancelled](bug-h8-running-load-is-not-listed.md)
 - [H9: On six nodes, losing all replicas of one shard stops the other shard too](bug-h9-a-shard-takes-the-log-with-it.md)
 - [H10: a newcomer without room had every shard split again and again](bug-h10-newcomer-without-room.md)
+- [I2: an export on busy cores can run out of time](bug-i2-export-on-busy-cores.md)
 - [I3: writers got a 429 for having waited for a core](bug-i3-writers-refused.md)
+- [I4: overload is reported as an unreachable shard](bug-i4-overload-as-outage.md)
 - [I5: On saturated cores, a reply can come more than a second after its `timeout=`](bug-i5-late-reply-on-saturated-cores.md)
 - [J1: the workbench test failed now and then](bug-j1-workbench-test.md)
 - [J2: `hostile_clients` fails now and then, because of a real bug](bug-j2-hostile-clients-flaky.md)
 - [J3: the tests failed with 1,024 open files, or without `kill`](bug-j3-open-files.md)
 - [J4: simulation seeds that failed](bug-j4-simulation-seeds.md)
+- [J5: faults that were steered around known bugs](bug-j5-tests-that-looked-away.md)
+- [J6: checks that nobody ran](bug-j6-checks-that-nobody-runs.md)
 - [K1: a late request of a failed backup destroyed the next one](bug-k1-late-upload.md)
 - [K2: a dump of long literals takes a node beyond its budget](bug-k2-dump-of-long-terms.md)
 - [K3: `hexad load` took a backup's parts for separate documents](bug-k3-load-of-a-backup.md)
 - [K4: a restore committed on top of later writes](bug-k4-restore-beside-a-writer.md)
 - [K5: a dump whose reader died exited with 0](bug-k5-reader-dies.md)
 - [K6: Many small loads at once use up a node's open files](bug-k6-small-loads-use-up-open-files.md)
+- [L1: a refused write could appear after a recovery](bug-l1-refused-write-returns.md)
 - [L2: replicas that came back from before a split stayed out of service](bug-l2-replicas-from-before-a-split.md)
 - [L3: a recovery stopped the zones that still ran, and answered without their writes](bug-l3-recovery-beside-a-running-cluster.md)
+- [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bug-l4-connections-outside-the-budget.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
+- [`hexad update` said that nothing changed when it was sent again during an outage](bug-update-sent-again-in-an-outage.md)
+- [A hang-up on `producer | nohup hexad load` committed the part that was read](bug-hangup-under-nohup.md)
+- [A new bug: a node with many shards passes its budget when they all catch up or merge at once](bug-many-shards-at-once.md)
+- [A new bug: the tasks of a node with many shards take it beyond its budget](bug-tasks-of-many-shards.md)
 - [A new bug: threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)
+- [A new replica waited for ever for a voter whose disk had stalled](bug-feed-waits-for-a-stalled-disk.md)
+- [A node changed a folder of another history before it stopped](bug-files-of-another-history.md)
 - [A node that gets its vote back waits for a quorum that needs it](bug-new-voter-waits-for-its-own-vote.md)
+- [A recovery dropped an acknowledged write if both the note and an old entry were damaged](bug-doubt-lost-behind-a-damaged-entry.md)
+- [A recovery gave up a dictionary whose terms were intact elsewhere](bug-recovery-and-damaged-dictionaries.md)
+- [A replaced process took the node's address back, for good](bug-a-replaced-process-registers-late.md)
+- [A request that could not be parsed got an error without a body](bug-errors-without-a-body.md)
+- [A request whose body stalled got its 504 five seconds late](bug-stalled-body-delays-its-refusal.md)
+- [A second recovery could take a wrong layout from the first](bug-second-recovery-and-the-layout.md)
+- [A second voter waited for a silent member, and stopped the log](bug-second-voter-waits-for-a-silent-member.md)
+- [Files that were cut or lost whole were given up, although their contents were intact](bug-recovery-and-whole-files.md)
 - [The test of a cycle's estimate failed by chance](bug-sampled-estimate-test.md)
+- [Voters that had lost their notes went on without their last entries](bug-lost-notes-hide-lost-entries.md)
