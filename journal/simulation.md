@@ -228,3 +228,16 @@ Data races (there is one thread), clocks that differ, HTTP, and bulk loads. Fail
 | 609343 | The voters refuse to go on, because the log's first entries are damaged on all that had them. Not traced. |
 
 Judges were made stricter again after that run, so more seeds may fail now.
+
+## Seeds from 800000
+
+**None of these 6,700 runs failed.** Each ran as `HEXAD_SEEDS=FROM..TO cargo test --workspace --test simulation TEST`.
+
+| tests | at a8c96f9 | at 66ebc1f | at 3b667ab |
+| --- | --- | --- | --- |
+| `a_recovery_from_one_zone`, `a_recovery_in_the_middle`, `an_operator_loses_only` | 800000..800300 | 810000..810100 | 820000..820400 |
+| `a_zone_with_several_copies`, `an_operators_changes`, `retiring_down` | 800000..800300 | 810000..810100 | 820000..820300 |
+| `two_zones`, `starts_cold` | 800000..800200 | 810000..810100 | 820000..820300 |
+| `unmounted_disks`, which [is new](bug-j6-checks-that-nobody-runs.md), on top of that commit | | 800000..801000 | |
+
+CI's own seeds passed at a8c96f9 and at 3b667ab. So few runs cannot rule out the earlier rate of one failure in 5,000 to 10,000.
