@@ -131,3 +131,6 @@ and they took a 429 to their final count for a failure. They now wait for anothe
 
 differential: `closures_and_cycles_with_almost_no_memory` failed once, on two cores that several suites shared, with "queries like this one have waited 459 ms for a core". That 429 is what a node is meant to answer then.
 `Endpoint::post`, which the differential and W3C tests use, now sends a request again after that one refusal. Any other 429, and every wrong answer, is a failure as before. Nobody else has checked this yet.
+
+replicas: `replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered` failed for 2 seeds of 40, in which a merge had made the two destroyed runs share terms. Those were then intact nowhere, and the refusal was right.
+It now writes until the newest run of each replica holds one write. The damage and the demands are unchanged. This too has yet to be checked by somebody else.

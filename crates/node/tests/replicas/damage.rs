@@ -185,9 +185,18 @@ fn a_lost_run_of_the_dictionary_is_written_again_if_the_log_has_its_terms() {
 fn replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered() {
     for_each_seed(async |world| {
         let (cluster, mut written) = cluster_at_rest(world).await;
-        cluster.insert(1, &triples("late")).await.unwrap();
-        written.extend(triples("late"));
-        sleep(Duration::from_secs(3)).await;
+        // A merge may put the last write's terms with older ones, and then both lost runs would share some.
+        let ends_with_one_write =
+            |node| world.disk(node).contents()[runs_of(world, node, None).last().unwrap()].len() < 1500;
+        for round in 0.. {
+            let batch = triples(&format!("late{round}/"));
+            cluster.insert(1, &batch).await.unwrap();
+            written.extend(batch);
+            sleep(Duration::from_secs(3)).await;
+            if (1..=2).all(ends_with_one_write) {
+                break;
+            }
+        }
         (1..=3).for_each(|node| world.kill(node));
         let runs = [largest_dictionary_run(world, 1), runs_of(world, 2, None).pop().unwrap()];
         assert_ne!(runs[1], largest_dictionary_run(world, 2));
