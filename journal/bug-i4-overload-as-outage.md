@@ -36,5 +36,7 @@ Two outages of the log did pass for overload while pings were late, because most
 
 - After a cold start the log waited for a dead voter, and the 429 hid the text that names it. A voter that says that it has restarted, or cannot write, now does not count towards the majority
   (late_log.rs: `a_log_that_waits_for_a_dead_voter_is_an_outage_even_while_pings_are_late`, which fails without that).
-- With the voters cut off from each other, but not from the other nodes, 221 queries got a 429 and 291 the 503. Only the 503 came once the queues had emptied. That is left as it is: from outside, such voters
-  look like ones that are too starved to elect a leader, and asking each to ping the others would add to the load that is in question.
+- With the voters cut off from each other, but not from the other nodes, 221 queries got a 429 and 291 the 503. Only the 503 came once the queues had emptied. From outside, such voters look like ones that are too
+  starved to elect a leader. So before it gives that 429, a node now has each voter ping the others (`Peers::are_parted`). If none reaches a majority, and a majority says so, the 503 stands
+  (late_log.rs: `voters_that_are_cut_off_only_from_each_other_are_an_outage_even_while_pings_are_late`, which fails without that). It costs a new message, `peers.reaches`, and for each such
+  refusal one more round trip and a ping between each two voters.

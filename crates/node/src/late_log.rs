@@ -17,8 +17,8 @@ impl Node {
         }
     }
 
-    /// Turns a failure to reach the log into overload, if pings are late and a majority of the voters is alive and
-    /// able to vote. Both errors say that nothing has changed.
+    /// Turns a failure to reach the log into overload, if pings are late and a majority of the voters is alive, in
+    /// touch and able to vote. Both errors say that nothing has changed.
     pub async fn unless_log_is_late<T>(&self, outcome: Result<T>, deadline: Instant) -> Result<T> {
         let error = match outcome {
             Err(error) if hexad_log::is_unanswered(&error) && self.peers().is_crowded() => error,
@@ -29,12 +29,19 @@ impl Node {
         // These answer their pings, but more cores would not help them. The error says what would.
         let hindered = self.log().hindered_voters();
         voters.retain(|voter| !hindered.contains(voter));
-        let has_majority = Box::pin(timeout(time_max, self.peers().are_alive(majority, &voters))).await;
+        let has_majority = Box::pin(timeout(time_max, self.can_meet(majority, &voters))).await;
         let not_lost = || voters.iter().filter(|&&voter| !self.peers().is_lost(voter)).count();
         if !has_majority.unwrap_or_else(|_| not_lost() >= majority) {
             return Err(error);
         }
         Err(Error::Overloaded("the nodes are so short of cores that the commit log answers too late".into()))
+    }
+
+    /// Whether `majority` of the `voters` answer this node, unless they say that they do not answer each other.
+    async fn can_meet(&self, majority: usize, voters: &[NodeId]) -> bool {
+        let alive = async { self.peers().are_alive(majority, voters).await.then_some(()).ok_or(()) };
+        let joined = async { (!self.peers().are_parted(majority, voters).await).then_some(()).ok_or(()) };
+        tokio::try_join!(biased; alive, joined).is_ok()
     }
 }
 
@@ -97,6 +104,24 @@ mod tests {
                 matches!(&outcome, Err(Error::Unavailable(it)) if it.contains("node 3 (")),
                 "{outcome:?}"
             );
+        });
+    }
+
+    #[test]
+    fn voters_that_are_cut_off_only_from_each_other_are_an_outage_even_while_pings_are_late() {
+        sim::run(1, async |world| {
+            let cluster = TestCluster::start_with(&world, TestConfig::with_three_voters(6)).await;
+            let node = cluster.node(4);
+            for _ in 0..3 {
+                freeze_voters(&world, &node, 2 * SECOND).await;
+            }
+            for (from, to) in [(1, 2), (1, 3), (2, 1), (2, 3), (3, 1), (3, 2)] {
+                world.cut(from, to);
+            }
+            sleep(2 * SECOND).await;
+            let outcome = node.read_commit(Instant::now() + 60 * SECOND).await;
+            assert!(node.peers().is_crowded() && node.peers().are_alive(3, &[1, 2, 3]).await);
+            assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
         });
     }
 }

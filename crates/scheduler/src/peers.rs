@@ -63,6 +63,20 @@ impl Message for Ping {
     type Reply = Pong;
 }
 
+/// Has a node try [`Peers::are_alive`] from where it stands.
+#[derive(Serialize, Deserialize)]
+struct Reaches {
+    count: usize,
+    nodes: Vec<NodeId>,
+}
+
+impl Message for Reaches {
+    const NAME: &'static str = "peers.reaches";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+    type Reply = bool;
+}
+
 /// How a node is doing, as far as one class of query is concerned.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Condition {
@@ -194,6 +208,11 @@ impl Peers {
             delays.retain(|(_, delay)| *delay > STEERING_MARGIN);
             ready(Ok(Pong { health: shared.health.get().map(|health| health()).unwrap_or_default(), delays }))
         });
+        let own = peers.clone();
+        env.net.handle(move |_, Reaches { count, nodes }| {
+            let own = own.clone();
+            async move { Ok(own.are_alive(count, &nodes).await) }
+        });
         peers
     }
 
@@ -291,6 +310,20 @@ impl Peers {
             answers += usize::from(matches!(pings.next().await, Some(Ok(_))));
         }
         answers >= count
+    }
+
+    /// Whether `nodes` are cut off from each other: none reaches `count` of them, and that many say so themselves.
+    pub async fn are_parted(&self, count: usize, nodes: &[NodeId]) -> bool {
+        let ask = |&node: &NodeId| self.0.env.net.call(node, Reaches { count, nodes: nodes.to_vec() });
+        let (mut questions, mut denials) = (FuturesUnordered::from_iter(nodes.iter().map(ask)), 0);
+        while let Some(answer) = questions.next().await {
+            match answer {
+                Ok(true) => return false,
+                Ok(false) => denials += 1,
+                Err(_) => {}
+            }
+        }
+        denials >= count
     }
 
     /// Pings `nodes` until one of them turns out to be fit, or all of them [lost](Peers::is_lost).
