@@ -12,3 +12,6 @@ so a connection counts its waiting bodies. With the old flag, the end of one wou
 **Cost.** None is known. The 403 for an unknown `Host` still waits for the body.
 
 **Test.** hostile_clients: `a_body_that_stalls_does_not_delay_its_refusal`.
+
+**Attempts to break it.** Clients that wrote up to 300 MB before they read still got their 413 or 415, and so did slow ones with `Connection: close` or HTTP/1.0. A refused body that looked like a request was not taken for one.
+Some other refusals had never read the body at all, which is [fixed](bug-refusal-breaks-the-pipe.md).

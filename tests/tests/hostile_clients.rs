@@ -94,6 +94,25 @@ fn a_body_that_stalls_does_not_delay_its_refusal() {
     }
 }
 
+/// The body is more than the sockets hold, and the client writes all of it before it reads.
+#[test]
+fn a_request_that_is_refused_for_its_head_can_still_send_its_body() {
+    let cluster = start();
+    let body = " ".repeat(12 << 20);
+    let cases = [
+        ("POST /nowhere", 404),
+        ("PATCH /sparql", 405),
+        ("POST /sparql?timeout=soon", 400),
+        ("PUT /store?default&timeout=soon", 400),
+    ];
+    for (line, status) in cases {
+        let head = format!("{line} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
+        let mut socket = send(&cluster, &head);
+        socket.write_all(body.as_bytes()).expect(line);
+        assert_eq!(read_problem(&mut socket), status);
+    }
+}
+
 #[test]
 fn silent_connections_make_way() {
     let cluster = start();

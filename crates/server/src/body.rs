@@ -4,15 +4,19 @@
 //! room. So a client is charged for the bytes that have arrived, and a slow one holds nothing that others wait for.
 
 use std::io::Write;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
+use bytes::Bytes;
 use flate2::write::MultiGzDecoder;
 use hexad_model::Error;
-use http_body::Body as _;
+use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
@@ -183,6 +187,52 @@ pub fn discard(headers: &HeaderMap, mut body: Body) -> impl Future<Output = ()> 
 pub fn discard_meanwhile(server: &Server, headers: &HeaderMap, body: Body) {
     if !body.is_end_stream() && !headers.contains_key(header::EXPECT) {
         server.node.env().tasks.spawn(discard(headers, body)).detach();
+    }
+}
+
+/// A body that goes back to where it came from, if it is dropped before anybody has begun to read it.
+pub struct Lent {
+    body: Body,
+    lender: Option<oneshot::Sender<Body>>,
+}
+
+impl Lent {
+    /// Puts one in the place of `body`, unless nothing of that is on its way.
+    pub fn replace(headers: &HeaderMap, body: &mut Body) -> Option<oneshot::Receiver<Body>> {
+        (!body.is_end_stream() && !headers.contains_key(header::EXPECT)).then(|| {
+            let (lender, unread) = oneshot::channel();
+            *body = Body::new(Self { body: std::mem::take(body), lender: Some(lender) });
+            unread
+        })
+    }
+}
+
+impl http_body::Body for Lent {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        self.lender = None;
+        Pin::new(&mut self.body).poll_frame(context)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        if let Some(lender) = self.lender.take() {
+            let _ = lender.send(std::mem::take(&mut self.body));
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
@@ -51,16 +52,20 @@ pub async fn admit(
         }
         Err(problem) => problem,
     };
-    body::discard_meanwhile(&server, &head.headers, unread);
     problem.into_response()
 }
 
 /// Stands before every route. It is a plain function, because each layer of a router is copied for every request.
 pub async fn handle(server: &Server, router: &Router, request: Request) -> Response {
     let response = if server.hosts.lets_in(request.headers()) {
-        let Ok(response) = or_problem(async { router.clone().call(request).await })
+        let (head, mut body) = request.into_parts();
+        let unread = body::Lent::replace(&head.headers, &mut body);
+        let Ok(response) = or_problem(async { router.clone().call(Request::from_parts(head, body)).await })
             .await
             .unwrap_or_else(|problem| Ok(problem.into_response()));
+        if let Some(Ok(unread)) = unread.map(|mut unread| unread.try_recv()) {
+            body::discard_meanwhile(server, &HeaderMap::new(), unread);
+        }
         response
     } else {
         hosts::refuse(request).await
