@@ -12,3 +12,6 @@ It bears `Hexad-Refused`, like any other.
 **Cost.** A few uncontended locks for each request. A client that pipelines a bad head behind an answer which it has not yet taken may still get the bare status.
 
 **Test.** hostile_clients: `a_head_that_cannot_be_parsed_gets_a_problem_too`.
+
+**Attempts to break it.** None did. A bad head was sent after `GET`, `HEAD`, a write and `Expect: 100-continue`, both pipelined and in turn, on HTTP/1.0 with keep-alive, and behind a thousand pipelined refusals.
+It was also sent behind 39 MB of answers that were full of the text `HTTP/1.1 400`, and that were read late. Every answer stayed whole, and only the bad head got the new problem. TLS was not tried.

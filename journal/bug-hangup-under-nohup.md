@@ -14,3 +14,7 @@ from 2 s after it, more must have come than the largest pipe holds, which is 1 M
 If the hang-up ends only an earlier process of a longer pipeline, and the last goes on to send that much, the stream still passes for whole, as after any failure of a producer.
 
 **Test.** cut_short: `under_nohup_a_stream_is_whole_only_if_it_has_outlived_the_hangup`.
+
+**Attempts to break it.** No part of a stream was committed. `nohup hexad load FILE` and `nohup hexad load - < FILE` outlived a hang-up, and a pipe, a process substitution and a piped update were refused.
+Neither command starts a child, which would inherit the mask. The cost is a little wider than it says above, since the 2 s run from the first read that returns after the hang-up. So with a whole pipeline under `nohup`,
+a producer that was silent then, and later sent 20 MB at once, was refused too.

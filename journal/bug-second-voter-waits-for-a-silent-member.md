@@ -15,3 +15,6 @@ on old disks, which holds only while no node that knows better answers.
 
 **Test.** log: `the_founder_of_a_cluster_that_has_grown_does_not_found_it_again`, which is unchanged. replicas: `a_member_that_dies_before_the_second_vote_is_given_does_not_stop_the_log`,
 in which the leader gives the vote by itself, as after every recovery. It fails without the fix.
+
+**Attempts to break it.** None beyond the cost above, by reading. A voter that took a change and never heard that it was committed is no witness, and no leader can overwrite that entry while the other half abstains.
+With an odd number of voters, half is a majority, so nothing has changed for them. The scripts of A6, A7 and B3 still hold.

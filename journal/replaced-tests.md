@@ -66,7 +66,8 @@ changes nothing. As strict, by reading.
 ## A log without its Raft snapshot (A9)
 
 recover: `a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_asked_for` demanded `--roll-back` for a log that had lost both copies in `base`, and so demanded the bug. It now deletes the log's note
-of its last sync too, so that a write may really be missing. Its demands are as they were. Nobody else has checked this yet.
+of its last sync too, so that a write may really be missing. Its demands are as they were.
+Somebody who did not change it has checked it, by reading: it is as strict, and `the_entries_of_logs_that_have_lost_their_raft_snapshots_are_recovered` keeps the old case, with the stricter end that every write is recovered.
 
 ## A sampled estimate, the filling of disks, and the length of waits
 
@@ -83,7 +84,7 @@ Each was checked by somebody who did not change it.
 
 graphs: `the_size_of_a_cycle_is_estimated_from_a_sample`. The median of nine, above, was less strict than the test before it, and is gone. [The sample now has a fixed seed](bug-sampled-estimate-test.md), so the
 first test's demands are back word for word: each single estimate, analysed and planned, is within a factor of five. They are made of the first graph and of seven larger ones, and the two estimates must now be equal too.
-This has yet to be checked by somebody else.
+Somebody who did not change it has checked it: it is stricter than the first test. It passed five runs of five, and a like graph had one estimate in three clusters on 1, 2 and 24 cores, before and after a restart.
 
 ## Cold starts without a living member (B3)
 
@@ -109,7 +110,8 @@ the undamaged folders, and asked only that their plan differ from the other. It 
 recover: `sync_stores`, which sets up `machines_whose_logs_each_lack_entries_recover_every_write_from_their_reports` and `writes_and_a_load_after_the_lost_entries_of_a_split_and_a_load_are_recovered`. It restarted
 the cluster, and took it that the stores had then synced every commit. Nothing promises that, and it had stopped happening. So the first test destroyed all three copies of an entry that no store had synced, and the recovery
 was right to refuse. The cluster now runs with a short `flush_interval` until every replica reports the commit as durable, and then with the long one again. The damage and the demands are unchanged.
-This has yet to be checked by somebody else.
+Somebody who did not change it has checked it: it is as strict. No document promises that a restart syncs the stores, and the later writes are still in the logs alone, since the first test demands a refusal without `--log-from`.
+Both tests passed four runs of four on two busy cores.
 
 ## The checker's `fork`, on a node without a vote
 
