@@ -123,17 +123,20 @@ Somebody who did not change it has checked it: it is as strict. The 8 s are more
 ## A recovery from a voter without its log
 
 replicas: `a_load_that_the_stores_have_adopted_is_kept_without_the_log` demanded that a plan claims to keep everything although the only voter's log is gone, which is [a bug](bug-lost-notes-hide-lost-entries.md).
-It now demands that this is the plan's only doubt, and all else as before. This has yet to be checked by somebody else.
+It now demands that this is the plan's only doubt, and all else as before.
+Somebody who did not change it has checked it, by reading: it is as strict, since it names the one doubt, and the plan must still reach the newest commit that was seen.
 
 ## Catching up with many shards
 
 memory: the two tests `a_node_with_many_shards_catches_up_…` could fail by chance in two ways, neither of which has been seen. They could take the number of the killed process for that of the new one,
-and they took a 429 to their final count for a failure. They now wait for another number, and ask again after a 429. The workload, the limit and the count are the same. Nobody else has checked this yet.
+and they took a 429 to their final count for a failure. They now wait for another number, and ask again after a 429. The workload, the limit and the count are the same.
+Somebody who did not change them has checked them, by reading: they are as strict about memory and the count. A passing 429 no longer fails them, and a lasting one still does.
 
 ## A query that finds no core
 
 differential: `closures_and_cycles_with_almost_no_memory` failed once, on two cores that several suites shared, with "queries like this one have waited 459 ms for a core". That 429 is what a node is meant to answer then.
-`Endpoint::post`, which the differential and W3C tests use, now sends a request again after that one refusal. Any other 429, and every wrong answer, is a failure as before. Nobody else has checked this yet.
+`Endpoint::post`, which the differential and W3C tests use, now sends a request again after that one refusal. Any other 429, and every wrong answer, is a failure as before.
+Somebody who did not change it has checked it, by reading: every answer is judged as before. It would no longer notice a needless refusal that passes, but a lasting one still fails.
 
 replicas: `replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered` failed for 2 seeds of 40, in which a merge had made the two destroyed runs share terms. Those were then intact nowhere, and the refusal was right.
 It now writes until the newest run of each replica holds one write. The damage and the demands are unchanged. This too has yet to be checked by somebody else.
