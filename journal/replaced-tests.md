@@ -139,4 +139,5 @@ differential: `closures_and_cycles_with_almost_no_memory` failed once, on two co
 Somebody who did not change it has checked it, by reading: every answer is judged as before. It would no longer notice a needless refusal that passes, but a lasting one still fails.
 
 replicas: `replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered` failed for 2 seeds of 40, in which a merge had made the two destroyed runs share terms. Those were then intact nowhere, and the refusal was right.
-It now writes until the newest run of each replica holds one write. The damage and the demands are unchanged. This too has yet to be checked by somebody else.
+It now writes until the newest run of each replica holds one write. The damage and the demands are unchanged.
+Somebody who did not change it has checked it, by reading: it is as strict. Its loop only sets the case up, before any damage, and both runs are still destroyed.
