@@ -9,7 +9,7 @@ A node's reader asks one at a time, so two slow ones in a row are a stop. Long w
 
 There is a second way. Admission goes by an average of past waits, and after an outage one node refused every join for 4 s, while those that other nodes admitted took 0.5 to 1.8 s.
 
-Elections are not the cause, even with the round that a new leader's first snapshot has gained: writes never stopped for more than 0.9 s in seed 5005.
+An election takes about half of the 2 s: writes stopped for 0.7 to 1.0 s when the leader was lost. The round that a new leader's first snapshot has gained was not timed by itself. Most of the stops in seed 5005 had no election.
 
 **What was kept.** Neither of these cures it.
 
@@ -33,7 +33,8 @@ A second run gave each node two computing threads instead of one, and had no res
 So the throttle and the second thread did nothing. Refusing sooner takes a fifth off the tail, but both runs still had stops of over 2 s with it, and it would refuse queries on machines that can serve them.
 
 **Runs.** [docs/checker.md](../docs/checker.md#the-runs) has them all. They were built without LTO, and the rest of the machine was busy. Seed 5005 **failed** on a8c96f9, in 7 of 18 faults and for up to 4.40 s,
-and **failed** with the floor, in 6 of 15 and for up to 3.80 s. Seed 1003 was not repeated.
+and **failed** with the floor, in 6 of 15 and for up to 3.80 s. Seed 2003 **failed** with the floor too, once, at 2.08 s with a deaf leader. On 3cbfda1 it had passed, at 1.29 s,
+and one run cannot say whether the code or the conditions made the difference. Seed 1003 was not repeated.
 
 **What is left.** Writers are never refused, and may take what the queries give up. Slowing them for the sake of reads has not been tried.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** [The entry node's fetches](../crates/exec/src/worker/terms.rs) rank as a new query of their own size would. Those of a shard's task still go with the task.
 
-**Runs.** In seed 5005 the slowest of three exports of 18 million triples took 177 s on a8c96f9, and 132 s in a second run. Both runs [failed for I1](bug-i1-fault-on-busy-cores.md), and for nothing else.
+**Runs.** In seed 5005 the slowest of three exports of 18 million triples took 177 s on a8c96f9, and 132 s in a second run. In seed 2003, with 34 million, it took 148 s. All three runs [failed for I1](bug-i1-fault-on-busy-cores.md), and for nothing else.
 They were built without LTO, on eight cores of a busy machine. The figures for 3cbfda1 were not measured again beside them. Seeds 1003 and 13004, which have also shown it, were not repeated.
 
 **Cost.** An export's fetches now compete with short queries. Its scans are still background work, so enough overload can still make it run out of time.
