@@ -12,6 +12,10 @@ A recovery has a doubt if voters' notes are lost, unless those are of one zone a
 
 With the notes and every manifest of a shard lost, a recovery also dropped the last entries, in case they were a deposed leader's. They may have been acknowledged, so they are now kept, [as elsewhere](bug-l1-refused-write-returns.md).
 
+**Attempts to break it.** The power was cut at random while nodes joined, a vote moved, or a voter caught up. In 19 of 500 runs a zone then needed `--roll-back`, because a note's last write was cut short.
+More rarely, a node had been given a vote and had yet to begin its log. Neither is a doubt now: a note may lack its last write if the log is sound and no more than one job ahead, and a node has never voted if it has its
+layout, but no `log/incarnations` and no voter's files (replicas: the tests in `notes`). A former voter that gets its vote back still raises the doubt, for the moment until it has begun its new log.
+
 **What no fix can do.** If the entries are gone from every log without a trace, no copy is left. Notes that were cut back as well make the disks older copies.
 
 **Cost.** Such recoveries need `--roll-back`, even if nothing turns out to be lost.

@@ -13,7 +13,7 @@ however far behind, or from a committed entry of any log. Each must fit its hash
 If the root is lost, or a patch would take over 4 MiB, a recovery takes whole buckets from a replica that has synced at least as much, as running nodes do. It then cannot roll back to before that replica's last commit.
 It looks in all folders of its machine, and in those named with `--log-from` (`crates/node/src/recovery/mending.rs`).
 
-**What is still refused.** One run for which none of this is enough is [written again](bug-recovery-and-whole-files.md) from its terms. Two or more in one replica need a replica with the same files or with whole buckets, or a log that holds the whole shard.
+**What is still refused.** Runs for which none of this is enough are [written again](bug-recovery-and-whole-files.md) from their terms, [if those can be proven to be all](bug-lost-dictionary-runs-and-unused-ids.md).
 Lost hashes are not guessed if a bulk load gave one of their terms a second id, since only their order told which counts. The command names the file, and changes nothing.
 
 **Cost.** A report on a damaged dictionary reads the other replicas and the logs again. A repair takes up to 4 MiB more memory.

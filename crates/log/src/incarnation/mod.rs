@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::{read_checked, write_checked};
 
-const FILE: &str = "log/incarnations";
+pub(crate) const FILE: &str = "log/incarnations";
 
 /// One stretch of a node's life in which it forgets nothing. Later ones compare greater.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //! log [begins again](NewBase).
 
 mod chains;
+mod counters;
 mod frames;
 mod new_base;
 
@@ -18,10 +19,12 @@ use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
 pub use self::chains::Chain;
+pub use self::counters::counters_after;
 pub use self::frames::{Frames, Intact, Piece};
 pub use self::new_base::NewBase;
 use crate::client::SavedLayout;
 use crate::entry::{Effect, effect_of, encode_payload, slices_of};
+use crate::incarnation;
 use crate::loads::{LoadId, LoadRecord};
 use crate::record::ShardEvent;
 use crate::state::{FOUNDING_COMMIT, LayoutChange};
@@ -53,6 +56,10 @@ pub struct LogReport {
     pub intact: Intact,
     /// The term and the number of the last entry that the voter can have acknowledged, unless damage hides that too.
     pub acknowledged_at_most: Option<(u64, Commit)>,
+    /// Whether there is a note of how far the log went, which lacks no more than a crash can take from it.
+    pub has_note: bool,
+    /// Whether the log's other files show that the node has never run a voter, and so has no note to lose.
+    pub has_never_voted: bool,
 }
 
 /// The entries that a voter can replay.
@@ -137,7 +144,12 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     layouts.extend(layout);
     let intact = Frames::find(disk)?.summarize()?;
     let is_noted = scan.is_ballot_intact() && storage::is_synced_note_intact(disk)?;
+    // A voter saves its incarnation before it counts towards any quorum.
+    let has_voter_files = disk.exists(incarnation::FILE)?
+        || disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
     Ok(LogReport {
+        has_never_voted: saved_history.is_some() && !has_voter_files,
+        has_note: is_noted || scan.fits_unfinished_note(disk)?,
         entries: scan.state.is_some().then_some(entries),
         term: intact.pieces.iter().map(|piece| piece.term).fold(scan.hard_state.term, u64::max),
         known_committed: scan.known_committed.max(scan.hard_state.lost_through),

@@ -15,7 +15,7 @@ use raft::prelude::Entry;
 use super::files::HARD_STATE_FILE;
 use super::salvage::list_stretches;
 use super::segment::{Frame, Segment, is_unfinished_frame, read_frame};
-use super::synced::Synced;
+use super::synced::{Synced, is_intact_before_last_write};
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
 use crate::entry::effect_of;
 use crate::state::{Generation, State};
@@ -152,6 +152,15 @@ impl Scan {
     /// Whether the log ends before an entry that was synced, and so may have been acknowledged.
     pub fn has_lost_synced_entries(&self) -> bool {
         self.synced > Position { term: self.tail.term(self.tail.last), index: self.tail.last }
+    }
+
+    /// Whether the files are as a crash leaves them while it writes the note: all else is sound, and the log is at most
+    /// one job ahead of the note. This blocks.
+    pub fn fits_unfinished_note(&self, disk: &Disk) -> Result<bool> {
+        // Trimming leaves the note ahead of the Raft snapshot. Installing one first lowers the note to nothing.
+        let is_stale = (1..self.tail.snapshot.index).contains(&self.synced.index);
+        let is_sound = self.state.is_some() && self.damage.is_empty() && self.damaged_files.is_empty();
+        Ok(is_sound && !is_stale && !self.is_note_lost && is_intact_before_last_write(disk)?)
     }
 
     /// Whether the file that holds the voter's term passes its checksum.

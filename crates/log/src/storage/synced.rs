@@ -84,6 +84,13 @@ pub(crate) fn is_synced_note_intact(disk: &Disk) -> Result<bool> {
         && last_copies.any(|it| Synced::decode(it).is_some()))
 }
 
+/// Whether the write before the note's last is intact. A crash can leave the last in any state. This blocks.
+pub(super) fn is_intact_before_last_write(disk: &Disk) -> Result<bool> {
+    let bytes = disk.read(FILE)?.unwrap_or_default();
+    let write = bytes.chunks(WRITE_BYTES).nth_back(1).unwrap_or_default();
+    Ok(write.as_chunks().0.iter().any(|it| Synced::decode(it).is_some()))
+}
+
 /// The writing end of the note. What a method writes is durable when it returns.
 pub(super) struct SyncedNote {
     disk: Disk,

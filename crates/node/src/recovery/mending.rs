@@ -3,11 +3,12 @@
 //! Running replicas mend each other, but only once a quorum has confirmed the placement. A recovery has none.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use hexad_log::recovery::Frames;
-use hexad_model::{Error, Result};
+use hexad_log::recovery::{Frames, counters_after};
+use hexad_model::{Error, Result, TermKind};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, DamagedStore, TermVisitor, Unreadable};
+use hexad_store::{Cache, DamagedStore, IdCounts, TermSource, Unreadable};
 
 use super::apply::original_files;
 use crate::replicas::folders::{self, Folder};
@@ -43,13 +44,17 @@ impl Mending {
         }
         let history = store.history();
         donors.iter().try_for_each(|donor| store.borrow_identical_runs(donor))?;
-        let offer_logged = |visit: TermVisitor<'_>| {
-            disks
-                .iter()
-                .try_for_each(|disk| Frames::find(disk)?.for_each_term(folder.shard, &history, &mut *visit))
-        };
-        store.patch_dictionary(&donors, offer_logged)?;
-        store.rebuild_dictionary_run(&donors, offer_logged)?;
+        let given = counters_after(&disks, folder.shard, &history)?.map(|counters| {
+            let buckets = folder.shard.start..folder.shard.end;
+            let places = buckets.flat_map(|bucket| TermKind::ALL.map(|kind| (bucket, kind)));
+            IdCounts::from_iter(places.map(|(bucket, kind)| ((bucket, kind), counters.get(kind, bucket))))
+        });
+        let logs = disks.iter().map(Frames::find).collect::<Result<Vec<_>>>()?;
+        let logged: TermSource = Arc::new(move |visit| {
+            logs.iter().try_for_each(|log| log.for_each_term(folder.shard, &history, &mut *visit))
+        });
+        store.patch_dictionary(&donors, &*logged)?;
+        store.rebuild_dictionary_runs(&donors, logged, given)?;
         Ok(Self { store, donors })
     }
 }

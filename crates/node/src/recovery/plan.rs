@@ -303,7 +303,8 @@ impl<'a> Survivors<'a> {
         let voters = placement.voters().filter_map(|voter| self.reports.get(&voter.id));
         let (noted, lost): (Vec<_>, Vec<_>) = voters
             .filter(|report| !report.stores.is_empty() || !report.damaged_stores.is_empty())
-            .partition(|report| report.log.acknowledged_at_most.is_some());
+            .filter(|report| !report.log.has_never_voted)
+            .partition(|report| report.log.has_note);
         let zone = &lost.first()?.identity.zone;
         let is_in_zone = |report: &&Report| report.identity.zone == *zone;
         (!lost.iter().all(is_in_zone) || noted.iter().all(is_in_zone)).then(|| {

@@ -215,7 +215,7 @@ fn replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered() {
 }
 
 /// Three nodes with one shard, whose log is never trimmed.
-async fn cluster_with_a_long_log(world: &World) -> TestCluster {
+pub async fn cluster_with_a_long_log(world: &World) -> TestCluster {
     let mut config = TestConfig { shards: Some(1), ..TestConfig::new(3) };
     config.settings.log_retained_bytes = 64 << 20;
     TestCluster::start_with(world, config).await

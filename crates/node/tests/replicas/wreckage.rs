@@ -159,6 +159,20 @@ impl Scene {
         lines.join(" ")
     }
 
+    /// Empties most runs of the dictionary on every node. Says which.
+    fn empty_dictionary_runs(&self) -> String {
+        let (world, mut lines) = (&self.cluster.world, Vec::new());
+        for &node in &self.nodes {
+            let mut runs = runs_of(world, node, None);
+            runs.retain(|run| run.starts_with("shards/") && world.random().chance(0.8));
+            for run in runs {
+                world.disk(node).edit(&run, Vec::clear);
+                lines.push(format!("{node}:{run}"));
+            }
+        }
+        lines.join(" ")
+    }
+
     /// Does what `hexad recover --roll-back` does. With `cut_short`, a node loses power after that many writes.
     fn recover(&self, cut_short: Option<(NodeId, u64)>) -> Result<(Plan, Result<()>)> {
         let world = &self.cluster.world;
@@ -191,12 +205,22 @@ impl Scene {
 
 #[test]
 fn whatever_is_damaged_a_recovery_is_exact_and_admits_any_loss() {
+    assert_recoveries_are_exact(Scene::damage);
+}
+
+#[test]
+fn whichever_runs_of_the_dictionaries_are_lost_a_recovery_is_exact_and_admits_any_loss() {
+    assert_recoveries_are_exact(Scene::empty_dictionary_runs);
+}
+
+/// Damages a cluster and recovers it, twice.
+fn assert_recoveries_are_exact(damage: impl Fn(&Scene) -> String) {
     for_each_seed(async |world| {
         let (mut scene, random, mut keeps_keys) = (Scene::new(world).await, world.random(), true);
         for _ in 0..2 {
             scene.make_history().await;
             let acknowledged = scene.writes.last().unwrap().0;
-            let damage = scene.damage();
+            let damage = damage(&scene);
             println!("{damage}");
             // Voters that have lost their last entries together with their notes are old copies, and would go on.
             if random.chance(0.3) && !damage.contains("/synced") {

@@ -7,7 +7,7 @@
 //! Only the dictionary has no second copy within the store. For that there are *donors*: other replicas of the shard,
 //! which may be damaged too. One may have the very same run, or two may have copies of it that [outvote](majority)
 //! the damage. If not, a few lost pages are [patched](patch) term by term, and otherwise the [dictionary] is put together
-//! by buckets. A recovery can also [rebuild] one whole run from wherever its terms are.
+//! by buckets. A recovery can also [rebuild] whole runs from wherever their terms are.
 //!
 //! No damaged folder is ever changed. The new one shares their sound runs, by hard links.
 
@@ -25,6 +25,7 @@ use hexad_runtime::Env;
 use self::patch::Patch;
 pub use self::patch::TermVisitor;
 use self::rebuild::Rebuild;
+pub use self::rebuild::{IdCounts, TermSource};
 use self::sort::Sorter;
 use crate::Cache;
 use crate::compaction::for_each_id;
@@ -63,7 +64,7 @@ struct Inspected {
     damage: Option<Error>,
     /// What a damaged run of the dictionary has lost, if all of that has been found.
     patch: Option<Patch>,
-    /// The terms of a damaged run of the dictionary that has no patch, if they make the same file again.
+    /// The terms of all damaged runs of the dictionary that have no patch, if they are proven to be all.
     rebuild: Option<Rebuild>,
     /// Whether `run` may be on another disk, so that it has to be copied.
     is_borrowed: bool,
@@ -141,7 +142,12 @@ impl DamagedStore {
         for Inspected { run, damage, patch, rebuild, .. } in
             self.dictionary_sources(donors).iter().flat_map(|it| &it.runs)
         {
-            rebuild.iter().flat_map(Rebuild::ids).for_each(|id| highest.note(id));
+            if let Some(rebuild) = rebuild {
+                rebuild.for_each_lost(|id, _| {
+                    highest.note(id);
+                    Ok(())
+                })?;
+            }
             let Some(Run::Dictionary(run)) = run else { continue };
             match (damage, patch) {
                 (None, _) => for_each_id(run, |id| highest.note(id))?,
@@ -191,38 +197,48 @@ impl DamagedStore {
         Ok(())
     }
 
-    /// If just one run of the dictionary is left without a [patch](Self::patch_dictionary), looks for all of its terms in
-    /// the same places. That takes more memory than a running node can spare. This blocks.
-    pub fn rebuild_dictionary_run(
+    /// Looks for all terms of the dictionary's runs that are left without a [patch](Self::patch_dictionary), in the same
+    /// places. That takes more memory than a running node can spare. This blocks.
+    ///
+    /// `given` must count every id that the store can need, and none whose term came after [`Self::durable`].
+    pub fn rebuild_dictionary_runs(
         &mut self,
         donors: &[Self],
-        offer_terms: impl FnOnce(TermVisitor<'_>) -> Result<()>,
+        offered: TermSource,
+        given: Option<IdCounts>,
     ) -> Result<()> {
-        let (history, mut rebuild) = (self.history(), Rebuild::default());
-        rebuild.lent = self.opened_runs().dictionaries;
-        let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
-        let (later, no_later): (Vec<_>, Vec<_>) = donors.partition(|donor| donor.durable() > self.durable());
-        let (mut lost, others): (Vec<_>, Vec<_>) =
-            self.runs.iter_mut().filter(|it| it.name.order.is_none()).partition(|it| it.loss().is_some());
-        let [lost] = &mut lost[..] else { return Ok(()) };
-        for Inspected { run, patch, .. } in others {
+        let is_lost = |it: &Inspected| it.name.order.is_none() && it.loss().is_some();
+        let Some(first) = self.runs.iter().position(is_lost) else { return Ok(()) };
+        let (history, mut rebuild) = (self.history(), Rebuild::new(self.manifest.shard, offered));
+        for Inspected { run, patch, .. } in self.runs.iter().filter(|it| !is_lost(it)) {
             if let Some(Run::Dictionary(run)) = run {
                 rebuild.kept.push(run.clone());
                 rebuild.patched.extend(patch.iter().flat_map(|patch| patch.terms.clone()));
             }
         }
-        offer_terms(&mut |id, term| {
-            if self.manifest.shard.contains(id.bucket()) {
-                rebuild.offer(id, term);
-            }
-        })?;
-        // A donor that is ahead may have terms that this store never had, so it is tried last.
-        for donors in [no_later, later] {
-            rebuild.lent.extend(donors.iter().flat_map(|donor| donor.opened_runs().dictionaries));
-            if rebuild.matches(lost.name.checksum)? {
-                lost.rebuild = Some(rebuild);
-                break;
-            }
+        let checksum =
+            (!self.runs[first + 1..].iter().any(is_lost)).then_some(self.runs[first].name.checksum);
+        let matches =
+            |rebuild: &mut Rebuild| checksum.map_or(Ok(false), |checksum| rebuild.matches(checksum));
+        let runs_of = |store: &Self| store.opened_runs().dictionaries;
+        let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
+        let (later, no_later): (Vec<_>, Vec<_>) = donors.partition(|donor| donor.durable() > self.durable());
+
+        rebuild.lent.extend(no_later.into_iter().chain([&*self]).flat_map(runs_of));
+        let mut is_whole = matches(&mut rebuild)?;
+        // A donor that is ahead may have terms that this store never had. Only the counters tell those from the rest.
+        if !is_whole {
+            rebuild.lent.extend(later.into_iter().flat_map(runs_of));
+            is_whole = matches(&mut rebuild)?;
+        }
+        if !is_whole && given.is_some() {
+            rebuild.given = given;
+            is_whole = matches(&mut rebuild)? || rebuild.has_every_id()?;
+        }
+        if is_whole {
+            // It stands for all of them.
+            self.runs[first].rebuild = Some(rebuild);
+            self.runs.retain(|it| !is_lost(it));
         }
         Ok(())
     }
@@ -299,6 +315,14 @@ impl DamagedStore {
                 patch.write(run, Sink::create(disk, &format!("{dir}/{}", run_name(number)))?)?;
                 let patched = Run::open(disk, dir, number, kept.name.adopted_at, None, &self.cache)?;
                 manifest.runs.push(patched.file().name);
+                manifest.next_run_number += 1;
+                continue;
+            }
+            if let Some(rebuild) = kept.rebuild.as_ref().filter(|rebuild| !rebuild.is_identical()) {
+                let number = manifest.next_run_number;
+                rebuild.write(Sink::create(disk, &format!("{dir}/{}", run_name(number)))?)?.finish()?;
+                let rebuilt = Run::open(disk, dir, number, 0, None, &self.cache)?;
+                manifest.runs.extend((!rebuilt.is_empty()).then_some(rebuilt.file().name));
                 manifest.next_run_number += 1;
                 continue;
             }

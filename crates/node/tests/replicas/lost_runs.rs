@@ -1,0 +1,111 @@
+//! Recoveries from replicas that have lost whole runs of the dictionary, which no checksum can vouch for.
+
+use std::collections::BTreeSet;
+
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep, ShardCounters};
+use hexad_model::NodeId;
+use hexad_node::load::Call;
+use hexad_node::recovery::{Plan, inspect_beside};
+use hexad_node::testing::TestCluster;
+use hexad_runtime::sim::World;
+
+use crate::audit::Triple;
+use crate::damage::{cluster_at_rest, cluster_with_a_long_log, runs_of};
+use crate::for_each_seed;
+use crate::lagging_zone::{start_and_read, write, written};
+use crate::two_zones::load_on;
+
+fn destroy(world: &World, node: NodeId, runs: &[String]) {
+    runs.iter().for_each(|run| _ = world.disk(node).edit(run, Vec::clear));
+}
+
+/// Writes until node 1's dictionary has several runs, and cuts the power. Gives the number of rounds.
+async fn write_several_runs(cluster: &TestCluster) -> u32 {
+    write(cluster, 0..20).await;
+    let mut rounds = 20;
+    while runs_of(&cluster.world, 1, None).len() < 3 {
+        write(cluster, rounds..rounds + 1).await;
+        rounds += 1;
+    }
+    (1..=3).for_each(|node| cluster.world.crash(node));
+    rounds
+}
+
+/// The graph after a recovery from node 1 with the files of `lenders` at hand, unless that is refused or needs `--roll-back`.
+async fn recovered(cluster: &TestCluster, lenders: &[NodeId]) -> Option<BTreeSet<Triple>> {
+    let at_hand = Vec::from_iter(lenders.iter().map(|&node| cluster.world.start(node).disk.read_only()));
+    let env = cluster.world.start(1);
+    let report = inspect_beside(&env, &at_hand).unwrap().unwrap();
+    let plan = Plan::new(std::slice::from_ref(&report)).ok().filter(Plan::keeps_everything)?;
+    plan.apply_with_logs(&env, &report, &at_hand).unwrap();
+    Some(start_and_read(cluster, &[1]).await)
+}
+
+/// A load has gone around the log, so the shard cannot be built again from that alone.
+#[test]
+fn several_lost_runs_are_written_again_if_the_log_has_their_terms() {
+    for kept in [None, Some(0), Some(1)] {
+        for_each_seed(async |world| {
+            let cluster = cluster_with_a_long_log(world).await;
+            load_on(&cluster, cluster.layout().placement.shards()[0].id, vec![1, 2, 3]).await.unwrap();
+            let rounds = write_several_runs(&cluster).await;
+            let mut runs = runs_of(world, 1, None);
+            kept.into_iter().for_each(|kept| _ = runs.remove(kept));
+            destroy(world, 1, &runs);
+            assert!(recovered(&cluster, &[]).await == Some(written(0..rounds)));
+        });
+    }
+}
+
+#[test]
+fn lost_runs_are_not_written_again_if_some_of_their_terms_are_nowhere() {
+    for_each_seed(async |world| {
+        let (cluster, _) = cluster_at_rest(world).await;
+        write_several_runs(&cluster).await;
+        destroy(world, 1, &runs_of(world, 1, None));
+        assert!(recovered(&cluster, &[]).await.is_none());
+    });
+}
+
+/// Node 1 loses its oldest run, or all. Node 2 has those terms among later ones, and has lost its newest run.
+#[test]
+fn a_lost_run_is_written_again_from_a_replica_that_is_ahead() {
+    for lost in [1, usize::MAX] {
+        for_each_seed(async |world| {
+            let (cluster, graph) = cluster_at_rest(world).await;
+            world.crash(1);
+            let (old, mut rounds) = (BTreeSet::from_iter(runs_of(world, 2, None)), 0);
+            let is_rewritten =
+                |runs: Vec<String>| runs.len() > 1 && runs.iter().all(|run| !old.contains(run));
+            while !is_rewritten(runs_of(world, 2, None)) {
+                write(&cluster, rounds..rounds + 5).await;
+                rounds += 5;
+            }
+            (2..=3).for_each(|node| world.crash(node));
+            destroy(world, 1, &Vec::from_iter(runs_of(world, 1, None).into_iter().take(lost)));
+            destroy(world, 2, &[runs_of(world, 2, None).pop().unwrap()]);
+            assert!(recovered(&cluster, &[]).await.is_none());
+            assert!(recovered(&cluster, &[2]).await == Some(graph));
+        });
+    }
+}
+
+/// The load's ids have no terms, which looks the same as if those were lost.
+#[test]
+#[should_panic(expected = "the replica is not used")]
+fn several_lost_runs_are_written_again_although_a_load_was_aborted() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_long_log(world).await;
+        let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
+        load_on(&cluster, shard, vec![1, 2, 3]).await.unwrap();
+        let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
+        let one_id = ShardCounters::new(shard, |_, bucket| u64::from(bucket == 0));
+        for step in [LoadStep::StartTerms(shard), LoadStep::ReserveIds(one_id), LoadStep::Abort] {
+            LoadRecord::Step(load, step).answer(&node).await.unwrap();
+        }
+        drop(node);
+        let rounds = write_several_runs(&cluster).await;
+        destroy(world, 1, &runs_of(world, 1, None));
+        assert!(recovered(&cluster, &[]).await.expect("the replica is not used") == written(0..rounds));
+    });
+}

@@ -1,0 +1,112 @@
+//! What a crash can do to a voter's note is not taken for damage.
+
+use std::time::Duration;
+
+use hexad_model::NodeId;
+use hexad_node::PlacementOrder;
+use hexad_node::recovery::{Plan, inspect};
+use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::for_each_seed;
+use crate::lagging_zone::{recover, reports, start_and_read, write, written};
+
+const NOTE: &str = "log/voter/synced";
+/// Two copies of a record.
+const WRITE_BYTES: usize = 112;
+
+#[test]
+fn a_zone_is_recovered_without_a_doubt_if_the_last_write_to_its_note_was_cut_short() {
+    for bytes in [1, 56, 111] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 3).await;
+            write(&cluster, 0..2).await;
+            (1..=3).for_each(|node| world.crash(node));
+            world.disk(1).edit(NOTE, |note| {
+                let last = note.len() - WRITE_BYTES;
+                note.extend_from_within(last..last + bytes);
+            });
+            let plan = recover(&cluster, &[1]);
+            assert!(plan.keeps_everything(), "{:?}", plan.doubts);
+            assert_eq!(start_and_read(&cluster, &[1]).await, written(0..2));
+        });
+    }
+}
+
+/// The power goes after node 6 has saved the layout that gives it a vote, and before it has begun a log.
+#[test]
+fn a_node_that_has_just_been_given_a_vote_has_no_note_to_lose() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        let order = PlacementOrder::DrainAll { nodes: vec![3], allows_fewer_zones: false };
+        cluster.node(1).order(&order, Instant::now() + Duration::from_secs(30)).await.unwrap();
+        cluster.wait_until("node 3 has left", || cluster.layout().placement.member(3).is_none()).await;
+        write(&cluster, 0..2).await;
+        (1..=6).for_each(|node| world.crash(node));
+        let keeps_everything =
+            || Plan::new(&reports(&cluster, &[6]).unwrap()).is_ok_and(|it| it.keeps_everything());
+        world.start(6).disk.remove_dir("log/voter").unwrap();
+        assert!(!keeps_everything(), "its incarnation shows that it has had a log");
+        world.start(6).disk.remove("log/incarnations").unwrap();
+        assert!(keeps_everything());
+        world.start(6).disk.remove_dir("log").unwrap();
+        assert!(!keeps_everything(), "nothing shows that it has had no log");
+    });
+}
+
+/// Starts a cluster in which some voter is about to fetch the log. Gives it, and its last node.
+async fn cluster_with_a_new_voter(world: &World) -> (TestCluster, NodeId) {
+    match world.random().below(3) {
+        // New nodes join.
+        0 => {
+            let cluster = TestCluster::start(world, 3).await;
+            for node in 4..=6 {
+                cluster.launch(node).await.unwrap();
+            }
+            (cluster, 6)
+        }
+        // A node that has replicas inherits a vote.
+        1 => {
+            let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+            write(&cluster, 0..1).await;
+            let order = PlacementOrder::DrainAll { nodes: vec![3], allows_fewer_zones: false };
+            cluster.node(1).order(&order, Instant::now() + Duration::from_secs(30)).await.unwrap();
+            (cluster, 6)
+        }
+        // A voter comes back, often to a log that has been trimmed.
+        _ => {
+            let cluster = TestCluster::start(world, 3).await;
+            world.kill(3);
+            write(&cluster, 0..world.random().below(60) as u32).await;
+            cluster.launch(3).await.unwrap();
+            (cluster, 3)
+        }
+    }
+}
+
+#[test]
+fn no_power_cut_makes_a_recovery_take_a_note_for_lost() {
+    for_each_seed(async |world| {
+        let (random, (cluster, nodes)) = (world.random(), cluster_with_a_new_voter(world).await);
+        let longest_ms = *random.choose(&[50, 500, 5000]).unwrap();
+        if random.chance(0.5) {
+            (1..=nodes).for_each(|node| world.disk(node).stop_process_after(random.below(longest_ms / 5)));
+        }
+        let writes = async {
+            for round in 100..u32::MAX {
+                let _ = cluster.insert(1, &Vec::from_iter(written(round..round + 1))).await;
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let _ = timeout(random.duration(Duration::ZERO, Duration::from_millis(longest_ms)), writes).await;
+        (1..=nodes).for_each(|node| world.crash(node));
+
+        let reports = Vec::from_iter((1..=nodes).filter_map(|node| inspect(&world.start(node)).unwrap()));
+        for zone in 0..3 {
+            let of_zone = Vec::from_iter(reports.iter().filter(|it| it.identity.node % 3 == zone).cloned());
+            let doubts = Plan::new(&of_zone).map(|plan| plan.doubts).unwrap_or_default();
+            assert!(!doubts.iter().any(|doubt| doubt.contains("how far the commit log went")), "{doubts:?}");
+        }
+    });
+}
