@@ -8,19 +8,23 @@ use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use hexad_model::{Error, Id, Result};
 use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
-use hexad_runtime::stack;
+use hexad_runtime::{Pool, stack};
 
 use super::fragment::Start;
 use super::pushdown::Pushdown;
+use super::stage::TASK_LISTED_BYTES;
 use super::{Coordinator, Fragment, Location, RequiredProperties};
+use crate::budget::Grant;
 use crate::operator::{self, Graphs, Op, Operand};
 use crate::protocol::{Route, ShardIndex, Source};
 use crate::rows::Batch;
 
 /// Each arm of a `UNION`, and each graph, adds branches to a fragment. Every branch has its own tasks, and its own copy
-/// of the rows and operators that come from the query's text. Beyond either limit they are run and made one.
+/// of the rows and operators that come from the query's text. Beyond any limit they are run and made one.
 const BRANCHES_MAX: f64 = 64.0;
 const COPIED_TEXT_BYTES_MAX: usize = 1 << 20;
+/// The entry node lists all the tasks of a stage. It may list one for so much of its memory for queries.
+const MEMORY_BYTES_PER_TASK: usize = 8 << 10;
 
 /// How deep evaluation may recurse, in levels and in bytes of the stack. The rest of the stack is for what the innermost
 /// level calls: planning a join, or copying an expression.
@@ -31,11 +35,13 @@ const STACK_BYTES_MAX: usize = stack::SIZE_BYTES / 2;
 struct Merger {
     stored: Fragment,
     pending: Fragment,
+    /// For the sources of the branches, which may have one on each shard.
+    grant: Option<Grant>,
 }
 
 impl Merger {
     fn new() -> Self {
-        Self { stored: Fragment::empty(), pending: Fragment::empty() }
+        Self { stored: Fragment::empty(), pending: Fragment::empty(), grant: None }
     }
 
     async fn add(
@@ -45,7 +51,9 @@ impl Merger {
         required: &RequiredProperties,
     ) -> Result<Self> {
         let copies_max = COPIED_TEXT_BYTES_MAX / coordinator.program.text_bytes;
-        let branches_max = (coordinator.tuned(BRANCHES_MAX) as usize).min(copies_max).max(1);
+        let tasks_max = coordinator.context.engine.env.memory.limit(Pool::Query) / MEMORY_BYTES_PER_TASK;
+        let room = copies_max.min(tasks_max / coordinator.shards());
+        let branches_max = (coordinator.tuned(BRANCHES_MAX) as usize).min(room).max(1);
         let (mut stored, mut pending) = (self.stored, Fragment::union([self.pending, fragment]));
         if pending.branches.len() > branches_max {
             stored = Fragment::union([stored, coordinator.run(pending.trim(required), Route::Stay).await?]);
@@ -54,7 +62,10 @@ impl Merger {
         if stored.branches.len() > branches_max {
             stored = coordinator.run(stored, Route::Stay).await?;
         }
-        Ok(Self { stored, pending })
+        let mut grant = self.grant.unwrap_or_else(|| coordinator.context.grant());
+        let tasks = pending.branches.len() * coordinator.shards();
+        grant.reserve_required(tasks * TASK_LISTED_BYTES, "the list of a stage's tasks")?;
+        Ok(Self { stored, pending, grant: Some(grant) })
     }
 
     fn finish(self) -> Fragment {

@@ -25,6 +25,8 @@ const DIRECT_BYTES_PER_SHARD: f64 = 8_192.0;
 /// The most of one stage's rows that pass through the coordinator, and through one shuffle relay.
 const RETURNED_BYTES_MAX: f64 = 65_536.0;
 const HELD_BYTES_MAX: f64 = 4_194_304.0;
+/// About what a task takes before it starts: its source, and its place in a list or two.
+pub(super) const TASK_LISTED_BYTES: usize = 512;
 
 /// What the reports of a stage add up to.
 #[derive(Default)]
@@ -50,8 +52,11 @@ impl Coordinator<'_> {
         let was_combined =
             matches!(fragment.branches[0].ops.last(), Some(Op::Reduce(_))) && route != Route::Stay;
         let (output, cells) = self.divide(std::mem::take(&mut fragment.branches), &route);
-        let task_count = cells.iter().map(|cell| cell.tasks.len()).sum();
+        let task_count: usize = cells.iter().map(|cell| cell.tasks.len()).sum();
+        let mut listed = self.context.grant();
+        listed.reserve_required(task_count * TASK_LISTED_BYTES, "the list of a stage's tasks")?;
         let tally = self.run_cells(cells, &output).await?;
+        drop(listed);
         if let Some(steps) = steps {
             let (estimated_rows, took) = (fragment.rows, started_at.elapsed());
             self.trace_stage(Stage { steps, tasks: task_count, estimated_rows, rows: tally.rows, took })?;
@@ -184,10 +189,13 @@ impl Coordinator<'_> {
         for cell in &cells {
             context.count_shipped(cell.head, cell.deliveries.iter().map(|delivery| delivery.rows.len).sum());
         }
-        let calls = cells.into_iter().map(|cell| (cell.head, cell));
-        let mut running: FuturesUnordered<_> = context.calls(calls.collect()).collect();
+        let calls: Vec<_> = cells.into_iter().map(|cell| (cell.head, cell)).collect();
+        let at_once = context.tasks_at_once(&calls);
+        let mut waiting = context.calls(calls);
+        let mut running: FuturesUnordered<_> = waiting.by_ref().take(at_once).collect();
         while let Some(finished) = running.next().await {
             let (head, report) = finished?;
+            running.extend(waiting.next());
             let Report { sent, returned, reached, rows, hub_rows, senders, usage: used } = report;
             for Sent { relation, to, due } in sent {
                 self.ending.unread.insert((relation, to));
@@ -214,7 +222,7 @@ impl Coordinator<'_> {
             tally.senders += senders;
             usage.add(used);
         }
-        drop(running);
+        drop((running, waiting));
         self.ending.running.clear();
         self.absorb(usage)?;
         self.absorb_own_usage()?;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use hexad_model::{Error, Result};
 use hexad_runtime::{Memory, Message, Pool};
+use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use super::{Context, Engine};
@@ -19,6 +20,10 @@ pub(super) const CALL_BYTES: usize = 4 << 10;
 const ALLOWANCE_PARTS: usize = 4;
 /// A task may make so many calls at once without the allowance. So it never waits for the calls of another.
 const OWN_CALLS: usize = 4;
+/// A small task takes about so much, besides its copy of the routes.
+const TASK_BYTES: usize = 16 << 10;
+/// The small tasks of one stage may take one part in this many of a node's memory for queries.
+const STAGE_PARTS: usize = 4;
 
 /// A permit for each further call that the tasks of a node may have under way.
 pub(super) fn allowance(memory: &Memory) -> Semaphore {
@@ -41,6 +46,18 @@ impl Context {
             };
             Ok((shard, reply?))
         })
+    }
+
+    /// How many of these `calls`, which start tasks, may be under way.
+    ///
+    /// A stage has a task for each shard and each branch, and none waits for another. Thousands at once would leave no
+    /// memory for each other. So each shard has an equal part of what a node like this one has room for.
+    pub fn tasks_at_once<M>(&self, calls: &[(ShardIndex, M)]) -> usize {
+        let (env, routes) = (&self.engine.env, &self.header.routes[..]);
+        let tasks_per_node = env.memory.limit(Pool::Query) / STAGE_PARTS / (TASK_BYTES + size_of_val(routes));
+        let shards_here = routes.iter().filter(|(_, node)| *node == env.node).count();
+        let shards_called = calls.iter().map(|(shard, _)| *shard).collect::<FxHashSet<_>>().len();
+        (tasks_per_node * shards_called).div_ceil(shards_here.max(1)).max(1)
     }
 
     /// Gives the replies in no particular order.

@@ -96,9 +96,12 @@ pub(super) async fn deliver(
 /// Adds up the reports. Their rows are stored as they come, so that they count against the budget.
 async fn run_tasks(context: &Context, calls: Vec<(ShardIndex, RunTask)>) -> Result<(Report, Buffer)> {
     let (mut total, mut returned) = (Report::default(), context.buffer());
-    let mut running: FuturesUnordered<_> = context.calls(calls).collect();
+    let at_once = context.tasks_at_once(&calls);
+    let mut waiting = context.calls(calls);
+    let mut running: FuturesUnordered<_> = waiting.by_ref().take(at_once).collect();
     while let Some(finished) = running.next().await {
         let (shard, report) = finished?;
+        running.extend(waiting.next());
         // The last to answer is the one that holds the stage up.
         if running.is_empty() && !context.is_here(shard) {
             let node = context.header.node(shard);
