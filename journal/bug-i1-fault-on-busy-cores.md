@@ -40,3 +40,6 @@ and one run cannot say whether the code or the conditions made the difference. S
 
 **Tests.** tests/known_bugs/I1-a-fault-on-busy-cores.py is a short case that is expected to fail. For what was kept: `a_class_of_short_queries_is_never_shut_out_but_gets_only_one_through_at_a_time` in admission.rs,
 and the store's `a_scan_of_one_graph_reads_no_run_that_lacks_it_or_from_which_it_was_cleared`.
+
+**Attempts to break the floor.** Reading found no permit that outlives its query, and the list of floors is pruned at each refusal. A client that does not read its stream can hold its own class's floor, which leaves that class as it was without one.
+With six nodes on one core, 60 clients that scanned and a frozen node, nine scans in ten were refused, and no short query was. That run did not show whether the floor was ever used.

@@ -15,3 +15,6 @@ They were built without LTO, on eight cores of a busy machine. The figures for 3
 
 **Tests.** `the_text_of_a_long_answer_does_not_wait_for_older_long_queries` in crates/node/src/query/attempts.rs: without the fix the answer takes 4.2 s, where 1 s is allowed. In the scheduler,
 `a_long_jobs_small_call_does_not_wait_for_older_long_jobs`. The script in tests/known_bugs is gone. It was no evidence either way: when last run it passed on 3cbfda1 too.
+
+**Attempts to break it.** Six nodes shared one core, with 300,000 triples. Six exports at once were whole within 2.2 s, and their client's short queries were never refused and stopped for at most 0.42 s.
+Beside 60 clients that scanned, one export was whole after 4.6 s, and three others got a 429 at once. When a node was frozen for 3 s, the export that was streaming from it broke off, as it does on 3cbfda1, and two others were whole.
