@@ -61,6 +61,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 
 **Tried, and still open in part**
 - [I1: on busy cores, a fault stops reads for more than 2 s](bug-i1-fault-on-busy-cores.md)
+- [A recovery cannot always prove that it has found all terms of lost dictionary runs](bug-lost-dictionary-runs-and-unused-ids.md)
 
 **Fixed**
 - [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bug-a1-voters-lower-their-floor.md)
@@ -181,7 +182,9 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
 - [`hexad update` said that nothing changed when it was sent again during an outage](bug-update-sent-again-in-an-outage.md)
 - [A hang-up on `producer | nohup hexad load` committed the part that was read](bug-hangup-under-nohup.md)
+- [A large request that was refused for its head got a broken pipe](bug-refusal-breaks-the-pipe.md)
 - [A new bug: a node with many shards passes its budget when they all catch up or merge at once](bug-many-shards-at-once.md)
+- [A new bug: a stage with thousands of tasks is refused for its own sake, or breaks the budget](bug-a-stage-crowds-itself-out.md)
 - [A new bug: the tasks of a node with many shards take it beyond its budget](bug-tasks-of-many-shards.md)
 - [A new bug: threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)
 - [A new replica waited for ever for a voter whose disk had stalled](bug-feed-waits-for-a-stalled-disk.md)

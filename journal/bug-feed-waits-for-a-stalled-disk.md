@@ -12,3 +12,5 @@ while its node went on answering pings.
 **Cost.** A replica may be copied although a very slow voter could have fed it.
 
 **Test.** That test, unchanged. It fails without the fix.
+
+**Attempts to break it.** By reading only. If no source can ever deliver one batch in 20 s, the race begins again each time, and the replica stays behind and is not ready.
