@@ -126,12 +126,12 @@ impl Frames {
         })
     }
 
-    /// Visits the terms that the intact entries of `history` add to a shard's dictionary. This blocks.
+    /// Visits the terms that the intact entries of `history` add to a shard's dictionary, each with its commit. This blocks.
     pub fn for_each_term(
         &self,
         shard: ShardId,
         history: &History,
-        mut visit: impl FnMut(Id, TermRef<'_>),
+        mut visit: impl FnMut(Commit, Id, TermRef<'_>),
     ) -> Result<()> {
         // A deposed leader may have given the same ids to other terms.
         let is_committed =
@@ -145,7 +145,7 @@ impl Frames {
                             .term_ids
                             .iter()
                             .zip(changes.terms.iter())
-                            .for_each(|(&id, term)| visit(id, term));
+                            .for_each(|(&id, term)| visit(entry.index, id, term));
                     }
                 }
             }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hexad_log::recovery::{Frames, counters_after};
 use hexad_model::{Error, Result, TermKind};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, DamagedStore, IdCounts, TermSource, Unreadable};
+use hexad_store::{Cache, DamagedStore, IdCounts, LoggedTerms, Unreadable};
 
 use super::apply::original_files;
 use crate::replicas::folders::{self, Folder};
@@ -50,10 +50,10 @@ impl Mending {
             IdCounts::from_iter(places.map(|(bucket, kind)| ((bucket, kind), counters.get(kind, bucket))))
         });
         let logs = disks.iter().map(Frames::find).collect::<Result<Vec<_>>>()?;
-        let logged: TermSource = Arc::new(move |visit| {
+        let logged: LoggedTerms = Arc::new(move |visit| {
             logs.iter().try_for_each(|log| log.for_each_term(folder.shard, &history, &mut *visit))
         });
-        store.patch_dictionary(&donors, &*logged)?;
+        store.patch_dictionary(&donors, |visit| logged(&mut |_, id, term| visit(id, term)))?;
         store.rebuild_dictionary_runs(&donors, logged, given)?;
         Ok(Self { store, donors })
     }

@@ -67,45 +67,87 @@ fn lost_runs_are_not_written_again_if_some_of_their_terms_are_nowhere() {
     });
 }
 
-/// Node 1 loses its oldest run, or all. Node 2 has those terms among later ones, and has lost its newest run.
+/// Cuts the power once node 2 has node 1's terms only among later ones. Node 2 loses its newest run.
+async fn leave_node_1_behind(cluster: &TestCluster) {
+    let world = &cluster.world;
+    world.crash(1);
+    let (old, mut rounds) = (BTreeSet::from_iter(runs_of(world, 2, None)), 0);
+    let is_rewritten = |runs: Vec<String>| runs.len() > 1 && runs.iter().all(|run| !old.contains(run));
+    while !is_rewritten(runs_of(world, 2, None)) {
+        write(cluster, rounds..rounds + 5).await;
+        rounds += 5;
+    }
+    (2..=3).for_each(|node| world.crash(node));
+    destroy(world, 2, &[runs_of(world, 2, None).pop().unwrap()]);
+}
+
+/// Node 1 loses its oldest run, or all.
 #[test]
 fn a_lost_run_is_written_again_from_a_replica_that_is_ahead() {
     for lost in [1, usize::MAX] {
         for_each_seed(async |world| {
             let (cluster, graph) = cluster_at_rest(world).await;
-            world.crash(1);
-            let (old, mut rounds) = (BTreeSet::from_iter(runs_of(world, 2, None)), 0);
-            let is_rewritten =
-                |runs: Vec<String>| runs.len() > 1 && runs.iter().all(|run| !old.contains(run));
-            while !is_rewritten(runs_of(world, 2, None)) {
-                write(&cluster, rounds..rounds + 5).await;
-                rounds += 5;
-            }
-            (2..=3).for_each(|node| world.crash(node));
+            leave_node_1_behind(&cluster).await;
             destroy(world, 1, &Vec::from_iter(runs_of(world, 1, None).into_iter().take(lost)));
-            destroy(world, 2, &[runs_of(world, 2, None).pop().unwrap()]);
             assert!(recovered(&cluster, &[]).await.is_none());
             assert!(recovered(&cluster, &[2]).await == Some(graph));
         });
     }
 }
 
-/// The load's ids have no terms, which looks the same as if those were lost.
+/// The load's id has no term, which looks the same as if that were lost.
+async fn abort_a_load(cluster: &TestCluster) {
+    let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
+    let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
+    let one_id = ShardCounters::new(shard, |_, bucket| u64::from(bucket == 0));
+    for step in [LoadStep::StartTerms(shard), LoadStep::ReserveIds(one_id), LoadStep::Abort] {
+        LoadRecord::Step(load, step).answer(&node).await.unwrap();
+    }
+}
+
+#[test]
+fn several_lost_runs_are_written_again_although_a_load_was_aborted() {
+    for kept in [None, Some(0), Some(1), Some(2)] {
+        for_each_seed(async |world| {
+            let cluster = cluster_with_a_long_log(world).await;
+            load_on(&cluster, cluster.layout().placement.shards()[0].id, vec![1, 2, 3]).await.unwrap();
+            abort_a_load(&cluster).await;
+            let rounds = write_several_runs(&cluster).await;
+            let mut runs = runs_of(world, 1, None);
+            kept.into_iter().for_each(|kept| _ = runs.remove(kept));
+            destroy(world, 1, &runs);
+            assert!(recovered(&cluster, &[]).await.expect("the replica is not used") == written(0..rounds));
+        });
+    }
+}
+
+/// The log has the terms of the newest runs, but not all those of the oldest.
+#[test]
+fn checksums_of_newer_runs_do_not_vouch_for_the_oldest() {
+    for_each_seed(async |world| {
+        let (cluster, _) = cluster_at_rest(world).await;
+        abort_a_load(&cluster).await;
+        write_several_runs(&cluster).await;
+        destroy(world, 1, &runs_of(world, 1, None));
+        assert!(recovered(&cluster, &[]).await.is_none());
+    });
+}
+
+/// Only node 2 has the older terms. Nothing tells in which of node 1's runs each was, nor that the load's id was in none.
 #[test]
 #[should_panic(expected = "the replica is not used")]
-fn several_lost_runs_are_written_again_although_a_load_was_aborted() {
+fn lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_aborted() {
     for_each_seed(async |world| {
-        let cluster = cluster_with_a_long_log(world).await;
-        let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
-        load_on(&cluster, shard, vec![1, 2, 3]).await.unwrap();
-        let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
-        let one_id = ShardCounters::new(shard, |_, bucket| u64::from(bucket == 0));
-        for step in [LoadStep::StartTerms(shard), LoadStep::ReserveIds(one_id), LoadStep::Abort] {
-            LoadRecord::Step(load, step).answer(&node).await.unwrap();
+        let (cluster, _) = cluster_at_rest(world).await;
+        abort_a_load(&cluster).await;
+        write(&cluster, 1000..1020).await;
+        let mut rounds = 1020;
+        while runs_of(world, 1, None).len() < 3 {
+            write(&cluster, rounds..rounds + 1).await;
+            rounds += 1;
         }
-        drop(node);
-        let rounds = write_several_runs(&cluster).await;
+        leave_node_1_behind(&cluster).await;
         destroy(world, 1, &runs_of(world, 1, None));
-        assert!(recovered(&cluster, &[]).await.expect("the replica is not used") == written(0..rounds));
+        recovered(&cluster, &[2]).await.expect("the replica is not used");
     });
 }

@@ -16,17 +16,21 @@ mod majority;
 mod patch;
 mod rebuild;
 mod sort;
+mod split;
 
 use std::io::Write;
+use std::sync::Arc;
 
 use hexad_model::{Commit, Error, History, Id, Order, Result, ShardId};
 use hexad_runtime::Env;
 
 use self::patch::Patch;
 pub use self::patch::TermVisitor;
+pub use self::rebuild::IdCounts;
 use self::rebuild::Rebuild;
-pub use self::rebuild::{IdCounts, TermSource};
+use self::rebuild::TermSource;
 use self::sort::Sorter;
+pub use self::split::LoggedTerms;
 use crate::Cache;
 use crate::compaction::for_each_id;
 use crate::copy::HighestIds;
@@ -64,7 +68,7 @@ struct Inspected {
     damage: Option<Error>,
     /// What a damaged run of the dictionary has lost, if all of that has been found.
     patch: Option<Patch>,
-    /// The terms of all damaged runs of the dictionary that have no patch, if they are proven to be all.
+    /// The terms of a damaged run of the dictionary that has no patch, or of all such runs, if they are proven to be all.
     rebuild: Option<Rebuild>,
     /// Whether `run` may be on another disk, so that it has to be copied.
     is_borrowed: bool,
@@ -204,43 +208,64 @@ impl DamagedStore {
     pub fn rebuild_dictionary_runs(
         &mut self,
         donors: &[Self],
-        offered: TermSource,
+        logged: LoggedTerms,
         given: Option<IdCounts>,
     ) -> Result<()> {
         let is_lost = |it: &Inspected| it.name.order.is_none() && it.loss().is_some();
-        let Some(first) = self.runs.iter().position(is_lost) else { return Ok(()) };
-        let (history, mut rebuild) = (self.history(), Rebuild::new(self.manifest.shard, offered));
+        let lost = Vec::from_iter((0..self.runs.len()).filter(|&index| is_lost(&self.runs[index])));
+        let checksums = Vec::from_iter(lost.iter().map(|&index| self.runs[index].name.checksum));
+        let Some((&oldest, newer)) = checksums.split_first() else { return Ok(()) };
+        let source = logged.clone();
+        let offered: TermSource = Arc::new(move |visit| source(&mut |_, id, term| visit(id, term)));
+        let mut rebuild = Rebuild::new(self.manifest.shard, offered);
         for Inspected { run, patch, .. } in self.runs.iter().filter(|it| !is_lost(it)) {
             if let Some(Run::Dictionary(run)) = run {
                 rebuild.kept.push(run.clone());
                 rebuild.patched.extend(patch.iter().flat_map(|patch| patch.terms.clone()));
             }
         }
-        let checksum =
-            (!self.runs[first + 1..].iter().any(is_lost)).then_some(self.runs[first].name.checksum);
+        if self.complete(&mut rebuild, donors, newer.is_empty().then_some(oldest), given.as_ref(), true)? {
+            // It stands for all of them.
+            self.runs[lost[0]].rebuild = Some(rebuild);
+            self.runs.retain(|it| !is_lost(it));
+        } else if !newer.is_empty()
+            && let Some(newer) = split::split_off(&mut rebuild, &logged, newer)?
+            && self.complete(&mut rebuild, donors, Some(oldest), given.as_ref(), false)?
+        {
+            for (index, rebuild) in lost.into_iter().zip([rebuild].into_iter().chain(newer)) {
+                self.runs[index].rebuild = Some(rebuild);
+            }
+        }
+        Ok(())
+    }
+
+    /// Lends `rebuild` the terms of ever more stores. True once it has the `checksum`, or if it `may_count`, every id.
+    fn complete(
+        &self,
+        rebuild: &mut Rebuild,
+        donors: &[Self],
+        checksum: Option<u64>,
+        given: Option<&IdCounts>,
+        may_count: bool,
+    ) -> Result<bool> {
         let matches =
             |rebuild: &mut Rebuild| checksum.map_or(Ok(false), |checksum| rebuild.matches(checksum));
-        let runs_of = |store: &Self| store.opened_runs().dictionaries;
+        let (history, runs_of) = (self.history(), |store: &Self| store.opened_runs().dictionaries);
         let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
         let (later, no_later): (Vec<_>, Vec<_>) = donors.partition(|donor| donor.durable() > self.durable());
 
-        rebuild.lent.extend(no_later.into_iter().chain([&*self]).flat_map(runs_of));
-        let mut is_whole = matches(&mut rebuild)?;
+        (rebuild.lent, rebuild.given) =
+            (no_later.into_iter().chain([self]).flat_map(runs_of).collect(), None);
+        if matches(rebuild)? {
+            return Ok(true);
+        }
         // A donor that is ahead may have terms that this store never had. Only the counters tell those from the rest.
-        if !is_whole {
-            rebuild.lent.extend(later.into_iter().flat_map(runs_of));
-            is_whole = matches(&mut rebuild)?;
+        rebuild.lent.extend(later.into_iter().flat_map(runs_of));
+        if matches(rebuild)? {
+            return Ok(true);
         }
-        if !is_whole && given.is_some() {
-            rebuild.given = given;
-            is_whole = matches(&mut rebuild)? || rebuild.has_every_id()?;
-        }
-        if is_whole {
-            // It stands for all of them.
-            self.runs[first].rebuild = Some(rebuild);
-            self.runs.retain(|it| !is_lost(it));
-        }
-        Ok(())
+        rebuild.given = given.cloned();
+        Ok(given.is_some() && (matches(rebuild)? || may_count && rebuild.has_every_id()?))
     }
 
     /// Uses the sound runs of `donor` in place of the damaged ones that had the same bytes. This blocks.

@@ -4,7 +4,7 @@
 //! the store's other runs do not. So all such terms that can be found are written as one run, and there are two ways to
 //! prove that none is missing:
 //!
-//! - If one run is lost, the new one has the checksum that the manifest lists for it.
+//! - If one run is lost, the new one has the checksum that the manifest lists for it. Several can be [told apart](super::split).
 //! - Ids are given out by counters. If the commit log says where those stood, every id below them has its term.
 
 use std::collections::BTreeMap;
@@ -25,10 +25,10 @@ use crate::run::DictionaryRun;
 /// The memory for terms that are offered in no order. If there are more, they are asked for again, a range at a time.
 const WINDOW_BYTES: usize = 128 << 20;
 /// What an offered term takes besides its text.
-const ENTRY_BYTES: usize = 96;
+pub(super) const ENTRY_BYTES: usize = 96;
 
 /// Gives terms with their ids in any order, and the same ones each time.
-pub type TermSource = Arc<dyn Fn(TermVisitor<'_>) -> Result<()> + Send + Sync>;
+pub(super) type TermSource = Arc<dyn Fn(TermVisitor<'_>) -> Result<()> + Send + Sync>;
 
 /// How many ids had been given out, for each bucket of a shard and each kind of term.
 pub type IdCounts = BTreeMap<(Bucket, TermKind), u64>;
@@ -42,11 +42,11 @@ pub(super) struct Rebuild {
     pub lent: Vec<Arc<DictionaryRun>>,
     /// The store's other runs.
     pub kept: Vec<Arc<DictionaryRun>>,
-    /// The terms that were patched into those, by key.
+    /// The terms that were patched into those, or are in runs that were [split off](super::split), by key.
     pub patched: BTreeMap<u64, String>,
     /// If set, later ids are left out.
     pub given: Option<IdCounts>,
-    shard: ShardId,
+    pub shard: ShardId,
     offered: TermSource,
     window_bytes: usize,
     /// A merge writes all terms before any hash. A flush or a load writes both tables at once.
