@@ -16,6 +16,13 @@ With the notes and every manifest of a shard lost, a recovery also dropped the l
 More rarely, a node had been given a vote and had yet to begin its log. Neither is a doubt now: a note may lack its last write if the log is sound and no more than one job ahead, and a node has never voted if it has its
 layout, but no `log/incarnations` and no voter's files (replicas: the tests in `notes`). A former voter that gets its vote back still raises the doubt, for the moment until it has begun its new log.
 
+Both exceptions went too far, and let a recovery drop an acknowledged write without `--roll-back`:
+
+- A note was cut by 57 to 111 bytes, into the record of the last commit. Entries beyond the last whole record are now kept, as a doubt. That costs a `--roll-back` after a power cut that leaves the same bytes,
+  if the log has such entries (replicas: `a_note_that_is_cut_within_its_last_record_does_not_hide_an_acknowledged_write`).
+- `log/voter` and `log/incarnations` were both removed. A founding voter is no longer taken for one that has yet to begin (replicas: `a_founding_voter_without_its_log_and_its_incarnation_is_a_doubt`).
+  One that got its vote later still is, since a crash leaves the same files. It then counts as an older copy, as does a note that has lost exactly its last write.
+
 **What no fix can do.** If the entries are gone from every log without a trace, no copy is left. Notes that were cut back as well make the disks older copies.
 
 **Cost.** Such recoveries need `--roll-back`, even if nothing turns out to be lost.

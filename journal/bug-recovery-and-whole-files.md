@@ -13,7 +13,7 @@ if it has the checksum that the manifest lists (`crates/store/src/repair/rebuild
 At first that refused a replica which had lost two runs, or needed over 128 MiB of the logs' terms, or terms from a replica that has newer ones too. The logs' terms are now read a range of ids at a time.
 And the log's counters at the store's last commit give a second proof (`crates/log/src/recovery/counters.rs`): later ids are left out, and if every earlier one has its term, all lost runs are written as one.
 
-**What is still refused.** [Runs for which neither proof holds](bug-lost-dictionary-runs-and-unused-ids.md).
+**What is still refused.** Runs for which neither proof holds, unless they can be [told apart by their checksums](bug-lost-dictionary-runs-and-unused-ids.md).
 
 **Cost.** A report on such a store reads the dictionaries about ten times more, and the logs as often for each 128 MiB of their terms.
 

@@ -141,3 +141,7 @@ Somebody who did not change it has checked it, by reading: every answer is judge
 replicas: `replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered` failed for 2 seeds of 40, in which a merge had made the two destroyed runs share terms. Those were then intact nowhere, and the refusal was right.
 It now writes until the newest run of each replica holds one write. The damage and the demands are unchanged.
 Somebody who did not change it has checked it, by reading: it is as strict. Its loop only sets the case up, before any damage, and both runs are still destroyed.
+
+## Lost runs after an aborted load
+
+`several_lost_runs_are_written_again_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bug-lost-dictionary-runs-and-unused-ids.md). It keeps its case and its assertion, and has three more cases, in which one run survives.

@@ -144,6 +144,8 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     layouts.extend(layout);
     let intact = Frames::find(disk)?.summarize()?;
     let is_noted = scan.is_ballot_intact() && storage::is_synced_note_intact(disk)?;
+    // The record may have said that the last entries are committed, and here no other voter may be left to say so.
+    let doubted = scan.doubted.max(if storage::is_last_record_cut(disk)? { entries.last } else { 0 });
     // A voter saves its incarnation before it counts towards any quorum.
     let has_voter_files = disk.exists(incarnation::FILE)?
         || disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
@@ -153,7 +155,7 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
         entries: scan.state.is_some().then_some(entries),
         term: intact.pieces.iter().map(|piece| piece.term).fold(scan.hard_state.term, u64::max),
         known_committed: scan.known_committed.max(scan.hard_state.lost_through),
-        doubted: scan.doubted,
+        doubted,
         layouts,
         saved_history: saved_history.unwrap_or_default(),
         damage: scan.damage,

@@ -44,7 +44,7 @@ pub(crate) use self::salvage::{Stretch, all_stretches, continuation, list_stretc
 pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
 use self::synced::SyncedNote;
-pub(crate) use self::synced::is_synced_note_intact;
+pub(crate) use self::synced::{is_last_record_cut, is_synced_note_intact};
 pub(crate) use self::writer::{Job, Writer};
 use crate::entry::{effect_of, size_bytes};
 use crate::state::{FOUNDING_COMMIT, Generation, voters};

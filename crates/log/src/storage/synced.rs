@@ -84,6 +84,12 @@ pub(crate) fn is_synced_note_intact(disk: &Disk) -> Result<bool> {
         && last_copies.any(|it| Synced::decode(it).is_some()))
 }
 
+/// Whether the note ends within the first copy of a record. Damage can cut one there that was finished. This blocks.
+pub(crate) fn is_last_record_cut(disk: &Disk) -> Result<bool> {
+    let bytes = disk.read(FILE)?.unwrap_or_default();
+    Ok((1..RECORD_BYTES).contains(&(bytes.len() % WRITE_BYTES)))
+}
+
 /// Whether the write before the note's last is intact. A crash can leave the last in any state. This blocks.
 pub(super) fn is_intact_before_last_write(disk: &Disk) -> Result<bool> {
     let bytes = disk.read(FILE)?.unwrap_or_default();

@@ -301,9 +301,11 @@ impl<'a> Survivors<'a> {
         let placement = &self.committed_layouts()[0].placement;
         // A voter that has no store may have started on an empty folder, which holds nothing to lose.
         let voters = placement.voters().filter_map(|voter| self.reports.get(&voter.id));
+        // One that has voted since the founding cannot be waiting to begin its log.
+        let is_founding_voter = |node| self.founding.placement.voters().any(|voter| voter.id == node);
         let (noted, lost): (Vec<_>, Vec<_>) = voters
             .filter(|report| !report.stores.is_empty() || !report.damaged_stores.is_empty())
-            .filter(|report| !report.log.has_never_voted)
+            .filter(|report| !report.log.has_never_voted || is_founding_voter(report.identity.node))
             .partition(|report| report.log.has_note);
         let zone = &lost.first()?.identity.zone;
         let is_in_zone = |report: &&Report| report.identity.zone == *zone;

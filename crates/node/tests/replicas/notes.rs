@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::for_each_seed;
 use crate::lagging_zone::{recover, reports, start_and_read, write, written};
+use crate::two_zones::load_on;
 
 const NOTE: &str = "log/voter/synced";
 /// Two copies of a record.
@@ -32,6 +33,45 @@ fn a_zone_is_recovered_without_a_doubt_if_the_last_write_to_its_note_was_cut_sho
             assert_eq!(start_and_read(&cluster, &[1]).await, written(0..2));
         });
     }
+}
+
+/// Damage that cuts into the record of the last commit leaves the same bytes as a crash before its acknowledgement.
+#[test]
+fn a_note_that_is_cut_within_its_last_record_does_not_hide_an_acknowledged_write() {
+    for bytes in [1, 57, 111] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 3).await;
+            write(&cluster, 0..2).await;
+            cluster.insert(1, &Vec::from_iter(written(2..3))).await.unwrap();
+            (1..=3).for_each(|node| world.crash(node));
+            let plan_of = |node| Plan::new(&reports(&cluster, &[node]).unwrap()).unwrap();
+            let node = (1..=3).max_by_key(|&node| plan_of(node).commit).unwrap();
+            let commit = plan_of(node).commit;
+            world.disk(node).edit(NOTE, |note| note.truncate(note.len() - bytes));
+            let plan = recover(&cluster, &[node]);
+            assert_eq!(plan.commit, commit, "{:?}", plan.doubts);
+            assert_eq!(start_and_read(&cluster, &[node]).await, written(0..3));
+        });
+    }
+}
+
+#[test]
+fn a_founding_voter_without_its_log_and_its_incarnation_is_a_doubt() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let shard = cluster.layout().placement.shards()[0].id;
+        // So that every node has saved a layout.
+        load_on(&cluster, shard, vec![1, 2, 3]).await.unwrap();
+        write(&cluster, 0..20).await;
+        cluster.insert(1, &Vec::from_iter(written(20..21))).await.unwrap();
+        (1..=3).for_each(|node| world.crash(node));
+        for node in 1..=3 {
+            world.start(node).disk.remove_dir("log/voter").unwrap();
+            world.start(node).disk.remove("log/incarnations").unwrap();
+        }
+        let plan = Plan::new(&reports(&cluster, &[1, 2, 3]).unwrap());
+        assert!(!plan.unwrap().keeps_everything());
+    });
 }
 
 /// The power goes after node 6 has saved the layout that gives it a vote, and before it has begun a log.
