@@ -218,7 +218,7 @@ pub(crate) struct Share {
     spilled_bytes: AtomicU64,
     /// The memory of all its grants.
     held_bytes: AtomicUsize,
-    /// What its update holds of the pool besides, for the changes of earlier operations.
+    /// What it holds of the pool besides: the state of its tasks, and the changes of its update's earlier operations.
     request_bytes: AtomicUsize,
     /// Has [`SERVICE_REQUESTS_MAX`] permits.
     pub service_requests: Semaphore,
@@ -241,6 +241,14 @@ impl Share {
     /// Notes memory that the attempt's own request has reserved, so that other requests are not blamed for it.
     pub fn add_request_bytes(&self, bytes: usize) {
         self.request_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Reserves the state of a task, if the pool has room. It counts against this attempt, and against no other.
+    pub fn try_charge_task(&self, bytes: usize) -> Option<TaskCharge<'_>> {
+        self.add_request_bytes(bytes);
+        let mut charge =
+            TaskCharge { share: self, bytes, reservation: self.budget.env.memory.empty(Pool::Query) };
+        charge.reservation.try_grow(bytes).then_some(charge)
     }
 
     /// The error for `more_bytes` that the pool has no room for. A client is told to try again only if that can help.
@@ -311,6 +319,21 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.budget.long_shares.fetch_sub(self.is_long().into(), Relaxed);
+    }
+}
+
+/// The memory for one task's state, released on drop.
+pub(crate) struct TaskCharge<'a> {
+    share: &'a Share,
+    bytes: usize,
+    reservation: Reservation,
+}
+
+impl Drop for TaskCharge<'_> {
+    fn drop(&mut self) {
+        // In this order, so that it never passes for another query's.
+        self.reservation.shrink(self.bytes);
+        self.share.request_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 

@@ -40,3 +40,14 @@ fn a_union_of_many_arms_over_many_shards_of_one_node_is_answered_within_its_budg
     println!("the node took {peak_mib} MiB");
     assert!(peak_mib < 128);
 }
+
+/// Each union keeps its earlier arms while the next is evaluated. These arms need one shard each, however many there are.
+#[test]
+fn nested_unions_of_small_arms_are_not_refused_for_the_number_of_shards() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=256").memory("128MiB").start();
+    wait_until("the update is taken", || cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1 }").is_ok());
+    let arms = pieces(14, |_| "{ <urn:s> ?p ?o } UNION".into());
+    let nest = |inner, n| format!("{arms} {{ {inner} FILTER(!sameTerm(?o, <urn:x{n}>)) }}");
+    let pattern = (0..20).fold("<urn:s> ?p ?o".to_owned(), nest);
+    assert_eq!(select_patiently(&cluster, 1, &format!("SELECT ?o {{ {pattern} }}")).len(), 14 * 20 + 1);
+}

@@ -12,7 +12,6 @@ use hexad_runtime::{Pool, stack};
 
 use super::fragment::Start;
 use super::pushdown::Pushdown;
-use super::stage::TASK_LISTED_BYTES;
 use super::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::budget::Grant;
 use crate::operator::{self, Graphs, Op, Operand};
@@ -63,8 +62,7 @@ impl Merger {
             stored = coordinator.run(stored, Route::Stay).await?;
         }
         let mut grant = self.grant.unwrap_or_else(|| coordinator.context.grant());
-        let tasks = pending.branches.len() * coordinator.shards();
-        grant.reserve_required(tasks * TASK_LISTED_BYTES, "the list of a stage's tasks")?;
+        grant.reserve_required(pending.source_list_bytes(), "the list of a stage's tasks")?;
         Ok(Self { stored, pending, grant: Some(grant) })
     }
 

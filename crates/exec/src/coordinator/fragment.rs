@@ -378,6 +378,15 @@ impl Fragment {
         }
     }
 
+    /// What the lists of its branches' sources take. They grow with the shards, unlike the rest of it.
+    pub fn source_list_bytes(&self) -> usize {
+        let bytes = |branch: &Branch| match &branch.start {
+            Start::Given(sources) => size_of_val(&sources[..]),
+            Start::Unplaced(_) | Start::Stored(_) => 0,
+        };
+        self.branches.iter().map(bytes).sum()
+    }
+
     /// The shards that would run it. Unplaced rows count as being on `near`.
     pub fn shards(&self, near: ShardIndex) -> Vec<ShardIndex> {
         let mut shards = Vec::new();

@@ -26,7 +26,7 @@ const DIRECT_BYTES_PER_SHARD: f64 = 8_192.0;
 const RETURNED_BYTES_MAX: f64 = 65_536.0;
 const HELD_BYTES_MAX: f64 = 4_194_304.0;
 /// About what a task takes before it starts: its source, and its place in a list or two.
-pub(super) const TASK_LISTED_BYTES: usize = 512;
+const TASK_LISTED_BYTES: usize = 512;
 
 /// What the reports of a stage add up to.
 #[derive(Default)]

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
-use hexad_runtime::{Env, Message, Pool};
+use hexad_runtime::{Env, Message};
 use hexad_scheduler::{Job, Peers, Priority, Scheduler};
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
@@ -84,16 +84,13 @@ struct Attempts {
     /// Those that this node coordinates.
     running: FxHashMap<AttemptId, OnStall>,
     unannounced: FxHashMap<NodeId, Vec<(AttemptId, Vec<NodeId>)>>,
-    /// The share of all attempts that read one overlay.
-    overlay_shares: FxHashMap<AttemptId, Weak<Share>>,
+    /// Each attempt's share, which its tasks have before it has a state. All attempts that read one overlay have one.
+    shares: FxHashMap<AttemptId, Weak<Share>>,
 }
 
 impl Attempts {
     fn share(&mut self, id: AttemptId, budget: &Arc<Budget>) -> Arc<Share> {
-        if id.overlay.is_none() {
-            return budget.share();
-        }
-        let known = self.overlay_shares.entry(id.of_overlay()).or_default();
+        let known = self.shares.entry(id.of_overlay()).or_default();
         let share = known.upgrade().unwrap_or_else(|| budget.share());
         *known = Arc::downgrade(&share);
         share
@@ -122,12 +119,12 @@ impl Engine {
             call_allowance: calls::allowance(&env.memory),
         });
         engine.serve(|engine, cell: RunCell| {
-            engine.run_reporting(cell.priority, cell.header.routes.len(), |engine, job| {
+            engine.run_reporting(cell.header.id, cell.priority, cell.header.routes.len(), |engine, job| {
                 head::run(engine, job, cell)
             })
         });
         engine.serve(|engine, task: RunTask| {
-            engine.run_reporting(task.priority, task.header.routes.len(), |engine, job| {
+            engine.run_reporting(task.header.id, task.priority, task.header.routes.len(), |engine, job| {
                 task::run(engine, job, task, task::Role::Member)
             })
         });
@@ -209,6 +206,7 @@ impl Engine {
     /// behind, so each reserves its own state first.
     fn run_reporting<F, W>(
         self: Arc<Self>,
+        attempt: AttemptId,
         priority: Priority,
         shards: usize,
         work: W,
@@ -221,10 +219,10 @@ impl Engine {
         let work = Box::pin(work(self.clone(), job.clone()));
         let bytes = size_of_val(&*work) + calls::CALL_BYTES + shards * size_of::<(ShardId, NodeId)>();
         async move {
-            let mut charge = self.env.memory.overhead(Pool::Query);
-            if !charge.try_grow(bytes) {
+            let share = self.attempts.lock().share(attempt, &self.budget);
+            let Some(_charge) = share.try_charge_task(bytes) else {
                 return Err(Error::Overloaded("other requests hold the memory for a task".into()));
-            }
+            };
             let mut report = self.scheduler.run_movable(job.clone(), work).await?;
             report.usage.expense.add_serial(job.expense());
             Ok(report)
@@ -340,8 +338,8 @@ impl Engine {
             let cutoff = Instant::now();
             sleep(SWEEP_INTERVAL).await;
             let old: Vec<AttemptId> = {
-                let Attempts { states, overlay_shares, .. } = &mut *self.attempts.lock();
-                overlay_shares.retain(|_, share| share.strong_count() > 0);
+                let Attempts { states, shares, .. } = &mut *self.attempts.lock();
+                shares.retain(|_, share| share.strong_count() > 0);
                 states.iter().filter(|(_, state)| state.started_at <= cutoff).map(|(id, _)| *id).collect()
             };
             let check = async |id: AttemptId| {
@@ -375,7 +373,7 @@ mod tests {
 
     use futures::StreamExt;
     use futures::stream::FuturesUnordered;
-    use hexad_runtime::sim;
+    use hexad_runtime::{Pool, sim};
     use hexad_scheduler::Class;
 
     use super::*;
@@ -415,10 +413,17 @@ mod tests {
             let wait = async |engine: Arc<Engine>, _| {
                 engine.host.snapshot(ShardId::ALL, 1).await.map(|_| Report::default())
             };
+            let attempt = |nonce| AttemptId { entry: env.node, nonce, overlay: None };
             let mut tasks: FuturesUnordered<_> =
-                (0..10_000).map(|_| engine.clone().run_reporting(priority, 256, wait)).collect();
+                (0..10_000).map(|_| engine.clone().run_reporting(attempt(0), priority, 256, wait)).collect();
             let first = timeout(Duration::from_secs(1), tasks.next()).await;
             assert!(matches!(first, Ok(Some(Err(Error::Overloaded(_))))));
+
+            // They are to blame if another query finds no room for half of the pool, and their own query is not spared.
+            let half_bytes = env.memory.limit(Pool::Query) / 2;
+            let refusal = |id| engine.attempts.lock().share(id, &engine.budget).refusal(half_bytes, "a test");
+            assert!(matches!(refusal(attempt(1)), Error::Overloaded(_)));
+            assert!(matches!(refusal(attempt(0)), Error::OverBudget(_)));
             drop(tasks);
             assert_eq!(env.memory.used(Pool::Query), used_before);
         });
