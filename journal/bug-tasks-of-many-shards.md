@@ -24,4 +24,4 @@ exec: `tasks_that_wait_for_a_replica_are_refused_once_they_fill_the_memory_for_q
 **Attempts to break it.** [One succeeded](bug-a-stage-crowds-itself-out.md): a lone query was refused for its own tasks. The allowance cannot deadlock, since nobody waits for a permit.
 Six nodes of 128 MiB with 256 shards answered joins, sorts and look-ups while exports went unread, and a node in the entry node's zone or in another was frozen or cut off for 5 s.
 With 7 clients no kind of query stopped for more than 0.35 s, and with 15, of whom some got a 429, for no more than 0.45 s. No answer was wrong, and after the run with 7 every node's memory for queries was back at 0.5 MB.
-By reading: other queries' tasks count as overhead, like their scans, so beside a flood a query that holds over 45% of that memory may get a 422 where a 429 would be right. That was not seen.
+Other queries' tasks counted as overhead, like their scans, so beside a flood a query that held over 45% of that memory could get a 422 where a 429 was right. That is [fixed too](bug-a-stage-crowds-itself-out.md).
