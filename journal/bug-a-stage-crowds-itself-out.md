@@ -28,3 +28,6 @@ No format or message changed.
   The cores were shared and very busy, and 1,378 other requests got a 429 for having found no core. None was refused for memory.
 - *Deadlock.* By reading, a task waits only for rows of earlier stages, and the turns belong to the future that runs the stage, so they end with it. On three nodes with 256 shards, no task was left after three hang-ups and three timeouts
   in a union of 64 arms. With either other node stopped 0.1 s into it, the answer was whole.
+
+**A failed run.** `a_sort_over_many_shards_of_one_node_stays_within_its_budget` failed once with these fixes, on four cores that it shared with two suites and two flooded nodes. Its query got a 503, since one replica had "not yet applied"
+the last update in time. The fixes do not touch that path. Six at once on two cores, it then passed 6 times of 6 with the fixes and 6 of 6 without. The test is unchanged. Why the node did not count as merely outrun, which gives a 429, is not known.
