@@ -63,6 +63,9 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [I1: on busy cores, a fault stops reads for more than 2 s](bug-i1-fault-on-busy-cores.md)
 - [A recovery cannot always prove that it has found all terms of lost dictionary runs](bug-lost-dictionary-runs-and-unused-ids.md)
 
+**Not reached**
+- [A slow node may copy its shards again and again while bulk loads go on](bug-copying-again-and-again.md)
+
 **Fixed**
 - [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bug-a1-voters-lower-their-floor.md)
 - [A2: Six voters start without the one that holds the last copy of a write](bug-a2-start-without-the-last-copy.md)
