@@ -64,6 +64,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [A recovery cannot always prove that it has found all terms of lost dictionary runs](bug-lost-dictionary-runs-and-unused-ids.md)
 
 **Not reached**
+- [A replica that is late with a commit can still be reported as unreachable](bug-late-commit-as-outage.md)
 - [A slow node may copy its shards again and again while bulk loads go on](bug-copying-again-and-again.md)
 
 **Fixed**

@@ -15,4 +15,4 @@ On 2d26951 they ended after 45 s, in its third copy, and it was `ready` 31 s lat
 
 **What is left to try.** No fix has been tried. A replica could fetch only the files of the load that it lacks, or a load could wait longer for a replica that is copying.
 
-**Test.** None yet.
+**Test.** tests/known_bugs/P59-a-slow-node-copies-again.py shows the loop, and is expected to fail. It depends on the machine's speed.

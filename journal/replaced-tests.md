@@ -145,3 +145,4 @@ Somebody who did not change it has checked it, by reading: it is as strict. Its 
 ## Lost runs after an aborted load
 
 `several_lost_runs_are_written_again_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bug-lost-dictionary-runs-and-unused-ids.md). It keeps its case and its assertion, and has three more cases, in which one run survives.
+Somebody who did not change it has checked it, by reading: it is stricter, since the case that had to fail must now give the exact graph.

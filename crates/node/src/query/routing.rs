@@ -425,6 +425,17 @@ mod tests {
         }
     }
 
+    /// An open bug: journal/bug-late-commit-as-outage.md.
+    #[test]
+    #[should_panic(expected = "it is reported as an outage")]
+    fn ready_replicas_that_are_late_with_a_commit_are_overload() {
+        let error = sim::run(1, async |world| {
+            let _replicas = [1, 2, 3].map(|node| start_with(&world, node, Health::GOOD));
+            last_error(&start(&world, 7), "it has not yet applied commit 17").await
+        });
+        assert!(matches!(error, Error::Overloaded(_)), "it is reported as an outage: {error}");
+    }
+
     #[test]
     fn replicas_that_seldom_get_a_core_are_overload() {
         sim::run(1, async |world| {
