@@ -22,6 +22,8 @@ use hexad_scheduler::{Class, Condition, Peers};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
 
+use crate::replicas::says_merely_behind;
+
 /// A node that answers its pings, and yet fails a query this often, will go on failing it. Its disk may be full.
 const UNEXPLAINED_FAILURES_MAX: usize = 4;
 /// The first failure may come before any ping has shown what is wrong with the node.
@@ -173,7 +175,7 @@ impl<'a> Router<'a> {
     ) -> Result<Option<Duration>> {
         let failing_for = self.note_stall(node);
         let failure = self.failures.last_mut().expect("it has just been noted");
-        if reason == QUEUES_FULL || self.peers.is_late(node) {
+        if reason == QUEUES_FULL || says_merely_behind(reason) || self.peers.is_late(node) {
             failure.late += 1;
         } else if !self.peers.fails_pings(node) {
             failure.unexplained += 1;
@@ -425,9 +427,7 @@ mod tests {
         }
     }
 
-    /// An open bug: journal/bug-late-commit-as-outage.md.
     #[test]
-    #[should_panic(expected = "it is reported as an outage")]
     fn ready_replicas_that_are_late_with_a_commit_are_overload() {
         let error = sim::run(1, async |world| {
             let _replicas = [1, 2, 3].map(|node| start_with(&world, node, Health::GOOD));

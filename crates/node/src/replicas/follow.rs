@@ -96,6 +96,7 @@ async fn try_apply(
         replica.compaction_wanted.notify_one();
         return Ok(false);
     }
+    let _applying = (tick.through > store.applied()).then(|| shared.ticks.begin());
     replica.changed_at.fetch_max(tick.events.last().map_or(0, |(commit, _)| *commit), Relaxed);
     let memory = &shared.env.memory;
     // A store that finds no memory flushes, which must not happen on this thread.

@@ -14,6 +14,7 @@
 //! to recover by itself (`standing`).
 
 mod assignment;
+mod behind;
 pub(crate) mod clear_room;
 mod copy;
 pub(crate) mod folders;
@@ -42,6 +43,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
+pub(crate) use self::behind::says_merely_behind;
 pub(crate) use self::follow::apply_tick;
 use self::replica::{Replica, Role};
 use crate::{ReplicaState, ReplicaStatus, Settings};
@@ -75,6 +77,7 @@ struct Shared {
     report_wanted: Notify,
     /// When a copy last found the disk too full.
     found_no_room_at: Mutex<Option<Instant>>,
+    ticks: behind::Ticks,
     compactions: Semaphore,
     builds: Semaphore,
     scrub_pace: pace::Pace,
@@ -107,6 +110,7 @@ impl Replicas {
             next_generation: AtomicU64::new(generation),
             report_wanted: Notify::new(),
             found_no_room_at: Mutex::default(),
+            ticks: behind::Ticks::default(),
             compactions: Semaphore::new(COMPACTIONS_MAX),
             builds: Semaphore::new(BUILDS_MAX),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
@@ -221,10 +225,11 @@ impl Shared {
         replica.note_awaited(at);
         let patience =
             if replica.state() == ReplicaState::Current { CURRENT_WAIT_MAX } else { CATCHING_UP_WAIT_MAX };
+        let ticks_before = self.ticks.ended();
         match timeout(patience, replica.reached(at)).await {
             Ok(Some(store)) => Ok(store),
             Ok(None) => Err(cannot(&replica.problem().unwrap_or("it is being copied".into()))),
-            Err(_) => Err(cannot(&replica.why_not_at(at))),
+            Err(_) => Err(cannot(&self.why_not_at(&replica, at, ticks_before))),
         }
     }
 

@@ -234,16 +234,14 @@ impl Replica {
         });
     }
 
-    /// Why a reader cannot have the snapshot `at` from the store that is in service.
-    pub fn why_not_at(&self, at: Commit) -> String {
-        match self.view.borrow().missing {
-            None => format!("it has not yet applied commit {at}"),
-            Some(first) => format!(
-                "it lacks the commits from {first} to {at}, which the commit log cannot give it and no other node has \
-                 lent. If no node that holds them can be started they are gone, and `hexad recover --roll-back` goes \
-                 on without them"
-            ),
-        }
+    /// The commit of [`Replica::note_missing`].
+    pub fn missing(&self) -> Option<Commit> {
+        self.view.borrow().missing
+    }
+
+    /// Whether it has caught up with its feed at some time since it was opened, or was last stranded.
+    pub fn has_been_current(&self) -> bool {
+        self.view.borrow().progress != Progress::NeverCurrent
     }
 
     pub fn problem(&self) -> Option<String> {

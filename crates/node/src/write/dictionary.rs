@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::WriteRequest;
 use super::cache::TermCache;
 use crate::Replicas;
+use crate::replicas::says_merely_behind;
 
 /// With more shards than this, look-ups go through relays.
 const DIRECT_SHARDS_MAX: usize = 48;
@@ -234,7 +235,7 @@ impl Dictionary {
         let reasons: Vec<String> = failures.iter().map(Error::to_string).collect();
         let message = format!("{what}: {}", reasons.join("; "));
         let is_overload = failures.iter().any(|error| match error {
-            Error::Unreachable { node, reason } => reason == QUEUES_FULL || self.peers.is_late(*node),
+            Error::Unreachable { node, reason } => reason == QUEUES_FULL || says_merely_behind(reason) || self.peers.is_late(*node),
             error => matches!(error, Error::Overloaded(_)),
         });
         if is_overload { Error::Overloaded(message) } else { Error::Unavailable(message) }

@@ -142,6 +142,11 @@ impl Disk {
             .filter(|&wait| wait >= QUERY_STALL)
     }
 
+    /// For how long the oldest call of any kind has been under way.
+    pub fn longest_wait(&self) -> Duration {
+        self.volume.health.longest_wait(|_| true)
+    }
+
     /// The free space at the last [check](Disk::check_health). It is zero if the disk could not say, or refused a
     /// write for lack of room, as it does under a quota whatever is free. This never waits for the disk.
     pub fn checked_free_bytes(&self) -> u64 {
