@@ -9,6 +9,7 @@ use hexad_model::{Commit, Layout, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Call;
+use super::kept::Kept;
 use super::staging::{FOLDER, load_folder};
 use crate::Node;
 
@@ -102,21 +103,23 @@ pub(crate) async fn let_loads_overtake(node: Arc<Node>) {
 
 /// Runs on every node. It goes by what is on the disk, so it also cleans up after a crash.
 pub(crate) async fn remove_ended(node: Arc<Node>) {
+    let mut kept = Kept::default();
     loop {
         sleep(node.settings().review_interval).await;
-        if let Err(error) = sweep(&node).await {
+        if let Err(error) = sweep(&node, &mut kept).await {
             tracing::warn!(%error, "staged files could not be removed");
         }
     }
 }
 
-async fn sweep(node: &Node) -> Result<()> {
+async fn sweep(node: &Node, kept: &mut Kept) -> Result<()> {
     let disk = node.env().disk.clone();
     let names = node.env().tasks.blocking(move || disk.list(FOLDER)).await?;
     let layout = node.log().layout();
-    for load in names.iter().filter_map(|name| name.parse::<LoadId>().ok()) {
-        let has_ended = load <= layout.version && !layout.loads.contains(&load);
-        if has_ended && has_applied(node, &layout) {
+    let has_ended = |load: &LoadId| *load <= layout.version && !layout.loads.contains(load);
+    let ended = names.iter().filter_map(|name| name.parse().ok()).filter(has_ended).collect();
+    for load in kept.review(node, &layout, ended).await {
+        if has_applied(node, &layout) {
             let disk = node.env().disk.clone();
             node.env().tasks.blocking(move || disk.remove_dir(load_folder(load))).await?;
         }

@@ -13,6 +13,7 @@
 //! quotas     how much memory the calls and uploads of one client, and of all, may hold
 //! backlog    a commit waits for the merging of what earlier loads added
 //! janitor    ends abandoned loads, and removes their files
+//! kept       the files of ended loads that a peer may still have to fetch
 //! ```
 
 mod backlog;
@@ -20,6 +21,7 @@ mod calls;
 pub mod confined;
 mod decode;
 mod janitor;
+mod kept;
 mod quotas;
 mod small;
 mod staging;
@@ -35,4 +37,6 @@ pub use quotas::Grant;
 pub(crate) use quotas::Quotas;
 pub use small::WriteQuads;
 pub use staging::Upload;
-pub(crate) use staging::{FOLDER, adopt, intact_files, open_staged, remove_all_but};
+pub(crate) use staging::{
+    FOLDER, Partial, adopt, intact_files, list as list_staged, open_staged, remove_all_but,
+};

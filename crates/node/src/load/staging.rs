@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hexad_log::LoadId;
+use hexad_log::{LoadId, Log};
 use hexad_model::{Commit, Error, Id, Result, ShardId};
 use hexad_runtime::{Disk, Env, File, MESSAGE_BYTES_MAX};
 use hexad_store::ShardStore;
@@ -47,7 +47,16 @@ fn is_staged_name(name: &str) -> bool {
     (1..=NAME_BYTES_MAX).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_alphanumeric())
 }
 
-pub(super) fn list(disk: &Disk, load: LoadId, shard: ShardId) -> Result<Vec<String>> {
+fn check_name(name: &str) -> Result<()> {
+    if is_staged_name(name) {
+        Ok(())
+    } else {
+        Err(Error::Invalid(format!("{name:?} cannot be a staged file")))
+    }
+}
+
+/// The names of the whole, synced files. This blocks.
+pub(crate) fn list(disk: &Disk, load: LoadId, shard: ShardId) -> Result<Vec<String>> {
     let folder = shard_folder(load, shard);
     let mut names = disk.list(&folder)?;
     names.retain(|name| is_staged_name(name));
@@ -88,7 +97,20 @@ pub(crate) fn intact_files(disk: &Disk) -> Result<Vec<(LoadId, ShardId, String)>
 
 /// This blocks.
 pub(crate) fn open_staged(disk: &Disk, load: LoadId, shard: ShardId, name: &str) -> Result<File> {
+    check_name(name)?;
     disk.open(shard_folder(load, shard).join(name))
+}
+
+/// The shards for which `load` has a folder here, and the size of all their files. This blocks.
+pub(super) fn measure(disk: &Disk, load: LoadId) -> Result<(Vec<ShardId>, u64)> {
+    let shards = Vec::from_iter(disk.list(load_folder(load))?.iter().filter_map(|name| name.parse().ok()));
+    let mut bytes = 0;
+    for &shard in &shards {
+        for name in disk.list(shard_folder(load, shard))?.iter().filter(|name| is_staged_name(name)) {
+            bytes += open_staged(disk, load, shard, name)?.len()?;
+        }
+    }
+    Ok((shards, bytes))
 }
 
 /// Durably removes the staged files of every load that is not `kept`. This blocks.
@@ -106,9 +128,7 @@ pub(crate) fn adopt(
     files: &[String],
     cleared_graph: Option<Id>,
 ) -> Result<()> {
-    if let Some(name) = files.iter().find(|name| !is_staged_name(name)) {
-        return Err(Error::Invalid(format!("{name:?} cannot be a staged file")));
-    }
+    files.iter().try_for_each(|name| check_name(name))?;
     let folder = shard_folder(load, store.shard());
     let paths: Vec<PathBuf> = files.iter().map(|name| folder.join(name)).collect();
     match store.adopt(commit, &paths, cleared_graph) {
@@ -122,7 +142,6 @@ pub(crate) fn adopt(
 pub struct Upload {
     env: Env,
     partial: Arc<Partial>,
-    path: PathBuf,
     buffer: Vec<u8>,
     unsynced_bytes: u64,
     /// In a confined load, this makes the file out of the bytes that come. Otherwise they are the file.
@@ -131,9 +150,49 @@ pub struct Upload {
 }
 
 /// The file under a name of its own, so that a repeated upload cannot mix its bytes with a stalled one's.
-struct Partial {
+pub(crate) struct Partial {
     disk: Disk,
-    file: File,
+    pub file: File,
+    /// Where it goes when it is whole.
+    path: PathBuf,
+}
+
+impl Partial {
+    /// Begins the staged file `name`, if the disk has room for it. This blocks.
+    pub fn create(
+        env: &Env,
+        log: &Log,
+        (load, shard): (LoadId, ShardId),
+        name: &str,
+        size_bytes: u64,
+    ) -> Result<Self> {
+        check_name(name)?;
+        let (disk, folder) = (env.disk.clone(), shard_folder(load, shard));
+        // A load is named by a commit. The saved layout says of which history, should the folder meet another.
+        log.sync_layout(load)?;
+        let free_bytes = disk.free_bytes()?;
+        if free_bytes < size_bytes.saturating_add(FREE_BYTES_MIN) {
+            return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));
+        }
+        disk.create_dir(&folder)?;
+        if disk.list(&folder)?.len() >= FILES_PER_SHARD_MAX {
+            return Err(Error::Invalid(format!("load {load} has too many files for shard {shard}")));
+        }
+        let file = disk.create(folder.join(format!("{name}.{:016x}", env.random.u64())))?;
+        Ok(Self { disk, file, path: folder.join(name) })
+    }
+
+    fn folder(&self) -> &Path {
+        self.path.parent().expect("a staged file is in a folder")
+    }
+
+    /// Checks and syncs the file, and gives it its name. This blocks.
+    pub fn finish(&self, term_bytes_max: usize) -> Result<()> {
+        self.file.sync()?;
+        hexad_store::verify_file(&self.disk, self.file.path(), term_bytes_max)?;
+        self.disk.rename(self.file.path(), &self.path)?;
+        self.disk.sync_dir(self.folder())
+    }
 }
 
 impl Drop for Partial {
@@ -185,35 +244,17 @@ impl Upload {
         size_bytes: u64,
         memory: Grant,
     ) -> Result<Self> {
-        if !is_staged_name(name) {
-            return Err(Error::Invalid(format!("{name:?} cannot be a staged file")));
-        }
+        check_name(name)?;
         if !node.log().layout_at_least(load).await?.loads.contains(&load) {
             return Err(Error::Unavailable(format!("load {load} has ended")));
         }
         let env = node.env().clone();
-        let folder = shard_folder(load, shard);
-        let path = folder.join(name);
-        let partial_path = folder.join(format!("{name}.{:016x}", env.random.u64()));
-        let (disk, log) = (env.disk.clone(), node.log().clone());
-        let create = move || {
-            // A load is named by a commit. The saved layout says of which history, should the folder meet another.
-            log.sync_layout(load)?;
-            let free_bytes = disk.free_bytes()?;
-            if free_bytes < size_bytes.saturating_add(FREE_BYTES_MIN) {
-                return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));
-            }
-            disk.create_dir(&folder)?;
-            if disk.list(&folder)?.len() >= FILES_PER_SHARD_MAX {
-                return Err(Error::Invalid(format!("load {load} has too many files for shard {shard}")));
-            }
-            Ok(Arc::new(Partial { file: disk.create(partial_path)?, disk }))
-        };
-        let partial = env.tasks.blocking(create).await?;
+        let (own_env, log, name) = (env.clone(), node.log().clone(), name.to_owned());
+        let create = move || Partial::create(&own_env, &log, (load, shard), &name, size_bytes);
+        let partial = Arc::new(env.tasks.blocking(create).await?);
         Ok(Self {
             env,
             partial,
-            path,
             buffer: Vec::with_capacity(BUFFER_BYTES),
             unsynced_bytes: 0,
             encoder: None,
@@ -267,25 +308,21 @@ impl Upload {
     /// Checks and syncs the file, and gives it its name. This must not be called after an error.
     pub async fn finish(mut self) -> Result<()> {
         self.write_buffer().await?;
-        let Self { env, partial, path, encoder, _memory, .. } = self;
+        let Self { env, partial, encoder, _memory, .. } = self;
         let term_bytes_max = term_bytes_max(&env);
         let seal = move || {
-            let Partial { disk, file } = &*partial;
-            let folder = path.parent().expect("a staged file is in a folder");
             if let Some(encoder) = encoder {
+                let Partial { disk, path, .. } = &*partial;
                 // The sum is durable first. A loader would not send again a file that was there without it.
                 disk.create(format!("{}={}", path.display(), encoder.finish()?))?.sync()?;
-                disk.sync_dir(folder)?;
+                disk.sync_dir(partial.folder())?;
             }
-            file.sync()?;
-            hexad_store::verify_file(disk, file.path(), term_bytes_max).map_err(|error| match error {
+            partial.finish(term_bytes_max).map_err(|error| match error {
                 Error::UnknownFormat(reason) => {
                     Error::Invalid(format!("{reason}; load with the cluster's version"))
                 }
                 error => error,
-            })?;
-            disk.rename(file.path(), &path)?;
-            disk.sync_dir(folder)
+            })
         };
         env.tasks.blocking_in_background(seal).await
     }

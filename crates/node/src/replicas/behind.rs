@@ -64,7 +64,8 @@ impl Shared {
         }
         let disk = &self.env.disk;
         // A disk that blocks counts as sick only later, and until then a tick that waits for it looks like work.
-        if replica.problem().is_some() || disk.sickness().is_some() || disk.longest_wait() >= CURRENT_WAIT_MAX {
+        if replica.problem().is_some() || disk.sickness().is_some() || disk.longest_wait() >= CURRENT_WAIT_MAX
+        {
             format!("it lacks commit {at}, and its disk fails or stalls")
         } else if !replica.has_been_current() {
             format!("it is catching up, and has not reached commit {at}")

@@ -17,7 +17,7 @@ use super::{Replica, Shared};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Syncing as it goes keeps the commit log's own syncs from queueing behind gigabytes.
-const UNSYNCED_BYTES_MAX: u64 = 16 << 20;
+pub(super) const UNSYNCED_BYTES_MAX: u64 = 16 << 20;
 
 /// Fills `folder`, under its unfinished name, from the first peer that can lend `at_least`.
 pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_least: Commit) -> Result<()> {
@@ -39,7 +39,7 @@ pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_
 
 /// The serving replicas, best first. Last comes one other member, at random: if they are all behind or gone,
 /// a node that has lately given the shard up may still have it.
-fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
+pub(super) fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
     let placement = shared.log.layout().placement.clone();
     let serving =
         placement.shard(shard).map(|shard| shared.peers.preferred_replicas(&placement, shard, &shared.zone));
@@ -159,14 +159,14 @@ async fn fetch_file(
 }
 
 /// A replica that has been given up stops copying, and so leaves the lender's bandwidth to those that are needed.
-fn check_wanted(replica: &Replica) -> Result<()> {
+pub(super) fn check_wanted(replica: &Replica) -> Result<()> {
     if replica.role().is_wanted() {
         return Ok(());
     }
     Err(Error::Unavailable(format!("shard {} is no longer assigned to this node", replica.shard)))
 }
 
-async fn call<M: Message>(shared: &Shared, lender: NodeId, message: M) -> Result<M::Reply> {
+pub(super) async fn call<M: Message>(shared: &Shared, lender: NodeId, message: M) -> Result<M::Reply> {
     let silent = || Error::Unreachable { node: lender, reason: "it does not answer".into() };
     timeout(CALL_TIMEOUT, shared.env.net.call(lender, message)).await.unwrap_or_else(|_| Err(silent()))
 }

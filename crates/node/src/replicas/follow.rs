@@ -9,6 +9,7 @@ use hexad_runtime::Pool;
 use hexad_store::ShardStore;
 use tokio::time::sleep;
 
+use super::missed_load::Adoption;
 use super::upkeep::DISK_RETRY_GAP;
 use super::{Replica, Role, Shared, clear_room};
 
@@ -21,8 +22,16 @@ const BACKLOG_RUNS_MAX: usize = 72;
 /// A failure names its commit.
 type Applied<T = ()> = Result<T, (Commit, Error)>;
 
-/// Ends only if the feed cannot be applied, with the least commit that a copy must hold to get past that.
-pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
+/// Where a store can go no further.
+pub(super) struct Stranded {
+    /// The least commit that a copy must hold to get past that.
+    pub commit: Commit,
+    /// Set if that commit is a bulk load's.
+    pub adoption: Option<Adoption>,
+}
+
+/// Ends only if the feed cannot be applied.
+pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Stranded {
     let shard = replica.shard;
     // A store that was copied, or could not be read when the node started, is new to the node's history.
     if let Err(error) = shared.env.net.forks().learn_from_folder(&store.history()) {
@@ -38,7 +47,7 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                 Some(tick) => tick,
                 None => match feed.next().await {
                     Ok(tick) => Arc::new(tick),
-                    Err(Trimmed) => return store.applied() + 1,
+                    Err(Trimmed) => return Stranded { commit: store.applied() + 1, adoption: None },
                 },
             };
             match try_apply(shared, replica, store, &tick).await {
@@ -62,7 +71,7 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                     if let Error::UnknownFormat(_) = error {
                         shared.env.halt(error);
                     }
-                    return commit;
+                    return Stranded { commit, adoption: adoption_at(&tick, commit) };
                 }
             }
         }
@@ -107,17 +116,23 @@ async fn try_apply(
         let (store, tick) = (store.clone(), tick.clone());
         shared.env.tasks.blocking(move || apply_tick(&store, &tick)).await
     };
-    let is_adoption = |at| {
-        tick.events.iter().any(|(commit, event)| *commit == at && !matches!(event, ShardEvent::Changes(_)))
-    };
     match applied {
-        Err((commit, error @ Error::Disk(_))) if !is_adoption(commit) => {
+        Err((commit, error @ Error::Disk(_))) if adoption_at(tick, commit).is_none() => {
             replica.note_disk(Some(&error));
             replica.flush_wanted.notify_one();
             Ok(false)
         }
         applied => applied.map(|()| true),
     }
+}
+
+fn adoption_at(tick: &Tick, at: Commit) -> Option<Adoption> {
+    tick.events.iter().find_map(|(commit, event)| match event {
+        ShardEvent::Adopt { load, files, .. } if *commit == at => {
+            Some(Adoption { load: *load, files: files.clone() })
+        }
+        _ => None,
+    })
 }
 
 fn is_small(tick: &Tick) -> bool {

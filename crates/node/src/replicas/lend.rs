@@ -1,13 +1,15 @@
 //! Lending a checkpoint to a peer that is building a replica.
 //!
 //! A loan pins the checkpoint's files, so that compaction cannot take them away in mid-copy. Pinned files hold
-//! disk space, so a loan lapses soon after its borrower stops reading.
+//! disk space, so a loan lapses soon after its borrower stops reading. The staged files of a bulk load are lent
+//! too, at the same pace. They need no loan, since a node keeps them while a peer is behind.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hexad_log::LoadId;
 use hexad_model::{Commit, Error, NodeId, Result, ShardId};
 use hexad_runtime::{Message, Pool, TrafficClass};
 use hexad_store::Checkpoint;
@@ -57,6 +59,28 @@ pub(super) struct GiveBack {
     pub loan: u64,
 }
 
+/// Asks for a chunk of a load's staged file.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadStaged {
+    pub load: LoadId,
+    pub shard: ShardId,
+    pub name: String,
+    pub offset: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StagedChunk {
+    pub file_bytes: u64,
+    pub chunk: Bytes,
+}
+
+impl Message for ReadStaged {
+    const NAME: &'static str = "node.read_staged";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = StagedChunk;
+}
+
 impl Message for Borrow {
     const NAME: &'static str = "node.borrow";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
@@ -102,6 +126,8 @@ pub(super) fn serve(shared: &Arc<Shared>) {
     shared.env.net.handle(move |from, request| this.clone().lend(from, request));
     let this = lender.clone();
     shared.env.net.handle(move |from, request| this.clone().read(from, request));
+    let this = lender.clone();
+    shared.env.net.handle(move |_, request| this.clone().read_staged(request));
     shared.env.net.handle(move |from, GiveBack { shard, loan }| {
         lender.end_if((from, shard), loan, |_| true);
         std::future::ready(Ok(()))
@@ -180,15 +206,34 @@ impl Lender {
         };
         // Once as read, and once as sent.
         let _memory = env.memory.reserve(Pool::Background, 2 * CHUNK_BYTES).await?;
-        // At a slow pace a whole chunk would outlast the borrower's patience, and the copy would start again for ever.
-        let bytes = self.shared.settings.copy_bytes_per_second.clamp(1, CHUNK_BYTES as u64) as usize;
-        let read = checkpoint.clone();
+        let (read, bytes) = (checkpoint.clone(), self.chunk_bytes() as usize);
         let chunk = env.tasks.blocking(move || read.read_at(&name, offset, bytes)).await?;
         self.pace.spend(chunk.len() as u64).await;
         if let Some(loan) = self.loans.lock().get_mut(&(borrower, shard)) {
             loan.last_read = Instant::now();
         }
         Ok(chunk.into())
+    }
+
+    async fn read_staged(self: Arc<Self>, request: ReadStaged) -> Result<StagedChunk> {
+        let (ReadStaged { load, shard, name, offset }, env) = (request, &self.shared.env);
+        let _memory = env.memory.reserve(Pool::Background, 2 * CHUNK_BYTES).await?;
+        let (disk, bytes) = (env.disk.clone(), self.chunk_bytes());
+        let read = move || -> Result<_> {
+            let file = crate::load::open_staged(&disk, load, shard, &name)?;
+            let file_bytes = file.len()?;
+            let mut chunk = vec![0; file_bytes.saturating_sub(offset).min(bytes) as usize];
+            file.read_at(offset, &mut chunk)?;
+            Ok(StagedChunk { file_bytes, chunk: chunk.into() })
+        };
+        let reply = env.tasks.blocking(read).await?;
+        self.pace.spend(reply.chunk.len() as u64).await;
+        Ok(reply)
+    }
+
+    /// At a slow pace a whole chunk would outlast the borrower's patience, and the copy would start again for ever.
+    fn chunk_bytes(&self) -> u64 {
+        self.shared.settings.copy_bytes_per_second.clamp(1, CHUNK_BYTES as u64)
     }
 
     async fn end_when_idle(self: Arc<Self>, key: (NodeId, ShardId), id: u64) {

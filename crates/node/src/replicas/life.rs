@@ -10,8 +10,9 @@ use hexad_store::ShardStore;
 use tokio::time::sleep;
 
 use super::folders::{self, Folder};
+use super::follow::Stranded;
 use super::stores::Stores;
-use super::{Replica, Role, Shared, copy, follow, parents, split, upkeep};
+use super::{Replica, Role, Shared, copy, follow, missed_load, parents, split, upkeep};
 use crate::ReplicaState;
 use crate::node::confirmed_layout;
 
@@ -66,23 +67,35 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
 
 /// Ends when the store can go no further, with the least commit that its replacement must hold.
 async fn serve(shared: &Shared, replica: &Replica, folder: Folder, store: &Arc<ShardStore>) -> Commit {
-    let stranded = async {
+    tokio::select! {
+        biased;
+        () = replica.quarantined() => 0,
+        at_least = follow_until_stranded(shared, replica, store) => at_least,
+        never = upkeep::keep_up(shared, replica, store) => match never {},
+        never = remove_set_aside(shared, replica, folder, store) => match never {},
+    }
+}
+
+/// Follows the feed, and fetches the files of the loads that it has missed. It ends as [`serve`] does.
+async fn follow_until_stranded(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
+    loop {
         let following = replica.start_following(shared);
-        let at_least = follow::follow(shared, replica, store).await;
+        let Stranded { commit, adoption } = follow::follow(shared, replica, store).await;
+        // From here on no write relies on the replica, even if the load took it for a holder of its files.
         drop(following);
         // What it has is still right, and may be the last copy. Flushing also frees its memory.
         replica.note_stranded();
         upkeep::flush(shared, replica, store).await;
         // One that will not be replaced is scrubbed until it is deleted.
-        replica.rest_until(Role::is_wanted).await;
-        at_least
-    };
-    tokio::select! {
-        biased;
-        () = replica.quarantined() => 0,
-        at_least = stranded => at_least,
-        never = upkeep::keep_up(shared, replica, store) => match never {},
-        never = remove_set_aside(shared, replica, folder, store) => match never {},
+        let role = replica.rest_until(Role::is_wanted).await;
+        // Files cannot be cut, so they are of no use to a half.
+        let Some(adoption) = adoption.filter(|_| role == Role::Assigned) else { return commit };
+        let pin = shared.log.pin(replica.shard, store.applied());
+        if !missed_load::fetch(shared, replica, adoption).await {
+            return commit;
+        }
+        *replica.pin.lock() = Some(pin);
+        replica.note_mended();
     }
 }
 

@@ -4,9 +4,10 @@
 //! compacts and scrubs in the background (`upkeep`). It answers a read only once it has applied the commit
 //! that is asked for, so however old its disk is, it can be slow but never wrong.
 //!
-//! There is one remedy for everything that the feed cannot mend. A replica that is new, too far behind,
-//! corrupt, or without the files of a bulk load gets a whole checkpoint from a peer (`copy`), and follows the
-//! feed from there. The halves of a split get theirs from the whole, on the same disk (`split`). If no peer
+//! A replica that lacks the files of a bulk load fetches them from a peer (`missed_load`). There is one remedy for
+//! everything else that the feed cannot mend. A replica that is new, too far behind, corrupt, or without files that
+//! no peer has kept gets a whole checkpoint from a peer (`copy`), and follows the feed from there.
+//! The halves of a split get theirs from the whole, on the same disk (`split`). If no peer
 //! can lend, a damaged replica is repaired from what is left of it (`stores`), and a half is cut from the whole
 //! again (`parents`).
 //!
@@ -21,6 +22,7 @@ pub(crate) mod folders;
 mod follow;
 mod lend;
 mod life;
+mod missed_load;
 mod pace;
 mod parents;
 mod replica;

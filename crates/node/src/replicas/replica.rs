@@ -234,6 +234,11 @@ impl Replica {
         });
     }
 
+    /// Records that the store can go on after all, so that no replacement is needed.
+    pub fn note_mended(&self) {
+        self.view.send_modify(|view| view.missing = None);
+    }
+
     /// The commit of [`Replica::note_missing`].
     pub fn missing(&self) -> Option<Commit> {
         self.view.borrow().missing

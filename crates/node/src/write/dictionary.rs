@@ -235,7 +235,9 @@ impl Dictionary {
         let reasons: Vec<String> = failures.iter().map(Error::to_string).collect();
         let message = format!("{what}: {}", reasons.join("; "));
         let is_overload = failures.iter().any(|error| match error {
-            Error::Unreachable { node, reason } => reason == QUEUES_FULL || says_merely_behind(reason) || self.peers.is_late(*node),
+            Error::Unreachable { node, reason } => {
+                reason == QUEUES_FULL || says_merely_behind(reason) || self.peers.is_late(*node)
+            }
             error => matches!(error, Error::Overloaded(_)),
         });
         if is_overload { Error::Overloaded(message) } else { Error::Unavailable(message) }

@@ -8,6 +8,7 @@
 
 mod absent;
 mod audit;
+mod behind;
 mod clears;
 mod confined;
 mod damage;
@@ -17,6 +18,7 @@ mod lagging_zone;
 mod leftovers;
 mod lost_runs;
 mod membership;
+mod missed_loads;
 mod moves;
 mod notes;
 mod old_voters;

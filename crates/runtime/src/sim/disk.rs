@@ -161,6 +161,11 @@ impl SimDisk {
         state.blocked_call = is_stalled.then(|| state.health.begin(Access::Write));
     }
 
+    /// As [`SimDisk::stall`], but the disk is well: the work waits for a core.
+    pub fn starve(&self, is_starved: bool) {
+        self.delays().set_stalled(is_starved);
+    }
+
     pub fn fail_syncs(&self, fail: bool) {
         self.0.lock().syncs_fail = fail;
     }
