@@ -8,7 +8,7 @@ use oxrdf::{GraphName, GraphNameRef, Quad, QuadRef, Term};
 use oxrdfio::{RdfFormat, RdfParser};
 use sparesults::{QueryResultsFormat, QueryResultsParser, SliceQueryResultsParserOutput};
 
-use crate::{Reply, Request, wait_until};
+use crate::{Reply, Request};
 
 /// From the name of a variable to its value.
 pub type Solution = BTreeMap<String, Term>;
@@ -124,13 +124,9 @@ impl Endpoint {
     /// of a core, which other tests may be using.
     pub fn post(&self, content_type: &str, accept: &str, text: &str) -> Reply {
         let url = format!("{}/sparql?{}", self.url, self.parameters);
-        let mut reply = None;
-        wait_until("the request is admitted", || {
-            let request = Request::new("POST", &url).header("Accept", accept).body(content_type, text);
-            let reply = reply.insert(request.send());
-            reply.status != 429 || !reply.text().contains("for a core")
-        });
-        reply.expect("it was sent")
+        Request::send_until_admitted(|| {
+            Request::new("POST", &url).header("Accept", accept).body(content_type, text)
+        })
     }
 
     pub fn fetch(&self, query: &str, accept: &str) -> Result<Reply> {

@@ -3,7 +3,7 @@
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ureq::http;
 
-use crate::PATIENCE;
+use crate::{PATIENCE, wait_until};
 
 pub struct Request {
     head: http::request::Builder,
@@ -42,6 +42,16 @@ impl Request {
     /// With whatever `Content-Type` has been set, or none.
     pub fn bare_body(self, body: Vec<u8>) -> Self {
         Self { body, ..self }
+    }
+
+    /// Sends what `make` gives, and again only if it was not admitted for want of a core, which other tests may be using.
+    pub fn send_until_admitted(make: impl Fn() -> Self) -> Reply {
+        let mut reply = None;
+        wait_until("the request is admitted", || {
+            let reply = reply.insert(make().send());
+            reply.status != 429 || !reply.text().contains("for a core")
+        });
+        reply.expect("it was sent")
     }
 
     pub fn send(self) -> Reply {

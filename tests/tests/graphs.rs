@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_tests::{Builder, Cluster};
+use hexad_tests::{Builder, Cluster, Request};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
@@ -40,12 +40,21 @@ fn clusters(graph: &Graph) -> impl Iterator<Item = Cluster> {
     builders.into_iter().map(|builder| start(builder, graph))
 }
 
+fn select(cluster: &Cluster, query: &str) -> Vec<Vec<String>> {
+    let request = || cluster.query_request(1, query).header("Accept", "text/tab-separated-values");
+    Request::send_until_admitted(request).ok().rows()
+}
+
+fn explain(cluster: &Cluster, query: &str, how: &str) -> Value {
+    Request::send_until_admitted(|| cluster.query_request(1, query).parameter("explain", how)).ok().json()
+}
+
 fn count(cluster: &Cluster, pattern: &str) -> usize {
-    cluster.select(1, &format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}"))[0][0].parse().unwrap()
+    select(cluster, &format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}"))[0][0].parse().unwrap()
 }
 
 fn stages(cluster: &Cluster, query: &str) -> Vec<Value> {
-    let analysis = cluster.query_request(1, query).parameter("explain", "analyze").send().ok().json();
+    let analysis = explain(cluster, query, "analyze");
     analysis["stages"].as_array().unwrap().clone()
 }
 
@@ -104,7 +113,7 @@ fn cycles_and_cliques_are_exact() {
         let clique = "?a <p> ?b, ?c, ?d . ?b <p> ?c, ?d . ?c <p> ?d";
         let expected = cliques(&graph, &(0..NODES).collect(), 4);
         assert_eq!(count(&cluster, clique), expected);
-        assert_eq!(cluster.select(1, &format!("SELECT * {{ {clique} }}")).len(), expected);
+        assert_eq!(select(&cluster, &format!("SELECT * {{ {clique} }}")).len(), expected);
     }
 }
 
@@ -132,7 +141,7 @@ fn the_size_of_a_cycle_is_estimated_from_a_sample() {
         let error = join["estimated_rows"].as_f64().unwrap() / join["actual_rows"].as_f64().unwrap();
         assert!((0.2..5.0).contains(&error), "{join}");
 
-        let plan = cluster.query_request(1, query).parameter("explain", "plan").send().ok().json();
+        let plan = explain(&cluster, query, "plan");
         let planned = plan["joins"][0][0]["estimated_rows"].as_f64().unwrap();
         assert!((0.2..5.0).contains(&(planned / join["actual_rows"].as_f64().unwrap())), "{plan}");
         assert_eq!(planned, join["estimated_rows"].as_f64().unwrap(), "the two samples differ");
@@ -144,7 +153,7 @@ fn a_walk_in_a_hierarchy_takes_one_stage_and_sees_every_write() {
     let chain: Graph = (0..20).map(|node| BTreeSet::from([node + 1])).collect();
     let cluster = start(Cluster::builder().nodes(3).flag("--zones=1").flag("--shards=5"), &chain);
     for query in ["SELECT * { <n0> <p>* ?above }", "SELECT * { ?below <p>* <n20> }"] {
-        assert_eq!(cluster.select(1, query).len(), 21);
+        assert_eq!(select(&cluster, query).len(), 21);
         // The second returns the rows.
         assert!(stages(&cluster, query).len() <= 2, "{:?}", stages(&cluster, query));
     }

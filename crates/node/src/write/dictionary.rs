@@ -327,7 +327,7 @@ mod tests {
     use hexad_runtime::sim;
 
     use super::*;
-    use crate::testing::TestCluster;
+    use crate::testing::{TestCluster, TestConfig};
 
     const PAUSE: Duration = Duration::from_secs(2);
 
@@ -352,5 +352,44 @@ mod tests {
                 assert!(expected.contains(&paused_writers), "{paused_writers} paused, with {behind} behind");
             }
         });
+    }
+
+    /// The outcome of a write whose look-ups the last shard's replicas refuse for `reason`, for longer than an outage takes to show.
+    fn write_while_refused(reason: &'static str, are_starved: bool) -> Result<Commit> {
+        sim::run(1, async |world| {
+            let cluster = TestCluster::start_with(&world, TestConfig::with_three_voters(6)).await;
+            let refused_until = Instant::now() + 5 * UNAVAILABLE_AFTER;
+            for id in 4..=6 {
+                let (env, replicas) = (cluster.node(id).env().clone(), cluster.node(id).replicas().clone());
+                cluster.node(id).env().net.handle(move |_, request: LookUp| {
+                    let found = answer(env.clone(), replicas.clone(), request);
+                    async move {
+                        if Instant::now() < refused_until {
+                            return Err(Error::Unreachable { node: id, reason: reason.into() });
+                        }
+                        found.await
+                    }
+                });
+            }
+            let starve = async {
+                while are_starved && Instant::now() < refused_until {
+                    (4..=6).for_each(|node| world.pause(node));
+                    sleep(Duration::from_millis(500)).await;
+                    (4..=6).for_each(|node| world.resume(node));
+                    sleep(Duration::from_millis(10)).await;
+                }
+            };
+            let triples = Vec::from_iter((0..20).map(|it| [format!("<s{it}"), "<p".into(), "<o".into()]));
+            tokio::join!(biased; starve, cluster.insert(1, &triples)).1
+        })
+    }
+
+    #[test]
+    fn a_write_waits_for_replicas_that_have_too_much_work_but_not_for_broken_ones() {
+        write_while_refused(QUEUES_FULL, false).unwrap();
+        write_while_refused("it has not yet applied commit 17", false).unwrap();
+        write_while_refused("its connection has fallen silent", true).unwrap();
+        let error = write_while_refused("its disk is full", false).unwrap_err();
+        assert!(matches!(error, Error::Unavailable(_)), "{error}");
     }
 }

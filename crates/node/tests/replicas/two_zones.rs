@@ -98,6 +98,9 @@ fn a_zone_that_missed_a_load_counts_for_no_write_until_it_has_copied_the_shard()
             let outcome = load_on(&cluster, SECOND_SHARD.parse().unwrap(), vec![4, 5]).await;
             assert!(matches!(outcome, Ok(LoadOutcome::Committed(_))), "{outcome:?}");
             if is_back {
+                // Or it would fetch the files at once, as in the next test.
+                let has_files = |node| world.disk(node).files().iter().any(|it| it.starts_with("loads/"));
+                cluster.wait_until("the load's files have gone", || !has_files(4) && !has_files(5)).await;
                 cluster.restart(6).await.unwrap();
             }
             assert_refused_without_b(&cluster, "zone3 has no complete replica of shard 2048-4096").await;
@@ -107,6 +110,24 @@ fn a_zone_that_missed_a_load_counts_for_no_write_until_it_has_copied_the_shard()
             assert_c_counts_when_ready(&cluster, 100).await;
         });
     }
+}
+
+#[test]
+fn a_zone_that_has_fetched_the_files_of_a_load_recovers_the_writes_that_it_counted_for() {
+    for_each_seed(async |world| {
+        let cluster =
+            TestCluster::start_with(world, with_slow_copies(TestConfig::with_three_voters(6))).await;
+        write(&cluster, 0..100).await;
+        world.kill(6);
+        let outcome = load_on(&cluster, SECOND_SHARD.parse().unwrap(), vec![4, 5]).await;
+        assert!(matches!(outcome, Ok(LoadOutcome::Committed(_))), "{outcome:?}");
+        cluster.restart(6).await.unwrap();
+        B.into_iter().for_each(|node| world.kill(node));
+        sleep(Duration::from_secs(3)).await;
+        write_round(&cluster, 100).await.unwrap();
+        assert!(recover(&cluster, &C).keeps_everything());
+        assert_eq!(start_and_read(&cluster, &C).await, written(0..101));
+    });
 }
 
 /// How zone C comes to be copying.
