@@ -27,7 +27,7 @@ A node that gets no core at all for those times cannot be told from a frozen one
 
 **Tests.** In crates/node/src/query/routing.rs: `a_refusal_names_a_shard_that_is_lost_and_not_one_whose_pings_are_late`, `replicas_that_fail_for_having_too_much_work_are_overload_and_broken_ones_are_not` and
 `replicas_that_seldom_get_a_core_are_overload`. In late_log.rs: `voters_that_are_late_are_overload_and_lost_ones_are_an_outage`. In peers.rs: `a_peer_is_given_up_later_while_pings_are_late_but_not_because_one_was_frozen`.
-The third way has no test of its own.
+The third way has `a_write_waits_for_replicas_that_have_too_much_work_but_not_for_broken_ones`, in crates/node/src/write/dictionary.rs. It fails without either half of that fix.
 
 **Attempts to break it.** Clusters of 12 and 36 nodes ran on one busy core, with 40 and 240 clients, and a shard or most of the voters were paused, cut off or killed, in ten runs. No 429 came later than 2 s after the fault,
 and every 503 named the shard or the log. The slowest took 22 s, where answers took up to 17 s. A write that was on its way to the leader waited out its timeout and got a 504, as it always has.

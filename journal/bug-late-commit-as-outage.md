@@ -1,13 +1,18 @@
 # A replica that is late with a commit can still be reported as unreachable
 
-Status: not reached
+Status: fixed
 
 **How it showed.** Once, on four overloaded cores, a query to a node with 256 shards got a 503 without any fault: a replica had "not yet applied" the last update
-([the failed run](bug-a-stage-crowds-itself-out.md)). Overload should be a 429 (P39). This is a way that the fix of [I4](bug-i4-overload-as-outage.md) does not cover. No answer is wrong.
+([the failed run](bug-a-stage-crowds-itself-out.md)). Overload should be a 429 (P39). This is a way that the fix of [I4](bug-i4-overload-as-outage.md) did not cover. No answer was wrong.
 
-**Likely cause.** A failure counts as overload only if the node's last ping said that it is outrun, or came late. If that ping said that all is well, the failure is unexplained, and four of those give the shard up.
-The test shows that this can happen, but not that it is what happened in that run.
+**Cause.** A failure counted as overload only if the node's last ping said that it is outrun, or came late. A replica that is busy with one commit, or waits for its turn among the node's shards, still takes itself for current.
+So its failures were unexplained, and four of those give the shard up. The tests show that this can happen, but not that it is what happened in that run.
 
-**What is left to try.** No fix has been tried. The replica could say in its own refusal that it is merely behind.
+**Fix.** The replica [says in its refusal](../crates/node/src/replicas/behind.rs) whether it is merely behind, and queries and a write's look-ups count that as overload. It says so only if it has been current, its node is in touch with the log
+and was applying commits while the reader waited, and its disk has neither failed nor blocked a call for 2 s. Every other case has words of its own, and ends in a 503 as before.
 
-**Test.** `ready_replicas_that_are_late_with_a_commit_are_overload` in crates/node/src/query/routing.rs, which is expected to fail.
+**Cost.** Two counters for each node. A node that gets no commit at all during a reader's 2 s, while its pings are prompt, cannot be told from one that is cut off, and is reported as one.
+
+**Tests.** `ready_replicas_that_are_late_with_a_commit_are_overload` in crates/node/src/query/routing.rs was expected to fail, and passes unchanged. crates/node/tests/replicas/behind.rs has whole clusters:
+`replicas_that_are_slow_to_apply_a_commit_are_overload` fails without the fix. `replicas_that_are_cut_off_from_the_log_are_an_outage` and `replicas_whose_disks_block_are_an_outage` fail if every late replica is taken to be merely behind.
+The run that first showed it happened once, by chance, and has not been reproduced.

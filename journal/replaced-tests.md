@@ -142,6 +142,17 @@ replicas: `replicas_that_have_each_lost_another_run_of_the_dictionary_are_recove
 It now writes until the newest run of each replica holds one write. The damage and the demands are unchanged.
 Somebody who did not change it has checked it, by reading: it is as strict. Its loop only sets the case up, before any damage, and both runs are still destroyed.
 
+## A replica that missed a load
+
+replicas: `a_zone_that_missed_a_load_counts_for_no_write_until_it_has_copied_the_shard` demanded a refusal while the restarted node copied. That node [now fetches the one small file](bug-copying-again-and-again.md) at once, and the write is rightly taken.
+The test now restarts it only once the file has gone from its peers, and demands all that it did. The old timing is in `a_zone_that_has_fetched_the_files_of_a_load_recovers_the_writes_that_it_counted_for`, where that zone must recover the write alone.
+
+tests/known_bugs/P59-a-slow-node-copies-again.py passes, but gave the node 45 s of real time. `a_replica_that_misses_every_load_while_it_copies_needs_only_one_copy` takes its place: there the node is left out of every load, must be `ready` while they go on, and may copy only once.
+
+graphs: `closures_with_no_fixed_end_are_exact` failed once on a very busy machine, with "queries like this one have waited 395 ms for a core". The queries of that file are now sent again after [that one refusal](#a-query-that-finds-no-core), and judged as before.
+
+These three have not yet been checked by somebody else.
+
 ## Lost runs after an aborted load
 
 `several_lost_runs_are_written_again_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bug-lost-dictionary-runs-and-unused-ids.md). It keeps its case and its assertion, and has three more cases, in which one run survives.

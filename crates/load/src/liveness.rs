@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{sleep, timeout};
 
 const PING_GAP: Duration = Duration::from_millis(200);
-/// A replica that is wrongly passed over must later copy its whole shard. So the longer a load has run, the longer
+/// A replica that is wrongly passed over must later fetch the files, or copy its whole shard. So the longer a load has run, the longer
 /// it waits for a ping: this part of its age, within these bounds.
 const AGE_PER_PING_TIMEOUT: u32 = 10;
 const PING_TIMEOUT_MIN: Duration = Duration::from_millis(800);

@@ -127,7 +127,7 @@ fn offer(
     (staged, failures)
 }
 
-/// Runs `send` for all of `nodes` at once. Those that are left behind must later copy their shard from a peer.
+/// Runs `send` for all of `nodes` at once. Those that are left behind must later fetch the files from a peer.
 fn send_to(
     cluster: &Cluster,
     shard: ShardId,
