@@ -19,3 +19,5 @@ graph is meant, so that its triples can still be changed.
 **Attempts to break it.** Seventeen updates, with the default graph read in a path, `MINUS`, `BIND`, `ORDER BY` or an aggregate, named in `ADD`, `MOVE`, `COPY` and
 `CLEAR`, and deleted from under `USING` or after an insert of the same request. All twelve unsafe ones were refused, and the five that name their graphs or only add were
 taken.
+
+Twenty-nine more had `EXISTS` in `GROUP BY` and `HAVING`, paths that may have no steps, subqueries under `GRAPH`, `WITH` beside `USING`, and `using-graph-uri`. Each was refused, or changed only what it named.

@@ -17,3 +17,5 @@ is a 504 that names the commit. A request that is turned away at the door (401, 
 **Attempts to break it.** A repeat that was over its client's limits got a 429, which says that nothing changed. Its key is now looked up, for at most 2 s, and it gets
 the 504 that names the commit (`a_repeat_that_is_over_its_clients_limit_is_not_told_that_nothing_changed`, which fails without that). A node that is out of connections
 must refuse at once, so its 429, like a 503, speaks only of that sending.
+
+`PUT`, `POST`, `DELETE` and a `POST` that mints its graph were repeated after the graph had been dropped or filled. Each that had committed got its first status, commit and location.

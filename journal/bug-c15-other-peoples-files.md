@@ -16,3 +16,5 @@ and again just before the folder is claimed, by a founding or by joining.
 **Attempts to break it.** `hexad recover` and `hexad cluster up` left a stranger's `node-1/recovery.part` alone. But the launcher wrote over files in its own `--dir` that
 had its names, such as `unfounded` and `run/1.toml`. It now refuses a folder that no launcher has used and that has such a file (interface:
 `the_launcher_does_not_write_to_somebody_elses_files`, which fails without that).
+
+Ten more folders went to `hexad node`, `cluster up` and `recover`, among them some with a stranger's `identity.json`, a hidden file or a name that is not UTF-8. Nothing was changed, but for a lone `identity.json.tmp`, which is what an interrupted first start leaves.

@@ -20,3 +20,6 @@ compression no longer counts as marking the end (`a_compressed_response_that_is_
 has a test, `a_file_that_changes_while_load_reads_it_is_refused`.
 
 **Independent check of the changed tests.** The three stand-in servers gained only a length; their documents and assertions are the same.
+
+Of sixteen kinds of response, two more left a part of a document. One had status 200 and a `Content-Range` that named a longer whole. The other had a second `Transfer-Encoding` that was not ASCII, which hexad passed over and
+its HTTP client did not. Both are now refused, and are cases of the first test, which fails without the change.

@@ -19,3 +19,11 @@ after its first line with `--allow-empty`. A sorted dump and one made by 3cbfda1
 
 **Independent check of the changed tests.** backup.rs, load.rs, machines.sh and the checker's copies.rs pass over only lines that begin with `# hexad dump `, and compare
 all else as before. The two tests that wait for a dump to begin read 100 bytes instead of one, which again is after its snapshot is taken. They are as strict.
+
+A cut dump is not noticed if its line feeds are turned into carriage returns, or if it is read as Turtle with another line put before its first. Twenty-seven odd terms, the results of odd expressions and blank graph names came back alike from a dump and from a backup.
+
+**Why the marks have lines of their own.** They make `wc -l` two more than the number of quads, which G8's script takes for a fault. No form without those lines is as strict:
+
+- As comments at the end of the first and last quads, they are missing from a dump that is killed before its first quad, or cut just after that quad's dot. And quads come in no fixed order, so two sorted dumps of the same data would differ.
+- Before the first quad and parted from it by a carriage return, the mark makes `grep -v '^#'` drop that quad.
+- Holding back each write's last dot shows a killed dump, but not a copy that is cut between two lines.

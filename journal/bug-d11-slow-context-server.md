@@ -14,3 +14,5 @@ Test: `documents_that_wait_for_their_contexts_hold_no_thread` in `published_data
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
 
 **Attempts to break it.** By reading only: no blocking thread waits for a context. The look-up of its server's name did hold one; see [G5](bug-g5-silent-name-server.md).
+
+On a node of 128 MiB, 40 small documents or 40 `LOAD`s that waited held up nothing. With 150, or with 40 documents of 30 kB, they used up their client's share of memory, so that some of that client's other writes waited or got a 429, as behind any of its slow requests. Queries and short updates passed.

@@ -18,7 +18,17 @@ an XML error with a namespace, as in XHTML or from a WebDAV server, fits the gra
 nothing is in RDF's namespace, is now refused (`an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused`). Such a document could describe only blank nodes, and loads once it is put in an `rdf:RDF`. An error with another root, or one that is itself written in RDF,
 cannot be told from data.
 
-The roots `fault` and `ServiceExceptionReport`, of API gateways and map servers, were still taken for data. They are now on the list, and in the same test.
+The roots `fault` and `ServiceExceptionReport`, of API gateways and map servers, were still taken for data. They are now on the list, and in the same test. Each of the two cases was later run without its entry, and failed.
 
 With `--lenient`, a hole of zero bytes, as a download in pieces leaves, counted as one invalid statement however long it was, in a line of N-Triples or an IRI of Turtle, and the rest replaced the graph. It now fails the load
 (`a_hole_in_a_download_is_not_left_out_as_one_statement`). A hole that begins and ends inside a literal is valid, and is stored.
+
+Four more ways replaced a graph with exit status 0. Each is now refused, and its test fails without that.
+
+- XML with yet other roots, such as `ApiError`, `response`, a bucket's listing or an Atom feed. The root's name is now searched for such words, and a namespace that ends in no separator counts too. Not all XML without RDF's
+  namespace can be refused, since the W3C's tests have such a document (`an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused`).
+- With `--lenient`, some triples and then a page without `<html>`, an error in XML or a status line of HTTP (`an_error_page_after_part_of_a_download_is_not_passed_over`). A literal with raw line breaks and such tags now fails a load too.
+- With `--lenient`, one triple and one line of plain text or JSON, which passed as "at most ten and at most half". With `--replace`, that allowance is now only for damaged statements (`a_few_triples_and_a_line_of_text_do_not_replace_a_graph`).
+- A folder in which one file was still `b.nt.part`, or was a named pipe. It was passed over with a warning (`a_folder_with_an_unfinished_download_does_not_replace_a_graph`).
+
+Two members of each of the four compressions were cut at every byte and sent with `PUT`. All were refused but the cut between the members, which is a whole file.

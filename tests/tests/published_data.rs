@@ -140,6 +140,56 @@ fn a_failed_download_does_not_replace_a_graph() {
 }
 
 #[test]
+fn a_few_triples_and_a_line_of_text_do_not_replace_a_graph() {
+    let cluster = Cluster::start(1);
+    for message in ["upstream connect error\n", "{\"error\": \"not found\"}\n"] {
+        let short = write(cluster.dir(), "short.nt", triples(0..1) + message);
+        assert!(load(&cluster, &["--lenient", &short], 1).contains("is it the right file"));
+    }
+    assert!(subjects(&cluster).is_empty());
+}
+
+#[test]
+fn a_folder_with_an_unfinished_download_does_not_replace_a_graph() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let whole = folder.path().to_str().unwrap();
+    write(folder.path(), "a.nt", triples(0..1));
+    write(folder.path(), "a.nt.md5", "");
+    for name in ["b.nt.part", "b.ttl.gz.crdownload"] {
+        let unfinished = write(folder.path(), name, triples(1..2));
+        assert!(load(&cluster, &[whole], 1).contains(name));
+        std::fs::remove_file(unfinished).unwrap();
+    }
+    load(&cluster, &[whole], 0);
+    assert!(Command::new("mkfifo").arg(folder.path().join("c.nt")).status().unwrap().success());
+    assert!(load(&cluster, &[whole], 1).contains("c.nt"));
+    assert_eq!(subjects(&cluster), ["<urn:0>"]);
+}
+
+#[test]
+fn a_window_is_refused_once_it_has_filled_more_than_the_memory_has_left() {
+    let cluster = Cluster::start(1);
+    let file = |name, blank_lines| {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        encoder.window_log(26).unwrap();
+        encoder.write_all(triples(0..1).as_bytes()).unwrap();
+        let line = " ".repeat(64 << 10) + "\n";
+        (0..blank_lines).for_each(|_| encoder.write_all(line.as_bytes()).unwrap());
+        write(cluster.dir(), name, encoder.finish().unwrap())
+    };
+    for name in ["long.nt.zst", "long.ttl.zst"] {
+        let long = file(name, 1100);
+        assert!(load(&cluster, &["--memory=64MiB", &long], 1).contains("raise --memory"));
+        load(&cluster, &["--memory=128MiB", "--threads=2", &long, &long, &long], 0);
+    }
+    load(&cluster, &["--memory=64MiB", &file("short.nt.zst", 1)], 0);
+
+    // This window fits alone, but not beside full chunks.
+    let (long, data) = (file("long.nt.zst", 1100), write(cluster.dir(), "data.nt", triples(0..400_000)));
+    assert!(load(&cluster, &["--memory=128MiB", "--threads=1", &data, &long], 1).contains("raise --memory"));
+}
+
+#[test]
 fn a_file_that_changes_during_a_load_fails_it() {
     let cluster = Cluster::start(1);
     let (pipe, release) = (cluster.dir().join("pipe"), write(cluster.dir(), "release.nt", triples(0..10)));

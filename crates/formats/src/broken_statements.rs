@@ -99,6 +99,11 @@ fn begins_statement(line: &[u8]) -> bool {
     words(line).take(2).filter(|word| is_node(word)).count() == 2
 }
 
+/// Whether an invalid line is no damaged statement, but other text.
+pub(crate) fn is_other_text(line: &[u8]) -> bool {
+    !words(line).any(|word| word.starts_with(b"<") || word.starts_with(b"_:"))
+}
+
 fn begins_graph(line: &[u8]) -> bool {
     let is_part_of_label = |word: &[u8]| is_node(word) || word.eq_ignore_ascii_case(b"graph");
     let Some(label) = line.strip_suffix(b"{") else { return false };

@@ -9,7 +9,7 @@ use oxrdf::{GraphNameRef, Quad};
 use oxrdfio::RdfFormat;
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
-use crate::broken_statements::BrokenStatements;
+use crate::broken_statements::{BrokenStatements, is_other_text};
 use crate::dump_marks::{Marks, WholeDumps};
 use crate::lines::{Block, Blocks};
 use crate::meter::{Meter, unreadable};
@@ -38,6 +38,9 @@ pub trait Sink {
 
     /// Tells a lenient sink of a statement that was left out, with an [`Error::Syntax`] that says where and why.
     fn left_out(&mut self, _problem: Error) {}
+
+    /// Tells a lenient sink that the line which was just left out does not even look like a statement.
+    fn note_other_text(&mut self) {}
 
     /// Gets a context that a JSON-LD document refers to, if its place is allowed. It is asked for once for each document.
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
@@ -202,7 +205,7 @@ impl Document {
                 Ok(quads) => {
                     quads.iter().map(parts_of).try_for_each(|(triple, graph)| sink.quad(triple, graph))?
                 }
-                Err(_) if foreign::begins_web_page(line) => {
+                Err(_) if foreign::is_from_web_page(line) => {
                     let message =
                         "this is a web page, as a failed download leaves; fetch the file again".into();
                     return Err(Error::Syntax { message, line: lines_before + 1, column: 1 });
@@ -212,7 +215,12 @@ impl Document {
                     let message = "this is a run of zero bytes, as an unfinished download leaves".into();
                     return Err(Error::Syntax { message, line: lines_before + 1, column: 1 });
                 }
-                Err(error) => leave_out(sink, syntax_error(&error, lines_before))?,
+                Err(error) => {
+                    leave_out(sink, syntax_error(&error, lines_before))?;
+                    if is_other_text(line) {
+                        sink.note_other_text();
+                    }
+                }
             }
         }
         Ok(())
@@ -288,6 +296,10 @@ impl<S: Sink> Sink for Scoped<'_, S> {
 
     fn left_out(&mut self, problem: Error) {
         self.sink.left_out(problem);
+    }
+
+    fn note_other_text(&mut self) {
+        self.sink.note_other_text();
     }
 
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {

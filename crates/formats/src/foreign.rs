@@ -73,30 +73,24 @@ pub fn refuse_by_name(name: &str) -> Result<()> {
         .map_or(Ok(()), |it| Err(it.refusal()))
 }
 
-/// Whether an invalid line holds the start of HTML. A download that fails halfway may put that after part of a line.
-pub(crate) fn begins_web_page(line: &[u8]) -> bool {
+/// Whether an invalid line is one of a web page, or of a server's error. A download that fails halfway may put that after
+/// part of a line.
+pub(crate) fn is_from_web_page(line: &[u8]) -> bool {
     // In a literal it is only text.
     let line = line.split(|&byte| byte == b'"').next().unwrap_or_default().to_ascii_lowercase();
-    ["<html>", "<html ", "<!doctype html"]
-        .iter()
-        .any(|tag| memchr::memmem::find(&line, tag.as_bytes()).is_some())
+    let tags = ["<html>", "<html ", "<!doctype html", "</html>", "</title>", "</h1>", "<?xml "];
+    line.starts_with(b"http/1.")
+        || tags.iter().any(|tag| memchr::memmem::find(&line, tag.as_bytes()).is_some())
 }
 
-/// Whether an XML element has the local name of a web page's root, or of a service's error message.
-pub(crate) fn is_root_of_error_page(name: &str) -> bool {
-    [
-        "html",
-        "error",
-        "errors",
-        "errorresponse",
-        "exceptionreport",
-        "serviceexceptionreport",
-        "fault",
-        "problem",
-        "envelope",
-    ]
-    .iter()
-    .any(|root| name.eq_ignore_ascii_case(root))
+/// Whether an XML element is more likely to be the root of a web page, or of a service's answer, than a class of RDF.
+pub(crate) fn is_root_of_error_page(namespace: &str, name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    // A vocabulary's namespace ends in a separator, since names are appended to it. Other XML has no need of one.
+    !namespace.ends_with(['#', '/', ':'])
+        || ["html", "problem", "envelope", "status"].contains(&name.as_str())
+        || ["error", "exception"].iter().any(|word| name.contains(word))
+        || ["fault", "response", "result"].iter().any(|word| name.ends_with(word))
 }
 
 /// Whether an invalid line or IRI holds a hole, which a download leaves where a piece has not come.

@@ -153,7 +153,7 @@ impl<R: Read> Parser<'_, R> {
         let mut scope = parent.scope.clone();
         self.hold(2 * ENTRY_BYTES)?;
         if matches!(parent.content, Content::Root) {
-            self.may_be_error_page = is_root_of_error_page(element.name.local());
+            self.may_be_error_page = is_root_of_error_page(&element.name.namespace, element.name.local());
         }
         let attributes = self.classify(element.attributes, &mut scope)?;
         let name = self.iri_of(&element.name)?;

@@ -94,7 +94,8 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         context_places: args.contexts_from,
         ..args.resources.settings()
     };
-    let sources = args.files.iter().map(|path| Source::all_at(path, args.format, args.base.as_deref()));
+    let sources =
+        args.files.iter().map(|path| Source::all_at(path, args.format, args.base.as_deref(), args.replace));
     let sources = match args.files.iter().filter(|path| path.as_os_str() == "-").count() {
         0 | 1 => sources.collect::<Result<Vec<_>>>().map(|sources| sources.into_iter().flatten().collect()),
         _ => Err(Error::Invalid("standard input can be read only once".into())),

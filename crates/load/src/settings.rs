@@ -77,6 +77,14 @@ impl Settings {
         self.memory_bytes.max(MEMORY_BYTES_MIN) / 2
     }
 
+    /// What the windows of all decompressors may hold, beside chunks and a reader of these sizes. That is never less
+    /// than the readers' shares.
+    pub fn window_bytes_max(&self, chunk_bytes: usize, reader_bytes: usize) -> usize {
+        // Chunks take up to a quarter more than they count, for the arrays that spilling makes.
+        let left = self.memory_bytes.saturating_sub(FIXED_BYTES + chunk_bytes * 5 / 4 + reader_bytes);
+        left.max(self.threads * self.reader_share_bytes())
+    }
+
     /// The most that one thread holds of the data. The rest of its share is for buffers, and for arrays
     /// that have just doubled.
     pub fn chunk_bytes(&self) -> usize {

@@ -104,8 +104,19 @@ fn a_quad_of_several_lines_does_not_become_a_triple() {
 
 #[test]
 fn an_error_page_after_part_of_a_download_is_not_passed_over() {
-    for page in ["<!DOCTYPE html>\n<p>502</p>\n", "<e:s> <e:<html lang='en'>\n</html>\n"] {
-        assert!(read_leniently(RdfFormat::NTriples, format!("<e:s> <e:p> <e:1> .\n{page}")).is_err());
+    for page in [
+        "<!DOCTYPE html>\n<p>502</p>\n",
+        "<e:s> <e:<html lang='en'>\n</html>\n",
+        "<HTML\nlang=en>\n</HTML>\n",
+        "<h1>502 Bad Gateway</h1>\n",
+        "<head><title>502</title></head>\n",
+        "<?xml version='1.0'?>\n<Error><Code>SlowDown</Code></Error>\n",
+        "HTTP/1.1 502 Bad Gateway\r\n\r\n",
+    ] {
+        assert!(
+            read_leniently(RdfFormat::NTriples, format!("<e:s> <e:p> <e:1> .\n{page}")).is_err(),
+            "{page}"
+        );
     }
     check(RdfFormat::NTriples, "<e:a b> <e:p> \"<html>\" .\n<e:s> <e:p> <e:1> .", 1, &[1]);
 }
@@ -127,6 +138,10 @@ fn an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused() {
         "<d:error xmlns:d='DAV:' xmlns:s='http://sabredav.org/ns'><s:exception>NotFound</s:exception></d:error>",
         "<ams:fault xmlns:ams='http://wso2.org/apimanager/security'><ams:code>900901</ams:code></ams:fault>",
         "<ServiceExceptionReport xmlns='http://www.opengis.net/ogc'><ServiceException/></ServiceExceptionReport>",
+        "<ApiError xmlns='http://e/api#'><Message>Not found</Message></ApiError>",
+        "<a:ExceptionResponse xmlns:a='http://e/api/'/>",
+        "<ListBucketResult xmlns='http://s3.amazonaws.com/doc/2006-03-01/'><Name>b</Name></ListBucketResult>",
+        "<feed xmlns='http://www.w3.org/2005/Atom'><title>Moved</title></feed>",
     ] {
         assert!(read(RdfFormat::RdfXml, page).is_err(), "{page}");
         assert!(read_leniently(RdfFormat::RdfXml, page).is_err(), "{page}");

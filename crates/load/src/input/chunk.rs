@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hexad_model::{Id, Inline, Result, TermList, TermParts, TermRef};
 use parking_lot::Mutex;
 
+use super::allowance::SharedMemory;
 use super::ill_typed::IllTyped;
 use crate::hubs::HubCounts;
 use crate::partitions::Partitions;
@@ -81,6 +82,9 @@ pub(crate) struct ChunkBuilder<'a> {
     /// Four numbers for each quad.
     quads: Vec<u32>,
     budget_bytes: usize,
+    /// The most that it has held. Its arrays keep their size when it is spilled.
+    peak_bytes: usize,
+    memory: &'a SharedMemory,
     partitions: &'a Partitions,
     /// Two files, because the terms are done with long before the quads.
     term_scratch: Scratch,
@@ -94,10 +98,22 @@ impl<'a> ChunkBuilder<'a> {
         partitions: &'a Partitions,
         space: &Arc<ScratchSpace>,
         parsed: &'a Mutex<Parsed>,
+        memory: &'a SharedMemory,
     ) -> Result<Self> {
         let (term_scratch, quad_scratch) = (space.create()?, space.create()?);
-        let (table, pending, quads) = Default::default();
-        Ok(Self { table, pending, quads, budget_bytes, partitions, term_scratch, quad_scratch, parsed })
+        let (table, pending, quads, peak_bytes) = Default::default();
+        Ok(Self {
+            table,
+            pending,
+            quads,
+            budget_bytes,
+            peak_bytes,
+            memory,
+            partitions,
+            term_scratch,
+            quad_scratch,
+            parsed,
+        })
     }
 
     /// Takes the subject, the predicate, the object, and the graph unless it is the default one.
@@ -110,7 +126,11 @@ impl<'a> ChunkBuilder<'a> {
         }
         if self.pending.size_bytes() >= PENDING_BYTES {
             self.number_pending();
-            if self.table.size_bytes() + self.quads.len() / 4 * QUAD_BYTES >= self.budget_bytes {
+            let size_bytes = self.table.size_bytes() + self.quads.len() / 4 * QUAD_BYTES;
+            if size_bytes > self.peak_bytes {
+                self.memory.grow_chunks(size_bytes - std::mem::replace(&mut self.peak_bytes, size_bytes));
+            }
+            if size_bytes >= self.budget_bytes {
                 self.spill()?;
             }
         }

@@ -10,8 +10,8 @@ mod ill_typed;
 pub(crate) mod source;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crossbeam_channel::{Receiver, Sender};
 use hexad_formats::{BlankNodes, Block, Document, RemoteContext, Sink};
@@ -19,7 +19,7 @@ use hexad_model::{Error, Result, TermParts};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 
-use self::allowance::Allowance;
+use self::allowance::{Allowance, SharedMemory};
 use self::chunk::{ChunkBuilder, Parsed};
 use self::contexts::Contexts;
 use self::source::Source;
@@ -64,7 +64,7 @@ struct Input<'a> {
     /// The earliest error so far. Blocks are parsed out of order, and a user wants the first bad line.
     error: Mutex<Option<(Place, Error)>>,
     spare_buffers: Mutex<Vec<Vec<u8>>>,
-    large_allowance: Mutex<()>,
+    memory: &'a SharedMemory,
     contexts: Contexts<'a>,
     /// One for each source.
     counts: Vec<Counts>,
@@ -78,6 +78,8 @@ struct Input<'a> {
 struct Counts {
     given: AtomicU64,
     left_out: AtomicU64,
+    /// Whether any of the latter does not even look like a statement.
+    has_other_text: AtomicBool,
 }
 
 impl Counts {
@@ -85,8 +87,10 @@ impl Counts {
     fn check(&self, settings: &Settings) -> Result<()> {
         let (given, left_out) = (self.given.load(Relaxed), self.left_out.load(Relaxed));
         let all = given + left_out;
-        let is_tolerable =
-            left_out <= all * LEFT_OUT_PERCENT_MAX / 100 || left_out <= given.min(LEFT_OUT_FEW);
+        // A download that fails early leaves a few statements and a message, which must not replace a graph.
+        let may_lose_few = !(settings.replaces_graph && self.has_other_text.load(Relaxed));
+        let is_tolerable = left_out <= all * LEFT_OUT_PERCENT_MAX / 100
+            || may_lose_few && left_out <= given.min(LEFT_OUT_FEW);
         let problem = match (given, is_tolerable) {
             (0, true) if settings.refuses_empty_sources => {
                 return Err(Error::Invalid(
@@ -122,7 +126,8 @@ pub(crate) fn parse(
         Document::new(source.format, source.base_iri.as_deref(), blank_nodes)
     };
     let documents = sources.iter().map(document).collect::<Result<_>>()?;
-    let (error, spare_buffers, large_allowance, too_long) = Default::default();
+    let (error, spare_buffers, too_long) = Default::default();
+    let memory = &SharedMemory::default();
     let input = Input {
         sources,
         documents,
@@ -131,14 +136,14 @@ pub(crate) fn parse(
         stop,
         error,
         spare_buffers,
-        large_allowance,
+        memory,
         contexts,
         too_long,
         counts: sources.iter().map(|_| Counts::default()).collect(),
     };
     let parsed = Mutex::new(Parsed::new(partitions));
     let chunks = (0..settings.threads)
-        .map(|_| ChunkBuilder::new(settings.chunk_bytes(), partitions, space, &parsed))
+        .map(|_| ChunkBuilder::new(settings.chunk_bytes(), partitions, space, &parsed, memory))
         .collect::<Result<Vec<_>>>()?;
     let (sender, receiver) = crossbeam_channel::bounded(settings.threads);
     std::thread::scope(|scope| {
@@ -247,6 +252,10 @@ impl Sink for ChunkSink<'_, '_, '_> {
         });
     }
 
+    fn note_other_text(&mut self) {
+        self.counts.has_other_text.store(true, Relaxed);
+    }
+
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
         self.input.contexts.get(url)
     }
@@ -254,7 +263,7 @@ impl Sink for ChunkSink<'_, '_, '_> {
 
 impl Input<'_> {
     fn allowance(&self) -> Allowance<'_> {
-        Allowance::new(self.settings, &self.large_allowance)
+        Allowance::new(self.settings, self.memory)
     }
 
     /// Gives `text` to a parser thread, and returns whether to go on reading.

@@ -16,6 +16,10 @@ use crate::export::backup::is_part_of_backup;
 use crate::settings::Settings;
 use crate::signals::Stream;
 
+/// What browsers and other programs append to the name of a file until they have downloaded it. `aria2` keeps such a
+/// file beside it.
+const DOWNLOAD_SUFFIXES: [&str; 5] = [".part", ".partial", ".crdownload", ".filepart", ".aria2"];
+
 pub(crate) type Reader = Box<dyn Read + Send>;
 
 /// One document to load. It is opened when its turn comes, since there may be thousands.
@@ -32,8 +36,14 @@ pub(crate) struct Source {
 impl Source {
     /// The file at `path`, or all the files in and below the folder there.
     ///
-    /// Unless `format` is given, those files of a folder whose names give no syntax are named and passed over.
-    pub fn all_at(path: &Path, format: Option<RdfFormat>, base_iri: Option<&str>) -> Result<Vec<Self>> {
+    /// Unless `format` is given, those files of a folder whose names give no syntax are named and passed over. A folder that
+    /// `replaces_graph` is refused if some of its data would be, or is still being downloaded.
+    pub fn all_at(
+        path: &Path,
+        format: Option<RdfFormat>,
+        base_iri: Option<&str>,
+        replaces_graph: bool,
+    ) -> Result<Vec<Self>> {
         if path == Path::new("-") || !path.is_dir() {
             return Ok(vec![Self::from_path(path, format, base_iri)?]);
         }
@@ -51,10 +61,21 @@ impl Source {
             let name = entry.path().display().to_string();
             // A file in a format that cannot be read is an error, since it is part of the data.
             let is_data =
-                format.is_some() || format_of_name(&name).is_some() || refuse_by_name(&name).is_err();
-            if entry.file_type().is_file() && is_data {
+                |name| format.is_some() || format_of_name(name).is_some() || refuse_by_name(name).is_err();
+            let is_unfinished =
+                DOWNLOAD_SUFFIXES.iter().filter_map(|suffix| name.strip_suffix(suffix)).any(is_data);
+            let is_file = entry.file_type().is_file();
+            if entry.file_type().is_dir() {
+                continue;
+            }
+            if replaces_graph && (is_unfinished || !is_file && is_data(&name)) {
+                return Err(Error::Invalid(format!(
+                    "{name} is an unfinished download, or no plain file, so the folder is not a whole release"
+                )));
+            }
+            if is_file && is_data(&name) {
                 sources.push(Self::from_path(entry.path(), format, base_iri)?);
-            } else if !entry.file_type().is_dir() {
+            } else {
                 eprintln!("warning: {name} is not loaded, since it is not a file whose name gives a syntax.");
             }
         }
@@ -111,10 +132,11 @@ impl Source {
     ) -> Result<Box<dyn Read + 'a>> {
         // Large dumps are often made with `zstd --long=31`, whose window is as large as the default memory.
         let text = (self.open)().and_then(|stored| {
-            let reserve = |window_bytes| allowance.wait_for(window_bytes);
+            let reserve = |window_bytes| allowance.open_window(window_bytes);
             decompress_reserving(&self.name, progress.wrap_read(stored), settings.memory_bytes, reserve)
         });
-        text.map_err(|error| Error::Invalid(error.to_string()))
+        let text = text.map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok(Box::new(allowance.filling_window(text)))
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Places;
 use crate::documents::{Parsed, Stored};
-use crate::parameters::{header_list, header_text};
+use crate::parameters::header_text;
 use crate::room::Room;
 use crate::{Problem, Server, documents};
 
@@ -204,6 +204,12 @@ impl<'a> Document<'a> {
         while let Some(chunk) = response.chunk().await.map_err(failed)? {
             self.append(&chunk)?;
         }
+        // A cache that is at fault may give a part of the document with this status.
+        let range = header_text(response.headers(), header::CONTENT_RANGE);
+        let whole_bytes = range.and_then(|range| range.rsplit_once('/')?.1.parse::<usize>().ok());
+        if whole_bytes.is_some_and(|whole_bytes| whole_bytes > self.bytes.len()) {
+            return Err(cannot_load(self.source, "its server sent only a part of it"));
+        }
         let coding = header_text(response.headers(), header::CONTENT_ENCODING).unwrap_or("identity");
         if self.bytes.is_empty() && !coding.eq_ignore_ascii_case("identity") {
             return Err(cannot_load(self.source, "its compressed body is empty"));
@@ -230,7 +236,8 @@ impl<'a> Document<'a> {
 /// Whether [HTTP tells](https://www.rfc-editor.org/rfc/rfc9112#section-6.3) the end of this unread body from a broken
 /// connection.
 fn is_end_marked(response: &Response) -> bool {
-    let codings = header_list(response.headers(), header::TRANSFER_ENCODING);
+    let last_line = response.headers().get_all(header::TRANSFER_ENCODING).iter().next_back();
+    let codings = last_line.and_then(|line| line.to_str().ok()).unwrap_or_default();
     let is_chunked =
         codings.rsplit(',').next().is_some_and(|last| last.trim().eq_ignore_ascii_case("chunked"));
     is_chunked || response.content_length().is_some() || response.version() >= Version::HTTP_2
