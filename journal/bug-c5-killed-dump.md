@@ -20,7 +20,9 @@ after its first line with `--allow-empty`. A sorted dump and one made by 3cbfda1
 **Independent check of the changed tests.** backup.rs, load.rs, machines.sh and the checker's copies.rs pass over only lines that begin with `# hexad dump `, and compare
 all else as before. The two tests that wait for a dump to begin read 100 bytes instead of one, which again is after its snapshot is taken. They are as strict.
 
-A cut dump is not noticed if its line feeds are turned into carriage returns, or if it is read as Turtle with another line put before its first. Twenty-seven odd terms, the results of odd expressions and blank graph names came back alike from a dump and from a backup.
+A cut dump still loaded if its lines ended in carriage returns, or if empty lines stood for its missing quads or came before it in Turtle. These are now refused
+(`other_line_breaks_and_empty_lines_hide_no_cut`, which fails without that). One that is read as Turtle after other text is not checked, since a mark might there be inside a literal.
+Twenty-seven odd terms, the results of odd expressions and blank graph names came back alike from a dump and from a backup.
 
 **Why the marks have lines of their own.** They make `wc -l` two more than the number of quads, which G8's script takes for a fault. No form without those lines is as strict:
 

@@ -39,7 +39,7 @@ pub(crate) struct WholeDumps<R> {
     endings: u64,
     is_continued: bool,
     quads_promised: u64,
-    /// Those that are not marks.
+    /// Those that are neither marks nor empty.
     lines: u64,
 }
 
@@ -59,7 +59,7 @@ impl<R: Read> WholeDumps<R> {
 
     fn scan(&mut self, bytes: &[u8]) {
         let mut start = 0;
-        for end in memchr::memchr_iter(b'\n', bytes) {
+        for end in memchr::memchr2_iter(b'\n', b'\r', bytes) {
             if self.unfinished_line.is_empty() {
                 self.count_line(&bytes[start..end]);
             } else {
@@ -84,6 +84,9 @@ impl<R: Read> WholeDumps<R> {
     /// A mark is known by the end of its line, since it may follow a dump that was cut off within a line.
     fn count_line(&mut self, line: &[u8]) {
         let line = last_bytes(line).trim_ascii_end();
+        if line.is_empty() {
+            return;
+        }
         let may_be_mark =
             self.marks == Marks::Anywhere || (self.marks == Marks::FromFirstLine && self.lines == 0);
         if !may_be_mark || line.ends_with(b".") {
@@ -176,6 +179,15 @@ mod tests {
             assert!(!is_whole(&[QUAD, cut].concat(), Marks::Anywhere), "{cut}");
         }
         assert!(!is_whole(&dump.replacen(QUAD, "", 1), Marks::Anywhere));
+    }
+
+    #[test]
+    fn other_line_breaks_and_empty_lines_hide_no_cut() {
+        let cut = [DUMP_BEGINS, QUAD].concat();
+        for text in [cut.replace('\n', "\r"), format!("\n{cut}"), format!("{cut}\n{}", dump_ends(2))] {
+            assert!(!is_whole(&text, Marks::Anywhere) && !is_whole(&text, Marks::FromFirstLine), "{text}");
+        }
+        assert!(is_whole(&dump().replace('\n', "\r"), Marks::Anywhere));
     }
 
     #[test]
