@@ -15,3 +15,7 @@ is exit status 3. The commands no longer follow redirects, since a refusal at th
 
 **Attempts to break it.** Twelve kinds of refusal were sent to a node. All bore the mark but the two 431s, which the HTTP library sends by itself; for those the commands
 say that the outcome is unknown, which is safe. An update that committed after its timeout, with two of three nodes paused, exited with 3.
+
+A proxy then answered each of the last three requests of an update, a small load, a staged load and a restore by itself, in eight ways. One was a fault, of the opposite kind: after a page with status 200, a small load exited with 0 whether or not
+it had committed, since the page's first byte decoded as the commit's number. An answer must now decode with no byte left over, and the load exits with 3 (`a_proxys_page_is_not_taken_for_the_commit_of_a_load`, which fails without that).
+A page of a single byte would still pass.

@@ -16,3 +16,5 @@ refusal into a 409 on a busy graph.
 
 **Attempts to break it.** The same update, and a conditional insert followed by `COPY`, each ran 25 times while another node filled and dropped the graph. None was
 refused.
+
+Seven updates that end in `CREATE`, `DROP` or `MOVE` and succeed on every state ran 60 times each beside such a writer, half of them with keys. None got a 400; one got some 409s.

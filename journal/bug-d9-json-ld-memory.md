@@ -13,3 +13,5 @@ The reproduction script exits with 1 on 3cbfda1, and now with 0.
 
 **Attempts to break it.** Remote contexts that fan out thirtyfold, 20,000 uses of a scoped context of 20,000 terms, 10,000 relative `@vocab`s and `@base`s, huge exponents
 and 300,000 repeated keys took a node of 256 MiB to 85 MiB at most.
+
+Fifteen more documents, with long vocabularies, subjects and language tags, thousands of remote contexts, or a million empty lists or objects, took such a node to 50 MiB and `hexad load` to 55 MiB at most.

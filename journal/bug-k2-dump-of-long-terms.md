@@ -17,3 +17,5 @@ that does not read is closed like any other.
 (C13).
 
 **Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held.
+
+Three dumps and a backup, of 64 threads each and paused five times, read 100 MB of terms of 60 kB to 2.5 MiB from a node of 128 MiB. It took 90 MiB and answered queries meanwhile, and the backup was restored into it exactly.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_restore_does_not_commit_after_a_write_that_inserted` in tests/tests/releases.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** By reading only: writes, small loads and staged loads all note their inserts. No fault was found.
+
+Forty restores then raced an insert under `FILTER NOT EXISTS`. Either the restore failed or the insert found its data, and never did both write.

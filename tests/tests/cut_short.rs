@@ -7,6 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hexad_node::load::{Call, WriteQuads};
 use hexad_tests::{Cluster, Request, hexad, preloadable, wait_until, web_server};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -266,6 +267,23 @@ fn a_proxys_refusal_leaves_the_outcome_unknown() {
     }
     let (proxy, _cluster) = failing_proxy(403);
     finish(start(&proxy, &["load"]), triples(10).as_bytes(), 3);
+}
+
+#[test]
+fn a_proxys_page_is_not_taken_for_the_commit_of_a_load() {
+    let cluster = Cluster::start(1);
+    let node = cluster.url(1).to_owned();
+    let proxy = web_server(move |mut visit| {
+        let mut body = b"<html>Down for maintenance</html>".to_vec();
+        if !visit.path.ends_with(WriteQuads::PATH) {
+            body =
+                Request::new("POST", format!("{node}{}", visit.path)).bare_body(visit.body).send().ok().body;
+        }
+        let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+        let _ = visit.socket.write_all(&[head.as_bytes(), &body].concat());
+    });
+    finish(start(&proxy, &["load"]), triples(10).as_bytes(), 3);
+    assert_eq!(size(&cluster), 0);
 }
 
 #[test]

@@ -281,8 +281,10 @@ impl Reply {
     }
 
     fn decode<C: Call>(self, base: &str) -> Result<C::Reply> {
-        let strange =
-            |_| Error::Invalid(format!("{base} does not answer like a node of this version of hexad"));
-        postcard::from_bytes(&self.accept(base)?).map_err(strange)
+        // Nearly any text begins with a valid number, so a proxy's page would pass for a commit if its rest were ignored.
+        match postcard::take_from_bytes(&self.accept(base)?) {
+            Ok((reply, [])) => Ok(reply),
+            _ => Err(Error::Invalid(format!("{base} does not answer like a node of this version of hexad"))),
+        }
     }
 }
