@@ -18,3 +18,6 @@ If the hang-up ends only an earlier process of a longer pipeline, and the last g
 **Attempts to break it.** No part of a stream was committed. `nohup hexad load FILE` and `nohup hexad load - < FILE` outlived a hang-up, and a pipe, a process substitution and a piped update were refused.
 Neither command starts a child, which would inherit the mask. The cost is a little wider than it says above, since the 2 s run from the first read that returns after the hang-up. So with a whole pipeline under `nohup`,
 a producer that was silent then, and later sent 20 MB at once, was refused too.
+
+That is mended: a thread now notes when the hang-up comes (cut_short: `under_nohup_a_producer_that_was_silent_at_the_hangup_may_send_the_rest_at_once`, which fails without it). A whole pipeline under `nohup` with less than 1 MiB left is still refused.
+That the parent ignores the signal proves nothing, since a producer may set its own handler and exit, and flush its buffers as it does.

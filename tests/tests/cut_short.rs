@@ -129,6 +129,22 @@ fn under_nohup_a_stream_is_whole_only_if_it_has_outlived_the_hangup() {
 }
 
 #[test]
+fn under_nohup_a_producer_that_was_silent_at_the_hangup_may_send_the_rest_at_once() {
+    let cluster = Cluster::start(1);
+    let mut nohup = Command::new("nohup");
+    nohup.arg(hexad().get_program()).args(REPLACE).env("HEXAD_ENDPOINT", cluster.url(1));
+    nohup.env_remove("HEXAD_TOKEN").env_remove("HEXAD_CA");
+    let load = nohup.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    load.stdin.as_ref().unwrap().write_all((triples(10) + &"# padding\n".repeat(20_000)).as_bytes()).unwrap();
+    // The load empties the pipe, and waits in a read.
+    std::thread::sleep(Duration::from_secs(1));
+    kill_process(Pid::from_child(&load), Signal::HUP).unwrap();
+    std::thread::sleep(Duration::from_secs(6));
+    finish(load, "# padding\n".repeat(200_000).as_bytes(), 0);
+    assert_eq!(size(&cluster), 10);
+}
+
+#[test]
 fn an_update_that_is_sent_again_during_an_outage_is_not_told_that_nothing_changed() {
     let cluster = Cluster::start(3);
     let (keyed, text) = (["update", "--idempotency-key=K"], "INSERT DATA { <urn:s> <urn:p> 1 }");

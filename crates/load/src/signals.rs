@@ -9,6 +9,7 @@
 
 use std::io::{self, Read};
 use std::mem::MaybeUninit;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 /// The processes of a pipeline are signalled one at a time, so a pipe can end this long before our own signal comes.
@@ -17,6 +18,10 @@ const INTERRUPTIONS: [libc::c_int; 2] = [libc::SIGINT, libc::SIGTERM];
 /// A producer has outlived a hang-up if, from this long after it, it sends more than the largest pipe could have held.
 const HANGUP_EXIT_TIME: Duration = Duration::from_secs(2);
 const PIPE_BYTES_MAX: usize = 1 << 20;
+const HANGUP_POLL_GAP: Duration = Duration::from_millis(100);
+
+/// When a hang-up was first seen to be pending.
+static HANGUP_SEEN_AT: OnceLock<Instant> = OnceLock::new();
 
 /// Leaves Ctrl-C and SIGTERM to the load, dump or backup that follows. Call it before any thread is started.
 pub fn block_interruptions() {
@@ -24,12 +29,24 @@ pub fn block_interruptions() {
     unsafe { libc::pthread_sigmask(libc::SIG_BLOCK, &set_of(&INTERRUPTIONS), std::ptr::null_mut()) };
 }
 
-/// Lets a [`Stream`] see the hang-up that `nohup` would hide. Call it before any thread is started.
+/// Lets a [`Stream`] see the hang-up that `nohup` would hide. Call it before any thread is started, and after
+/// [`block_interruptions`], since it starts one.
 pub fn keep_ignored_hangup() {
     if is_hangup_ignored() {
         // SAFETY: the set is initialised, and the old mask is not asked for.
         unsafe { libc::pthread_sigmask(libc::SIG_BLOCK, &set_of(&[libc::SIGHUP]), std::ptr::null_mut()) };
+        // A stream can look only between two reads, and its producer may be silent for hours.
+        std::thread::spawn(|| {
+            while time_since_hangup().is_none() {
+                std::thread::sleep(HANGUP_POLL_GAP);
+            }
+        });
     }
+}
+
+/// It errs only by being too short.
+fn time_since_hangup() -> Option<Duration> {
+    is_any_pending(&[libc::SIGHUP]).then(|| HANGUP_SEEN_AT.get_or_init(Instant::now).elapsed())
 }
 
 fn is_hangup_ignored() -> bool {
@@ -44,14 +61,13 @@ fn is_hangup_ignored() -> bool {
 /// A pipe or a device, whose end is an error if a hang-up may have ended its producer.
 pub struct Stream<R> {
     input: R,
-    hangup_seen_at: Option<Instant>,
-    /// What has been read later than [`HANGUP_EXIT_TIME`] after that.
+    /// What has been read later than [`HANGUP_EXIT_TIME`] after a hang-up.
     later_bytes: usize,
 }
 
 impl<R: Read> Stream<R> {
     pub fn new(input: R) -> Self {
-        Self { input, hangup_seen_at: None, later_bytes: 0 }
+        Self { input, later_bytes: 0 }
     }
 }
 
@@ -62,10 +78,8 @@ impl<R: Read> Read for Stream<R> {
         if has_ended && is_hangup_ignored() {
             std::thread::sleep(SIGNAL_SPREAD_TIME);
         }
-        if !is_any_pending(&[libc::SIGHUP]) {
-            return Ok(bytes);
-        }
-        if self.hangup_seen_at.get_or_insert_with(Instant::now).elapsed() > HANGUP_EXIT_TIME {
+        let Some(since_hangup) = time_since_hangup() else { return Ok(bytes) };
+        if since_hangup > HANGUP_EXIT_TIME {
             self.later_bytes += bytes;
         }
         if has_ended && self.later_bytes <= PIPE_BYTES_MAX {
