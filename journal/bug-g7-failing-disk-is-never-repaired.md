@@ -13,3 +13,4 @@ An idle disk is not tried, so its failure is found at its next write.
 Tests: replicas: `a_node_whose_disk_is_sick_is_replaced_and_given_nothing_until_it_is_well`, `a_sickness_of_all_disks_stops_no_read_and_costs_no_node_its_place`. The script exited with 1 before, and with 0 after.
 
 **Attempts to break it.** Its script was run again on a busy machine, and exited with 0. Pauses of 18 s and a stall of all disks for 8 s failed no request, and lost no write.
+A disk that failed every write with `ENOSPC` was never replaced, which is [fixed](bug-a-node-that-cannot-write.md).

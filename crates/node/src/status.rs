@@ -30,11 +30,26 @@ pub struct NodeStatus {
     pub free_bytes: u64,
     /// Set while its disk blocks or fails. It is then not ready.
     pub disk_sickness: Option<DiskSickness>,
+    /// Whether some replica has lately kept failing to write its files, whatever the disk seems to have free.
+    pub has_kept_failing: bool,
     /// What keeps its voter from working, if it is more than a passing delay.
     pub log_problem: Option<String>,
     /// How many more clears its replicas have memory for.
     pub clear_room: ClearRoom,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+impl NodeStatus {
+    /// The room that it has for a new replica, or for a log.
+    pub(crate) fn usable_bytes(&self) -> u64 {
+        if self.has_kept_failing { 0 } else { self.free_bytes }
+    }
+
+    /// Whether it cannot make durable what it holds already, as on a full disk.
+    pub(crate) fn cannot_write(&self) -> bool {
+        let cannot_flush = |it: &ReplicaStatus| it.problem.is_some() && it.durable < it.applied;
+        self.free_bytes == 0 || (self.has_kept_failing && self.replicas.iter().any(cannot_flush))
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +162,7 @@ impl Node {
             layout_version: layout.version,
             free_bytes: self.env().disk.checked_free_bytes(),
             disk_sickness,
+            has_kept_failing: self.replicas().have_kept_failing(),
             log_problem: log.problem,
             clear_room: self.clear_room(&layout, &replicas),
             replicas,

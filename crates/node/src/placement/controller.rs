@@ -30,6 +30,8 @@ const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 /// Splits are no longer kept waiting for a disk that has been sick for this long. A split's own syncs can stall a slow
 /// disk for some seconds, and it must still end.
 const SICKNESS_TOLERATED: Duration = Duration::from_secs(15);
+/// A node that cannot write is replaced only by one that has room for twice this, and so is not about to be full too.
+const RELIEF_BYTES_MIN: u64 = 64 << 20;
 
 /// For how long leaders have watched each silent member. The leader tells the other voters after each review,
 /// or a cluster whose leader keeps changing would never replace a node.
@@ -61,8 +63,10 @@ pub(crate) async fn control(node: Arc<Node>) {
         async move {
             // A node behind a firewall may be able to dial out. It is of no use unless the leader can reach it too.
             let is_silent = silences.lock().0.contains_key(&from);
-            if is_silent && ask_status(&node, from).await.is_none() {
-                return Err(Error::Unavailable(format!("the leader cannot reach node {from}")));
+            if is_silent && ask_status(&node, from).await.is_none_or(|status| status.cannot_write()) {
+                return Err(Error::Unavailable(format!(
+                    "the leader cannot reach node {from}, or it cannot write"
+                )));
             }
             let decided = deciding.lock().await;
             forget_silence(&node, from, &silences);
@@ -205,8 +209,16 @@ impl Silences {
     ) -> BTreeMap<NodeId, Observation> {
         let before = std::mem::take(&mut self.0);
         let answers = statuses.iter().filter_map(|(_, status)| status.as_ref());
-        let zones_with_a_good_disk: BTreeSet<String> =
-            answers.filter(|it| it.disk_sickness.is_none()).map(|it| it.zone.clone()).collect();
+        // For each zone that has a disk which is not sick, the most room that one of them has.
+        let mut room_by_zone = BTreeMap::<String, u64>::new();
+        for status in answers.filter(|it| it.disk_sickness.is_none()) {
+            let room = room_by_zone.entry(status.zone.clone()).or_default();
+            *room = status.usable_bytes().max(*room);
+        }
+        let could_be_relieved = |status: &NodeStatus| {
+            let largest_bytes = status.replicas.iter().map(|it| it.disk_bytes).max().unwrap_or_default();
+            room_by_zone.get(&status.zone).is_some_and(|&room| room / 2 > largest_bytes.max(RELIEF_BYTES_MIN))
+        };
         let observe = |(id, status): (NodeId, Option<NodeStatus>)| {
             let living = match status {
                 None => Observation::Silent,
@@ -215,10 +227,14 @@ impl Silences {
                     let living = if is_lasting { Observation::Sick } else { Observation::Silent };
                     // A sick disk counts as silence only while another could take over. So a fault that hits all
                     // disks costs no node its place.
-                    if !zones_with_a_good_disk.contains(&zone) {
+                    if !room_by_zone.contains_key(&zone) {
                         return (id, living);
                     }
                     living
+                }
+                // A full disk still serves reads, but leaves the cluster a fault short.
+                Some(status) if status.cannot_write() && could_be_relieved(&status) => {
+                    Observation::Answered(status)
                 }
                 Some(status) => return (id, Observation::Answered(status)),
             };

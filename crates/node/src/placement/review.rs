@@ -134,11 +134,12 @@ impl Review<'_> {
 
     /// Whether there is a source to build `shard` from, and `node` has room to build and then compact it.
     fn can_build(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
-        let room = self.status(node).map(|status| status.free_bytes);
-        room.zip(self.size_bytes(draft, shard)).is_some_and(|(room, bytes)| room / 2 >= bytes)
+        let room = self.status(node).map(NodeStatus::usable_bytes);
+        room.zip(self.size_bytes(draft, shard)).is_some_and(|(room, bytes)| room > 0 && room / 2 >= bytes)
     }
 
-    /// Whether `node` has failed to build `shard` or a half of it, and has too little room to try again.
+    /// Whether `node` has failed to build `shard` or a half of it, and has too little room to try again, or has tried
+    /// in vain for a while.
     fn is_stuck(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
         let mut replicas = self.status(node).into_iter().flat_map(|status| &status.replicas);
         replicas.any(|replica| shard.covers(replica.shard) && replica.problem.is_some())
@@ -311,7 +312,7 @@ impl Review<'_> {
             {
                 // A newcomer, and too few shards to go round. A founder may have been left idle on purpose. Shards are
                 // never merged, so one is split only if it is all that its node has, and a half would fit.
-                let room = self.status(light).map_or(0, |status| status.free_bytes);
+                let room = self.status(light).map_or(0, NodeStatus::usable_bytes);
                 if let [shard] = holdings[&heavy][..]
                     && self.size_bytes(draft, shard).is_some_and(|bytes| room >= bytes)
                 {

@@ -31,7 +31,10 @@ pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_
                 tracing::info!(shard = %folder.shard, lender, commit, took = ?started.elapsed(), "copied a replica");
                 return Ok(());
             }
-            Err(error) => failures.push(format!("node {lender}: {error}")),
+            Err(error) => {
+                shared.note_failed_write(replica, &error);
+                failures.push(format!("node {lender}: {error}"));
+            }
         }
     }
     Err(Error::Unavailable(format!("no peer can lend shard {}: {}", folder.shard, failures.join("; "))))
@@ -168,5 +171,10 @@ pub(super) fn check_wanted(replica: &Replica) -> Result<()> {
 
 pub(super) async fn call<M: Message>(shared: &Shared, lender: NodeId, message: M) -> Result<M::Reply> {
     let silent = || Error::Unreachable { node: lender, reason: "it does not answer".into() };
-    timeout(CALL_TIMEOUT, shared.env.net.call(lender, message)).await.unwrap_or_else(|_| Err(silent()))
+    match timeout(CALL_TIMEOUT, shared.env.net.call(lender, message)).await {
+        // It must not be taken for a fault of this node's disk.
+        Ok(Err(Error::Disk(reason))) => Err(Error::Unreachable { node: lender, reason }),
+        Ok(reply) => reply,
+        Err(_) => Err(silent()),
+    }
 }

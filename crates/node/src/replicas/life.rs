@@ -31,6 +31,7 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
             Ok(()) => next = Some(fresh),
             Err(error) => {
                 replica.note_failed_build(&error);
+                shared.note_failed_write(&replica, &error);
                 sleep(RETRY_GAP_MAX).await;
             }
         }
@@ -41,7 +42,10 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
         if let Some(folder) = next.take() {
             match shared.open(folder).await {
                 Ok(store) => stores.publish(&replica, folder, store),
-                Err(error) => shared.quarantine(&replica, &error),
+                Err(error) => {
+                    shared.note_failed_write(&replica, &error);
+                    shared.quarantine(&replica, &error);
+                }
             }
         }
         let at_least = match replica.store().zip(stores.latest()) {
@@ -52,6 +56,7 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
             Ok(fresh) => (next, gap) = (Some(fresh), RETRY_GAP_MIN),
             Err(error) => {
                 replica.note_failed_build(&error);
+                shared.note_failed_write(&replica, &error);
                 replica.note_missing(at_least);
                 if gap == RETRY_GAP_MIN {
                     tracing::warn!(%shard, %error, "cannot build a replica yet");

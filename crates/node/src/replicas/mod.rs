@@ -62,6 +62,10 @@ const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// How many of a node's replicas may take a step of compaction at once, and how many may be built.
 const COMPACTIONS_MAX: usize = 2;
 const BUILDS_MAX: usize = 2;
+/// A node takes no new replica once one has failed to write its files for this long, and until [`REFUSAL_TIME`] after that
+/// ends. A disk that is close to its quota, or a process that is out of open files, gives no other sign.
+const FAILED_WRITES_TOLERATED: Duration = Duration::from_secs(10);
+const REFUSAL_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Replicas(Arc<Shared>);
@@ -80,6 +84,8 @@ struct Shared {
     /// When a copy last found the disk too full.
     found_no_room_at: Mutex<Option<Instant>>,
     ticks: behind::Ticks,
+    /// When a replica last failed to write, having done so for [`FAILED_WRITES_TOLERATED`].
+    kept_failing_at: Mutex<Option<Instant>>,
     compactions: Semaphore,
     builds: Semaphore,
     scrub_pace: pace::Pace,
@@ -113,6 +119,7 @@ impl Replicas {
             report_wanted: Notify::new(),
             found_no_room_at: Mutex::default(),
             ticks: behind::Ticks::default(),
+            kept_failing_at: Mutex::default(),
             compactions: Semaphore::new(COMPACTIONS_MAX),
             builds: Semaphore::new(BUILDS_MAX),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
@@ -192,6 +199,11 @@ impl Replicas {
         stores.filter(|store| store.has_too_many_runs()).map(|store| store.shard()).collect()
     }
 
+    /// Whether some replica has lately kept failing to write its files.
+    pub(crate) fn have_kept_failing(&self) -> bool {
+        self.0.kept_failing_at.lock().is_some_and(|at| at.elapsed() < REFUSAL_TIME)
+    }
+
     /// Takes a replica out of service and has it rebuilt, because reading it has failed again and again.
     pub(crate) fn report_unreadable(&self, shard: ShardId, error: &Error) {
         if let Some(replica) = self.0.replica(shard) {
@@ -241,6 +253,15 @@ impl Shared {
         match error {
             Error::UnknownFormat(_) => self.env.halt(error.clone()),
             _ => replica.quarantine(error),
+        }
+    }
+
+    /// Notes that `replica` could not be built, opened or flushed, if this node's disk is to blame.
+    fn note_failed_write(&self, replica: &Replica, error: &Error) {
+        let Error::Disk(_) = error else { return };
+        if replica.failing_since.lock().get_or_insert_with(Instant::now).elapsed() >= FAILED_WRITES_TOLERATED
+        {
+            *self.kept_failing_at.lock() = Some(Instant::now());
         }
     }
 

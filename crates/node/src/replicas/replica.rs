@@ -71,6 +71,8 @@ pub(super) struct Replica {
     awaited: Mutex<Option<(Commit, Instant)>>,
     /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
     pub pin: Mutex<Option<Task<()>>>,
+    /// When its files first could not be written, since a store was last opened or flushed.
+    pub failing_since: Mutex<Option<Instant>>,
     pub flush_wanted: Notify,
     pub compaction_wanted: Notify,
 }
@@ -104,6 +106,7 @@ impl Replica {
             changed_at: AtomicU64::new(0),
             awaited: Mutex::default(),
             pin: Mutex::default(),
+            failing_since: Mutex::default(),
             flush_wanted: Notify::new(),
             compaction_wanted: Notify::new(),
         }
@@ -151,6 +154,7 @@ impl Replica {
     /// Puts `store` into service, in place of any earlier one.
     pub fn publish(&self, store: Arc<ShardStore>) {
         self.changed_at.store(store.applied(), Relaxed);
+        self.failing_since.lock().take();
         self.view.send_replace(View { store: Some(store), ..View::default() });
     }
 

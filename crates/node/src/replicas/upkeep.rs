@@ -42,7 +42,12 @@ pub(super) async fn flush(shared: &Shared, replica: &Replica, store: &Arc<ShardS
         Ok(())
     } else {
         let store = store.clone();
-        shared.env.tasks.blocking(move || store.flush()).await
+        let flushed = shared.env.tasks.blocking(move || store.flush()).await;
+        match &flushed {
+            Ok(()) => *replica.failing_since.lock() = None,
+            Err(error) => shared.note_failed_write(replica, error),
+        }
+        flushed
     };
     replica.note_disk(flushed.as_ref().err());
     replica.compaction_wanted.notify_one();

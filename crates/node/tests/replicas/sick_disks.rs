@@ -187,6 +187,83 @@ fn a_sick_disk_keeps_no_split_waiting_and_so_no_load() {
     });
 }
 
+/// The disk has room, and passes its probe.
+fn refuse_all_but_small_files(world: &World, node: NodeId, refuses: bool) {
+    world.disk(node).set_file_bytes_max(refuses.then_some(16));
+}
+
+#[test]
+fn a_node_that_keeps_failing_to_build_keeps_no_split_waiting_and_so_no_load() {
+    for_each_seed(async |world| {
+        let cluster = start(world, 6, 3600 * SECOND).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(30).await;
+        refuse_all_but_small_files(world, 4, true);
+        split(&cluster, last_shard(&cluster)).await;
+        open_load(&cluster, 1).await;
+        refuse_all_but_small_files(world, 4, false);
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_repair_goes_round_a_node_that_keeps_failing_to_build() {
+    for failing in [4, 7] {
+        for_each_seed(async |world| {
+            let mut config = TestConfig { shards: Some(1), ..TestConfig::with_three_voters(9) };
+            config.settings.dead_after = 4 * SECOND;
+            let cluster = TestCluster::start_with(world, config).await;
+            cluster.insert(2, &[["<a", "<p", "<b"]]).await.unwrap();
+            sleep(5 * SECOND).await;
+            let is_served_by = |node| cluster.layout().placement.shards()[0].serving().any(|it| it == node);
+            assert!(is_served_by(1));
+            refuse_all_but_small_files(world, failing, true);
+            world.kill(1);
+            let sound = if failing == 4 { 7 } else { 4 };
+            cluster.wait_until("the zone's third node serves", || is_served_by(sound)).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_that_cannot_write_is_replaced_if_its_zone_has_room() {
+    let fill: Sickness = |world, node, is_full| world.disk(node).set_capacity(is_full.then_some(0));
+    for set_unwritable in [fill, refuse_all_but_small_files] {
+        for_each_seed(async |world| {
+            let cluster = start(world, 9, 4 * SECOND).await;
+            let traffic = Traffic::start(&cluster);
+            let full = cluster.leader().unwrap();
+            traffic.writes(30).await;
+            set_unwritable(world, full, true);
+            let is_replaced = || {
+                let placement = &cluster.layout().placement;
+                placement.shards().iter().all(|shard| shard.serving().filter(|&it| it != full).count() == 3)
+                    && placement.voters().filter(|voter| voter.id != full).count() == 6
+            };
+            cluster.wait_until("it is replaced", is_replaced).await;
+            sleep(60 * SECOND).await;
+            assert!(is_replaced());
+
+            set_unwritable(world, full, false);
+            cluster.wait_ready().await;
+            traffic.check().await;
+        });
+    }
+}
+
+#[test]
+fn full_disks_on_all_nodes_of_a_zone_cost_none_its_place() {
+    for_each_seed(async |world| {
+        let cluster = start(world, 6, 4 * SECOND).await;
+        let (traffic, before) = (Traffic::start(&cluster), cluster.layout().placement.clone());
+        [2, 5].into_iter().for_each(|node| world.disk(node).set_capacity(Some(0)));
+        sleep(30 * SECOND).await;
+        assert_eq!(cluster.layout().placement, before);
+        [2, 5].into_iter().for_each(|node| world.disk(node).set_capacity(None));
+        traffic.check().await;
+    });
+}
+
 #[test]
 fn a_load_that_stays_open_keeps_no_other_waiting_for_a_split() {
     for_each_seed(async |world| {

@@ -83,6 +83,7 @@ struct State {
     /// Stands for the calls that block while the disk is stalled.
     blocked_call: Option<Call>,
     capacity_bytes: Option<u64>,
+    file_bytes_max: Option<usize>,
     syncs_fail: bool,
     read_faults: ReadFaults,
     writes_until_death: Option<u64>,
@@ -102,6 +103,7 @@ impl SimDisk {
             health: Arc::default(),
             blocked_call: None,
             capacity_bytes: None,
+            file_bytes_max: None,
             syncs_fail: false,
             read_faults: ReadFaults::None,
             writes_until_death: None,
@@ -199,6 +201,11 @@ impl SimDisk {
     /// Appends fail once the files take this much.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// Appends fail if they would make a file longer than this, as under `ulimit -f`. The disk still seems to have room.
+    pub fn set_file_bytes_max(&self, bytes: Option<usize>) {
+        self.0.lock().file_bytes_max = bytes;
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -517,6 +524,9 @@ impl OpenFile for Handle {
         let state = self.mount.to_write()?;
         let free_bytes = state.free_bytes();
         let mut inode = self.inode.lock();
+        if state.file_bytes_max.is_some_and(|max| inode.bytes.len() + bytes.len() > max) {
+            return Err(ErrorKind::FileTooLarge.into());
+        }
         let own_bytes = inode.used_bytes() - inode.bytes.len() as u64;
         let fitting = (free_bytes + own_bytes).min(bytes.len() as u64) as usize;
         inode.bytes.extend_from_slice(&bytes[..fitting]);

@@ -82,6 +82,7 @@ impl Model {
                 layout_version: 0,
                 free_bytes: if self.full.contains(&id) { 0 } else { u64::MAX },
                 disk_sickness: None,
+                has_kept_failing: false,
                 log_problem: None,
                 clear_room: hexad_log::ClearRoom::UNLIMITED,
                 replicas: replicas.collect(),

@@ -125,7 +125,8 @@ impl Review<'_> {
         let in_zone = draft.members.values().filter(|member| member.zone == zone && !member.voter);
         let mut heirs: Vec<NodeId> = in_zone.map(|member| member.id).collect();
         heirs.retain(|node| {
-            !draft.draining.contains(node) && self.status(*node).is_some_and(|it| it.can_vote)
+            !draft.draining.contains(node)
+                && self.status(*node).is_some_and(|it| it.can_vote && it.usable_bytes() > 0)
         });
         heirs.sort_by_key(|&node| !self.is_ready(node));
         heirs.into_iter()
