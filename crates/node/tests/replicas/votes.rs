@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hexad_model::NodeId;
 use hexad_node::PlacementOrder;
-use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::for_each_seed;
@@ -109,6 +109,45 @@ fn a_dead_voter_is_replaced_while_only_two_zones_vote() {
             sleep(Duration::from_secs(60)).await;
             write(&cluster, cluster.running()[0].env().node, "late").await.unwrap();
             assert_eq!(count_rows(&cluster.running()[0], "?s <p> ?o").await, 2);
+        });
+    }
+}
+
+/// A known issue. The voter that is left is no majority, and cannot tell a dead one from one that is cut off.
+#[test]
+#[should_panic(expected = "the dead voter keeps its vote")]
+fn a_dead_voter_is_replaced_while_two_zones_have_one_vote_each() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { zones: 2, ..TestConfig::new(3) };
+        config.settings.dead_after = Duration::from_secs(3);
+        let cluster = TestCluster::start_with(world, config).await;
+        let placement = cluster.layout().placement.clone();
+        assert!(placement.zone_of(1) == placement.zone_of(3) && placement.voters().any(|it| it.id == 1));
+        world.kill(1);
+        sleep(Duration::from_secs(60)).await;
+        assert!(cluster.layout().placement.voters().all(|it| it.id != 1), "the dead voter keeps its vote");
+    });
+}
+
+/// A known issue. The three replicas of either shard are half of the voters.
+#[test]
+#[should_panic(expected = "the other shard stops too")]
+fn on_six_nodes_a_lost_shard_leaves_the_other_in_service() {
+    for lost in [[1, 2, 3], [4, 5, 6]] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 6).await;
+            let triples: Vec<_> =
+                (0..8).map(|it| [format!("<x:/{it}"), format!("<x:/{it}"), format!("<x:/{it}")]).collect();
+            cluster.insert(1, &triples).await.unwrap();
+            lost.into_iter().for_each(|id| world.kill(id));
+            sleep(Duration::from_secs(10)).await;
+            // Each of these needs one shard, and about half of them the one that is left.
+            let mut answered = 0;
+            for it in 0..8 {
+                let rows = try_count_rows(&cluster.running()[0], &format!("<{it}> <{it}> ?o")).await;
+                answered += usize::from(rows.is_ok_and(|rows| rows == 1));
+            }
+            assert!(answered > 0, "the other shard stops too");
         });
     }
 }
