@@ -17,3 +17,7 @@ took 0.45 s for 15 s, and every disk blocked its writes for 8 s. None of 28,000 
 to the disk can call its disk sick for a moment when it wakes. While all disks block, every `/ready` says 503, although queries are still answered.
 
 Dumps, backups, three kinds of load and updates were begun at the moment when a leader's or a follower's disk stalled or failed, at that node and at another. All succeeded within 37 s. A sort at the stalled node itself got a 504.
+
+Twelve clusters of one to six real nodes took writes, loads, splits and kills for 45 s each, while random kinds of call failed on one disk or on all, with `EIO`, `ENOSPC`, `EROFS` or `EMFILE`. Some failed calls took effect all the same,
+and some failed syncs lost their bytes. No acknowledged write was lost, no refused one appeared, and no answer was partial.
+A disk whose calls each take 0.7 to 3 s is not sick. Writes went on beside one, but a split or a load goes at its pace, and with reads of 0.7 s, 5 of 62 scans in its zone passed a timeout of 8 s.

@@ -13,3 +13,5 @@ A write to a spill file now costs the waking of a thread. The free space in a no
 Tests: repair: `a_request_that_waits_for_the_disk_ends_at_its_timeout`. The script exited with 1 before, and with 0 after.
 
 **Attempts to break it.** Its script was run again on a busy machine, and exited with 0. With the writes of all six disks blocked, `/ready` answered on every node, and a query gave the right count. No other case was tried.
+
+Later, three ways were found, and are fixed: [a lock that is held across a spill, a spooled answer](bug-lock-held-across-a-stalled-disk.md), and [the node's own log file](bug-log-file-on-a-stalled-disk.md).

@@ -10,3 +10,4 @@ the hub's entries three times in a row is taken out of service and rebuilt, as a
 Tests: replicas: `a_sick_disk_holds_up_no_hub`. The script exited with 1 before, and with 0 after.
 
 **Attempts to break it.** Its script was run again on a busy machine, and exited with 0. The change was read, and nothing was found. The case of reads that fail was not run.
+It was run later: with every read of a leader or a follower failing, a load that made hubs ended within 9 s.

@@ -17,3 +17,4 @@ on at most 16 threads of their own, so none takes a thread that the log needs.
 **Attempts to break it.** `LOAD`, `SERVICE` and contexts still used the HTTP client's own resolver. With a silent name server, 1,400 requests that timed out left a node
 with 521 threads, which is a whole pool of blocking ones. They now share one look-up for each name, and wait for it, since nothing would show a stale address (names:
 `requests_that_wait_for_a_silent_name_server_leave_no_threads_behind`, which fails without that).
+On six real nodes, loads, dumps and the launcher worked while every answer took 4 s, while one name got none, and while none did. In the first two cases a node was restarted, and was ready within 12 s.

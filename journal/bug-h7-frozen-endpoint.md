@@ -14,3 +14,4 @@ the command also pings it, and gives up after five missed pings in a row, which 
 **Test.** `commands_end_when_their_node_is_frozen` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** A query whose reader took a minute over its answer, in pauses of 4 s, was not taken for a frozen node, and exited with 0.
+`cluster split`, `cluster copies`, `token revoke`, `restore` and queries with and without `--stream` gave a paused node up within 20 s. `cluster retire` and `cluster down` worked beside it.

@@ -129,7 +129,7 @@ pub fn run(args: Args) -> Result<()> {
     if plan.is_crowded && !plan.is_voter {
         process::give_way();
     }
-    process::start_logging();
+    process::start_logging().context("cannot start threads; is `ulimit -u` too low?")?;
     let threads_max = process::threads_max(plan.env.memory_bytes);
     if plan.threads > threads_max {
         tracing::warn!(

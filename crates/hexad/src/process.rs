@@ -5,6 +5,8 @@ use std::io::IsTerminal;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
+use crate::log_writer::LogWriter;
+
 /// A busy thread's stack and its cache of the allocator's come to a megabyte or two, which nobody reserves.
 const BUDGET_BYTES_PER_THREAD: usize = 16 << 20;
 /// Linux then gives any other thread nine times the share of one of this process's.
@@ -34,10 +36,10 @@ pub fn raise_open_files_limit() {
 }
 
 /// To standard error: plain on a terminal, and otherwise one JSON object on each line. `HEXAD_LOG` filters.
-pub fn start_logging() {
+pub fn start_logging() -> std::io::Result<()> {
+    LogWriter::start()?;
     let filter = EnvFilter::try_from_env("HEXAD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    // A log on a full disk must not take the node with it.
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| LogWriter);
     let logger = logger.log_internal_errors(false);
     if std::io::stderr().is_terminal() {
         logger.init();
@@ -47,4 +49,5 @@ pub fn start_logging() {
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::capture(), "a bug");
     }));
+    Ok(())
 }

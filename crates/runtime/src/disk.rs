@@ -9,6 +9,7 @@
 
 mod health;
 mod in_memory;
+mod lock;
 mod watched;
 
 use std::fs::{DirBuilder, OpenOptions, TryLockError};
@@ -22,6 +23,7 @@ use hexad_model::{Error, Result};
 
 pub use self::health::DiskSickness;
 pub(crate) use self::health::{Access, Call, Health};
+pub use self::lock::DiskMutex;
 use self::watched::Watched;
 
 /// What a real or a simulated disk must do.

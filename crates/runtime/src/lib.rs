@@ -17,7 +17,7 @@ mod tasks;
 mod threads;
 
 pub use cpu::Cpu;
-pub use disk::{Disk, DiskSickness, File, sync_ancestors};
+pub use disk::{Disk, DiskMutex, DiskSickness, File, sync_ancestors};
 pub use env::{Env, EnvConfig};
 pub use memory::{Memory, Pool, Reservation, Unpooled};
 pub use network::{

@@ -7,9 +7,11 @@
 //! written while the next is being made.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::header;
@@ -19,6 +21,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use hexad_model::{Error, Result};
 use hexad_runtime::{Env, File, Pool, Reservation};
+use tokio::time::timeout;
 
 use crate::connections::{Connection, Hold, Resource};
 
@@ -33,6 +36,8 @@ pub const SMALL_BYTES: usize = 32 << 10;
 /// Spools leave this much of the disk to the log and the shards.
 const DISK_BYTES_LEFT_MIN: u64 = 256 << 20;
 const DISK_CHECK_INTERVAL_BYTES: u64 = 32 << 20;
+/// A read that has waited this long, or a multiple of it, is given up if the disk is sick.
+const READ_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a node's spools share.
 pub struct Spools {
@@ -239,7 +244,17 @@ impl Spool {
         let mut chunk = vec![0; (self.file_bytes - offset).min(piece_bytes as u64) as usize];
         self.read_bytes += chunk.len() as u64;
         let read = move || file.read_at(offset, &mut chunk).map(|()| Some(chunk));
-        self.spools.env.tasks.blocking(read).await
+        let env = &self.spools.env;
+        let mut reading = pin!(env.tasks.blocking(read));
+        // An answer is read back after its request's timeout has ceased to count, so nothing else would end this wait.
+        loop {
+            if let Ok(chunk) = timeout(READ_PATIENCE, reading.as_mut()).await {
+                return chunk;
+            }
+            if let Some(sickness) = env.disk.sickness() {
+                return Err(Error::Disk(sickness.reason));
+            }
+        }
     }
 
     /// Memory is given back as the client reads.

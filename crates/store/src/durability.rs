@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result, ShardChanges, TermRef};
-use hexad_runtime::{Pool, Reservation};
-use parking_lot::Mutex;
+use hexad_runtime::{DiskMutex, Pool, Reservation};
 
 use crate::compaction::{MERGE_MEMORY_BYTES, merge_next};
 use crate::entry::Entry;
@@ -21,7 +20,7 @@ use crate::run::{Run, RunFilter, Runs, run_name};
 use crate::store::ShardStore;
 
 /// A write to many shards makes them all flush together. Those that find no memory for it take turns, by holding this.
-static CROWDED_FLUSH: Mutex<()> = Mutex::new(());
+static CROWDED_FLUSH: DiskMutex<()> = DiskMutex::new(());
 
 /// What the folder holds.
 pub(crate) struct Durable {

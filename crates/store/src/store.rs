@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use hexad_model::{Commit, Error, History, Id, Order, RaftTerms, Result, ShardChanges, ShardId};
-use hexad_runtime::{Disk, Env, Memory, Pool, Reservation};
+use hexad_runtime::{Disk, DiskMutex, Env, Memory, Pool, Reservation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -77,9 +77,9 @@ pub struct ShardStore {
     pub(crate) before_sync: Option<BeforeSync>,
     /// Merges under way, largest first.
     pub(crate) jobs: Mutex<Vec<Job>>,
-    pub(crate) applying: Mutex<()>,
-    pub(crate) flushing: Mutex<()>,
-    pub(crate) on_disk: Mutex<Durable>,
+    pub(crate) applying: DiskMutex<()>,
+    pub(crate) flushing: DiskMutex<()>,
+    pub(crate) on_disk: DiskMutex<Durable>,
     /// Held while the list of memtables or of clears is rewritten.
     pub(crate) arranging: Mutex<()>,
     /// Never held for more than a few pointer copies.
@@ -150,9 +150,9 @@ impl ShardStore {
             next_run_number: manifest.next_run_number.into(),
             before_sync: None,
             jobs: Mutex::default(),
-            applying: Mutex::default(),
-            flushing: Mutex::default(),
-            on_disk: Mutex::new(Durable { manifest, runs, maybe_listed: Vec::new() }),
+            applying: DiskMutex::default(),
+            flushing: DiskMutex::default(),
+            on_disk: DiskMutex::new(Durable { manifest, runs, maybe_listed: Vec::new() }),
             arranging: Mutex::default(),
             state: Mutex::new(state),
         })

@@ -101,3 +101,81 @@ fn a_request_that_waits_for_the_disk_ends_at_its_timeout() {
         });
     });
 }
+
+/// The call `STALLED_CALL` blocks on the files whose path contains `STALLED_PATHS`, while the file `STALL_MARKER` exists.
+const STALLING_CALLS: &str = r#"
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void stall(const char *call, int file) {
+    char link[32], path[4096] = "";
+    if (strcmp(call, getenv("STALLED_CALL"))) return;
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, 4000) > 0 && strstr(path, getenv("STALLED_PATHS")))
+        while (access(getenv("STALL_MARKER"), F_OK) == 0) usleep(10000);
+}
+ssize_t write(int file, const void *bytes, size_t count) {
+    stall("write", file);
+    return syscall(SYS_write, file, bytes, count);
+}
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    stall("read", file);
+    return syscall(SYS_pread64, file, bytes, count, offset);
+}"#;
+
+/// It spills, and has a quarter of a million rows.
+const JOIN: &str = "SELECT * { ?s ?p ?o . ?t ?p ?o }";
+
+/// Small nodes that log every query, and on which `call` blocks for `paths`.
+fn while_calls_block(nodes: usize, call: &str, paths: &str, test: impl FnOnce(&Cluster)) {
+    let folder = tempfile::tempdir().unwrap();
+    let (library, marker) = (preloadable(folder.path(), STALLING_CALLS), folder.path().join("stalled"));
+    let builder = Cluster::builder().nodes(nodes).memory("128MiB").set("threads", "1");
+    let builder = builder.set("operator_bytes_max", "65536").set("http.slow_query", "0s");
+    let builder = builder.env("LD_PRELOAD", library).env("STALL_MARKER", &marker);
+    let cluster = builder.env("STALLED_CALL", call).env("STALLED_PATHS", paths).start();
+    let triples: String =
+        (0..5_000).map(|it| format!("<urn:s{it}> <urn:p> <urn:s{}> .\n", it % 100)).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+
+    fs::write(&marker, "").unwrap();
+    test(&cluster);
+    fs::remove_file(marker).unwrap();
+    cluster.wait_ready();
+}
+
+fn assert_node_1_answers(cluster: &Cluster) {
+    for _ in 0..6 {
+        let reply = cluster.query_request(1, JOIN).parameter("timeout", "1").send();
+        assert!([200, 429, 503, 504].contains(&reply.status), "{}", reply.text());
+        assert_ne!(cluster.request(1, "GET", "/ready").send().status, 0);
+    }
+}
+
+/// Batches from two shards go to one inbox, whose lock is held while it spills.
+#[test]
+fn a_node_answers_while_a_spill_blocks() {
+    while_calls_block(6, "write", "/node-1/spill", assert_node_1_answers);
+}
+
+#[test]
+fn a_node_answers_while_its_log_file_blocks() {
+    while_calls_block(1, "write", "/logs/1.log", assert_node_1_answers);
+}
+
+#[test]
+fn an_answer_that_cannot_be_read_back_from_a_stalled_disk_breaks_off() {
+    while_calls_block(1, "read", "/node-1/spool", |cluster| {
+        let wide = "SELECT * { ?s ?p ?o BIND (CONCAT(STR(?s), ?x) AS ?y) }";
+        let reply = cluster.query(1, &wide.replace("?x", &format!("'{}'", "x".repeat(5_000))));
+        assert!(
+            reply.status == 0 && !reply.text().contains("timeout"),
+            "{} {:.200}",
+            reply.status,
+            reply.text()
+        );
+    });
+}

@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use hexad_model::{Error, Result};
+use hexad_runtime::DiskMutex;
 use hexad_scheduler::tuning::UNAVAILABLE_AFTER;
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, OnceCell};
+use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use super::Engine;
@@ -25,19 +26,22 @@ use crate::rows::Buffer;
 /// What an inbox takes besides its rows, and what each batch adds to that.
 const INBOX_BYTES: usize = 1 << 10;
 const RECEIPT_BYTES: usize = 16;
+/// How many batches from other nodes an attempt takes in at once. On a stalled disk, each of them holds a thread.
+const RECEIVING_MAX: usize = 4;
 
 pub(crate) struct AttemptState {
     pub epoch: u64,
     pub started_at: Instant,
     pub share: Arc<Share>,
-    pub temporary_terms: Mutex<TemporaryTerms>,
+    pub temporary_terms: DiskMutex<TemporaryTerms>,
     /// Held from reading the dictionary to giving out ids. Otherwise a call that read it before a term was
     /// written could make up an id after a later call had given out the stored one.
     pub interning: tokio::sync::Mutex<()>,
     pub graphs: GraphState,
     /// In the state of an overlay: a snapshot with each slice that this node has fetched.
     pub overlaid: Mutex<FxHashMap<SliceId, Arc<OnceCell<Snapshot>>>>,
-    inboxes: Mutex<FxHashMap<Part, Arc<Mutex<Inbox>>>>,
+    inboxes: Mutex<FxHashMap<Part, Arc<DiskMutex<Inbox>>>>,
+    receiving: Semaphore,
     arrival: Notify,
     closed: AtomicBool,
     was_lasting: AtomicBool,
@@ -68,12 +72,13 @@ impl AttemptState {
         Self {
             epoch,
             started_at: Instant::now(),
-            temporary_terms: Mutex::new(TemporaryTerms::new(&share)),
+            temporary_terms: DiskMutex::new(TemporaryTerms::new(&share)),
             share,
             interning: tokio::sync::Mutex::default(),
             graphs: GraphState::default(),
             overlaid: Mutex::default(),
             inboxes: Mutex::default(),
+            receiving: Semaphore::new(RECEIVING_MAX),
             arrival: Notify::new(),
             closed: AtomicBool::new(false),
             was_lasting: AtomicBool::new(false),
@@ -82,6 +87,7 @@ impl AttemptState {
 
     pub fn close(&self) {
         self.closed.store(true, Relaxed);
+        self.receiving.close();
     }
 
     pub fn is_closed(&self) -> bool {
@@ -101,7 +107,7 @@ impl AttemptState {
         self.inboxes.lock().is_empty() && !self.is_lasting()
     }
 
-    fn inbox(&self, relation: RelationId, shard: ShardIndex) -> Arc<Mutex<Inbox>> {
+    fn inbox(&self, relation: RelationId, shard: ShardIndex) -> Arc<DiskMutex<Inbox>> {
         let new = || Inbox {
             received: BTreeSet::new(),
             buffer: Arc::new(Buffer::new(&self.share)),
@@ -110,13 +116,23 @@ impl AttemptState {
             grant: self.share.grant(),
             failure: None,
         };
-        self.inboxes.lock().entry((relation, shard)).or_insert_with(|| Arc::new(Mutex::new(new()))).clone()
+        self.inboxes
+            .lock()
+            .entry((relation, shard))
+            .or_insert_with(|| Arc::new(DiskMutex::new(new())))
+            .clone()
     }
 
     pub fn free(&self, part: Part) {
         // Dropped outside the lock, since that may remove a file.
         let _inbox = self.inboxes.lock().remove(&part);
         self.graphs.forget_visited(part);
+    }
+
+    /// Accepts a batch from another node. If the attempt ends before its turn, nobody wants it.
+    pub async fn receive(&self, push: Push) -> Result<()> {
+        let Ok(_turn) = self.receiving.acquire().await else { return Ok(()) };
+        self.accept(push)
     }
 
     pub fn accept(&self, push: Push) -> Result<()> {

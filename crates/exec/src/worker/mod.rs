@@ -145,7 +145,7 @@ impl Engine {
         engine.serve(calls::pass_on::<TermsOf>);
         engine.serve(calls::pass_on::<Intern>);
         engine.serve(calls::pass_on::<Estimate>);
-        engine.serve(|engine, push: Push| async move { engine.state(push.attempt)?.accept(push) });
+        engine.serve(|engine, push: Push| async move { engine.state(push.attempt)?.receive(push).await });
         engine.serve(
             |engine, IsRunning(id)| async move { Ok(engine.attempts.lock().running.contains_key(&id)) },
         );

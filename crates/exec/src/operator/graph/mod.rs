@@ -98,7 +98,8 @@ pub(crate) struct GraphState {
 impl GraphState {
     /// For a search that has given up.
     pub fn forget_visited(&self, part: Part) {
-        self.visited.lock().remove(&part);
+        // Dropped outside the lock, since that may remove a file.
+        let _visited = self.visited.lock().remove(&part);
     }
 }
 

@@ -1,0 +1,84 @@
+//! Standard error, written by a thread of its own.
+//!
+//! The log is often on the disk that has stalled, or is a pipe that nobody reads, and any thread may log. So a thread
+//! waits only briefly for its line to be written. While the log stays blocked, lines are kept up to a limit, and then dropped.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+/// Waiting at all keeps the last lines before a crash. This is well below the time after which voters elect a new leader.
+const WAIT_MAX: Duration = Duration::from_millis(250);
+const PENDING_BYTES_MAX: usize = 256 << 10;
+
+static QUEUE: Mutex<Queue> = Mutex::new(Queue {
+    pending: Vec::new(),
+    queued_lines: 0,
+    written_lines: 0,
+    dropped_lines: 0,
+    is_blocked: false,
+});
+static QUEUED: Condvar = Condvar::new();
+static WRITTEN: Condvar = Condvar::new();
+
+struct Queue {
+    pending: Vec<u8>,
+    queued_lines: u64,
+    written_lines: u64,
+    /// Since `pending` was last taken.
+    dropped_lines: u64,
+    /// Whether somebody has waited in vain since the log last caught up. Nobody waits then.
+    is_blocked: bool,
+}
+
+/// Each write must be a whole line.
+pub struct LogWriter;
+
+impl LogWriter {
+    /// Starts the thread, which runs until the process ends.
+    pub fn start() -> io::Result<()> {
+        std::thread::Builder::new().name("hexad-log".into()).spawn(keep_writing).map(drop)
+    }
+}
+
+impl Write for LogWriter {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let mut queue = QUEUE.lock();
+        if queue.pending.len() >= PENDING_BYTES_MAX {
+            queue.dropped_lines += 1;
+            return Ok(line.len());
+        }
+        queue.pending.extend_from_slice(line);
+        queue.queued_lines += 1;
+        QUEUED.notify_one();
+        let number = queue.queued_lines;
+        let must_wait = |queue: &mut Queue| !queue.is_blocked && queue.written_lines < number;
+        WRITTEN.wait_while_for(&mut queue, must_wait, WAIT_MAX);
+        queue.is_blocked |= queue.written_lines < number;
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn keep_writing() {
+    loop {
+        let mut queue = QUEUE.lock();
+        QUEUED.wait_while(&mut queue, |queue| queue.pending.is_empty());
+        let (mut lines, through) = (std::mem::take(&mut queue.pending), queue.queued_lines);
+        let dropped_lines = std::mem::take(&mut queue.dropped_lines);
+        drop(queue);
+        if dropped_lines > 0 {
+            lines.extend(format!("{dropped_lines} lines were dropped while the log was blocked\n").bytes());
+        }
+        // A log on a full disk must not take the node with it.
+        let _ = io::stderr().write_all(&lines);
+        let mut queue = QUEUE.lock();
+        queue.written_lines = through;
+        queue.is_blocked &= through < queue.queued_lines;
+        WRITTEN.notify_all();
+    }
+}
