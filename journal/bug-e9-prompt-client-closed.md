@@ -12,4 +12,11 @@ byte of each request. It costs nothing.
 
 Test: `a_prompt_client_outlasts_a_burst_of_larger_requests_that_stall` in `crates/server/src/connections.rs`. The reproduction script exited with 1 before, and exits with 0 now.
 
-**Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held.
+**Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held. Other crowds did close the prompt client, in five rounds of five: 450 heads that were each smaller than its half of a body,
+and 600 connections that said nothing. Large heads that waited for their tokens to be checked did so in two of five, since they count as work and left no other choice.
+
+So among connections with the same whole seconds of lag, one that has begun its body now goes last. That holds only while such connections have at most half of what is short, or
+a crowd of them would keep new clients out. And while the connections that can be closed hold at most half of the buffers, none is closed for them until it lags by a second, so buffers can pass their limit by that half.
+The prompt client was then served in every round. Within its first second, a crowd that begins smaller bodies of its own cannot be told from it.
+The tests are `a_client_in_the_middle_of_its_body_outlasts_a_burst_of_silent_ones_and_of_smaller_heads` and `a_prompt_client_is_not_closed_for_heads_that_are_still_being_checked`, which fail without the change,
+and `a_crowd_that_has_begun_its_bodies_does_not_keep_a_new_client_out`, which fails without its limit.

@@ -3,6 +3,8 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use hexad_tests::{Cluster, wait_until};
 
 const MEMORY_MIB: u64 = 128;
@@ -111,6 +113,24 @@ fn a_request_that_is_refused_for_its_head_can_still_send_its_body() {
         socket.write_all(body.as_bytes()).expect(line);
         assert_eq!(read_problem(&mut socket), status);
     }
+}
+
+/// A few hundred bytes of each body inflate to a quarter of a megabyte.
+#[test]
+fn compressed_bodies_that_arrive_together_are_inflated_in_turns() {
+    let cluster = start();
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
+    encoder.write_all(&vec![b' '; 1 << 20]).unwrap();
+    let body = encoder.finish().unwrap();
+    let headers = "Content-Encoding: gzip\r\nConnection: close\r\nHost:";
+    let request = [post("", "query", body.len(), "").replace("Host:", headers).as_bytes(), &body].concat();
+    let mut crowd: Vec<_> = (0..CROWD).map(|_| send(&cluster, "")).collect();
+    cluster.pause(1);
+    crowd.iter_mut().for_each(|socket| _ = socket.write_all(&request));
+    cluster.resume(1);
+    // Each is refused in one way or another.
+    crowd.iter_mut().for_each(|socket| _ = socket.read_to_end(&mut Vec::new()));
+    assert_others_are_served(&cluster);
 }
 
 #[test]

@@ -14,9 +14,10 @@ use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use flate2::write::MultiGzDecoder;
 use hexad_model::Error;
+use hexad_runtime::Memory;
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
@@ -32,7 +33,39 @@ use crate::{Problem, Role, Server};
 const INFLATE_STEP_BYTES: usize = 256;
 /// The inflater's tables, window and buffer.
 const INFLATER_BYTES: u64 = 96 << 10;
+/// A body holds up to half a megabyte during its turn, if it inflates well.
+const BUDGET_BYTES_PER_TURN: usize = 16 << 20;
+/// This much of a body is gathered before it goes into a spool.
+const TAIL_BYTES_MAX: usize = SMALL_BYTES / 2;
 const DISCARD_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// The permits for [`take_turn`].
+pub fn turns(memory: &Memory) -> Semaphore {
+    Semaphore::new(memory.budget().div_ceil(BUDGET_BYTES_PER_TURN))
+}
+
+/// Waits for a turn to inflate a piece of a body and to spool it.
+///
+/// A connection that waits for the disk cannot be made to give way, so only a few may hold such copies. No turn lasts
+/// while a client is awaited. Those who wait for one hold only their connections' buffers, and those are bounded too.
+async fn take_turn(server: &Server, deadline: Instant) -> Result<SemaphorePermit<'_>, Error> {
+    if let Ok(turn) = server.body_turns.try_acquire() {
+        return Ok(turn);
+    }
+    if server.connections.are_buffers_overfilled() {
+        return Err(no_room());
+    }
+    let turn = timeout_at(deadline, server.body_turns.acquire()).await;
+    Ok(turn.map_err(|_| out_of_time())?.expect("the semaphore is never closed"))
+}
+
+fn no_room() -> Error {
+    Error::Overloaded("there is no room to receive the request".into())
+}
+
+fn out_of_time() -> Error {
+    Error::Timeout("before the body was read".into())
+}
 
 /// The whole body, inflated if it was compressed.
 pub async fn read(
@@ -68,7 +101,7 @@ async fn read_all(
     let too_slow = |_| match Instant::now() < deadline {
         true => Problem::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"),
         // The node may have been the slow one.
-        false => Problem::from(Error::Timeout("before the body was read".into())),
+        false => Problem::from(out_of_time()),
     };
     server.rooms.check_length(usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX))?;
     let share = server.limits.spool_share(&Client::of(head).name);
@@ -77,6 +110,8 @@ async fn read_all(
     while let Some(frame) = timeout_at(next_deadline(), body.frame()).await.map_err(too_slow)? {
         let frame = frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
         let Some(data) = frame.data_ref() else { continue };
+        let may_spool = inflater.is_some() || text.tail.len() + data.len() >= TAIL_BYTES_MAX;
+        let _turn = if may_spool { Some(take_turn(server, deadline).await?) } else { None };
         let Some(inflater) = &mut inflater else {
             text.append(data).await?;
             continue;
@@ -108,11 +143,11 @@ impl Text<'_> {
         self.len_bytes += data.len();
         self.server.rooms.check_length(self.len_bytes)?;
         self.tail.extend_from_slice(data);
-        if self.tail.len() >= SMALL_BYTES / 2 {
+        if self.tail.len() >= TAIL_BYTES_MAX {
             let spool = self.spool.get_or_insert_with(|| self.server.spools.open(&Connection::of(self.head)));
             // Each chunk is written before the next is awaited, so that a client who stalls leaves none in memory.
             spool.push(std::mem::take(&mut self.tail), true).await.map_err(|error| match error {
-                Error::OverBudget(_) => Error::Overloaded("there is no room to receive the request".into()),
+                Error::OverBudget(_) => no_room(),
                 other => other,
             })?;
             self.share.grow_to(spool.file_bytes(), &self.server.settings)?;

@@ -4,8 +4,8 @@
 //! So slow clients are left alone while there is plenty, and make way when a [`Resource`] passes its limit. Only a
 //! connection that is waiting for its client is ever closed: one that is idle, in the middle of sending a request,
 //! or not reading its answer. The address with the most connections gives way first. Of its connections, the one goes
-//! that has fallen behind by the most whole seconds, and among those the one that holds most. A request that the node
-//! is working on is never interrupted.
+//! that has fallen behind by the most whole seconds. Among those, one that has begun to send a body goes last, and
+//! otherwise the one goes that holds most. A request that the node is working on is never interrupted.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -110,6 +110,8 @@ struct State {
     kept_pace_until: Instant,
     /// Whether nothing has come since the connection opened, or since its last request was answered.
     is_between_requests: bool,
+    /// Whether some of the body has come, of a request that has yet to be answered.
+    has_begun_body: bool,
     is_closed: bool,
 }
 
@@ -119,6 +121,8 @@ struct ClosingRank {
     connections_of_address: usize,
     /// Parts of a second do not tell a slow client from a prompt one, since a burst of bytes sets any lag to zero.
     lag_seconds: u64,
+    /// Within a second, a client that has begun its body is likelier to go on than one that has sent a head or nothing.
+    is_not_spared: bool,
     held: u64,
     lag: Duration,
 }
@@ -155,6 +159,7 @@ impl Connections {
             is_write_blocked: false,
             kept_pace_until: Instant::now(),
             is_between_requests: true,
+            has_begun_body: false,
             is_closed: false,
         };
         let shared =
@@ -178,6 +183,12 @@ impl Connections {
         Ok(())
     }
 
+    /// Whether buffers take twice their limit. Slow clients have made way by then, so the node itself is behind.
+    pub fn are_buffers_overfilled(&self) -> bool {
+        let index = Resource::BufferBytes as usize;
+        self.totals[index].load(Relaxed) > 2 * self.limits[index]
+    }
+
     pub fn is_empty(&self) -> bool {
         self.open.lock().by_address.is_empty()
     }
@@ -198,12 +209,33 @@ impl Connections {
     /// Closes one connection that holds some of the resource. Returns false if none can be closed.
     pub fn close_slowest(&self, resource: Resource) -> bool {
         let (open, now) = (self.open.lock(), Instant::now());
+        let (mut held_by_waiting, mut held_by_senders) = (0, 0);
+        for connection in open.by_address.values().flat_map(HashMap::values) {
+            let state = connection.0.state.lock();
+            let held = state.held[resource as usize];
+            held_by_waiting += if state.is_working() { 0 } else { held };
+            held_by_senders += if state.has_begun_body { held } else { 0 };
+        }
+        let half = self.limits[resource as usize] / 2;
+        // Stallers can begin their bodies too. If they were spared when they hold much, no new client would get to speak.
+        let spares_senders = held_by_senders <= half;
+        let grace = match resource {
+            // The buffers are mostly those of requests that the node is working on. Closing prompt clients would not help.
+            Resource::BufferBytes if held_by_waiting <= half => Duration::from_secs(1),
+            _ => resource.grace(),
+        };
         let rank_of = |connection: &Connection, connections_of_address| {
             let state = connection.0.state.lock();
             let (lag, held) =
                 (now.saturating_duration_since(state.kept_pace_until), state.held[resource as usize]);
-            let may_close = !state.is_working() && !state.is_closed && held > 0 && lag >= resource.grace();
-            may_close.then_some(ClosingRank { connections_of_address, lag_seconds: lag.as_secs(), held, lag })
+            let may_close = !state.is_working() && !state.is_closed && held > 0 && lag >= grace;
+            may_close.then_some(ClosingRank {
+                connections_of_address,
+                lag_seconds: lag.as_secs(),
+                is_not_spared: !(spares_senders && state.has_begun_body),
+                held,
+                lag,
+            })
         };
         let candidates = open.by_address.values().flat_map(|peers| {
             peers.values().filter_map(|connection| Some((rank_of(connection, peers.len())?, connection)))
@@ -266,6 +298,11 @@ impl Connection {
     pub fn block_read(&self) -> BlockedRead {
         self.change(|state| state.blocked_reads += 1);
         BlockedRead(self.clone())
+    }
+
+    /// Notes that some of a request's body has come. That of a request which has been refused does not count.
+    pub fn note_body(&self) {
+        self.change(|state| state.has_begun_body = state.busy > 0);
     }
 
     /// Notes whether an answer waits for the client to read.
@@ -353,6 +390,7 @@ impl Drop for Busy {
             state.busy -= 1;
             state.kept_pace_until = Instant::now();
             state.is_between_requests = state.busy == 0;
+            state.has_begun_body = false;
         });
     }
 }
@@ -450,6 +488,49 @@ pub(crate) mod tests {
             connection.hold(Resource::BufferBytes, 600_000)
         });
         assert!(!is_closed(&prompt) && is_closed(&first) != is_closed(&second));
+    }
+
+    /// A connection that waits for more of a body which it has begun.
+    async fn sender(all: &Arc<Connections>) -> (Registration, Busy, BlockedRead) {
+        advance(Duration::from_millis(10)).await;
+        let registration = all.register([10, 0, 0, 1].into());
+        let (busy, blocked) = (registration.connection.busy(), registration.connection.block_read());
+        registration.connection.note_body();
+        (registration, busy, blocked)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_in_the_middle_of_its_body_outlasts_a_burst_of_silent_ones_and_of_smaller_heads() {
+        let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
+        let (prompt, _busy, _blocked) = sender(&all).await;
+        let _half = prompt.connection.hold(Resource::BufferBytes, 450_000);
+        advance(Duration::from_millis(200)).await;
+        let crowd = [(); 8].map(|()| all.register([10, 0, 0, 1].into()));
+        let _heads = crowd.each_ref().map(|it| it.connection.hold(Resource::BufferBytes, 400_000));
+        assert!(!is_closed(&prompt));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_prompt_client_is_not_closed_for_heads_that_are_still_being_checked() {
+        let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
+        let (prompt, _busy, _blocked) = sender(&all).await;
+        let _half = prompt.connection.hold(Resource::BufferBytes, 1_000);
+        let other = all.register([10, 0, 0, 1].into());
+        let _checked = (other.connection.busy(), other.connection.hold(Resource::BufferBytes, 2 << 20));
+        assert!(!is_closed(&prompt));
+        advance(Duration::from_secs(1)).await;
+        all.enforce_limits();
+        assert!(is_closed(&prompt));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_has_begun_its_bodies_does_not_keep_a_new_client_out() {
+        let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
+        let crowd = [sender(&all).await, sender(&all).await, sender(&all).await];
+        advance(Duration::from_millis(10)).await;
+        let new = all.register([10, 0, 0, 1].into());
+        let _next = sender(&all).await;
+        assert!(is_closed(&crowd[0].0) && !is_closed(&new));
     }
 
     #[tokio::test(start_paused = true)]

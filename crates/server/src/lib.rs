@@ -69,6 +69,8 @@ pub struct Server {
     rooms: room::Rooms,
     /// One permit for each blocking thread that long documents may take.
     document_threads: Arc<tokio::sync::Semaphore>,
+    /// One permit for each body of which a piece may be on its way into a spool.
+    body_turns: tokio::sync::Semaphore,
     spools: Arc<spool::Spools>,
     limits: limits::Limits,
     running: running::Running,
@@ -97,6 +99,7 @@ impl Server {
             known_commits: arrival::KnownCommits::new(listener.is_new()),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             document_threads: Arc::new(tokio::sync::Semaphore::new(documents::THREADS_MAX)),
+            body_turns: body::turns(&env.memory),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,
             limits: limits::Limits::default(),
             running: running::Running::default(),

@@ -182,6 +182,9 @@ impl Body for WatchedBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         let frame = Pin::new(&mut self.body).poll_frame(context);
+        if frame.is_ready() {
+            self.connection.note_body();
+        }
         self.blocked = frame.is_pending().then(|| self.connection.block_read());
         frame
     }
