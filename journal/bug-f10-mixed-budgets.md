@@ -32,3 +32,5 @@ trimmed from the log. `Member` and a feed's question each have a new field.
 **Attempts to break it.** A voter of 4 GiB was restarted with 128 MiB, before and after it had got an entry of 36 MB whose slices
 were each small enough. It did not stop. The last paragraph of the fix mends that (memory:
 `a_voter_that_returns_with_less_memory_neither_takes_nor_reads_an_entry_that_is_too_large`, which waited in vain without it).
+
+A large node also sent small ones [queries that they could not hold](bug-long-expressions-in-many-tasks.md). Twelve clients that read, sorted or looked up 40 to 100 MB of text through voters of 8 GiB took the nodes of 128 MiB to 104 MiB.

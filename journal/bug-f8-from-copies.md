@@ -16,3 +16,5 @@ with 1 before, and with 0 now.
 
 **Attempts to break it.** Four clients sent 8,000 `FROM NAMED` with 40 nested `GRAPH ?g`, and 8,000 `USING` with a `UNION` of 400
 arms. The peak was 46 MiB.
+
+Long expressions were still copied for every task. That is [fixed](bug-long-expressions-in-many-tasks.md), and the lists are now reserved with the rest of a task's message.

@@ -42,7 +42,7 @@ pub(crate) const SERVICE_REQUESTS_MAX: u32 = 4;
 /// One holder of a long attempt gets at most a quarter of the pool, and this many parts more are cut for each rival.
 const PARTS_PER_RIVAL: usize = 8;
 /// Spilling less than this would cost more than it frees.
-const SMALL_BYTES: usize = 32 << 10;
+pub(crate) const SMALL_BYTES: usize = 32 << 10;
 
 /// Spills leave this much of the disk to the commit log and to flushes, or as much as they take themselves.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
@@ -244,10 +244,10 @@ impl Share {
     }
 
     /// Reserves the state of a task, if the pool has room. It counts against this attempt, and against no other.
-    pub fn try_charge_task(&self, bytes: usize) -> Option<TaskCharge<'_>> {
+    pub fn try_charge_task(self: Arc<Self>, bytes: usize) -> Option<TaskCharge> {
         self.add_request_bytes(bytes);
-        let mut charge =
-            TaskCharge { share: self, bytes, reservation: self.budget.env.memory.empty(Pool::Query) };
+        let reservation = self.budget.env.memory.empty(Pool::Query);
+        let mut charge = TaskCharge { share: self, bytes, reservation };
         charge.reservation.try_grow(bytes).then_some(charge)
     }
 
@@ -323,13 +323,13 @@ impl Drop for Share {
 }
 
 /// The memory for one task's state, released on drop.
-pub(crate) struct TaskCharge<'a> {
-    share: &'a Share,
+pub(crate) struct TaskCharge {
+    share: Arc<Share>,
     bytes: usize,
     reservation: Reservation,
 }
 
-impl Drop for TaskCharge<'_> {
+impl Drop for TaskCharge {
     fn drop(&mut self) {
         // In this order, so that it never passes for another query's.
         self.reservation.shrink(self.bytes);

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::Growth;
 use crate::cells::{Cells, ShardSet};
-use crate::operator::{Dataset, Op};
+use crate::operator::{self, Dataset, Op};
 use crate::rows::Batch;
 
 /// A position in [`Header::routes`], or [`ENTRY`].
@@ -65,6 +65,32 @@ impl Header {
 
     pub fn node(&self, shard: ShardIndex) -> NodeId {
         self.routes.get(usize::from(shard)).map_or(self.id.entry, |(_, node)| *node)
+    }
+
+    /// The size of those parts that come from the query's text.
+    fn text_bytes(&self) -> usize {
+        self.dataset.size_bytes() + self.context.base_iri.as_ref().map_or(0, String::len)
+    }
+}
+
+/// A message that may be large, and of which hundreds may wait on one node. What it holds is shared with its sender, or
+/// reserved there, unless it crosses the network. Then it is decoded into a copy of its own.
+pub(crate) trait Copied {
+    /// About the memory for that copy.
+    fn copy_bytes(&self) -> usize;
+}
+
+impl Copied for RunCell {
+    fn copy_bytes(&self) -> usize {
+        let pipelines = self.pipelines.iter().map(|pipeline| operator::size_bytes(&pipeline.ops));
+        let sources = self.tasks.iter().map(|task| task.source.size_bytes());
+        self.header.text_bytes() + pipelines.chain(sources).sum::<usize>()
+    }
+}
+
+impl Copied for RunTask {
+    fn copy_bytes(&self) -> usize {
+        self.header.text_bytes() + operator::size_bytes(&self.pipeline.ops) + self.task.source.size_bytes()
     }
 }
 
@@ -178,6 +204,12 @@ pub(crate) enum Source {
     Seen(RelationId),
     /// The shard's named graphs.
     Graphs(Var),
+}
+
+impl Source {
+    fn size_bytes(&self) -> usize {
+        if let Self::Rows(rows) = self { rows.size_bytes() } else { 0 }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -318,6 +350,12 @@ pub(crate) struct TermsOf {
 pub(crate) struct Intern {
     pub target: Target,
     pub terms: TermList,
+}
+
+impl Copied for Intern {
+    fn copy_bytes(&self) -> usize {
+        self.terms.size_bytes()
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -285,6 +285,12 @@ impl Expr {
         usize::from(test(self)) + self.operands().map(|operand| operand.count(test)).sum::<usize>()
     }
 
+    /// About the memory that a copy of it takes.
+    pub fn size_bytes(&self) -> usize {
+        let text_bytes = if let Self::Constant(term) = self { term.as_ref().encoded().len() } else { 0 };
+        size_of::<Self>() + text_bytes + self.operands().map(Self::size_bytes).sum::<usize>()
+    }
+
     pub(crate) fn is_regex_call(&self) -> bool {
         matches!(self, Self::Call(Function::Regex | Function::Replace, _))
     }

@@ -301,7 +301,8 @@ fn strings_times_and_casts() {
 
 #[test]
 fn a_labelled_blank_node_is_new_in_each_row() {
-    let mut evaluator = Evaluator::new(&compile("BNODE('a')").unwrap(), &Context::default()).unwrap();
+    let expr = compile("BNODE('a')").unwrap();
+    let mut evaluator = Evaluator::new(&expr, &Context::default()).unwrap();
     assert_ne!(evaluator.value(&OneIri), evaluator.value(&OneIri));
 }
 
@@ -452,7 +453,8 @@ fn limits_end_the_query_even_where_errors_are_absorbed() {
 fn resolving_against_a_long_base_is_charged_even_if_the_result_is_short() {
     let context =
         Context { base_iri: Some(format!("http://e/{}", "a".repeat(1 << 20))), ..Context::default() };
-    let mut evaluator = Evaluator::new(&compile("IRI('x')").unwrap(), &context).unwrap();
+    let expr = compile("IRI('x')").unwrap();
+    let mut evaluator = Evaluator::new(&expr, &context).unwrap();
     assert_eq!(show(evaluator.value(&OneIri).unwrap()), "<http://e/x>");
     assert!(evaluator.take_toll().is_some_and(|toll| toll.steps >= 1 << 20));
 }
@@ -468,8 +470,8 @@ fn a_call_that_can_never_work_is_refused_by_name() {
 
 #[test]
 fn a_compiled_pattern_is_reported_once() {
-    let mut evaluator =
-        Evaluator::new(&compile(r"REGEX(STR(?iri), '\\w{4}!')").unwrap(), &Context::default()).unwrap();
+    let expr = compile(r"REGEX(STR(?iri), '\\w{4}!')").unwrap();
+    let mut evaluator = Evaluator::new(&expr, &Context::default()).unwrap();
     assert_eq!(evaluator.test(&OneIri), Ok(false));
     assert!(evaluator.take_toll().is_some_and(|toll| toll.held_bytes > 300_000));
     assert_eq!(evaluator.test(&OneIri), Ok(false));

@@ -5,6 +5,7 @@ mod calls;
 mod commits;
 mod connections;
 mod datasets;
+mod expressions;
 mod large_nodes;
 mod nesting;
 mod stages;

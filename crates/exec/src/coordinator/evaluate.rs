@@ -49,9 +49,8 @@ impl Merger {
         coordinator: &mut Coordinator<'_>,
         required: &RequiredProperties,
     ) -> Result<Self> {
-        let copies_max = COPIED_TEXT_BYTES_MAX / coordinator.program.text_bytes;
         let tasks_max = coordinator.context.engine.env.memory.limit(Pool::Query) / MEMORY_BYTES_PER_TASK;
-        let room = copies_max.min(tasks_max / coordinator.shards());
+        let room = coordinator.copies_max().min(tasks_max / coordinator.shards());
         let branches_max = (coordinator.tuned(BRANCHES_MAX) as usize).min(room).max(1);
         let (mut stored, mut pending) = (self.stored, Fragment::union([self.pending, fragment]));
         if pending.branches.len() > branches_max {
@@ -72,6 +71,11 @@ impl Merger {
 }
 
 impl Coordinator<'_> {
+    /// How many branches a fragment may have, for the sake of the operators that are copied into each.
+    pub(super) fn copies_max(&self) -> usize {
+        (COPIED_TEXT_BYTES_MAX / self.program.text_bytes).max(1)
+    }
+
     /// The join of `input` with the solutions of `plan`.
     pub(super) fn join<'s>(
         &'s mut self,

@@ -190,7 +190,7 @@ impl Coordinator<'_> {
             context.count_shipped(cell.head, cell.deliveries.iter().map(|delivery| delivery.rows.len).sum());
         }
         let calls: Vec<_> = cells.into_iter().map(|cell| (cell.head, cell)).collect();
-        let at_once = context.tasks_at_once(&calls);
+        let at_once = context.tasks_at_once(&calls, &self.layout.placement)?;
         let mut waiting = context.calls(calls);
         let mut running: FuturesUnordered<_> = waiting.by_ref().take(at_once).collect();
         while let Some(finished) = running.next().await {

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Rows, truth};
-use crate::budget::Grant;
+use crate::budget::{Grant, SMALL_BYTES};
 use crate::rows::Batch;
 use crate::worker::{Context, Terms};
 
@@ -58,14 +58,14 @@ impl hexad_sparql::Row for Row<'_> {
 }
 
 /// An evaluator that gives way to other tasks when its rows are costly, and whose memory is reserved.
-pub(super) struct Metered {
-    pub evaluator: Evaluator,
+pub(super) struct Metered<'e> {
+    pub evaluator: Evaluator<'e>,
     grant: Grant,
     base_bytes: usize,
 }
 
-impl Metered {
-    pub fn new(context: &Context, expr: &Expr) -> Result<Self> {
+impl<'e> Metered<'e> {
+    pub fn new(context: &Context, expr: &'e Expr) -> Result<Self> {
         // No two evaluators may draw the same random numbers or blank nodes.
         let mut settings = context.header.context.clone();
         settings.seed ^= context.engine.env.random.u64();
@@ -202,7 +202,7 @@ pub(super) fn extend<'a>(context: &'a Context, var: Var, expr: &'a Expr, input: 
     Box::pin(try_stream! {
         let (mut metered, vars) = (Metered::new(context, expr)?, expr.columns_needing_terms());
         for await batch in separately(context, expr, input) {
-            let (batch, mut values) = (batch?, Values::default());
+            let (batch, mut values) = (batch?, Values::new(context));
             while values.len() < batch.len {
                 let terms = context.terms(&batch, &vars, values.len()).await?;
                 for row in terms.rows.clone() {
@@ -219,15 +219,22 @@ pub(super) fn extend<'a>(context: &'a Context, var: Var, expr: &'a Expr, input: 
 }
 
 /// A column of computed values, some of which still wait for their ids.
-#[derive(Default)]
 pub(super) struct Values {
     ids: Vec<Id>,
     /// Each term with its rows.
     waiting: FxHashMap<Term, SmallVec<[u32; 2]>>,
     waiting_bytes: usize,
+    /// For the waiting terms, and for their copy in a call. Every task of a node may be waiting for such a call.
+    grant: Grant,
+    reserved_bytes: usize,
 }
 
 impl Values {
+    pub fn new(context: &Context) -> Self {
+        let (ids, waiting) = Default::default();
+        Self { ids, waiting, waiting_bytes: 0, grant: context.grant(), reserved_bytes: 0 }
+    }
+
     fn len(&self) -> usize {
         self.ids.len()
     }
@@ -243,17 +250,34 @@ impl Values {
             }
             None => self.ids.push(Id::UNBOUND),
         }
-        self.waiting_bytes > COMPUTED_BYTES_MAX
+        self.waiting_bytes > COMPUTED_BYTES_MAX || !self.try_cover()
+    }
+
+    /// Whether the waiting terms are few, or have their memory.
+    fn try_cover(&mut self) -> bool {
+        let bytes = 2 * self.waiting_bytes;
+        if bytes > self.reserved_bytes + SMALL_BYTES {
+            if !self.grant.try_reserve_spillable(bytes) {
+                return false;
+            }
+            self.reserved_bytes = bytes;
+        }
+        true
     }
 
     pub async fn number(&mut self, context: &Context) -> Result<()> {
+        // Short terms are numbered as soon as they find no room, so this takes a long one.
+        if 2 * self.waiting_bytes > self.reserved_bytes + 2 * SMALL_BYTES {
+            self.grant.reserve_required(2 * self.waiting_bytes, "numbering computed terms")?;
+        }
         let terms: Vec<TermRef<'_>> = self.waiting.keys().map(Term::as_ref).collect();
         let ids = context.intern(&terms).await?;
         for (rows, (id, _)) in self.waiting.values().zip(ids) {
             rows.iter().for_each(|&row| self.ids[row as usize] = id);
         }
         self.waiting.clear();
-        self.waiting_bytes = 0;
+        self.grant.release();
+        (self.waiting_bytes, self.reserved_bytes) = (0, 0);
         Ok(())
     }
 

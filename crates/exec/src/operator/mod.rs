@@ -126,6 +126,28 @@ pub(crate) enum Op {
 }
 
 impl Op {
+    /// About the memory that a copy of it takes. All that can grow with the query's text is counted.
+    fn size_bytes(&self) -> usize {
+        let heap_bytes = match self {
+            Self::Match(pattern) => size_of_val(pattern.within.as_deref().unwrap_or_default()),
+            Self::Nested { ops, .. } => size_bytes(ops),
+            Self::Union(arms) => arms.iter().map(|ops| size_bytes(ops)).sum(),
+            Self::Filter(expr) | Self::Extend { expr, .. } => expr.size_bytes(),
+            Self::Project { vars, .. } => size_of_val(&vars[..]),
+            Self::Reduce(Reduce { fold: Fold::Aggregates(functions), .. }) => {
+                functions.iter().map(Function::size_bytes).sum()
+            }
+            Self::Call(Call { endpoint_text, remote, .. }) => {
+                let names = remote.columns.iter().map(|column| size_of_val(column) + column.name.len());
+                endpoint_text.len() + remote.pattern.len() + names.sum::<usize>()
+            }
+            Self::SortKeys { keys, .. } => keys.iter().map(|(key, _)| key.size_bytes()).sum(),
+            Self::Instantiate { triples, .. } => size_of_val(&triples[..]),
+            _ => 0,
+        };
+        size_of::<Self>() + heap_bytes
+    }
+
     /// The ids that it holds for each row of a batch, besides its output.
     pub fn scratch_ids(&self) -> usize {
         match self {
@@ -190,6 +212,11 @@ impl Op {
                 | Self::Reduce(Reduce { fold: Fold::Nothing | Fold::Weights, .. })
         )
     }
+}
+
+/// About the memory that a copy of a pipeline takes.
+pub(crate) fn size_bytes(ops: &[Op]) -> usize {
+    ops.iter().map(Op::size_bytes).sum()
 }
 
 /// How many ids a pipeline holds at once for each row of its batch size, if no row has more than `width` columns.

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use hexad_model::{Error, Inline, Result, Term};
+use hexad_model::{Error, Id, Inline, Result, Term, TermRef};
 use hexad_plan::Var;
 use hexad_sparql::{Accumulator, AggregateKind, Computed, Expr, Row as _};
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,13 @@ pub(crate) struct Function {
 }
 
 impl Function {
+    /// About the memory that a copy of it takes.
+    pub fn size_bytes(&self) -> usize {
+        let separator_bytes =
+            if let AggregateKind::GroupConcat { separator } = &self.kind { separator.len() } else { 0 };
+        size_of::<Self>() + separator_bytes + self.argument.as_ref().map_or(0, Expr::size_bytes)
+    }
+
     fn keeps_text(&self) -> bool {
         self.fed
             && matches!(
@@ -339,7 +346,8 @@ impl<'a> Groups<'a> {
         grant: &mut Grant,
         may_stop: bool,
     ) -> Result<Option<usize>> {
-        let (function, width) = (&self.functions()[position], self.functions().len());
+        let functions = self.spec.fold.functions();
+        let (function, width) = (&functions[position], functions.len());
         let slot = |row: usize| groups[row] as usize * width + position;
         let Some(argument) = &function.argument else {
             let anything = truth(true);
@@ -369,14 +377,14 @@ impl<'a> Groups<'a> {
             let terms = context.terms(batch, &vars, start).await?;
             for row in terms.rows.clone() {
                 let fields = Row { batch, terms: &terms, row };
-                let value;
-                let (id, term) = if let Expr::Column(var) = *argument {
-                    (fields.id(var), terms.get(var, row))
-                } else {
-                    value = metered.evaluator.value(&fields)?;
-                    fields.spell(&value)
+                let mut add = |(id, term): (Id, Option<TermRef<'_>>)| {
+                    self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))
                 };
-                self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))?;
+                // A computed value may be long, and is dropped before the task pauses.
+                match *argument {
+                    Expr::Column(var) => add((fields.id(var), terms.get(var, row)))?,
+                    _ => add(fields.spell(&metered.evaluator.value(&fields)?))?,
+                }
                 // A batch's size says nothing of how long its texts are, or how often each occurs.
                 if self.heap_bytes > reserved_bytes + UNRESERVED_BYTES_MAX {
                     let bytes = self.bytes_with(&Batch::default());
@@ -428,7 +436,7 @@ impl<'a> Groups<'a> {
 
     async fn finished(&self, context: &Context, groups: Range<usize>) -> Result<Batch> {
         if let Fold::Count(vars) = &self.spec.fold {
-            let mut counts = Values::default();
+            let mut counts = Values::new(context);
             for &count in &self.weights[groups.clone()] {
                 let id = i64::try_from(count).ok().and_then(|count| Inline::Integer(count).id());
                 let long = || Computed::Term(Term::typed(&count.to_string(), Inline::Integer(0).datatype()));
@@ -442,7 +450,7 @@ impl<'a> Groups<'a> {
         let Fold::Aggregates(functions) = &self.spec.fold else { return Ok(self.partial(groups)) };
         let mut batch = self.table.keys(groups.clone());
         for (position, function) in functions.iter().enumerate() {
-            let mut values = Values::default();
+            let mut values = Values::new(context);
             for group in groups.clone() {
                 if values.push(self.accumulators[group * functions.len() + position].finish()) {
                     values.number(context).await?;

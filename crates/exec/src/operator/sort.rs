@@ -25,9 +25,11 @@ const PIECE_KEY_BYTES_MIN: usize = 1 << 20;
 const COPIED_BYTES_PER_ROW: usize = 128;
 /// Sorted runs are merged [`SPILL_PARTS`] at a time, with one piece of each in memory.
 const RUN_PIECE_BYTES: usize = 32 << 10;
+/// A [`Key`], with its few small allocations.
+const KEY_BYTES: usize = size_of::<Key>() + 192;
 
-struct Key {
-    metered: Metered,
+struct Key<'e> {
+    metered: Metered<'e>,
     /// A key that is a variable gives back an id of the row, whose text is then needed too.
     vars: Vec<Var>,
     descending: bool,
@@ -45,9 +47,12 @@ pub(super) fn with_keys<'a>(
     let random_key = keys.iter().find(|(expr, _)| !expr.is_deterministic());
     let mut input = random_key.into_iter().fold(input, |input, (expr, _)| separately(context, expr, input));
     Box::pin(try_stream! {
-        let prepare = |(expr, descending): &(Expr, bool)| {
+        let prepare = |(expr, descending): &'a (Expr, bool)| {
             Ok(Key { metered: Metered::new(context, expr)?, vars: expr.columns(), descending: *descending })
         };
+        // A query may have thousands, and so has each of its tasks.
+        let mut keys_grant = context.grant();
+        keys_grant.reserve_required(keys.len() * KEY_BYTES, "sorting")?;
         let mut keys: Vec<Key> = keys.iter().map(prepare).collect::<Result<_>>()?;
         let (mut best, mut grant) = (Batch::default(), context.grant());
         while let Some(batch) = input.try_next().await? {
@@ -120,7 +125,7 @@ fn ids_as_keys(rows: &Batch, vars: &[Var]) -> Notes {
     notes
 }
 
-impl Key {
+impl Key<'_> {
     /// The rows' notes, each lengthened by this key. If memory is short, those of the first rows only.
     async fn append(
         &mut self,
@@ -139,20 +144,24 @@ impl Key {
                 let value = self.metered.evaluator.value(&row)?;
                 let (id, term) = row.spell(&value);
                 sort_key(id, term, &mut notes.bytes);
-                self.metered.pay(context).await?;
+                drop(value);
                 if self.descending {
                     notes.bytes[start..].iter_mut().for_each(|byte| *byte = !*byte);
                 }
                 notes.end_note();
+                let mut is_full = false;
                 if notes.bytes.len() > reserved_bytes + RUN_PIECE_BYTES {
                     reserved_bytes = notes.bytes.len();
                     let bytes = 2 * (held_bytes + reserved_bytes);
                     if !grant.try_reserve_spillable(bytes) {
                         grant.reserve_required(bytes, "sorting")?;
-                        if reserved_bytes > PIECE_KEY_BYTES_MIN {
-                            return Ok(notes);
-                        }
+                        is_full = reserved_bytes > PIECE_KEY_BYTES_MIN;
                     }
+                }
+                // Only now, since other tasks run meanwhile, and must find a long key reserved.
+                self.metered.pay(context).await?;
+                if is_full {
+                    return Ok(notes);
                 }
             }
             grant.reserve_required(2 * (held_bytes + notes.bytes.len()), "sorting")?;

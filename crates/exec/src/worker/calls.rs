@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Placement, Result};
 use hexad_runtime::{Memory, Message, Pool};
 use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use super::{Context, Engine};
-use crate::protocol::{Bundle, ShardIndex};
+use crate::protocol::{Bundle, Copied, ShardIndex};
 
 /// About what a call takes while it is under way: a future here, and a task where it is served.
 pub(super) const CALL_BYTES: usize = 4 << 10;
@@ -52,12 +52,40 @@ impl Context {
     ///
     /// A stage has a task for each shard and each branch, and none waits for another. Thousands at once would leave no
     /// memory for each other. So each shard has an equal part of what a node like this one has room for.
-    pub fn tasks_at_once<M>(&self, calls: &[(ShardIndex, M)]) -> usize {
+    pub fn tasks_at_once<M: Copied>(
+        &self,
+        calls: &[(ShardIndex, M)],
+        placement: &Placement,
+    ) -> Result<usize> {
         let (env, routes) = (&self.engine.env, &self.header.routes[..]);
         let tasks_per_node = env.memory.limit(Pool::Query) / STAGE_PARTS / (TASK_BYTES + size_of_val(routes));
         let shards_here = routes.iter().filter(|(_, node)| *node == env.node).count();
         let shards_called = calls.iter().map(|(shard, _)| *shard).collect::<FxHashSet<_>>().len();
-        (tasks_per_node * shards_called).div_ceil(shards_here.max(1)).max(1)
+        let small_tasks = (tasks_per_node * shards_called).div_ceil(shards_here.max(1)).max(1);
+        Ok(small_tasks.min(self.large_tasks_at_once(calls, placement)?))
+    }
+
+    /// How many of these `calls` may be under way, given the size of their operators. Each that goes to another node
+    /// takes a copy, and each task may compute values as long as the constants. All may meet on one node, and that may
+    /// have the least memory of all. Fails if it cannot hold one copy.
+    fn large_tasks_at_once<M: Copied>(
+        &self,
+        calls: &[(ShardIndex, M)],
+        placement: &Placement,
+    ) -> Result<usize> {
+        let budget_bytes = placement.smallest_budget(self.engine.env.memory.budget());
+        let (room_bytes, mut largest_bytes) = (Pool::Query.limit_within(budget_bytes) / STAGE_PARTS, 1);
+        for (shard, call) in calls {
+            let copy_bytes = call.copy_bytes();
+            if copy_bytes > room_bytes && !self.is_here(*shard) {
+                return Err(Error::OverBudget(format!(
+                    "one step of the query has {copy_bytes} bytes of expressions and values, and the cluster's \
+                     smallest node takes {room_bytes}"
+                )));
+            }
+            largest_bytes = largest_bytes.max(copy_bytes);
+        }
+        Ok((room_bytes / largest_bytes).max(1))
     }
 
     /// Gives the replies in no particular order.

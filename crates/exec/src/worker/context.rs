@@ -71,7 +71,6 @@ pub(crate) struct Context {
     pub top_threshold: Arc<Mutex<Option<i128>>>,
     inputs: Mutex<FxHashMap<RelationId, Arc<Buffer>>>,
     working: Mutex<Working>,
-    _header: Grant,
 }
 
 struct Working {
@@ -104,13 +103,7 @@ impl Context {
         }
         let mut grant = state.share.grant();
         grant.reserve_required(row_bytes * batch_rows, "a task")?;
-        // A header that came over the network is this task's own copy.
-        let mut header_grant = state.share.grant();
-        if Arc::strong_count(&header) == 1 {
-            header_grant.reserve_required(header.dataset.size_bytes(), "the list of its graphs")?;
-        }
         Ok(Self {
-            _header: header_grant,
             usage: Mutex::default(),
             router: Router::new(&header.routes),
             snapshot: None,

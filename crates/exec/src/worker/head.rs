@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_model::{Error, Hubs, Result};
+use hexad_model::{Error, Hubs, Placement, Result};
 use hexad_scheduler::Job;
 use hexad_scheduler::tuning::STEERING_MARGIN;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -50,7 +50,7 @@ async fn run_members(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Resul
         let (header, pipeline) = (context.header.clone(), pipelines[task.branch].clone());
         (task.shard, RunTask { header, priority, pipeline, output: output.clone(), task })
     });
-    let (report, returned) = run_tasks(&context, calls.collect()).await?;
+    let (report, returned) = run_tasks(&context, calls.collect(), &layout.placement).await?;
     drop(grant);
 
     let mut exchange = Exchange::new(&context, &output, &layout.hubs, report);
@@ -94,9 +94,13 @@ pub(super) async fn deliver(
 }
 
 /// Adds up the reports. Their rows are stored as they come, so that they count against the budget.
-async fn run_tasks(context: &Context, calls: Vec<(ShardIndex, RunTask)>) -> Result<(Report, Buffer)> {
+async fn run_tasks(
+    context: &Context,
+    calls: Vec<(ShardIndex, RunTask)>,
+    placement: &Placement,
+) -> Result<(Report, Buffer)> {
     let (mut total, mut returned) = (Report::default(), context.buffer());
-    let at_once = context.tasks_at_once(&calls);
+    let at_once = context.tasks_at_once(&calls, placement)?;
     let mut waiting = context.calls(calls);
     let mut running: FuturesUnordered<_> = waiting.by_ref().take(at_once).collect();
     while let Some(finished) = running.next().await {

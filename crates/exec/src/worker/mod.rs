@@ -37,12 +37,12 @@ use self::overlay::Offer;
 pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::stalls::OnStall;
 pub(crate) use self::terms::Terms;
-use crate::budget::{Budget, Limits, Share};
+use crate::budget::{Budget, Grant, Limits, SMALL_BYTES, Share};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
 use crate::protocol::{
-    AttemptId, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning, Push, Report, ReportStall,
-    RunCell, RunTask, Target, TermsOf,
+    AttemptId, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning, Push, Report,
+    ReportStall, RunCell, RunTask, Target, TermsOf,
 };
 
 /// Attempts that ended well have little left to free, so their ends are announced in batches.
@@ -118,21 +118,29 @@ impl Engine {
             tasks_running: AtomicUsize::new(0),
             call_allowance: calls::allowance(&env.memory),
         });
-        engine.serve(|engine, cell: RunCell| {
-            engine.run_reporting(cell.header.id, cell.priority, cell.header.routes.len(), |engine, job| {
+        engine.serve_copied(|engine, cell: RunCell, copy_bytes| {
+            let bytes = copy_bytes + size_of_val(&cell.header.routes[..]);
+            engine.run_reporting(cell.header.id, cell.priority, bytes, |engine, job| {
                 head::run(engine, job, cell)
             })
         });
-        engine.serve(|engine, task: RunTask| {
-            engine.run_reporting(task.header.id, task.priority, task.header.routes.len(), |engine, job| {
+        engine.serve_copied(|engine, task: RunTask, copy_bytes| {
+            let bytes = copy_bytes + size_of_val(&task.header.routes[..]);
+            engine.run_reporting(task.header.id, task.priority, bytes, |engine, job| {
                 task::run(engine, job, task, task::Role::Member)
             })
         });
         engine.serve(|engine, call: TermsOf| {
             engine.clone().run_call(call.target.priority, dictionary::terms_of(engine, call))
         });
-        engine.serve(|engine, call: Intern| {
-            engine.clone().run_call(call.target.priority, dictionary::intern(engine, call))
+        engine.serve_copied(|engine, call: Intern, copy_bytes| {
+            let admitted = engine.reserve_for_call(call.target.attempt, copy_bytes).map(|grant| {
+                (grant, engine.clone().run_call(call.target.priority, dictionary::intern(engine, call)))
+            });
+            async move {
+                let (_grant, work) = admitted?;
+                work.await
+            }
         });
         engine.serve(|engine, call: FindTerms| {
             engine.clone().run_call(call.priority, dictionary::find_terms(engine, call))
@@ -191,6 +199,30 @@ impl Engine {
         self.env.net.handle(move |_, message| handler(engine.clone(), message));
     }
 
+    /// As [`Self::serve`]. The handler is also told the size of what the message does not share with its sender.
+    fn serve_copied<M: Message + Copied, F>(
+        self: &Arc<Self>,
+        handler: impl Fn(Arc<Self>, M, usize) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<M::Reply>> + Send + 'static,
+    {
+        let engine = self.clone();
+        self.env.net.handle(move |from, message: M| {
+            let copy_bytes = if from == engine.env.node { 0 } else { message.copy_bytes() };
+            handler(engine.clone(), message, copy_bytes)
+        });
+    }
+
+    /// Reserves what a call has brought with it, unless that is little.
+    fn reserve_for_call(&self, attempt: AttemptId, bytes: usize) -> Result<Option<Grant>> {
+        if bytes <= SMALL_BYTES {
+            return Ok(None);
+        }
+        let mut grant = self.attempts.lock().share(attempt, &self.budget).grant();
+        grant.reserve_required(bytes, "numbering computed terms")?;
+        Ok(Some(grant))
+    }
+
     /// Runs a short call as a job of the scheduler.
     fn run_call<F>(self: Arc<Self>, priority: Priority, work: F) -> impl Future<Output = F::Output>
     where
@@ -202,13 +234,13 @@ impl Engine {
 
     /// Runs part of a stage as a job of the scheduler, and adds the CPU time that it took to its report.
     ///
-    /// A query has a task for each of its `shards`. They may wait in their thousands, for a core or for a replica that is
-    /// behind, so each reserves its own state first.
+    /// A query has a task for each of its shards. They may wait in their thousands, for a core or for a replica that is
+    /// behind, so each reserves its own state first, with the `message_bytes` that it came with.
     fn run_reporting<F, W>(
         self: Arc<Self>,
         attempt: AttemptId,
         priority: Priority,
-        shards: usize,
+        message_bytes: usize,
         work: W,
     ) -> impl Future<Output = Result<Report>> + use<F, W>
     where
@@ -217,10 +249,12 @@ impl Engine {
     {
         let job = Arc::new(Job::for_call(priority));
         let work = Box::pin(work(self.clone(), job.clone()));
-        let bytes = size_of_val(&*work) + calls::CALL_BYTES + shards * size_of::<(ShardId, NodeId)>();
+        let bytes = size_of_val(&*work) + calls::CALL_BYTES + message_bytes;
+        // Not in the future, since any number of further messages can be decoded before that is first polled.
+        let share = self.attempts.lock().share(attempt, &self.budget);
+        let admitted = share.try_charge_task(bytes).map(|charge| (charge, work));
         async move {
-            let share = self.attempts.lock().share(attempt, &self.budget);
-            let Some(_charge) = share.try_charge_task(bytes) else {
+            let Some((_charge, work)) = admitted else {
                 return Err(Error::Overloaded("other requests hold the memory for a task".into()));
             };
             let mut report = self.scheduler.run_movable(job.clone(), work).await?;

@@ -28,6 +28,8 @@ const SPLIT_ROWS_MIN: f64 = 200_000.0;
 const SLICE_ENTRIES: f64 = 65_536.0;
 /// Every slice builds its own hash table for a join, so the join must be small beside a slice.
 const BUILD_ROWS_MAX: usize = 16 << 10;
+/// Every slice has its own copy of the operators, which is not reserved.
+const COPIED_OPS_BYTES_MAX: usize = 256 << 10;
 /// A slice that is ahead of the task waits once it has made this many batches of this many rows.
 const QUEUED_BATCHES: usize = 8;
 const QUEUED_BATCH_ROWS: usize = 16 << 10;
@@ -66,6 +68,9 @@ pub(super) fn split<'a>(
         return Ok(None);
     }
     let (first, rest) = ops.split_at(ops.iter().take_while(|op| takes_any_part(context, op)).count());
+    if operator::size_bytes(ops) > COPIED_OPS_BYTES_MAX {
+        return Ok(None);
+    }
     let mut first = first.to_vec();
     // Groups are folded in each slice, so that the task has less to fold.
     if let Some(Op::Reduce(reduce)) = rest.first()

@@ -16,9 +16,10 @@ use crate::rows::{Batch, sorted_rows};
 /// The least room that a term is given before the rows are fetched in smaller groups.
 const TERM_BYTES_EXPECTED: usize = 96;
 const FETCH_BYTES_MIN: usize = 32 << 10;
-/// The most text that is fetched, or sent to be numbered, at once. However much memory this node has, the text must fit
-/// in a message, and in a node that has less.
+/// The most text that is fetched, and that is sent to be numbered, at once. However much memory this node has, the text
+/// must fit in a message, and in a node that has less.
 const TEXT_BYTES_MAX: usize = 16 << 20;
+const INTERNED_BYTES_MAX: usize = 4 << 20;
 /// A shard is asked for about this many terms in one request. Its threads then share a large batch, and the
 /// text that each sorts stays in the processor's cache.
 const REQUEST_TERMS: f64 = 8_192.0;
@@ -182,7 +183,7 @@ impl Context {
             let mut bytes = 0;
             let fits = |term: &&TermRef<'_>| {
                 bytes += term.encoded().len();
-                bytes <= TEXT_BYTES_MAX
+                bytes <= INTERNED_BYTES_MAX
             };
             let now;
             (now, rest) = rest.split_at(rest.iter().take_while(fits).count().max(1));

@@ -40,8 +40,9 @@ pub trait Row {
 
 const STEPS_PER_OPERATOR: usize = 4;
 
-pub struct Evaluator {
-    expr: Expr,
+/// It borrows its expression, which may be megabytes long and serve hundreds of tasks at once.
+pub struct Evaluator<'e> {
+    expr: &'e Expr,
     state: State,
 }
 
@@ -60,8 +61,8 @@ struct State {
     exceeded: Option<Error>,
 }
 
-impl Evaluator {
-    pub fn new(expr: &Expr, context: &Context) -> Result<Self> {
+impl<'e> Evaluator<'e> {
+    pub fn new(expr: &'e Expr, context: &Context) -> Result<Self> {
         let base_iri = context.base_iri.clone().map(Iri::parse).transpose();
         let state = State {
             now: now(context.now_unix_ms)
@@ -76,7 +77,7 @@ impl Evaluator {
             fixed_steps: STEPS_PER_OPERATOR * expr.count(|_| true),
             exceeded: None,
         };
-        Ok(Self { expr: expr.clone(), state })
+        Ok(Self { expr, state })
     }
 
     /// Makes it call `reserve` with the memory that a row needs for long strings and regular expressions, and with
@@ -90,13 +91,13 @@ impl Evaluator {
     /// Whether the row passes, as a filter.
     #[inline]
     pub fn test(&mut self, row: &impl Row) -> Result<bool> {
-        let passes = self.state.truth(&self.expr, row) == Some(true);
+        let passes = self.state.truth(self.expr, row) == Some(true);
         self.state.end_row(passes)
     }
 
     /// `None` is a SPARQL error.
     pub fn value(&mut self, row: &impl Row) -> Result<Option<Computed>> {
-        let value = self.state.value(&self.expr, row).map(Value::into_computed);
+        let value = self.state.value(self.expr, row).map(Value::into_computed);
         self.state.end_row(value)
     }
 

@@ -130,7 +130,8 @@ impl Coordinator<'_> {
             let edges = self.read_relations(&relations, cycles.rows, [from, to, relation]).await?;
             loaded.extend(self.load_graph(edges, load.clone(), copies - 1.0, &[first_shard]).await?);
         }
-        let tasks = (self.tuned(plan.steps / TASK_STEPS) as usize / loaded.len()).clamp(1, cores);
+        let tasks = (self.tuned(plan.steps / TASK_STEPS) as usize / loaded.len())
+            .clamp(1, cores.min(self.copies_max()));
         let join = Intersect {
             graph: load.graph,
             tasks,
