@@ -15,14 +15,14 @@ No format or message changed.
 
 **Test.** memory: `a_union_of_many_arms_over_many_shards_of_one_node_is_answered_within_its_budget`.
 
-**Attempts to break it.** Two succeeded, and both are fixed. Nobody else has tried to break those two fixes.
+**Attempts to break it.** Two succeeded, and both are fixed. Somebody else then found that a task's charge [left out its operators](bug-long-expressions-in-many-tasks.md).
 
 - *Nested unions were refused on an idle node.* Each union reserved 512 bytes for every shard and every arm that it kept, even for an arm that needs one shard. With 128 MiB, 20 levels of 14 look-ups got a 422 on 256 shards,
   and 20 levels of 3 on 1,024. Commit 3cbfda1 answered both. A union now reserves what its lists of sources take, and the tasks are reserved when the stage runs. Both are answered, and so are 20 levels of 3 scans on 1,024 shards,
   in 94 MiB (3cbfda1 took 894). Test: memory, `nested_unions_of_small_arms_are_not_refused_for_the_number_of_shards`.
 - *A 422 where a 429 was right.* A `GROUP_CONCAT` of 4 MiB, which is answered alone, got a 422 in 2 of about 300 tries beside 24 clients on 256 shards. Their tasks counted as overhead, which is held against any large query.
   A task's state now counts against its own query alone (`Share::try_charge_task`). There was no 422 in 291 tries, which by itself proves little: the unit test `tasks_that_wait_for_a_replica_are_refused_once_they_fill_the_memory_for_queries`
-  now checks who is blamed. The buffers of other queries' scans still count as overhead, as they did in 3cbfda1.
+  now checks who is blamed. Its first new assertion fails if tasks count as overhead again, and its second if they count against no query. The buffers of other queries' scans still count as overhead, as they did in 3cbfda1.
 - *Wrong answers.* Random queries and updates had unions of up to 20 arms, nested and with `OPTIONAL`, `EXISTS`, `MINUS`, paths, graphs, `DISTINCT`, `LIMIT`, `ORDER BY` and aggregates. They were compared with 3cbfda1 on one shard.
   All 3,534 answers were the same: 1,420 on 256 shards, 1,389 on 256 shards of three nodes, 330 on 1,024 (all with 128 MiB), and 395 on 1,024 with 1 GiB. So were 260 more after the two fixes.
   The cores were shared and very busy, and 1,378 other requests got a 429 for having found no core. None was refused for memory.

@@ -12,4 +12,5 @@ Costs: a confined loader sends at most four lists at once to a node. A node of 1
 
 Tests: `stalled_uploads_and_calls_leave_memory_for_other_clients` and `an_upload_that_trickles_is_ended` in `tests/tests/access/stalled_loads.rs`. The reproduction script exited with 1 before, and exits with 0 now.
 
-**Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held.
+**Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held. Then 200 calls of a write token stalled before their bodies, on each of three paths, with announced lengths from one byte to 4 MB.
+Every write and query beside them was served. An administrator's calls have no quota: 200 that stalled on `/load/log` got others a 429. Each such call ends with its timeout, after 5 to 15 s.

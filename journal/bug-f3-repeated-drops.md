@@ -35,3 +35,6 @@ was reckoned from that. It is now reckoned from twice the report, and the test i
 Three nodes of 128 MiB with eight shards took 17,000 drops at once, up to the 429, and one was then killed. A `PUT` every three seconds got a 204 for 50 s, and the node peaked at 44 MiB when it returned. But a
 cluster whose clears had slowly filled over half of their room refused even a `PUT` when a node went down, until old clears were forgotten. So the doubling is gone again. Instead, every clear is charged
 its full 32 bytes, and a node's report is exact (memory: `a_node_that_goes_down_takes_none_of_the_room_that_is_kept_for_a_put`). A node therefore takes as many clears as its capacity says, and no longer up to twice that.
+
+Six clients sent `PUT`s and updates of 1 to 3,000 drops for 50 s to three nodes of 128 MiB with 32 shards, one of which was down for 22 s. They got only 204s and 429s, and no node passed 49 MiB.
+All three counted the same triples afterwards, and 1,500 drops were taken again within a second.

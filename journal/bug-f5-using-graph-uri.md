@@ -17,3 +17,5 @@ before, and with 0 now.
 
 **Attempts to break it.** An IRI of 100 KB was multiplied by 3,000 to 5,000 as a prefix, a base, a shared subject, a `WITH` and a
 `GRAPH`, by six clients at once. All got a 422 or a 429, and the peak was 91 MiB of 128.
+
+Nineteen other large updates, with thousands of operations, bases, prefixes, graphs or template triples, were each sent by one client and by eight. The peak was 94 MiB of 128.

@@ -11,3 +11,6 @@ Status: fixed
 **Cost.** Two small allocations for each request that has a body. As before, a client that is still writing 5 s after its refusal is cut off, and so is one that writes to a node which has not yet started to serve.
 
 **Test.** hostile_clients: `a_request_that_is_refused_for_its_head_can_still_send_its_body`, which fails without the fix.
+
+**Attempts to break it.** Up to 1,500 clients without a token had their requests refused by a node of 128 MiB, and then stalled, trickled, sent without end, sent tiny chunks or long trailers, or pipelined more and never read.
+Every write and query beside them was served, and the node peaked at 89 MiB. Those that trickled were all gone after 7 s.

@@ -19,7 +19,7 @@ The sort now takes 89 MiB, and the storm 112 MiB.
 is taken, a task needs more round trips. No format or message changed.
 
 **Tests.** memory: `a_sort_over_many_shards_of_one_node_stays_within_its_budget`. It depends on how many threads are at work whether it shows the bug: with two, the old code passed.
-exec: `tasks_that_wait_for_a_replica_are_refused_once_they_fill_the_memory_for_queries`.
+exec: `tasks_that_wait_for_a_replica_are_refused_once_they_fill_the_memory_for_queries`, which fails if a task is charged nothing.
 
 **Attempts to break it.** [One succeeded](bug-a-stage-crowds-itself-out.md): a lone query was refused for its own tasks. The allowance cannot deadlock, since nobody waits for a permit.
 Six nodes of 128 MiB with 256 shards answered joins, sorts and look-ups while exports went unread, and a node in the entry node's zone or in another was frozen or cut off for 5 s.
