@@ -25,7 +25,7 @@ use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
 use crate::tuning::{
-    LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, SHORT_QUERY, TOLERATED_LOSS_PARTS,
+    LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS,
 };
 use crate::{Class, ClientKey};
 
@@ -123,7 +123,7 @@ impl Admission {
     ///
     /// That takes a client who keeps asking. Otherwise a large cluster, where each node gets few queries, would refuse none.
     fn admit_by_floor(&self, class: Class) -> Option<AdmissionPermit> {
-        if class.level >= Class::of(class.client, SHORT_QUERY).level {
+        if !class.is_short() {
             return None;
         }
         let (now, mut floors) = (Instant::now(), self.floors.lock());
@@ -188,6 +188,8 @@ fn a_delay_that_is_allowed_in_a_burst_is_refused_while_long_queues_stand() {
 
 #[test]
 fn a_class_of_short_queries_is_never_shut_out_but_gets_only_one_through_at_a_time() {
+    use crate::tuning::SHORT_QUERY;
+
     hexad_runtime::sim::run(0, async |world| {
         let admission = Admission::new(&world.start(1));
         // Twelve queries are refused or admitted, and none of them ends meanwhile.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::tuning::{LEVEL_FACTOR, LONG_QUERY, MORSEL};
+use crate::tuning::{LEVEL_FACTOR, LONG_QUERY, MORSEL, SHORT_QUERY};
 
 /// Names a client in few bytes. Two clients whose names hash alike merely share their turns.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,11 @@ impl Class {
     /// The class of `client`'s queries that take this much CPU time in the whole cluster.
     pub fn of(client: ClientKey, cost: Duration) -> Self {
         Self { client, level: level_of(cost) }
+    }
+
+    /// Whether its queries cost less than [`SHORT_QUERY`].
+    pub(crate) fn is_short(self) -> bool {
+        self.level < level_of(SHORT_QUERY)
     }
 
     /// Stands for all of a client's classes on the background threads, when their delay is reported.

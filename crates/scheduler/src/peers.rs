@@ -130,7 +130,8 @@ struct Peer {
     refuses_connections: bool,
 }
 
-fn faded(sample: Option<(Duration, Instant)>, half_life: Duration) -> Duration {
+/// What is left of a `sample` that has halved with each `half_life` since it was taken.
+pub(crate) fn faded(sample: Option<(Duration, Instant)>, half_life: Duration) -> Duration {
     let Some((value, at)) = sample else { return Duration::ZERO };
     value.mul_f64(0.5f64.powf(at.elapsed().div_duration_f64(half_life)))
 }

@@ -159,6 +159,11 @@ impl Scheduler {
         self.0.recent_waits.get(class)
     }
 
+    /// As [`Scheduler::total_delay`], for the short queries of all clients together.
+    pub fn short_query_delay(&self) -> Duration {
+        self.0.recent_waits.of_short_queries()
+    }
+
     /// The delay of every class that has waiters. A class may be listed more than once.
     pub(crate) fn delays(&self) -> Vec<(Class, Duration)> {
         let mut delays = self.0.foreground.delays();

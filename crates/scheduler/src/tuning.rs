@@ -18,6 +18,13 @@ pub const LONG_QUERY: Duration = Duration::from_millis(500);
 /// and takes in small joins on a crowded machine.
 pub const SHORT_QUERY: Duration = Duration::from_millis(64);
 
+/// Writers are slowed while short queries wait. An election stops all queries for a second, and the burst that follows
+/// needs the writers slowed most, so the waits are remembered for longer than that.
+pub const SHORT_WAIT_HALF_LIFE: Duration = Duration::from_secs(2);
+
+/// Longer waits than this would slow writers no further. They would only take longer to be forgotten.
+pub const SHORT_WAIT_MAX: Duration = Duration::from_millis(100);
+
 /// New queries begin to be refused when their class has waited this long for a core, and all of them are refused
 /// at twice this, which is short enough to answer within a second. Lasting overload is allowed half as much.
 pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);

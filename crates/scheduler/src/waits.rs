@@ -14,7 +14,13 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Class;
-use crate::tuning::{LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TIMEOUT_MIN};
+use crate::peers::faded;
+use crate::tuning::{
+    LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, SHORT_WAIT_HALF_LIFE, SHORT_WAIT_MAX, TIMEOUT_MIN,
+};
+
+/// A query has several jobs on each node, and an average is meant to span several queries.
+const JOBS_AVERAGED: u32 = SAMPLES_AVERAGED * SAMPLES_AVERAGED;
 
 /// The list holds only the classes whose average has not faded, and so is empty on a calm node.
 #[derive(Default)]
@@ -22,6 +28,8 @@ pub(crate) struct RecentWaits {
     averages: Mutex<Vec<Average>>,
     /// The time that recent morsels took, and the CPU time that they had.
     morsels: Mutex<(Duration, Duration)>,
+    /// The average for all clients' short queries together, and when it was last updated.
+    short_queries: Mutex<Option<(Duration, Instant)>>,
 }
 
 struct Average {
@@ -55,16 +63,25 @@ impl RecentWaits {
         let crowding = elapsed.div_duration_f64(cpu_time.max(MORSEL)).max(1.0);
         // A query cannot have waited for longer than it has existed, and no sample may keep a class out for long.
         let sample = waited.mul_f64(crowding).min(age).min(4 * QUEUE_DELAY_MAX);
+        if class.is_short() {
+            let mut average = self.short_queries.lock();
+            let before = faded(*average, SHORT_WAIT_HALF_LIFE);
+            let wait = (before * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED;
+            *average = Some((wait.min(SHORT_WAIT_MAX), Instant::now()));
+        }
         let mut averages = self.averages.lock();
         let position = averages.iter().position(|average| average.class == class);
         let before = position.map_or(Duration::ZERO, |position| averages.swap_remove(position).now());
-        // A query has several jobs on each node, and this is meant to average over several queries.
-        let samples = SAMPLES_AVERAGED * SAMPLES_AVERAGED;
-        let wait = (before * (samples - 1) + sample) / samples;
+        let wait = (before * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED;
         if wait > MORSEL {
             averages.retain(|average| !average.now().is_zero());
             averages.push(Average { class, wait, updated_at: Instant::now() });
         }
+    }
+
+    /// Unlike [`RecentWaits::get`], it shows waits that are far too short to refuse a query for.
+    pub fn of_short_queries(&self) -> Duration {
+        faded(*self.short_queries.lock(), SHORT_WAIT_HALF_LIFE)
     }
 
     /// The waits of the client's lighter classes also count, at twice their length. So

@@ -10,8 +10,8 @@ mod read;
 pub(crate) mod standing;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     pub config: LogConfig,
     /// The last that [`Log::note_clear_room`] was told, with its term.
     pub clear_room: Mutex<Option<(u64, ClearRoom)>>,
+    /// See [`Log::give_way_to_reads`].
+    pub read_delay: OnceLock<Box<dyn Fn() -> Duration + Send + Sync>>,
     pub limits: Limits,
     pub layouts: Layouts,
     pub incarnations: Incarnations,
@@ -107,6 +109,7 @@ impl Log {
             voter_failure: Mutex::default(),
             is_resigning: AtomicBool::new(false),
             clear_room: Mutex::default(),
+            read_delay: OnceLock::new(),
             relays: Relays::default(),
             leader: watch::Sender::default(),
             contact: Mutex::new(Contact::new()),
@@ -161,6 +164,12 @@ impl Log {
     /// Tells this node, which leads the log in `term`, how many more clears the members have memory for.
     pub fn note_clear_room(&self, term: u64, room: ClearRoom) {
         *self.0.clear_room.lock() = Some((term, room));
+    }
+
+    /// Supplies how long reads have lately waited for cores. While they do, a leader commits in fewer and larger
+    /// rounds. `delay` runs on a control thread, and must be quick. Only the first call counts.
+    pub fn give_way_to_reads(&self, delay: impl Fn() -> Duration + Send + Sync + 'static) {
+        self.0.read_delay.get_or_init(|| Box::new(delay));
     }
 
     /// The latest layout that this node has heard of. Just after a start, it may be very old.

@@ -5,6 +5,7 @@
 //! - `replication` carries out what Raft asks for: send, sync, apply.
 //! - `election` says when it stands.
 //! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
+//! - `pacing` says how long it gathers them.
 //! - `clock` keeps the time by which those keys expire.
 //! - `acknowledgement` answers a write only when two zones could each recover it, and `bases` tracks which could.
 //! - `scrub` looks for damage to its files, and removes those that were set aside.
@@ -26,6 +27,7 @@ mod lifecycle;
 mod mending;
 pub(crate) mod messages;
 mod oversize;
+mod pacing;
 mod quorum;
 mod removal;
 mod replication;
@@ -77,9 +79,6 @@ const IN_FLIGHT_MAX: usize = 16;
 const INPUTS_MAX: usize = 4096;
 /// The most inputs that are taken before their results are sent.
 const INPUTS_PER_STEP: usize = 64;
-const UNPACED_REPLICAS: usize = 48;
-const ROUND_GAP_PER_REPLICA: Duration = Duration::from_micros(150);
-const ROUND_GAP_MAX: Duration = Duration::from_millis(60);
 
 /// What the rest of the node sees of its voter.
 #[derive(Clone)]
@@ -273,12 +272,11 @@ impl Voter {
         }
     }
 
-    /// The least time between two rounds of records. Every replica hears of every round, whatever is in it,
-    /// so a large cluster commits in fewer and larger ones.
+    /// The least time between two rounds of records.
     fn round_gap(&self) -> Duration {
         let shards = self.state.iter().flat_map(|state| state.layout.placement.shards());
         let replicas: usize = shards.map(|shard| shard.replicas.len()).sum();
-        (ROUND_GAP_PER_REPLICA * replicas.saturating_sub(UNPACED_REPLICAS) as u32).min(ROUND_GAP_MAX)
+        pacing::round_gap(replicas, self.shared.read_delay.get().map_or(Duration::ZERO, |delay| delay()))
     }
 
     /// Records go to `held`, for the next round.
