@@ -1,6 +1,7 @@
 //! Clusters whose cores are the limit. The simulation charges for computing here, so queues build up as on real
 //! machines. All times are the simulation's, and do not depend on the machine that runs the test.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -22,6 +23,14 @@ struct Outcome {
     is_chain: bool,
     result: Result<()>,
     wait: Duration,
+}
+
+struct Discard;
+
+impl AnswerSink for Discard {
+    async fn rows(&mut self, _: AnswerRows) -> Result<()> {
+        Ok(())
+    }
 }
 
 async fn loaded(world: &World) -> TestCluster {
@@ -155,12 +164,6 @@ fn updates_that_outrun_the_cores_are_slowed_and_not_refused() {
 
 #[test]
 fn streamed_queries_are_refused_like_any_others() {
-    struct Discard;
-    impl AnswerSink for Discard {
-        async fn rows(&mut self, _: AnswerRows) -> Result<()> {
-            Ok(())
-        }
-    }
     sim::run(4, async |world| {
         let cluster = loaded(&world).await;
         let stream = async |number: u32| {
@@ -184,5 +187,77 @@ fn streamed_queries_are_refused_like_any_others() {
         (1..=NODES).for_each(|node| world.set_slowness(node, 10 * SLOWNESS));
         let mut refusals = join_all((0..600).map(stream)).await.into_iter().filter_map(Result::err);
         assert!(refusals.any(|error| error.to_string().contains("for a core")));
+    });
+}
+
+/// Runs `work` once the cores have been full of short queries for a second, and keeps them so until it ends.
+async fn while_cores_are_full<T>(cluster: &TestCluster, work: impl Future<Output = T>) -> T {
+    let entries = Vec::from_iter(1..=NODES);
+    let client = async |first: usize| {
+        for number in first.. {
+            ask(cluster, &entries, number).await;
+            sleep(SECOND / 100).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        output = async { sleep(SECOND).await; work.await } => output,
+        _ = join_all((0..60).map(client)) => unreachable!("the clients go on for ever"),
+    }
+}
+
+/// In how many steps the leader's commit advances, during a second in which 400 writes arrive. All must succeed.
+async fn rounds_of_commits(cluster: &TestCluster) -> usize {
+    let leader = cluster.node(cluster.leader().unwrap());
+    let write = async |number: u32| {
+        sleep(SECOND * number / 400).await;
+        cluster.insert(number % NODES + 1, &[["<x:0", "<x:p", "<x:1"]]).await.unwrap();
+    };
+    let watch = async {
+        let mut commits = BTreeSet::new();
+        for _ in 0..1_000 {
+            commits.insert(leader.log().known_commit());
+            sleep(SECOND / 1_000).await;
+        }
+        commits.len()
+    };
+    tokio::join!(biased; join_all((0..400).map(write)), watch).1
+}
+
+#[test]
+fn writes_are_committed_in_fewer_rounds_for_as_long_as_short_queries_wait_for_cores() {
+    sim::run(5, async |world| {
+        let cluster = loaded(&world).await;
+        let before = rounds_of_commits(&cluster).await;
+        let busy = while_cores_are_full(&cluster, rounds_of_commits(&cluster)).await;
+        sleep(10 * SECOND).await;
+        let after = rounds_of_commits(&cluster).await;
+        assert!(busy < before / 2 && busy < after / 2, "{before}, {busy} and {after} rounds");
+    });
+}
+
+#[test]
+fn a_small_cycle_is_closed_without_further_stages_while_each_would_wait_for_cores() {
+    sim::run(6, async |world| {
+        let cluster = loaded(&world).await;
+        let is_sampled = async || {
+            let text = "SELECT (COUNT(*) AS ?n) { ?a <x:p> ?b OPTIONAL { ?b <x:p> ?c . ?c <x:p> ?a } }";
+            let request = QueryRequest {
+                id: world.random().u64(),
+                query: hexad_sparql::parse_query(text, None).unwrap().into(),
+                union_default_graph: false,
+                deadline: Instant::now() + 60 * SECOND,
+                explain: Explain::Analyze,
+                restartable: true,
+                client: "another".into(),
+                at: None,
+                overlay: None,
+                held_bytes: 0,
+            };
+            let answer = cluster.node(1).query(request, || Ok(Discard)).await.unwrap();
+            answer.explain.unwrap().to_string().contains("sample one in")
+        };
+        assert!(is_sampled().await);
+        assert!(!while_cores_are_full(&cluster, is_sampled()).await);
     });
 }

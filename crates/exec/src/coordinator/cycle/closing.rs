@@ -8,6 +8,7 @@
 use hexad_model::{Result, Side};
 use hexad_plan::order::Site;
 use hexad_plan::{Slot, Triple, Var, VarSet};
+use hexad_scheduler::tuning::MORSEL;
 
 use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
 use crate::operator::{CHOICES_MAX, Choice, Degree, GraphOp, Op, id_of, number_of};
@@ -15,6 +16,8 @@ use crate::rows::Batch;
 
 /// Sampling takes three stages, which only a step that takes or gives this many rows is worth.
 const ROWS_MIN: f64 = 4_000.0;
+/// However busy the cores are, a step that gives this many times [`ROWS_MIN`] is sampled.
+const STAGE_COST_MAX: f64 = 16.0;
 const SAMPLE_ROWS: f64 = 512.0;
 /// Letting a row choose costs about as much as making this many rows, for each pattern that it has to ask.
 const CHOICE_ROWS: f64 = 3.0;
@@ -60,11 +63,20 @@ impl Coordinator<'_> {
                 .is_some_and(|other| other.wanted == lead.wanted && other.known != lead.known)
         };
         let rivals: Vec<_> = others.filter(is_rival).take(CHOICES_MAX - 1).collect();
-        if rivals.is_empty() || rows.rows.max(expected_rows) >= self.tuned(ROWS_MIN) {
+        if rivals.is_empty() || rows.rows.max(expected_rows / self.stage_cost()) >= self.tuned(ROWS_MIN) {
             rivals
         } else {
             Vec::new()
         }
+    }
+
+    /// How many times as long as usual a stage takes now, because it waits for cores.
+    ///
+    /// Estimates count old versions too. So a few dozen rows can seem worth the sampling and the choosing, which makes
+    /// fourteen stages of five. That matters only where each of them waits.
+    fn stage_cost(&self) -> f64 {
+        let delay = self.context.engine.scheduler.short_query_delay();
+        delay.div_duration_f64(MORSEL).clamp(1.0, STAGE_COST_MAX)
     }
 
     /// The join of `rows` with `triples`, which [`Coordinator::closing_patterns`] has found.
