@@ -13,3 +13,6 @@ gets a 429 if the connections' buffers are at twice their limit. A plain body of
 **Cost.** While the disk is stalled, longer bodies wait behind those that are being written, even if they would have fitted in memory. They still end at their timeout. Not timed.
 
 **Test.** hostile_clients: `compressed_bodies_that_arrive_together_are_inflated_in_turns`, which fails on 51750b2.
+
+**Attempts to break it.** A body whose spool was being written to a stalled disk outlived its timeout, as it had before, and now kept its turn too. Reading a body now ends at the timeout whatever it waits for
+(repair: `a_body_that_cannot_be_spooled_to_a_stalled_disk_ends_at_its_timeout`, which fails without that).

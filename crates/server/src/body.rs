@@ -25,7 +25,7 @@ use crate::connections::{Connection, Resource};
 use crate::limits::SpoolShare;
 use crate::parameters::header_text;
 use crate::room::Room;
-use crate::running::Kind;
+use crate::running::{DEADLINE_GRACE, Kind};
 use crate::spool::{SMALL_BYTES, Spool};
 use crate::{Problem, Role, Server};
 
@@ -74,7 +74,9 @@ pub async fn read(
     mut body: Body,
     deadline: Instant,
 ) -> Result<(Vec<u8>, Room), Problem> {
-    let outcome = read_all(server, head, &mut body, deadline).await;
+    // A spool on a stalled disk keeps no deadline. The other waits do, and their refusals say more.
+    let outcome = timeout_at(deadline + DEADLINE_GRACE, read_all(server, head, &mut body, deadline)).await;
+    let outcome = outcome.unwrap_or_else(|_| Err(out_of_time().into()));
     if outcome.as_ref().is_err_and(|problem| problem.status != StatusCode::REQUEST_TIMEOUT) {
         discard_meanwhile(server, &head.headers, body);
     }

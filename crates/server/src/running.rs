@@ -16,7 +16,7 @@ use crate::{Problem, Server};
 const TEXT_BYTES_KEPT: usize = 2048;
 const JOBS_LISTED_MAX: usize = 20;
 /// The node keeps the deadline too, and can say what it was waiting for. It gets this long to do so.
-const DEADLINE_GRACE: Duration = Duration::from_millis(200);
+pub const DEADLINE_GRACE: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -1,6 +1,9 @@
 //! A node whose reads of the disk block, while its process goes on answering.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
 
 use hexad_tests::{Cluster, NodeId, preloadable, wait_until};
 
@@ -177,5 +180,21 @@ fn an_answer_that_cannot_be_read_back_from_a_stalled_disk_breaks_off() {
             reply.status,
             reply.text()
         );
+    });
+}
+
+/// Two such bodies do not fit in the spools' memory, and the first is never finished.
+#[test]
+fn a_body_that_cannot_be_spooled_to_a_stalled_disk_ends_at_its_timeout() {
+    while_calls_block(1, "write", "/node-1/spool", |cluster| {
+        let text = format!("INSERT DATA {{}} {}", " ".repeat(2_500_000));
+        let mut unfinished = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+        let head = "POST /sparql?timeout=600 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2600000\r\n\r\n";
+        unfinished.set_write_timeout(Some(Duration::from_secs(5))).unwrap();
+        let _ = unfinished.write_all(format!("{head}{text}").as_bytes());
+        for _ in 0..3 {
+            let reply = cluster.update_request(1, &text).parameter("timeout", "2").send();
+            assert!([204, 429, 503, 504].contains(&reply.status), "{} {}", reply.status, reply.text());
+        }
     });
 }
