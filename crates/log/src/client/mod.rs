@@ -83,6 +83,8 @@ pub(crate) struct Shared {
     pub known_commit: watch::Sender<Commit>,
     /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit.
     pub is_folder_new: AtomicBool,
+    /// Whether a quorum has confirmed a commit to this process. It is then no old copy that has yet to hear of the rest.
+    pub has_met_quorum: AtomicBool,
     pub reporter: Reporter,
     /// The latest leader that this node has heard of, and its term.
     leader: watch::Sender<Option<(NodeId, u64)>>,
@@ -102,6 +104,7 @@ impl Log {
             tick_room: TickRoom::new(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
             is_folder_new: AtomicBool::new(config.is_folder_new),
+            has_met_quorum: AtomicBool::new(false),
             reporter: Reporter::default(),
             env,
             config,

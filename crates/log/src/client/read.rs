@@ -126,6 +126,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
                         if let Ok(point) = &point {
                             shared.expect(point.commit);
                             shared.is_folder_new.store(false, Ordering::Relaxed);
+                            shared.has_met_quorum.store(true, Ordering::Relaxed);
                             shared.end_outage();
                         }
                         callers.into_iter().for_each(|caller| drop(caller.send(point.clone())));

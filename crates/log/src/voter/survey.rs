@@ -17,11 +17,12 @@
 //! disks may only be unmounted.
 //!
 //! Voters that have all just started may all be old copies, whose votes have since gone to other members. Any member
-//! that could have got one may be the only node to know that, so each of them must answer too, unless half of the
-//! voters are admitted.
+//! that could have got one may be the only node to know that, so each of them must answer too. Half of the voters do
+//! not vouch for a process that has just started, since they may be processes that have been replaced.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -174,7 +175,9 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
 
     let is_vouched_for = has_admitted_majority(&second, voters.len());
     let silent = Vec::from_iter(placement.possible_voters().filter(|node| !members.contains_key(node)));
-    if !is_vouched_for && !has_leader && !silent.is_empty() && !are_votes_unmoved(&second, &voters) {
+    // As when a lone voter has given this node the second vote. No majority is admitted until this one is.
+    let is_witnessed = shared.has_met_quorum.load(Ordering::Relaxed) && are_votes_unmoved(&second, &voters);
+    if !is_vouched_for && !has_leader && !silent.is_empty() && !is_witnessed {
         let (named, others) = silent.split_at(silent.len().min(MEMBERS_NAMED_MAX));
         let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
         return (started.elapsed() > MEMBER_GRACE).then(|| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hexad_model::NodeId;
-use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
 use hexad_node::{Bootstrap, PlacementOrder};
 use hexad_runtime::sim::{DiskImage, World};
 use tokio::time::{Instant, sleep, timeout};
@@ -104,4 +104,39 @@ fn a_node_registers_again_if_the_process_that_it_replaced_is_registered_late() {
             assert!(write(&cluster, id, "first").await);
         });
     }
+}
+
+/// The replaced process is half of the voters, and has been running all along. Only node 3 knows better.
+#[test]
+fn a_replaced_process_and_an_old_copy_wait_for_the_other_members() {
+    for_each_seed(async |world| {
+        let config = TestConfig { zones: 2, shards: Some(1), ..TestConfig::new(3) };
+        let cluster = TestCluster::start_with(world, config).await;
+        assert!(write(&cluster, 1, "first").await);
+        world.set_address(1, &cluster.config.member(1).peer_address);
+        world.pause(1);
+        // So that no connection tells the old process of its successor.
+        (2..=3).for_each(|id| world.crash(id));
+        let images = [1, 2].map(|id| world.disk(id).image());
+        let old = world.replace_machine(1);
+        world.disk(1).restore(&images[0]);
+        for id in 2..=3 {
+            cluster.launch(id).await.unwrap();
+        }
+        start_elsewhere(&cluster, 1, true).await;
+        assert!(write(&cluster, 2, "second").await);
+
+        (1..=3).for_each(|id| world.crash(id));
+        world.disk(2).restore(&images[1]);
+        old.set_paused(false);
+        cluster.launch(2).await.unwrap();
+        sleep(LONG).await;
+        let refusal = try_count_rows(&cluster.node(2), "?s <p> ?o").await.unwrap_err().to_string();
+        assert!(refusal.contains("waits for node 3"), "{refusal}");
+
+        old.kill();
+        cluster.launch(3).await.unwrap();
+        start_elsewhere(&cluster, 1, true).await;
+        assert_eq!(count_rows(&cluster.node(2), "?s <p> ?o").await, 2);
+    });
 }
