@@ -140,11 +140,8 @@ impl Bootstrap {
             identity.given_up = self.other_seeds();
         }
         config.access.check_against(identity.access_policy(saved.as_deref()))?;
-        let (census, roster) = self.check_against_peers(&identity).await?;
+        let (census, roster) = self.check_against_peers(&mut identity).await?;
         identity.known_commit = identity.known_commit.max(census.newest_commit(identity.epoch));
-        if roster.node != identity.node {
-            identity.known_commit = identity.known_commit.max(roster.version);
-        }
         self.check_is_not_running(identity.epoch, &census).await?;
 
         self.note_if_log_is_gone(&mut identity).await?;

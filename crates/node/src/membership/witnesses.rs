@@ -5,14 +5,14 @@
 //! added. So a voter waits for each *witness*: a machine that its file lists, and that the layout knows nothing of.
 //!
 //! Any answer counts, also from a node that is empty or is waiting itself, so no two nodes wait for each other. The
-//! answer brings the version of that node's layout, and the commit log does not go on from less. Only a node of
-//! another cluster vouches for nothing.
+//! answer brings the last commit that the node's folder shows, and the commit log does not go on from less. Only a node
+//! of another cluster vouches for nothing.
 
 use std::collections::BTreeSet;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_model::{Commit, Epoch, Layout, NodeId, Result};
+use hexad_model::{Commit, Epoch, History, Layout, NodeId, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -40,6 +40,8 @@ pub(super) struct Roster {
     pub node: NodeId,
     epoch: Epoch,
     pub version: Commit,
+    /// The last commit that it holds or has heard of. Its log and its replicas show that even if its layout is lost.
+    commit: Commit,
     voters: Vec<NodeId>,
     /// The members, and those that have been retired.
     known: BTreeSet<NodeId>,
@@ -55,6 +57,7 @@ impl Bootstrap {
             node: identity.node,
             epoch: identity.epoch,
             version: *version,
+            commit: self.env().net.forks().with_history(History::through).max(*version),
             voters: placement.voters().map(|voter| voter.id).collect(),
             known: placement.members().iter().map(|it| it.id).chain(retired.iter().copied()).collect(),
             is_in_touch: self.0.log.get().is_some_and(|log| log.status().is_in_touch),
@@ -62,8 +65,8 @@ impl Bootstrap {
     }
 
     /// Asks the listed nodes whether this folder belongs among them, before anything in it is opened. Gives their
-    /// answers, and the newest layout that any has.
-    pub(super) async fn check_against_peers(&self, identity: &Identity) -> Result<(Census, Roster)> {
+    /// answers, and the newest layout that any has. What they know to be committed is noted in `identity`.
+    pub(super) async fn check_against_peers(&self, identity: &mut Identity) -> Result<(Census, Roster)> {
         let mut newest = self.roster().expect("the folder has an identity");
         // The zones that a recovery gave up may still run. A sample could miss them, and this node would then serve.
         let mut given_up = identity.given_up.clone();
@@ -102,7 +105,12 @@ impl Bootstrap {
     }
 
     /// Asks the witnesses once, and the nodes that might make them unnecessary: the voters, and a few others.
-    async fn ask_witnesses(&self, identity: &Identity, newest: &mut Roster, heard: &mut BTreeSet<NodeId>) {
+    async fn ask_witnesses(
+        &self,
+        identity: &mut Identity,
+        newest: &mut Roster,
+        heard: &mut BTreeSet<NodeId>,
+    ) {
         let mut others = self.other_seeds();
         self.env().random.shuffle(&mut others);
         let mut asked = BTreeSet::from_iter(self.witnesses(identity, newest, heard));
@@ -119,9 +127,9 @@ impl Bootstrap {
                 continue;
             }
             heard.insert(node);
-            let is_better =
-                |it: &Roster| it.epoch == identity.epoch && (it.is_in_touch || it.version > newest.version);
-            if let Some(roster) = roster.filter(is_better) {
+            let Some(roster) = roster.filter(|it| it.epoch == identity.epoch) else { continue };
+            identity.known_commit = identity.known_commit.max(roster.commit);
+            if roster.is_in_touch || roster.version > newest.version {
                 *newest = roster;
             }
         }

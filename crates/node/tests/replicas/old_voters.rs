@@ -62,6 +62,30 @@ fn old_disks_of_the_founders_wait_for_the_machines_that_joined_since() {
     });
 }
 
+/// Those machines answer, but with the founding's layout. Only their logs or their replicas show the second write.
+#[test]
+fn old_disks_of_the_founders_wait_although_those_that_joined_since_have_lost_their_layouts() {
+    for last in [4, 6] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 3).await;
+            write(&cluster, 1, "early").await.unwrap();
+            let images = [1, 2, 3].map(|id| (id, world.disk(id).image()));
+            launch(&cluster, 4..=last).await;
+            sleep(LONG).await;
+            write(&cluster, 1, "late").await.unwrap();
+            sleep(LONG).await;
+            (1..=last).for_each(|id| world.crash(id));
+            images.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+            for id in 4..=last {
+                assert!(world.disk(id).edit("log/layout", |bytes| bytes.fill(0)));
+            }
+
+            launch(&cluster, 1..=last).await;
+            assert_nothing_is_served(&cluster).await;
+        });
+    }
+}
+
 #[test]
 fn old_disks_of_former_voters_wait_for_the_members_that_their_votes_went_to() {
     // With one shard, those members hold nothing when the disks are copied.
