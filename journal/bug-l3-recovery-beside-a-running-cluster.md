@@ -10,7 +10,7 @@ Status: fixed
 When two epochs meet, each node asks all that it knows how far they have come (`membership/epochs.rs`). The log now tracks its last *write*, since elections make commits too, and every folder of a recovered epoch notes where that left the old one.
 If an old voter's log holds a write that the recovery lacks, and a majority of the recovered voters has none of its own, the recovered nodes stop and leave `contested.json`. Old nodes that are serving then go on. Those that are not stop too: at first they went on, and seed 128 of the simulated operator showed them forming a quorum and taking writes that the operator, who kept the recovery, then dropped. Otherwise all old nodes stop, as before. Both sides name the commits.
 
-The evidence is the voters' logs. An old node without a vote that turns up alone just stops, keeps its files, and says that it may hold such writes. So does a folder from before two recoveries.
+The evidence is the voters' logs. An old node without a vote that turns up alone just stops, keeps its files, and says that it may hold such writes.
 Beyond any fix: while a cut lasts, the recovered zone answers reads without the others' writes.
 
 **Cost.** A recovered zone's reads, from when later writes turn up until the operator chooses. An old node now stops one round trip after it has met a recovered one, and not at once; up to 3 s if neither side has written and some node is silent.
@@ -23,3 +23,8 @@ A recovered node's start waits up to 3 s for silent machines that were given up.
 
 **Attempts to break it.** A zone was recovered while the other two were paused, so that the command found them silent. Once they had later writes and a load; once only a load, behind a cut, against `--single-copy`. Both times the recovered
 node stopped when they met, and the other two went on with everything.
+
+One attempt succeeded. A zone was recovered behind a cut, started, and recovered again with `--single-copy`, as its 503 advises. When the cut healed, the sound nodes stopped, and it answered without their writes, although it had taken none.
+A folder noted only where the last recovery left the epoch before it. It now notes the earlier recoveries too (replicas: `a_zone_that_was_recovered_twice_gives_way_too_unless_it_took_a_write_in_between`, which fails without that).
+That is one more field in the identity. The list begins anew with a recovery that could keep no log as it was, since nothing then shows that no write came in between.
+A recovery with a file that lists only the survivor asks nobody. With real processes, the running nodes stopped that node before it had answered a query.

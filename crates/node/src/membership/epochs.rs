@@ -38,6 +38,31 @@ pub struct Recovery {
     pub term: u64,
     /// The nodes whose folders it was made from.
     pub survivors: Vec<NodeId>,
+    /// The recoveries that came before, latest first, as far as the log still shows every write since them. Their own
+    /// lists are empty.
+    pub earlier: Vec<Recovery>,
+}
+
+impl Recovery {
+    /// This one and the [earlier](Self::earlier) ones, for the next recovery to note.
+    pub(crate) fn with_earlier(mut self) -> Vec<Self> {
+        let earlier = std::mem::take(&mut self.earlier);
+        std::iter::once(self).chain(earlier).collect()
+    }
+
+    /// The Raft term and the number of the last commit of `epoch` that has outlasted every recovery since.
+    fn last_kept_of(&self, epoch: Epoch) -> Option<(u64, Commit)> {
+        let mut kept = (self.term, self.commit);
+        for recovery in std::iter::once(self).chain(&self.earlier) {
+            if recovery.commit <= kept.1 {
+                kept = (recovery.term, recovery.commit);
+            }
+            if recovery.from == epoch {
+                return Some(kept);
+            }
+        }
+        None
+    }
 }
 
 /// The first and the last commit of some that only the folders from before a recovery hold.
@@ -77,8 +102,8 @@ fn contested_error(own: Epoch, (first, last): Commits) -> Error {
     Error::Invalid(format!(
         "this folder was recovered into epoch {number}, but nodes from before the recovery have turned up with writes \
          that it lacks, among commits {first} to {last}. To keep those, stop every node and run `hexad recover --undo \
-         {number}` on every machine. To drop them, stop those nodes, move their folders aside, and delete \
-         {CONTESTED_FILE} from every recovered folder",
+         {number}` on every machine, and likewise for each earlier recovery that they missed. To drop them, stop those \
+         nodes, move their folders aside, and delete {CONTESTED_FILE} from every recovered folder",
         number = own.number
     ))
 }
@@ -137,15 +162,16 @@ impl Meeting {
 
     /// The commits of the old epoch that the recovery left behind, if a write is among them.
     fn lacks(&self) -> Option<Commits> {
-        let recovery = self.recovery().filter(|recovery| recovery.from == self.old)?;
-        let later = self.writes_in(self.old).filter(|write| write.is_after(recovery.term, recovery.commit));
-        later.map(|write| write.commit).max().map(|last| (last.min(recovery.commit + 1), last))
+        let (term, kept) = self.recovery()?.last_kept_of(self.old)?;
+        let later = self.writes_in(self.old).filter(|write| write.is_after(term, kept));
+        later.map(|write| write.commit).max().map(|last| (last.min(kept + 1), last))
     }
 
-    /// Whether going back to the old epoch would drop a write, or take more than undoing one recovery.
+    /// Whether going back to the old epoch would drop a write, or nothing shows that it would not.
     fn is_new_final(&self) -> bool {
         self.recovery().is_some_and(|recovery| {
-            recovery.from != self.old || self.writes_in(self.new).any(|write| write.commit > recovery.commit)
+            let has_written = |(_, kept)| self.writes_in(self.new).any(|write| write.commit > kept);
+            recovery.last_kept_of(self.old).is_none_or(has_written)
         })
     }
 

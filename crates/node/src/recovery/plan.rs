@@ -167,9 +167,16 @@ impl Plan {
             report.staged.iter().map(|file| file.0).filter(|&load| load <= commit).collect()
         };
         let kept_loads = reports.iter().map(|(&node, report)| (node, loads_of(report))).collect();
-        let from = reports.values().next().expect("there is a report").identity.epoch;
-        let recovery =
-            Recovery { from, commit, term: cut.term, survivors: reports.keys().copied().collect() };
+        let former = &reports.values().next().expect("there is a report").identity;
+        // A log that begins again forgets its last write, and so whether there was one since an earlier recovery.
+        let previous = former.recovery.clone().filter(|_| restart.keeps_entries);
+        let recovery = Recovery {
+            from: former.epoch,
+            commit,
+            term: cut.term,
+            survivors: reports.keys().copied().collect(),
+            earlier: previous.map(Recovery::with_earlier).unwrap_or_default(),
+        };
         Ok(Self {
             commit,
             newest_seen,

@@ -332,6 +332,38 @@ fn a_recovered_zone_that_has_taken_no_write_gives_way_to_later_ones_and_can_be_u
     }
 }
 
+/// As when the first recovery refuses writes, and the operator repeats it with `--single-copy`.
+#[test]
+fn a_zone_that_was_recovered_twice_gives_way_too_unless_it_took_a_write_in_between() {
+    for has_written in [false, true] {
+        for_each_seed(async |world| {
+            let cluster = recovered_behind_a_cut(world, has_written).await;
+            if has_written {
+                write(&cluster, 1, "new").await.unwrap();
+            }
+            recover(world, 1, true);
+            cluster.restart(1).await.unwrap();
+            sleep(LONG).await;
+            world.heal();
+            sleep(LONG).await;
+            assert_eq!([1, 2, 3].map(|id| world.is_running(id)), [has_written, !has_written, !has_written]);
+            if has_written {
+                return;
+            }
+
+            let refusal = cluster.restart(1).await.err().expect("it remembers").to_string();
+            assert!(refusal.contains("--undo 3") && refusal.contains("each earlier recovery"), "{refusal}");
+            let disk = world.start(1).disk;
+            for number in [3, 2] {
+                assert_eq!(write_since(&disk, number), Ok(None));
+                Undo::plan(&disk, number).unwrap().apply(&disk).unwrap();
+            }
+            cluster.restart(1).await.unwrap();
+            assert_all_have(&cluster, 2).await;
+        });
+    }
+}
+
 #[test]
 fn a_recovered_zone_that_has_taken_a_write_goes_on_and_the_old_nodes_name_what_it_lacks() {
     for_each_seed(async |world| {
