@@ -21,7 +21,7 @@ use super::discovery::{Census, FULL_TIMEOUT, SAMPLE_SIZE};
 use super::{Bootstrap, Identity};
 
 /// In a large cluster, every node asking all of them would be too many connections.
-const GIVEN_UP_ASKED_MAX: usize = 64;
+const DEPARTED_ASKED_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct AskRoster;
@@ -68,19 +68,21 @@ impl Bootstrap {
     /// answers, and the newest layout that any has. What they know to be committed is noted in `identity`.
     pub(super) async fn check_against_peers(&self, identity: &mut Identity) -> Result<(Census, Roster)> {
         let mut newest = self.roster().expect("the folder has an identity");
-        // The zones that a recovery gave up may still run. A sample could miss them, and this node would then serve.
-        let mut given_up = identity.given_up.clone();
-        given_up.retain(|&node| self.layout().is_some_and(|it| it.placement.member(node).is_none()));
-        given_up.truncate(GIVEN_UP_ASKED_MAX);
-        self.check_epochs(identity.epoch, &Census::of(self, &given_up).await).await?;
+        // They may still run, or have joined again. A sample could miss them, and this node would then serve.
+        let departed = Census::of(self, &self.departed(identity)).await;
+        self.check_epochs(identity.epoch, &departed).await?;
 
         let mut heard = BTreeSet::from([identity.node]);
         loop {
-            let census = Census::of_sample(self).await;
+            let mut census = Census::of_sample(self).await;
             self.check_belongs(identity, &census).await?;
             self.ask_witnesses(identity, &mut newest, &mut heard).await;
             let awaited = self.witnesses(identity, &newest, &heard);
             if awaited.is_empty() {
+                departed
+                    .answers
+                    .into_iter()
+                    .for_each(|(node, it)| _ = census.answers.entry(node).or_insert(it));
                 return Ok((census, newest));
             }
             // A witness of another history is refused, and so is never heard.
@@ -91,6 +93,17 @@ impl Bootstrap {
             )));
             sleep(self.discovery_pause()).await;
         }
+    }
+
+    /// The machines that a recovery gave up, and those that are still listed although they were retired. They are asked
+    /// once, and not waited for.
+    fn departed(&self, identity: &Identity) -> Vec<NodeId> {
+        let layout = self.layout().expect("the folder has an identity");
+        let listed = self.0.config.seeds.iter().map(|seed| seed.id);
+        let retired = listed.filter(|id| layout.retired.contains(id) && !identity.given_up.contains(id));
+        let departed = identity.given_up.iter().copied().chain(retired);
+        let others = departed.filter(|&id| id != identity.node && layout.placement.member(id).is_none());
+        others.take(DEPARTED_ASKED_MAX).collect()
     }
 
     /// Those that have not been `heard`. A node without a vote has none, since it serves nothing without the voters.

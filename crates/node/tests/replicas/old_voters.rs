@@ -212,6 +212,56 @@ fn old_disks_do_not_start_on_the_word_of_members_that_have_been_down_since() {
     });
 }
 
+/// The images do not wait for node `last`, which had been retired or lost when they were made. But it has joined again,
+/// has the second write, and is there to be asked.
+#[test]
+fn old_disks_ask_the_listed_machines_that_they_do_not_wait_for() {
+    for (last, is_recovered) in [(3, true), (3, false), (4, false)] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, last).await;
+            let others = Vec::from_iter(1..last);
+            write(&cluster, 1, "early").await.unwrap();
+            if is_recovered {
+                (1..=last).for_each(|id| world.crash(id));
+                crate::lagging_zone::recover(&cluster, &others);
+                launch(&cluster, others.clone()).await;
+            } else {
+                retire(&cluster, &[last]).await;
+            }
+            sleep(LONG).await;
+            let images = Vec::from_iter(others.iter().map(|&id| (id, world.disk(id).image())));
+            world.crash(last);
+            world.disk(last).wipe();
+            launch(&cluster, [last]).await;
+            sleep(LONG).await;
+            write(&cluster, 1, "late").await.unwrap();
+            sleep(LONG).await;
+            (1..=last).for_each(|id| world.crash(id));
+            images.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+
+            launch(&cluster, [last]).await;
+            // It answers later than the others, but within the time that it is given.
+            world.pause(last);
+            let wake = async {
+                sleep(Duration::from_secs(2)).await;
+                world.resume(last);
+            };
+            let ask = async {
+                futures::future::try_join_all(others.iter().map(|&id| cluster.launch(id))).await.unwrap();
+                try_count_rows(&cluster.node(1), "?s <p> ?o").await
+            };
+            let (rows, ()) = futures::join!(ask, wake);
+            assert!(matches!(rows, Ok(2) | Err(Error::Unavailable(_))), "{last} {is_recovered} {rows:?}");
+            sleep(LONG).await;
+            assert_eq!(cluster.running().len(), last as usize, "the images have made a history of their own");
+            // Node 4 has no vote, and so no log to go on from.
+            if last == 3 {
+                assert_all_have(&cluster, 2).await;
+            }
+        });
+    }
+}
+
 #[test]
 fn a_cold_start_waits_for_a_member_without_a_vote_unless_it_was_given_up_or_has_a_stand_in() {
     for is_given_up in [false, true] {
