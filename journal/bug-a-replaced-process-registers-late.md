@@ -15,4 +15,5 @@ A process that has been replaced stops at that confirmation, so the two do not t
 
 **Test.** replicas: `a_node_registers_again_if_the_process_that_it_replaced_is_registered_late`, for a voter and for another node. It fails without the fix. The seed fails on the commit before the fix, and passes with it.
 
-**Attempts to break it.** By reading only. A node that is listed at the wrong address still reaches the voters, since peers keep the address of their last connection. No way was found for two processes to take turns.
+**Attempts to break it.** A node that is listed at the wrong address still reaches the voters, since peers keep the address of their last connection. No way was found for two processes to take turns.
+With real processes, the old one was frozen 20, 100 and 300 ms into its start, and woken once its successor was ready. It stopped each time, and the layout kept the new address.

@@ -22,3 +22,5 @@ A second attempt found two faults in that. If only the *contents* of `log/` or `
 (replicas: `voters_wait_while_half_have_nothing_left_in_the_folders_of_their_logs`). The exception is an empty `log/` of a founder that had no vote at first, which is exactly what an old copy of it has.
 And the loss was noted by forgetting that the node had joined. So a retired founder with a damaged layout, which then goes by the founding and misses its log, joined the cluster again. The identity now has a field
 of its own for this (replicas: `a_retired_founder_whose_layout_is_damaged_stays_out`). Both tests fail without the change.
+
+With real processes, after growing from three voters to six, one lost `log/voter/`, one the contents of `log/` and one its whole folder. They waited, also after a restart, and went on once one of the disks was back.

@@ -48,6 +48,8 @@ recover: `logs_that_are_damaged_in_different_places_are_joined_unless_the_recove
 Then up to six kinds of file were damaged at random on most nodes, after splits, loads, clears and keyed writes, and each recovery was cut short and repeated (replicas: `wreckage.rs`, some 2,500 seeds; and 39 times with
 real processes). That found faults in [a second recovery](bug-second-recovery-and-the-layout.md), and where [notes are lost too](bug-lost-notes-hide-lost-entries.md).
 
+With real processes and two to six nodes, two holes in every log were also combined with an empty disk, an old one, a load, a lost `base` and note, and starts that were cut short. Each time the cluster came back by itself, with every write.
+
 **What no fix can do.** Later entries still need `--roll-back`, which drops them, in two cases. The command says so, and no file is deleted.
 
 - An entry is intact in no log, and some shard has no store that has synced it. Nothing then says what it did to that shard. The later writes may have been computed from it, and may use the ids that it gave to terms.

@@ -39,3 +39,7 @@ so these nodes start too. They stop when they meet the others, and keep their fi
 with empty nodes for one member and for a whole zone, and after recoveries from all folders but one and from one zone. Each served within 5 s. Without a living member or zone they waited, and for a single member, both the 503 and `hexad cluster status` named it and the three ways on.
 
 One new hang was found, which is [fixed](bug-second-voter-waits-for-a-silent-member.md).
+
+Three later attempts did get old answers, and are fixed: with [newer nodes that had lost their layouts](bug-newer-node-without-its-layout.md), with [a retired node that had joined again](bug-old-disks-beside-a-returned-node.md),
+and with [a replaced half of the voters](bug-replaced-half-and-old-copies.md). Some 700 simulated clusters of one to eleven nodes in one to five zones grew, shrank and split at random, and then started on old, empty and partly emptied folders,
+while the one node that was sure to have every write came and went. None answered without a write.

@@ -19,3 +19,4 @@ The unit test `a_drained_node_stays_until_the_only_replica_has_synced_what_it_ha
 
 **Attempts to break it.** A node was retired over HTTP under large writes, with a zone down and flushes a minute apart. It waited for that zone, and after the 204 its neighbour alone was recovered without `--roll-back`. A cluster was also cut down
 from three nodes to one, each folder deleted as the command returned, and the last node killed. It lost nothing.
+Two nodes of two zones were retired at once under writes, with flushes an hour apart, and every node was killed as the command returned. Each of the three zones recovered everything alone.

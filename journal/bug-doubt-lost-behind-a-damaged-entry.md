@@ -18,3 +18,5 @@ says so in the note as well as in the ballot file.
 
 **Tests.** replicas: `damage_to_the_note_and_to_an_old_entry_costs_no_acknowledged_write_even_after_a_restart` and `further_damage_after_entries_were_set_aside_costs_no_acknowledged_write`.
 All 512 combinations of damage to an entry, the note, the Raft snapshot, the ballot and the commit hint, with and without a start and one further damage, were also tried once.
+
+**Attempts to break it.** With real processes, an old entry was damaged and the note zeroed, cut in half or deleted, and the node was started twice. Each recovery warned of the doubt, and kept every acknowledged write.

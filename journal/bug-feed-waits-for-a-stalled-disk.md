@@ -13,4 +13,5 @@ while its node went on answering pings.
 
 **Test.** That test, unchanged. It fails without the fix.
 
-**Attempts to break it.** By reading only. If no source can ever deliver one batch in 20 s, the race begins again each time, and the replica stays behind and is not ready.
+**Attempts to break it.** If no source can ever deliver one batch in 20 s, the race begins again each time, and the replica stays behind and is not ready.
+With real processes, a new node took over a shard while one voter's disk was stalled and the others had trimmed their logs.

@@ -19,3 +19,4 @@ Old nodes that asked in between got no answer and stopped, so the recovered node
 
 **Attempts to break it.** One file still changed. If the log held a later layout than `log/layout`, a node that reached nobody saved that layout, and the test above failed once voters noted their commits.
 A layout that only the folder's own log vouches for is now saved after the voter's survey.
+With real processes, a folder of another history that held a later split and had lost its `log/layout` was started three times behind a cut. It answered nothing, stopped when the cut healed, and no file changed.

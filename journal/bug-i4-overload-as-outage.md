@@ -40,3 +40,4 @@ Two outages of the log did pass for overload while pings were late, because most
   starved to elect a leader. So before it gives that 429, a node now has each voter ping the others (`Peers::are_parted`). If none reaches a majority, and a majority says so, the 503 stands
   (late_log.rs: `voters_that_are_cut_off_only_from_each_other_are_an_outage_even_while_pings_are_late`, which fails without that). It costs a new message, `peers.reaches`, and for each such
   refusal one more round trip and a ping between each two voters. In that case on 36 real nodes, 61 queries got the 429 before, and none does now.
+With real processes and three voters cut off only from each other, reads through a voter and through another node got a 503, and so did a write.

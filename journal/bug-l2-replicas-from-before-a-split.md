@@ -18,3 +18,4 @@ If a load has gone into the shard since, or the log has been trimmed past the ol
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** With real processes: three disks from before *two* splits, the second of one half. All three shards came back with every write.
+So did a half whose files were zeroed on every replica while the parent was kept. After a later load, the 503 named the missing commits, and `--roll-back` kept all that came before it.
