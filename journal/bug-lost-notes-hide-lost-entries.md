@@ -14,7 +14,7 @@ With the notes and every manifest of a shard lost, a recovery also dropped the l
 
 **Attempts to break it.** The power was cut at random while nodes joined, a vote moved, or a voter caught up. In 19 of 500 runs a zone then needed `--roll-back`, because a note's last write was cut short.
 More rarely, a node had been given a vote and had yet to begin its log. Neither is a doubt now: a note may lack its last write if the log is sound and no more than one job ahead, and a node has never voted if it has its
-layout, but no `log/incarnations` and no voter's files (replicas: the tests in `notes`). A former voter that gets its vote back still raises the doubt, for the moment until it has begun its new log.
+layout, but no `log/incarnations` and no voter's files (replicas: the tests in `notes`). A former voter that gets its vote back [no longer raises it either](bug-needless-doubts-about-a-log.md).
 
 Both exceptions went too far, and let a recovery drop an acknowledged write without `--roll-back`:
 

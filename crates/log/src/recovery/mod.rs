@@ -60,6 +60,8 @@ pub struct LogReport {
     pub has_note: bool,
     /// Whether the log's other files show that the node has never run a voter, and so has no note to lose.
     pub has_never_voted: bool,
+    /// Whether the node has discarded its log on losing its vote, and has not begun another. It has no note to lose either.
+    pub has_discarded_log: bool,
 }
 
 /// The entries that a voter can replay.
@@ -146,11 +148,12 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     let is_noted = scan.is_ballot_intact() && storage::is_synced_note_intact(disk)?;
     // The record may have said that the last entries are committed, and here no other voter may be left to say so.
     let doubted = scan.doubted.max(if storage::is_last_record_cut(disk)? { entries.last } else { 0 });
+    let has_log_files = disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
     // A voter saves its incarnation before it counts towards any quorum.
-    let has_voter_files = disk.exists(incarnation::FILE)?
-        || disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
+    let has_voter_files = has_log_files || disk.exists(incarnation::FILE)?;
     Ok(LogReport {
         has_never_voted: saved_history.is_some() && !has_voter_files,
+        has_discarded_log: disk.exists(storage::DISCARDED_FOLDER)? && !has_log_files,
         has_note: is_noted || scan.fits_unfinished_note(disk)?,
         entries: scan.state.is_some().then_some(entries),
         term: intact.pieces.iter().map(|piece| piece.term).fold(scan.hard_state.term, u64::max),

@@ -8,6 +8,7 @@
 //! log/voter/<name>.<n>.damaged   a file that is set aside until the voter has caught up
 //! log/voter/<first>.segment      entries, each in a checksummed frame
 //! log/voter/<last>.keys          a generation of idempotency keys
+//! log/former-voter/              an empty folder in place of all that, once the node has lost its vote
 //! ```
 //!
 //! The Raft snapshot stays where the log is trimmed to, not at the newest commit. A voter that starts from nothing
@@ -39,7 +40,7 @@ pub(crate) use self::files::{
     FOLDER, HardState, RaftSnapshot, read_checked, read_commit_index, write_checked,
 };
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
-pub(crate) use self::open::{OnDamage, Opened, open, open_through};
+pub(crate) use self::open::{DISCARDED_FOLDER, OnDamage, Opened, discard, open, open_through};
 pub(crate) use self::salvage::{Stretch, all_stretches, continuation, list_stretches};
 pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
@@ -370,3 +371,6 @@ impl raft::Storage for RaftStorage {
 pub(crate) fn conf_state(voters: &[NodeId]) -> ConfState {
     ConfState { voters: voters.iter().copied().map(raft_id).collect(), ..ConfState::default() }
 }
+
+#[cfg(test)]
+mod tests;

@@ -19,6 +19,8 @@ use super::writer::RESERVE_BYTES;
 use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
 use crate::state::State;
 
+/// What a [discarded](discard) log leaves behind.
+pub(crate) const DISCARDED_FOLDER: &str = "log/former-voter";
 const SET_ASIDE_SUFFIX: &str = ".damaged";
 
 pub(crate) struct Opened {
@@ -47,7 +49,29 @@ pub(crate) enum OnDamage {
 pub(crate) fn open(disk: &Disk, on_damage: OnDamage) -> Result<Opened> {
     let scan = scan_and_set_aside(disk, on_damage)?;
     let has_shared_files = !scan.damaged_files.is_empty();
-    finish(disk, scan, has_shared_files)
+    let opened = finish(disk, scan, has_shared_files)?;
+    // Only now is there a note, and the voter has yet to acknowledge anything.
+    if disk.exists(DISCARDED_FOLDER)? {
+        disk.remove_dir(DISCARDED_FOLDER)?;
+        disk.sync_dir(crate::recovery::FOLDER)?;
+    }
+    Ok(opened)
+}
+
+/// Removes the log of a node that has lost its vote. This blocks.
+///
+/// The folder is renamed first, so that no crash leaves a part of a log. It stays, empty, until the node begins another log,
+/// and so tells a recovery that none is missing.
+pub(crate) fn discard(disk: &Disk) -> Result<()> {
+    if disk.exists(FOLDER)? {
+        disk.remove_dir(DISCARDED_FOLDER)?;
+        disk.rename(FOLDER, DISCARDED_FOLDER)?;
+    }
+    let names = disk.list(DISCARDED_FOLDER)?;
+    if !names.is_empty() {
+        disk.sync_dir(crate::recovery::FOLDER)?;
+    }
+    names.iter().try_for_each(|name| disk.remove(format!("{DISCARDED_FOLDER}/{name}")))
 }
 
 fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {

@@ -254,8 +254,10 @@ impl Scan {
         self.last_frame = self.last_frame.max(entry.index);
         self.written = Position { term: entry.term, index: entry.index };
         // A job is noted before the next begins, and its frames have one commit index. So a note that lacks two jobs
-        // has been cut short.
+        // has been cut short. But a frame with a lower commit index than the note's is older than that, and is beyond it only
+        // because the writer was about to remove it.
         if entry.index > self.synced.index.max(committed)
+            && committed >= self.noted_commit
             && *self.unnoted_job.get_or_insert(committed) != committed
         {
             self.is_note_lost = true;

@@ -34,7 +34,7 @@ pub(super) struct Synced {
     pub last: Position,
     /// The latest term and vote for which no ballot file could be written.
     pub ballot: (u64, u64),
-    /// The log holds the entries up to this one, and they are committed.
+    /// The entries up to this one are committed. The log holds them, unless a Raft snapshot is about to take their place.
     pub committed: Commit,
     /// The entries up to this one may have been noted as committed too, in a record that was lost to damage.
     pub doubted: Commit,
@@ -135,10 +135,10 @@ impl SyncedNote {
     }
 
     /// Notes that the log ends at `last`. That must come before entries are removed, or they would count as lost.
+    ///
+    /// The commit index stays. Committed entries go only for a later Raft snapshot, and until that is written, they *are* lost.
     pub fn lower(&mut self, last: Position) -> Result<()> {
-        let Synced { ballot, committed, doubted, .. } = self.current;
-        let (committed, doubted) = (committed.min(last.index), doubted.min(last.index));
-        self.write(Synced { last, ballot, committed, doubted })
+        self.write(Synced { last, doubted: self.current.doubted.min(last.index), ..self.current })
     }
 
     /// Notes a term and a vote, in place of a ballot file.

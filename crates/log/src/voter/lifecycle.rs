@@ -27,7 +27,7 @@ use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, mending, scrub
 use crate::client::Shared;
 use crate::client::standing::Report;
 use crate::state::{FOUNDING_COMMIT, FOUNDING_TERM, State, voters};
-use crate::storage::{self, FOLDER, OnDamage, Opened, Position, RaftSnapshot};
+use crate::storage::{self, DISCARDED_FOLDER, FOLDER, OnDamage, Opened, Position, RaftSnapshot};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 /// Longer than an election takes to begin.
@@ -115,7 +115,9 @@ async fn discard_log(shared: &Shared) {
         let is_member = shared.layouts.current().placement.member(shared.env.node).is_some();
         !shared.config.has_replicas || !is_member || shared.reporter.has_base(dismissed_by)
     };
-    while shared.env.disk.exists(FOLDER) != Ok(false) && !has_vote() {
+    let disk = &shared.env.disk;
+    let has_files = || disk.exists(FOLDER) != Ok(false) || disk.list(DISCARDED_FOLDER) != Ok(Vec::new());
+    while has_files() && !has_vote() {
         if let Some(Ok(point)) = while_without_vote(shared, shared.read_commit()).await
             && point.newest > point.layout_version
             && shared.layouts.at_least(point.layout_version).await.is_ok()
@@ -125,7 +127,7 @@ async fn discard_log(shared: &Shared) {
             && is_unneeded(*dismissed_by.get_or_insert(point.layout_version))
         {
             let disk = shared.env.disk.clone();
-            let _ = shared.env.tasks.blocking(move || disk.remove_dir(FOLDER)).await;
+            let _ = shared.env.tasks.blocking(move || storage::discard(&disk)).await;
         }
         while_without_vote(shared, sleep(RESTART_PAUSE)).await;
     }
@@ -286,6 +288,8 @@ fn take_signal(shared: &Shared, from: NodeId, signal: RaftSignal) -> Result<()> 
 async fn answer_survey(shared: Arc<Shared>, from: NodeId, survey: Survey) -> Result<SurveyReply> {
     shared.layouts.hear_of(survey.layout_version, from);
     shared.incarnations.merge(&survey.incarnations)?;
+    // A recovery takes the file of incarnations for a sign that this node has had a log, so that must come first.
+    shared.voter()?;
     // Its own is saved once its survey is conclusive, so that a folder of another history stays as it is.
     if from != shared.env.node {
         shared.incarnations.save(from).await;

@@ -313,6 +313,7 @@ impl<'a> Survivors<'a> {
         let (noted, lost): (Vec<_>, Vec<_>) = voters
             .filter(|report| !report.stores.is_empty() || !report.damaged_stores.is_empty())
             .filter(|report| !report.log.has_never_voted || is_founding_voter(report.identity.node))
+            .filter(|report| !report.log.has_discarded_log)
             .partition(|report| report.log.has_note);
         let zone = &lost.first()?.identity.zone;
         let is_in_zone = |report: &&Report| report.identity.zone == *zone;

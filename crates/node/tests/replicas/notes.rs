@@ -150,3 +150,67 @@ fn no_power_cut_makes_a_recovery_take_a_note_for_lost() {
         }
     });
 }
+
+/// Node 3 loses its vote to node 6 while it is down, and discards its log when it is back.
+async fn cluster_with_a_former_voter(world: &World) -> TestCluster {
+    let mut config = TestConfig::with_three_voters(6);
+    config.settings.dead_after = Duration::from_secs(5);
+    let cluster = TestCluster::start_with(world, config).await;
+    write(&cluster, 0..1).await;
+    world.kill(3);
+    cluster.wait_until("node 6 has the vote", || !cluster.layout().placement.member(3).unwrap().voter).await;
+    cluster.restart(3).await.unwrap();
+    for round in 1..20 {
+        write(&cluster, round..round + 1).await;
+        let files = world.disk(3).files();
+        if files.iter().any(|file| file.ends_with(".run"))
+            && !files.iter().any(|file| file.starts_with("log/voter/"))
+        {
+            return cluster;
+        }
+    }
+    panic!("node 3 has kept its log, or has no store");
+}
+
+/// A folder is in the way of node 3's new note, which draws out the moment before it has begun its log.
+#[test]
+fn a_former_voter_that_gets_its_vote_back_has_no_note_to_lose() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_former_voter(world).await;
+        cluster.node(3).env().disk.create_dir("log/voter/synced.tmp").unwrap();
+        cluster
+            .node(1)
+            .order(&PlacementOrder::Drain(6), Instant::now() + Duration::from_secs(30))
+            .await
+            .unwrap();
+        cluster
+            .wait_until("node 3 has the vote", || cluster.layout().placement.member(3).unwrap().voter)
+            .await;
+        sleep(Duration::from_secs(10)).await;
+        (1..=6).for_each(|node| world.crash(node));
+        let plan = || Plan::new(&reports(&cluster, &[3, 6]).unwrap()).unwrap();
+        assert!(plan().keeps_everything(), "{:?}", plan().doubts);
+        world.start(3).disk.remove_dir("log/former-voter").unwrap();
+        assert!(!plan().keeps_everything(), "nothing else shows that its log was discarded");
+    });
+}
+
+#[test]
+fn a_former_voter_that_has_voted_again_and_lost_its_log_is_a_doubt() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_former_voter(world).await;
+        cluster
+            .node(1)
+            .order(&PlacementOrder::Drain(6), Instant::now() + Duration::from_secs(30))
+            .await
+            .unwrap();
+        cluster.wait_until("node 6 has left", || cluster.layout().placement.member(6).is_none()).await;
+        write(&cluster, 100..101).await;
+        (1..=6).for_each(|node| world.crash(node));
+        let keeps_everything =
+            || Plan::new(&reports(&cluster, &[3]).unwrap()).is_ok_and(|it| it.keeps_everything());
+        assert!(keeps_everything());
+        world.start(3).disk.remove_dir("log/voter").unwrap();
+        assert!(!keeps_everything());
+    });
+}
