@@ -1,36 +1,31 @@
-# A recovery cannot always prove that it has found all terms of lost dictionary runs
+# A recovery could not always prove that it had found all terms of lost dictionary runs
 
-Status: tried
+Status: fixed
 
-**How it shows.** A load reserves ids and is aborted. Later the only surviving replica loses two runs of its dictionary. Every term is in the log or in another damaged replica, yet `hexad recover` does not use that replica. It changes nothing, and `--roll-back` loses writes.
+**How it showed.** A load reserved ids and was aborted. Later the only surviving replica lost two runs of its dictionary. Every term was in the log or in another damaged replica, yet `hexad recover` did not use that replica. It changed nothing, and `--roll-back` lost writes.
 
-**Cause.** The manifest has a checksum for each run, but nothing records which term was in which. And an id that never had a term looks like one whose term is lost.
+**Cause.** The manifest had a checksum for each run, but nothing recorded which term was in which. And an id that never had a term looked like one whose term was lost.
 
-**What was tried.** The log's counters [now prove](bug-recovery-and-whole-files.md) a dictionary whole if every id below them has its term. That settles the usual case. It is not enough if:
+**What was tried first.** The log's counters proved a dictionary whole if every id below them had its term. That failed after an aborted load, beside an open one, without a log that reached the replica's last commit, and if a term had two ids.
+Then the log's terms were split between commits until each lost run had its checksum. That failed for terms that a load had brought or that the log had trimmed, for large runs, and for runs that a repair had written. Both are deleted.
 
-- ids were given out and never used, as by an aborted load, or by commits that a recovery dropped;
-- a load was open at the replica's last commit, or a later recovery kept terms of commits that it dropped;
-- no log at hand has its Raft snapshot and reaches that commit;
-- a lost term has two ids, since only the order of the runs told which counts.
+Searching all shards for ids without a term was not built. It needs every shard on one machine, and says nothing of which of a term's two ids counts.
 
-One lost run is still proven by its checksum in the first three cases, unless it needs terms from a replica that has newer ones too.
+**Fix.** Each dictionary run now has an *inventory*, of which the manifest holds a copy (`crates/store/src/file/inventory.rs`). It lists the run's ids as ranges, and has a digest of every id with its text, and of the order of ids that share a hash.
+A recovery gathers the terms of just those ids, from all replicas and logs at hand, and uses them only if they give the same inventory (`crates/store/src/repair/rebuild.rs`).
+So it does not matter how the run was made, how the other replicas have merged theirs, how far ahead they are, or what loads have done. The order of a term's ids is taken from a replica that lists them, or from the rule that a write's id is the first. The digest judges that too.
 
-**What was tried next.** A run holds the terms of commits that follow each other. So the newest lost run is written with the log's terms of ever more commits, until it has the manifest's checksum, and then the one before
-(`crates/store/src/repair/split.rs`). The oldest is what remains, from the logs and the other replicas, and must have its checksum too. Each file is then the one that was lost, so no counter is needed. That settles the case in which
-the log has every term. It costs a search of up to 2 GiB of terms for each such store, only when the other proofs have failed, and changes no format.
+The inventory is a page of its own in the run. In the root, it would have made the one part larger whose damage costs the whole run.
 
-**What is still refused.** Several lost runs for which the counters are no proof, if one that is not the oldest:
+**What is still refused.** A run some of whose terms are nowhere, as it must be. And a run with [too many gaps in its ids](bug-lost-dictionary-runs-with-many-gaps.md).
 
-- has terms that are in no log at hand, because that was trimmed, or because a bulk load brought them;
-- is too large for the search, which holds 32 MiB of the newest terms, and whose work grows with the square of a run's commits;
-- was not made by flushes and merges, but by an earlier repair.
+**Cost.**
 
-The oldest is also refused if it needs terms from a replica that has newer ones too, and no counters are at hand.
+- The formats change: the store's to 3, the folder's to 10 and the handshake's to 6. An older folder is refused and left as it is, and an older `hexad load` is told to use the cluster's version. Backups are N-Quads, and restore as before.
+- An inventory takes about 3 bytes for each bucket and kind that has a term in the run, so about 25 KB for a large run over all buckets. It is in memory, where it counts against the cache, in the run, and twice in every manifest that is written.
+- Each term that is flushed or merged is hashed once more. The effect on speed has not been measured.
 
-**What is left to try.** All shards could be searched for ids that have no term, which takes the quads as proof. Or the manifest could record the highest ids of each run, which changes its format, and adds up to
-three numbers for each bucket and run. Neither has been tried.
+**Tests.** replicas: `lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_aborted`, which was expected to fail before, and the others in `lost_runs.rs`.
+store: those in `lost_runs.rs`, each over 200 random histories of writes and of loads that race, stay open or are aborted. `no_missing_term_wrong_term_or_wrong_id_is_accepted` offers wrong terms, and a replica with the loads in another order.
 
-**Attempts to break it.** The proof by counters was read against rolled-back stores, deposed leaders' entries, open loads, logs that began again and terms with two ids. No way to a missing or a wrong term was found.
-
-**Tests.** replicas: `several_lost_runs_are_written_again_although_a_load_was_aborted` and `checksums_of_newer_runs_do_not_vouch_for_the_oldest`.
-`lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_aborted` shows what is still refused, and is expected to fail.
+**A fault of this fix.** At first up to 32 ranges were listed for every bucket and kind, whatever that took. `a_store_far_larger_than_its_memory_keeps_few_runs`, in which no two ids are neighbours, then overran its cache. The gaps now have a budget in bytes.

@@ -157,3 +157,14 @@ These three have not yet been checked by somebody else.
 
 `several_lost_runs_are_written_again_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bug-lost-dictionary-runs-and-unused-ids.md). It keeps its case and its assertion, and has three more cases, in which one run survives.
 Somebody who did not change it has checked it, by reading: it is stricter, since the case that had to fail must now give the exact graph.
+
+## Dictionary runs with an inventory
+
+`lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bug-lost-dictionary-runs-and-unused-ids.md) unchanged.
+
+A dictionary run now ends with a page that the manifest has a copy of, so damage to that page loses nothing. Two tests of the store counted on every byte being needed:
+
+- `a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common` damages a run at some percent of its length. That is now a percent of its two tables, so the same pages are hit as before.
+- `lost_hashes_are_not_guessed_if_a_term_has_two_ids` demanded a refusal for damage to any byte. It now demands a repair for the bytes of that page, and a refusal for all others.
+
+The unit tests in `repair/rebuild.rs` went with the proof by counters. Their cases, a missing term, a wrong one and a term with two ids, are in the new ones there and in the store's `lost_runs.rs`.

@@ -117,7 +117,7 @@ impl ShardStore {
         };
         for number in 0..=dictionary {
             let run = Run::open(&self.disk, dir, number, at, None, &self.cache)?;
-            manifest.runs.extend((!run.is_empty()).then_some(run.file().name));
+            manifest.runs.extend((!run.is_empty()).then(|| run.file().name.clone()));
         }
         manifest.write(&self.disk, dir)
     }

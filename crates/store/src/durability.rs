@@ -292,7 +292,7 @@ impl ShardStore {
             durable,
             horizon: on_disk.manifest.horizon.max(change.horizon),
             next_run_number: self.next_run_number.load(Relaxed),
-            runs: runs.iter().map(|run| run.file().name).collect(),
+            runs: runs.iter().map(|run| run.file().name.clone()).collect(),
             clears,
             lineage,
         };

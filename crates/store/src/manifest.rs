@@ -125,7 +125,7 @@ impl Manifest {
 
     pub fn open_runs(&self, disk: &Disk, dir: &str, cache: &Cache) -> Result<Runs> {
         let mut runs = Runs::default();
-        for &name in &self.runs {
+        for name in &self.runs {
             runs.push(Run::open_listed(disk, dir, name, cache)?);
         }
         Ok(runs)

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Cache;
 use crate::cache::FilterCharge;
 use crate::codec::{IndexBlock, TermBlock};
-use crate::file::{Directory, Root, Summary, Table, unseal};
+use crate::file::{Directory, Extent, Inventory, Root, Summary, Table, unseal};
 use crate::filter::Filter;
 
 pub(crate) const RUN_EXTENSION: &str = ".run";
@@ -19,7 +19,7 @@ pub(crate) fn run_name(number: u64) -> String {
 }
 
 /// How the manifest names a run.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RunName {
     pub number: u64,
     pub checksum: u64,
@@ -27,6 +27,8 @@ pub(crate) struct RunName {
     pub adopted_at: Commit,
     /// `None` for a run of the dictionary. It tells what is lost if the run cannot even be opened.
     pub order: Option<Order>,
+    /// What a run of the dictionary holds, so that it can be written again if it is lost.
+    pub inventory: Option<Inventory>,
 }
 
 pub(crate) struct RunFile {
@@ -87,6 +89,9 @@ pub(crate) struct DictionaryRun {
     pub file: RunFile,
     pub terms: Table<TermBlock>,
     pub hashes: Table<IndexBlock>,
+    inventory_page: Extent,
+    /// For its inventory.
+    _charge: Reservation,
 }
 
 #[derive(Clone)]
@@ -104,11 +109,7 @@ impl Run {
         filter: Option<RunFilter>,
         cache: &Cache,
     ) -> Result<Self> {
-        let path = format!("{dir}/{}", run_name(number));
-        if !disk.exists(&path)? {
-            return Err(Error::Corrupt(format!("{path} is missing")));
-        }
-        Self::of_file(disk.open(path)?, number, adopted_at, filter, cache)
+        Self::of_file(open_file(disk, dir, number)?, number, adopted_at, filter, cache)
     }
 
     /// As [`Run::open`], for a file that need not be in a store's folder.
@@ -119,15 +120,29 @@ impl Run {
         filter: Option<RunFilter>,
         cache: &Cache,
     ) -> Result<Self> {
+        Self::with_inventory(file, number, adopted_at, filter, None, cache)
+    }
+
+    /// If the inventory is not `listed`, it is read from the file.
+    fn with_inventory(
+        file: File,
+        number: u64,
+        adopted_at: Commit,
+        filter: Option<RunFilter>,
+        listed: Option<Inventory>,
+        cache: &Cache,
+    ) -> Result<Self> {
         let file = Arc::new(file);
         file.expect_random_reads();
         let (root, checksum) = unseal(&file)?;
-        let order = match root {
-            Root::Index { order, .. } => Some(order),
-            Root::Dictionary { .. } => None,
+        let (order, inventory) = match &root {
+            Root::Index { order, .. } => (Some(*order), None),
+            Root::Dictionary { .. } if listed.is_some() => (None, listed),
+            Root::Dictionary { inventory, .. } => (None, Some(Inventory::read(&file, *inventory)?)),
         };
+        let inventory_bytes = inventory.as_ref().map_or(0, Inventory::size_bytes);
         let run_file = RunFile {
-            name: RunName { number, checksum, adopted_at, order },
+            name: RunName { number, checksum, adopted_at, order, inventory },
             bytes: file.len()?,
             file: file.clone(),
         };
@@ -141,18 +156,21 @@ impl Run {
                 let table = Table::new(file, entries, cache);
                 Self::Index(Arc::new(IndexRun { file: run_file, order, summary, table, filter, _charge }))
             }
-            Root::Dictionary { terms, hashes } => Self::Dictionary(Arc::new(DictionaryRun {
+            Root::Dictionary { terms, hashes, inventory } => Self::Dictionary(Arc::new(DictionaryRun {
                 file: run_file,
                 terms: Table::new(file.clone(), terms, cache),
                 hashes: Table::new(file, hashes, cache),
+                inventory_page: inventory,
+                _charge: cache.charge(inventory_bytes),
             })),
         })
     }
 
     /// Opens a run, which must be the one that a manifest lists as `name`.
-    pub fn open_listed(disk: &Disk, dir: &str, name: RunName, cache: &Cache) -> Result<Self> {
-        let run = Self::open(disk, dir, name.number, name.adopted_at, None, cache)?;
-        if run.file().name != name {
+    pub fn open_listed(disk: &Disk, dir: &str, name: &RunName, cache: &Cache) -> Result<Self> {
+        let (file, inventory) = (open_file(disk, dir, name.number)?, name.inventory.clone());
+        let run = Self::with_inventory(file, name.number, name.adopted_at, None, inventory, cache)?;
+        if run.file().name != *name {
             let name = run_name(name.number);
             return Err(Error::Corrupt(format!("{dir}/{name} is not the file that the manifest lists")));
         }
@@ -166,7 +184,14 @@ impl Run {
                 directory.verify_index_page(&self.file().file, index_page, usize::MAX)?;
             }
         }
-        Ok(())
+        self.verify_inventory()
+    }
+
+    pub fn verify_inventory(&self) -> Result<()> {
+        match self {
+            Self::Index(_) => Ok(()),
+            Self::Dictionary(run) => Inventory::read(&run.file.file, run.inventory_page).map(drop),
+        }
     }
 
     pub fn file(&self) -> &RunFile {
@@ -190,6 +215,14 @@ impl Run {
             Self::Dictionary(run) => vec![run.terms.index_pages(), run.hashes.index_pages()],
         }
     }
+}
+
+fn open_file(disk: &Disk, dir: &str, number: u64) -> Result<File> {
+    let path = format!("{dir}/{}", run_name(number));
+    if !disk.exists(&path)? {
+        return Err(Error::Corrupt(format!("{path} is missing")));
+    }
+    disk.open(path)
 }
 
 /// A list for each ordering and one for the dictionary, each oldest first. They are compacted separately.

@@ -36,10 +36,11 @@ impl ShardStore {
         };
         while let Some(&number) = runs_left.last() {
             let run = self.layers().runs.iter().find(|run| run.number() == number);
-            if let Some(bytes) = run.and_then(|run| verify_index_page(&run, scrub.index_page)) {
+            if let Some(bytes) = run.as_ref().and_then(|run| verify_index_page(run, scrub.index_page)) {
                 scrub.index_page += 1;
                 return bytes.map(Some);
             }
+            run.as_ref().map_or(Ok(()), Run::verify_inventory)?;
             runs_left.pop();
             scrub.index_page = 0;
         }

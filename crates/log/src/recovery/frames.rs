@@ -126,26 +126,38 @@ impl Frames {
         })
     }
 
-    /// Visits the terms that the intact entries of `history` add to a shard's dictionary, each with its commit. This blocks.
+    /// Visits the terms that the intact entries of `history` add to a shard's dictionary. This blocks.
     pub fn for_each_term(
         &self,
         shard: ShardId,
         history: &History,
-        mut visit: impl FnMut(Commit, Id, TermRef<'_>),
+        visit: impl FnMut(Id, TermRef<'_>),
     ) -> Result<()> {
         // A deposed leader may have given the same ids to other terms.
         let is_committed =
-            |it: &&Entry| it.index <= history.through() && history.terms().term_at(it.index) == Some(it.term);
-        for stretch in &self.stretches {
-            for entry in stretch.parse(&stretch.read(&self.disk)?)?.entries.iter().filter(is_committed) {
+            |it: &Entry| it.index <= history.through() && history.terms().term_at(it.index) == Some(it.term);
+        self.for_each_term_of(shard, is_committed, visit)
+    }
+
+    /// As [`Self::for_each_term`], for all intact entries. Some may never have been committed, so those of later leaders come first.
+    pub fn for_each_proposed_term(&self, shard: ShardId, visit: impl FnMut(Id, TermRef<'_>)) -> Result<()> {
+        self.for_each_term_of(shard, |_| true, visit)
+    }
+
+    fn for_each_term_of(
+        &self,
+        shard: ShardId,
+        is_wanted: impl Fn(&Entry) -> bool,
+        mut visit: impl FnMut(Id, TermRef<'_>),
+    ) -> Result<()> {
+        for stretch in self.stretches.iter().rev() {
+            for entry in stretch.parse(&stretch.read(&self.disk)?)?.entries.iter().filter(|it| is_wanted(it))
+            {
                 effect_of(entry)?;
                 for slice in slices_of(entry, shard) {
                     if let ShardEvent::Changes(changes) = slice.decode()? {
-                        changes
-                            .term_ids
-                            .iter()
-                            .zip(changes.terms.iter())
-                            .for_each(|(&id, term)| visit(entry.index, id, term));
+                        let terms = changes.term_ids.iter().zip(changes.terms.iter());
+                        terms.for_each(|(&id, term)| visit(id, term));
                     }
                 }
             }

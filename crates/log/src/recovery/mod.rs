@@ -5,7 +5,6 @@
 //! log [begins again](NewBase).
 
 mod chains;
-mod counters;
 mod frames;
 mod new_base;
 
@@ -19,7 +18,6 @@ use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
 pub use self::chains::Chain;
-pub use self::counters::counters_after;
 pub use self::frames::{Frames, Intact, Piece};
 pub use self::new_base::NewBase;
 use crate::client::SavedLayout;

@@ -5,10 +5,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use hexad_log::recovery::{Frames, counters_after};
-use hexad_model::{Error, Result, TermKind};
+use hexad_log::recovery::Frames;
+use hexad_model::{Error, Result};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, DamagedStore, IdCounts, LoggedTerms, Unreadable};
+use hexad_store::{Cache, DamagedStore, LoggedTerms, Unreadable};
 
 use super::apply::original_files;
 use crate::replicas::folders::{self, Folder};
@@ -44,17 +44,16 @@ impl Mending {
         }
         let history = store.history();
         donors.iter().try_for_each(|donor| store.borrow_identical_runs(donor))?;
-        let given = counters_after(&disks, folder.shard, &history)?.map(|counters| {
-            let buckets = folder.shard.start..folder.shard.end;
-            let places = buckets.flat_map(|bucket| TermKind::ALL.map(|kind| (bucket, kind)));
-            IdCounts::from_iter(places.map(|(bucket, kind)| ((bucket, kind), counters.get(kind, bucket))))
-        });
         let logs = disks.iter().map(Frames::find).collect::<Result<Vec<_>>>()?;
-        let logged: LoggedTerms = Arc::new(move |visit| {
+        store.patch_dictionary(&donors, |visit| {
             logs.iter().try_for_each(|log| log.for_each_term(folder.shard, &history, &mut *visit))
+        })?;
+        // A store that a split or a roll-back has made also has terms of commits beyond its history. A wrong guess at those is noticed.
+        let logged: LoggedTerms = Arc::new(move |visit| {
+            logs.iter().try_for_each(|log| log.for_each_term(folder.shard, &history, &mut *visit))?;
+            logs.iter().try_for_each(|log| log.for_each_proposed_term(folder.shard, &mut *visit))
         });
-        store.patch_dictionary(&donors, |visit| logged(&mut |_, id, term| visit(id, term)))?;
-        store.rebuild_dictionary_runs(&donors, logged, given)?;
+        store.rebuild_dictionary_runs(&donors, logged)?;
         Ok(Self { store, donors })
     }
 }

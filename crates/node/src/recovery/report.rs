@@ -151,7 +151,7 @@ fn inspect_store(env: &Env, folder: Folder, other_folders: &[Disk]) -> Result<St
     let (durable, lineage) = (store.durable(), store.lineage());
     // Terms cannot be taken out again. If their commits were dropped, other replicas would give them other ids.
     let horizon = Some(store.terms_through(&donors)).filter(|&it| it > durable).unwrap_or(store.horizon());
-    let (Folder { shard, generation }, highest_ids) = (folder, store.highest_ids(&donors)?);
+    let (Folder { shard, generation }, highest_ids) = (folder, store.highest_ids(&donors));
     Ok(StoreReport { shard, generation, durable, horizon, lineage, highest_ids, repairable_damage })
 }
 

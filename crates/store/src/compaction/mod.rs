@@ -202,7 +202,7 @@ impl ShardStore {
     /// Each load adds a run and forces a flush, and slowing the writers would not make those fewer.
     pub fn flush_backlog(&self) -> usize {
         let layers = self.layers();
-        let names = layers.runs.iter().map(|run| run.file().name);
+        let names = layers.runs.iter().map(|run| run.file().name.clone());
         let last_loaded = names.filter(|name| name.adopted_at != 0).map(|name| name.number).max();
         let later =
             |files: Vec<&RunFile>| files.iter().filter(|file| Some(file.name.number) > last_loaded).count();

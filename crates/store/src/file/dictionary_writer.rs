@@ -6,14 +6,14 @@ use hexad_model::{Error, Id, Result, TermRef};
 
 use super::table::Rank;
 use super::table_writer::{EntryWriter, INDEX_PAGE_BLOCKS_MAX, Output, TableWriter};
-use super::{Root, bucket_of_hash_key, hash_entry, hash_key, term_key};
+use super::{InventoryBuilder, Root, bucket_of_hash_key, hash_entry, hash_key, term_key};
 use crate::codec::TermEncoder;
 use crate::entry::{Entry, Key};
 
 const INDEX_PAGE_TEXT_BYTES: usize = 1 << 20;
 
-/// Streams a dictionary file to `sink`. Its memory is an index page's text, and 24 bytes for each term of one
-/// bucket.
+/// Streams a dictionary file to `sink`. Its memory is an index page's text, 24 bytes for each term of one
+/// bucket, and the run's inventory.
 pub struct DictionaryWriter<W> {
     output: Output<W>,
     terms: TableWriter,
@@ -21,6 +21,7 @@ pub struct DictionaryWriter<W> {
     previous_key: Option<u64>,
     hashes: EntryWriter,
     bucket_hashes: Vec<Key>,
+    inventory: InventoryBuilder,
 }
 
 impl<W: Write> DictionaryWriter<W> {
@@ -32,6 +33,7 @@ impl<W: Write> DictionaryWriter<W> {
             previous_key: None,
             hashes: EntryWriter::default(),
             bucket_hashes: Vec::new(),
+            inventory: InventoryBuilder::new(),
         }
     }
 
@@ -59,10 +61,12 @@ impl<W: Write> DictionaryWriter<W> {
             self.end_index_page()?;
         }
         self.index_page.push(key, term);
+        self.inventory.add_term(key, term);
         Ok(())
     }
 
     pub(crate) fn push_hash(&mut self, [hash, zero, id]: Key) -> Result<()> {
+        self.inventory.add_hash([hash, zero, id]);
         self.hashes.pending.push(Entry::new([hash, zero, id, 0], 0, true));
         if self.hashes.is_block_full() { self.hashes.end_block(&mut self.output) } else { Ok(()) }
     }
@@ -88,6 +92,7 @@ impl<W: Write> DictionaryWriter<W> {
         self.end_bucket()?;
         self.end_index_page()?;
         let hashes = self.hashes.finish(&mut self.output)?;
-        self.output.finish(&Root::Dictionary { terms: self.terms.index_pages, hashes })
+        let inventory = self.output.write_page(&self.inventory.finish().encode())?;
+        self.output.finish(&Root::Dictionary { terms: self.terms.index_pages, hashes, inventory })
     }
 }

@@ -9,8 +9,10 @@
 //! memory, at about one byte for every 1,500 entries. Everything else is read through the cache, and checked
 //! against its parent's checksum on the way in; so damaged bytes, and good bytes in the wrong place, are both
 //! refused. An index file holds one table. A dictionary file holds two: terms by id, and ids by hash.
+//! It also has one page with its [inventory].
 
 mod dictionary_writer;
+mod inventory;
 mod run_writer;
 mod sink;
 mod sweep;
@@ -25,6 +27,7 @@ use hexad_runtime::{Disk, File};
 use serde::{Deserialize, Serialize};
 
 pub use dictionary_writer::DictionaryWriter;
+pub(crate) use inventory::{Inventory, InventoryBuilder};
 pub use run_writer::RunWriter;
 pub(crate) use sink::Sink;
 pub(crate) use sweep::{GROUP_BLOCKS, Sweep, Visit};
@@ -33,12 +36,10 @@ pub(crate) use table::{Directory, Rank, Stream, Table};
 use crate::entry::Key;
 
 /// The version of the layout of run files and of the manifest.
-const FORMAT: u32 = 2;
-/// Each format so far has only added to the one before.
-const OLDEST_FORMAT: u32 = 1;
+const FORMAT: u32 = 3;
 const MAGIC: [u8; 8] = *b"hexadsto";
 /// The body's length and checksum, the format, a checksum of those three, and the magic.
-pub(crate) const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
+const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
 
 /// XXH3. This library chooses the processor's widest instructions at run time, and every cache miss pays for a checksum.
 #[inline]
@@ -80,7 +81,7 @@ impl Extent {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Root {
     Index { order: Order, summary: Summary, entries: Directory },
-    Dictionary { terms: Directory, hashes: Directory },
+    Dictionary { terms: Directory, hashes: Directory, inventory: Extent },
 }
 
 /// What is known of an index file without reading it.
@@ -126,7 +127,7 @@ pub(crate) fn with_footer(mut bytes: Vec<u8>) -> Vec<u8> {
 }
 
 /// The checksum of the body that a footer follows.
-pub(crate) fn checksum_in(footer: &[u8; FOOTER_BYTES]) -> u64 {
+fn checksum_in(footer: &[u8; FOOTER_BYTES]) -> u64 {
     u64::from_le_bytes(*footer[4..].first_chunk().expect("a footer is longer"))
 }
 
@@ -163,9 +164,9 @@ pub(crate) fn body_before(file: &File, end: u64) -> Result<(Vec<u8>, u64)> {
         return Err(damaged());
     }
     // Not `Corrupt`, which would have the node throw the folder away and copy a peer's.
-    if !(OLDEST_FORMAT..=FORMAT).contains(&field(12)) {
+    if field(12) != FORMAT {
         return Err(Error::UnknownFormat(format!(
-            "{} is in storage format {}, and this version of hexad reads only formats {OLDEST_FORMAT} to {FORMAT}",
+            "{} is in storage format {}, and this version of hexad reads only format {FORMAT}",
             file.path().display(),
             field(12)
         )));
@@ -180,7 +181,10 @@ pub fn verify_file(disk: &Disk, path: impl AsRef<Path>, term_bytes_max: usize) -
     let file = disk.open(path)?;
     let directories = match unseal(&file)?.0 {
         Root::Index { entries, .. } => vec![entries],
-        Root::Dictionary { terms, hashes } => vec![terms, hashes],
+        Root::Dictionary { terms, hashes, inventory } => {
+            Inventory::read(&file, inventory)?;
+            vec![terms, hashes]
+        }
     };
     for directory in directories {
         for index_page in 0..directory.len() {

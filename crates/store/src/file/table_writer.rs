@@ -22,7 +22,7 @@ impl<W: Write> Output<W> {
         Self { sink, offset: 0 }
     }
 
-    fn write_page(&mut self, bytes: &[u8]) -> Result<Extent> {
+    pub fn write_page(&mut self, bytes: &[u8]) -> Result<Extent> {
         let len = u32::try_from(bytes.len()).map_err(|_| Error::Invalid("a term is too long".into()))?;
         self.sink.write_all(bytes)?;
         self.offset += u64::from(len);

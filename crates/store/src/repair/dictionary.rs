@@ -71,7 +71,7 @@ pub(super) fn write(
         merge.step(usize::MAX)?;
         merge.finish()?;
         let run = Run::open(disk, dir, number, 0, None, &store.cache)?;
-        manifest.runs.extend((!run.is_empty()).then_some(run.file().name));
+        manifest.runs.extend((!run.is_empty()).then(|| run.file().name.clone()));
         manifest.next_run_number += 1;
     }
     Ok(())

@@ -16,25 +16,20 @@ mod majority;
 mod patch;
 mod rebuild;
 mod sort;
-mod split;
 
 use std::io::Write;
-use std::sync::Arc;
 
 use hexad_model::{Commit, Error, History, Id, Order, Result, ShardId};
 use hexad_runtime::Env;
 
 use self::patch::Patch;
 pub use self::patch::TermVisitor;
-pub use self::rebuild::IdCounts;
+pub use self::rebuild::LoggedTerms;
 use self::rebuild::Rebuild;
-use self::rebuild::TermSource;
 use self::sort::Sorter;
-pub use self::split::LoggedTerms;
 use crate::Cache;
-use crate::compaction::for_each_id;
 use crate::copy::HighestIds;
-use crate::file::Sink;
+use crate::file::{Inventory, Sink, id_of_term_key};
 use crate::manifest::{Lineage, Manifest};
 use crate::run::{Run, RunFile, RunName, Runs, run_name};
 
@@ -68,7 +63,7 @@ struct Inspected {
     damage: Option<Error>,
     /// What a damaged run of the dictionary has lost, if all of that has been found.
     patch: Option<Patch>,
-    /// The terms of a damaged run of the dictionary that has no patch, or of all such runs, if they are proven to be all.
+    /// The terms of a damaged run of the dictionary that has no patch, if all of them have been found.
     rebuild: Option<Rebuild>,
     /// Whether `run` may be on another disk, so that it has to be copied.
     is_borrowed: bool,
@@ -93,7 +88,7 @@ impl DamagedStore {
         let manifest = Manifest::read_either_copy(&env.disk, dir)?;
         let manifest = Manifest::expect_of_shard(manifest, dir, shard)?;
         let mut runs = Vec::new();
-        for &name in &manifest.runs {
+        for name in &manifest.runs {
             let opened = Run::open_listed(&env.disk, dir, name, cache);
             let damage = match opened.clone().and_then(|run| run.verify()) {
                 Ok(()) => None,
@@ -102,7 +97,7 @@ impl DamagedStore {
                 Err(error) => return Err(error),
             };
             runs.push(Inspected {
-                name,
+                name: name.clone(),
                 path: format!("{dir}/{}", run_name(name.number)),
                 run: opened.ok(),
                 damage,
@@ -141,28 +136,13 @@ impl DamagedStore {
     }
 
     /// No lower than [`ShardStore::highest_ids`](crate::ShardStore::highest_ids) after a repair. This blocks.
-    pub fn highest_ids(&self, donors: &[Self]) -> Result<Vec<Id>> {
+    pub fn highest_ids(&self, donors: &[Self]) -> Vec<Id> {
+        let runs = self.dictionary_sources(donors).into_iter().flat_map(|store| &store.runs);
         let mut highest = HighestIds::default();
-        for Inspected { run, damage, patch, rebuild, .. } in
-            self.dictionary_sources(donors).iter().flat_map(|it| &it.runs)
-        {
-            if let Some(rebuild) = rebuild {
-                rebuild.for_each_lost(|id, _| {
-                    highest.note(id);
-                    Ok(())
-                })?;
-            }
-            let Some(Run::Dictionary(run)) = run else { continue };
-            match (damage, patch) {
-                (None, _) => for_each_id(run, |id| highest.note(id))?,
-                (Some(_), Some(patch)) => patch.for_each_id(run, |id| highest.note(id))?,
-                (Some(_), None) => patch::for_each_readable_term(run, |id, _| {
-                    highest.note(id);
-                    Ok(())
-                })?,
-            }
+        for keys in runs.filter_map(|run| run.name.inventory.as_ref()).flat_map(Inventory::ranges) {
+            highest.note(id_of_term_key(*keys.end()));
         }
-        Ok(highest.into_vec())
+        highest.into_vec()
     }
 
     /// The stores that a repair takes the dictionary from.
@@ -203,69 +183,17 @@ impl DamagedStore {
 
     /// Looks for all terms of the dictionary's runs that are left without a [patch](Self::patch_dictionary), in the same
     /// places. That takes more memory than a running node can spare. This blocks.
-    ///
-    /// `given` must count every id that the store can need, and none whose term came after [`Self::durable`].
-    pub fn rebuild_dictionary_runs(
-        &mut self,
-        donors: &[Self],
-        logged: LoggedTerms,
-        given: Option<IdCounts>,
-    ) -> Result<()> {
-        let is_lost = |it: &Inspected| it.name.order.is_none() && it.loss().is_some();
-        let lost = Vec::from_iter((0..self.runs.len()).filter(|&index| is_lost(&self.runs[index])));
-        let checksums = Vec::from_iter(lost.iter().map(|&index| self.runs[index].name.checksum));
-        let Some((&oldest, newer)) = checksums.split_first() else { return Ok(()) };
-        let source = logged.clone();
-        let offered: TermSource = Arc::new(move |visit| source(&mut |_, id, term| visit(id, term)));
-        let mut rebuild = Rebuild::new(self.manifest.shard, offered);
-        for Inspected { run, patch, .. } in self.runs.iter().filter(|it| !is_lost(it)) {
-            if let Some(Run::Dictionary(run)) = run {
-                rebuild.kept.push(run.clone());
-                rebuild.patched.extend(patch.iter().flat_map(|patch| patch.terms.clone()));
-            }
-        }
-        if self.complete(&mut rebuild, donors, newer.is_empty().then_some(oldest), given.as_ref(), true)? {
-            // It stands for all of them.
-            self.runs[lost[0]].rebuild = Some(rebuild);
-            self.runs.retain(|it| !is_lost(it));
-        } else if !newer.is_empty()
-            && let Some(newer) = split::split_off(&mut rebuild, &logged, newer)?
-            && self.complete(&mut rebuild, donors, Some(oldest), given.as_ref(), false)?
-        {
-            for (index, rebuild) in lost.into_iter().zip([rebuild].into_iter().chain(newer)) {
-                self.runs[index].rebuild = Some(rebuild);
+    pub fn rebuild_dictionary_runs(&mut self, donors: &[Self], logged: LoggedTerms) -> Result<()> {
+        let history = self.history();
+        let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
+        let replicas =
+            Vec::from_iter([&*self].into_iter().chain(donors).map(|it| it.opened_runs().dictionaries));
+        for own in self.runs.iter_mut().filter(|own| own.loss().is_some()) {
+            if let Some(inventory) = &own.name.inventory {
+                own.rebuild = Rebuild::find(inventory, replicas.clone(), logged.clone())?;
             }
         }
         Ok(())
-    }
-
-    /// Lends `rebuild` the terms of ever more stores. True once it has the `checksum`, or if it `may_count`, every id.
-    fn complete(
-        &self,
-        rebuild: &mut Rebuild,
-        donors: &[Self],
-        checksum: Option<u64>,
-        given: Option<&IdCounts>,
-        may_count: bool,
-    ) -> Result<bool> {
-        let matches =
-            |rebuild: &mut Rebuild| checksum.map_or(Ok(false), |checksum| rebuild.matches(checksum));
-        let (history, runs_of) = (self.history(), |store: &Self| store.opened_runs().dictionaries);
-        let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
-        let (later, no_later): (Vec<_>, Vec<_>) = donors.partition(|donor| donor.durable() > self.durable());
-
-        (rebuild.lent, rebuild.given) =
-            (no_later.into_iter().chain([self]).flat_map(runs_of).collect(), None);
-        if matches(rebuild)? {
-            return Ok(true);
-        }
-        // A donor that is ahead may have terms that this store never had. Only the counters tell those from the rest.
-        rebuild.lent.extend(later.into_iter().flat_map(runs_of));
-        if matches(rebuild)? {
-            return Ok(true);
-        }
-        rebuild.given = given.cloned();
-        Ok(given.is_some() && (matches(rebuild)? || may_count && rebuild.has_every_id()?))
     }
 
     /// Uses the sound runs of `donor` in place of the damaged ones that had the same bytes. This blocks.
@@ -307,7 +235,7 @@ impl DamagedStore {
             let voted = disk
                 .create_dir(scratch)
                 .and_then(|()| majority::write(disk, [&own.path, second, third], &path))
-                .and_then(|()| Run::open_listed(disk, scratch, own.name, &self.cache));
+                .and_then(|()| Run::open_listed(disk, scratch, &own.name, &self.cache));
             // After any failure, the run is as damaged as before.
             if let Ok(run) = voted.and_then(|run| run.verify().map(|()| run)) {
                 (own.path, own.run, own.damage, own.patch) = (path, Some(run), None, None);
@@ -334,33 +262,20 @@ impl DamagedStore {
         disk.create_dir(dir)?;
         let mut manifest = Manifest { runs: Vec::new(), ..self.manifest.clone() };
         for kept in self.runs.iter().filter(|run| self.damage_to(run.name.order).is_none()) {
-            if let (Some(patch), Some(Run::Dictionary(run))) = (&kept.patch, &kept.run) {
+            if kept.damage.is_some() {
                 // Under a new number, since peers that copy a store go by the names of its runs.
-                let number = manifest.next_run_number;
-                patch.write(run, Sink::create(disk, &format!("{dir}/{}", run_name(number)))?)?;
-                let patched = Run::open(disk, dir, number, kept.name.adopted_at, None, &self.cache)?;
-                manifest.runs.push(patched.file().name);
-                manifest.next_run_number += 1;
-                continue;
-            }
-            if let Some(rebuild) = kept.rebuild.as_ref().filter(|rebuild| !rebuild.is_identical()) {
-                let number = manifest.next_run_number;
-                rebuild.write(Sink::create(disk, &format!("{dir}/{}", run_name(number)))?)?.finish()?;
-                let rebuilt = Run::open(disk, dir, number, 0, None, &self.cache)?;
-                manifest.runs.extend((!rebuilt.is_empty()).then_some(rebuilt.file().name));
+                manifest.runs.push(self.write_again(kept, dir, manifest.next_run_number)?);
                 manifest.next_run_number += 1;
                 continue;
             }
             let path = format!("{dir}/{}", run_name(kept.name.number));
-            match (&kept.rebuild, kept.run.as_ref().filter(|_| kept.is_borrowed)) {
-                (Some(rebuild), _) => rebuild.write(Sink::create(disk, &path)?)?.finish()?,
-                (None, Some(run)) => copy(run.file(), Sink::create(disk, &path)?)?,
-                (None, None) => disk.hard_link(&kept.path, &path)?,
+            if let Some(run) = kept.run.as_ref().filter(|_| kept.is_borrowed) {
+                copy(run.file(), Sink::create(disk, &path)?)?;
+                Run::open_listed(disk, dir, &kept.name, &self.cache)?.verify()?;
+            } else {
+                disk.hard_link(&kept.path, &path)?;
             }
-            if kept.rebuild.is_some() || kept.is_borrowed {
-                Run::open_listed(disk, dir, kept.name, &self.cache)?.verify()?;
-            }
-            manifest.runs.push(kept.name);
+            manifest.runs.push(kept.name.clone());
         }
 
         let (mut sorter, runs) =
@@ -375,6 +290,21 @@ impl DamagedStore {
             dictionary::write(&sources, disk, dir, &mut manifest)?;
         }
         manifest.write(disk, dir)
+    }
+
+    /// Writes a damaged run of the dictionary whose loss has been made up for.
+    fn write_again(&self, damaged: &Inspected, dir: &str, number: u64) -> Result<RunName> {
+        let sink = Sink::create(&self.env.disk, &format!("{dir}/{}", run_name(number)))?;
+        match (&damaged.rebuild, &damaged.patch, &damaged.run) {
+            (Some(rebuild), ..) => rebuild.write(sink)?,
+            (None, Some(patch), Some(Run::Dictionary(run))) => patch.write(run, sink)?,
+            _ => unreachable!("a damaged run is kept only with a patch or a rebuild"),
+        }
+        let run = Run::open(&self.env.disk, dir, number, damaged.name.adopted_at, None, &self.cache)?;
+        if damaged.rebuild.is_some() && run.file().name.inventory != damaged.name.inventory {
+            return Err(Error::Disk(format!("the terms of {} have changed during its repair", damaged.path)));
+        }
+        Ok(run.file().name.clone())
     }
 
     /// The runs whose roots can be read. A list of them is whole unless there is [damage to it](Self::damage_to).

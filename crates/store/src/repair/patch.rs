@@ -25,7 +25,7 @@ pub type TermVisitor<'a> = &'a mut dyn FnMut(Id, TermRef<'_>);
 /// All the entries that a run has lost.
 pub(super) struct Patch {
     /// By term key.
-    pub terms: BTreeMap<u64, String>,
+    terms: BTreeMap<u64, String>,
     hashes: BTreeSet<Key>,
 }
 
@@ -84,14 +84,6 @@ impl Patch {
         Ok((is_whole && !has_twins && has_room(0)).then_some(Self { terms, hashes }))
     }
 
-    /// Visits every id of the run.
-    pub fn for_each_id(&self, run: &DictionaryRun, mut visit: impl FnMut(Id)) -> Result<()> {
-        self.for_each_term(run, |key, _| {
-            visit(id_of_term_key(key));
-            Ok(())
-        })
-    }
-
     /// Writes a sound run with the same entries as `run` had.
     pub fn write(&self, run: &DictionaryRun, sink: Sink) -> Result<()> {
         let mut writer = DictionaryWriter::new(sink);
@@ -136,7 +128,7 @@ fn check_count(run: &DictionaryRun, found: u64, listed: u64) -> Result<()> {
 }
 
 /// `ranges` are in order.
-fn is_within(ranges: &[RangeInclusive<u64>], value: u64) -> bool {
+pub(super) fn is_within(ranges: &[RangeInclusive<u64>], value: u64) -> bool {
     ranges.get(ranges.partition_point(|it| *it.end() < value)).is_some_and(|it| it.contains(&value))
 }
 
@@ -156,7 +148,7 @@ pub(super) fn for_each_readable_term(
     Ok(())
 }
 
-fn readable_hashes(run: &DictionaryRun) -> impl Iterator<Item = Key> {
+pub(super) fn readable_hashes(run: &DictionaryRun) -> impl Iterator<Item = Key> {
     run.hashes.readable_blocks().flat_map(|(block, _)| {
         let mut entries = Vec::new();
         block.read_all(Some(0), &mut Default::default(), &mut entries);

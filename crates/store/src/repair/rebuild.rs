@@ -1,173 +1,162 @@
-//! Writing lost runs of the dictionary again.
+//! Writing a lost run of the dictionary again.
 //!
-//! Without its root, a run does not even say how many terms it had. But the lost runs held those terms of the shard that
-//! the store's other runs do not. So all such terms that can be found are written as one run, and there are two ways to
-//! prove that none is missing:
-//!
-//! - If one run is lost, the new one has the checksum that the manifest lists for it. Several can be [told apart](super::split).
-//! - Ids are given out by counters. If the commit log says where those stood, every id below them has its term.
+//! The manifest has the run's [inventory](crate::file::Inventory), which says which ids it held. Their terms are gathered
+//! from other replicas, however those have merged their runs, and from the commit log. The result is used only if it has
+//! the same inventory, whose digest shows that no term is missing or wrong. So no source has to be trusted.
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
 use std::iter::Peekable;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hexad_model::{Bucket, Error, Id, Result, ShardId, TermKind, TermRef};
+use hexad_model::{Id, Result, TermRef};
 
 use super::TermVisitor;
+use super::patch::{is_within, readable_hashes};
 use crate::codec::Text;
 use crate::entry::Key;
 use crate::file::{
-    DictionaryWriter, FOOTER_BYTES, checksum_in, hash_entry, hash_key, id_of_term_key, term_key,
+    DictionaryWriter, Inventory, InventoryBuilder, Sink, hash_entry, hash_key, id_of_hash_entry,
+    id_of_term_key, term_key,
 };
 use crate::run::DictionaryRun;
 
-/// The memory for terms that are offered in no order. If there are more, they are asked for again, a range at a time.
+/// The memory for logged terms, which come in no order. If there are more, they are asked for again, a range at a time.
 const WINDOW_BYTES: usize = 128 << 20;
-/// What an offered term takes besides its text.
-pub(super) const ENTRY_BYTES: usize = 96;
+/// What a logged term takes besides its text.
+const ENTRY_BYTES: usize = 96;
 
-/// Gives terms with their ids in any order, and the same ones each time.
-pub(super) type TermSource = Arc<dyn Fn(TermVisitor<'_>) -> Result<()> + Send + Sync>;
+/// Gives terms of the commit log with their ids, and the same ones each time. The first text for an id is the one that is tried.
+pub type LoggedTerms = Arc<dyn Fn(TermVisitor<'_>) -> Result<()> + Send + Sync>;
 
-/// How many ids had been given out, for each bucket of a shard and each kind of term.
-pub type IdCounts = BTreeMap<(Bucket, TermKind), u64>;
+/// The entries of a table, in its order.
+type Sorted<'a, T> = Peekable<Box<dyn Iterator<Item = T> + 'a>>;
 
-/// Terms in the order of their keys.
-type Terms<'a> = Peekable<Box<dyn Iterator<Item = (u64, String)> + 'a>>;
-
-/// Where the terms of the lost runs are.
+/// Where the terms of a lost run are.
 pub(super) struct Rebuild {
-    /// Runs that may hold some of them.
-    pub lent: Vec<Arc<DictionaryRun>>,
-    /// The store's other runs.
-    pub kept: Vec<Arc<DictionaryRun>>,
-    /// The terms that were patched into those, or are in runs that were [split off](super::split), by key.
-    pub patched: BTreeMap<u64, String>,
-    /// If set, later ids are left out.
-    pub given: Option<IdCounts>,
-    pub shard: ShardId,
-    offered: TermSource,
+    /// The run's term keys.
+    ranges: Vec<RangeInclusive<u64>>,
+    /// What is left of the dictionary of each replica, oldest run first.
+    replicas: Vec<Vec<Arc<DictionaryRun>>>,
+    logged: LoggedTerms,
     window_bytes: usize,
-    /// A merge writes all terms before any hash. A flush or a load writes both tables at once.
-    was_merged: bool,
-    /// The number of its terms, if that is what has shown it to be whole.
-    counted: Option<u64>,
+    /// A guess at the ids that a replica lacks among those of one hash: that it has lost them, or that it is behind.
+    are_unlisted_older: bool,
 }
 
-/// A term of the shard.
-struct Found<'a> {
+/// An entry of one of the run's two tables.
+enum TableEntry<'a> {
+    Term(u64, &'a str),
+    Hash(Key),
+}
+
+/// A term that has been found, without its text.
+struct Found {
     id: Id,
-    term: TermRef<'a>,
-    /// Whether one of the store's other runs has it.
-    is_kept: bool,
-    /// Whether some source has another text for the id.
-    is_disputed: bool,
+    stable_hash: u64,
+    is_logged: bool,
 }
 
 impl Rebuild {
-    pub fn new(shard: ShardId, offered: TermSource) -> Self {
-        let (lent, kept, patched, given, was_merged, counted) = Default::default();
-        Self { lent, kept, patched, given, shard, offered, window_bytes: WINDOW_BYTES, was_merged, counted }
-    }
-
-    /// Whether the terms make the run that has this checksum. If so, that is what it writes from now on.
-    pub fn matches(&mut self, checksum: u64) -> Result<bool> {
-        for was_merged in [true, false] {
-            self.was_merged = was_merged;
-            if checksum_in(&self.write(Footer([0; FOOTER_BYTES]))?.0) == checksum {
-                return Ok(true);
+    /// `None` unless the terms at hand make a run with this `inventory`. This blocks.
+    pub fn find(
+        inventory: &Inventory,
+        replicas: Vec<Vec<Arc<DictionaryRun>>>,
+        logged: LoggedTerms,
+    ) -> Result<Option<Self>> {
+        let ranges = inventory.ranges().collect();
+        let mut rebuild =
+            Self { ranges, replicas, logged, window_bytes: WINDOW_BYTES, are_unlisted_older: false };
+        for are_unlisted_older in [false, true] {
+            rebuild.are_unlisted_older = are_unlisted_older;
+            if rebuild.inventory()? == *inventory {
+                return Ok(Some(rebuild));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
-    /// Whether each id that was [given](Self::given) has one term, and each lost term has one id.
-    pub fn has_every_id(&mut self) -> Result<bool> {
-        let Some(given) = &self.given else { return Ok(false) };
-        let (mut found, mut lost, mut is_plain) = (0, 0, true);
-        let (mut bucket, mut is_hash_kept) = (0, BTreeMap::new());
-        self.for_each_term(|Found { id, term, is_kept, is_disputed }| {
-            if std::mem::replace(&mut bucket, id.bucket()) != id.bucket() {
-                is_hash_kept.clear();
-            }
-            // A bulk load can give a term a second id. Only the order of the runs told which of them counts.
-            let twin = is_hash_kept.insert(term.stable_hash(), is_kept);
-            is_plain &= !is_disputed && twin.is_none_or(|is_twin_kept| is_twin_kept && is_kept);
-            (found, lost) = (found + 1, lost + u64::from(!is_kept));
-            Ok(())
-        })?;
-        self.counted = (is_plain && found == given.values().sum::<u64>()).then_some(lost);
-        Ok(self.counted.is_some())
-    }
-
-    /// Whether it writes the very file that was lost.
-    pub fn is_identical(&self) -> bool {
-        self.counted.is_none()
-    }
-
-    /// Visits the run's terms, in the order of their keys.
-    pub fn for_each_lost(&self, mut visit: impl FnMut(Id, TermRef<'_>) -> Result<()>) -> Result<()> {
-        let mut count = 0;
-        self.for_each_term(|found| {
-            count += u64::from(!found.is_kept);
-            if found.is_kept { Ok(()) } else { visit(found.id, found.term) }
-        })?;
-        if self.counted.is_some_and(|counted| counted != count) {
-            return Err(Error::Disk(format!(
-                "the terms of shard {} have changed during its repair",
-                self.shard
-            )));
-        }
-        Ok(())
-    }
-
-    /// Writes the run, and flushes. Syncing the sink is left to the caller.
-    pub fn write<W: Write>(&self, sink: W) -> Result<W> {
+    /// The caller must compare the run's inventory again, since other pages may be readable now.
+    pub fn write(&self, sink: Sink) -> Result<()> {
         let mut writer = DictionaryWriter::new(sink);
-        if !self.was_merged {
-            self.for_each_lost(|id, term| writer.push(id, term))?;
-            return writer.finish();
-        }
-        self.for_each_lost(|id, term| writer.push_term(term_key(id), term.encoded()))?;
-        let mut end_bucket = |entries: &mut Vec<Key>| {
-            entries.sort_unstable();
-            entries.drain(..).try_for_each(|entry| writer.push_hash(entry))
-        };
-        let (mut bucket, mut entries) = (0, Vec::new());
-        self.for_each_lost(|id, term| {
-            if std::mem::replace(&mut bucket, id.bucket()) != id.bucket() {
-                end_bucket(&mut entries)?;
-            }
-            entries.push(hash_entry(hash_key(term.stable_hash()), id));
-            Ok(())
+        self.for_each_entry(|entry| match entry {
+            TableEntry::Term(key, term) => writer.push_term(key, term),
+            TableEntry::Hash(entry) => writer.push_hash(entry),
         })?;
-        end_bucket(&mut entries)?;
-        writer.finish()
+        writer.finish()?.finish()
     }
 
-    /// Visits each id of all the sources once, in the order of the keys.
-    fn for_each_term(&self, mut visit: impl FnMut(Found<'_>) -> Result<()>) -> Result<()> {
-        let patched = self.patched.iter().map(|(&key, term)| (key, term.clone()));
-        let mut sources = Vec::from_iter(self.kept.iter().map(terms_of).chain([boxed(patched)]));
-        let kept_sources = sources.len();
-        sources.extend(self.lent.iter().map(terms_of));
+    fn inventory(&self) -> Result<Inventory> {
+        let mut builder = InventoryBuilder::new();
+        self.for_each_entry(|entry| {
+            match entry {
+                TableEntry::Term(key, term) => builder.add_term(key, term),
+                TableEntry::Hash(entry) => builder.add_hash(entry),
+            }
+            Ok(())
+        })?;
+        Ok(builder.finish())
+    }
+
+    /// Visits the terms of each bucket, and then their hashes.
+    fn for_each_entry(&self, mut visit: impl FnMut(TableEntry<'_>) -> Result<()>) -> Result<()> {
+        let mut tables = Vec::from_iter(self.replicas.iter().map(|runs| HashTables::of(runs)));
+        let mut bucket = Vec::<Found>::new();
+        self.for_each_term(|id, term, is_logged| {
+            if bucket.last().is_some_and(|last| last.id.bucket() != id.bucket()) {
+                let hashes = self.hash_entries(std::mem::take(&mut bucket), &mut tables);
+                hashes.into_iter().map(TableEntry::Hash).try_for_each(&mut visit)?;
+            }
+            bucket.push(Found { id, stable_hash: term.stable_hash(), is_logged });
+            visit(TableEntry::Term(term_key(id), term.encoded()))
+        })?;
+        self.hash_entries(bucket, &mut tables).into_iter().map(TableEntry::Hash).try_for_each(visit)
+    }
+
+    /// One bucket's part of the table of ids by hash.
+    fn hash_entries(&self, mut bucket: Vec<Found>, tables: &mut [HashTables<'_>]) -> Vec<Key> {
+        let hash_of = |found: &Found| hash_key(found.stable_hash);
+        bucket.sort_unstable_by_key(hash_of);
+        for same_hash in bucket.chunk_by_mut(|a, b| hash_of(a) == hash_of(b)).filter(|it| it.len() > 1) {
+            let hash = hash_of(&same_hash[0]);
+            self.sort_by_age(same_hash, tables.iter_mut().map(|tables| tables.places_under(hash)));
+        }
+        bucket.iter().map(|found| hash_entry(hash_of(found), found.id)).collect()
+    }
+
+    /// A bulk load can give a term a second id, and the one that reached the shard first counts. That is the same on every
+    /// replica, so the ids are put in the order of the replica that lists most of them.
+    fn sort_by_age(&self, same_hash: &mut [Found], replicas: impl Iterator<Item = BTreeMap<Id, usize>>) {
+        let listed_count =
+            |places: &BTreeMap<Id, usize>| same_hash.iter().filter(|it| places.contains_key(&it.id)).count();
+        let places = replicas.max_by_key(listed_count).unwrap_or_default();
+        let mut id_counts = BTreeMap::<u64, usize>::new();
+        same_hash.iter().for_each(|found| *id_counts.entry(found.stable_hash).or_default() += 1);
+        same_hash.sort_unstable_by_key(|found| {
+            let age = match places.get(&found.id) {
+                Some(&place) => Age::Listed(place),
+                None if found.is_logged && id_counts[&found.stable_hash] > 1 => Age::Written,
+                None if self.are_unlisted_older => Age::Older,
+                None => Age::Newer,
+            };
+            (age, found.id)
+        });
+    }
+
+    /// Visits each wanted id that some source has, in the order of the keys, and says whether the log has it.
+    fn for_each_term(&self, mut visit: impl FnMut(Id, TermRef<'_>, bool) -> Result<()>) -> Result<()> {
+        let mut sources = Vec::from_iter(self.replicas.iter().flatten().map(|run| self.wanted_terms_of(run)));
         let mut next_window = Some(0);
         while let Some(first) = next_window {
             let (window, last) = self.window_from(first)?;
-            sources.push(boxed(window.into_iter()));
+            sources.push(sorted(window.into_iter()));
             while let Some(key) = sources.iter_mut().filter_map(|terms| Some(terms.peek()?.0)).min()
                 && key <= last
             {
-                let take = |(source, terms): (usize, &mut Terms<'_>)| {
-                    Some((source, terms.next_if(|(next, _)| *next == key)?.1))
-                };
-                let copies = Vec::from_iter(sources.iter_mut().enumerate().filter_map(take));
-                let (id, (source, text)) = (id_of_term_key(key), &copies[0]);
-                if self.is_wanted(id) {
-                    let (term, is_kept) = (TermRef::from_encoded(text), *source < kept_sources);
-                    visit(Found { id, term, is_kept, is_disputed: copies.iter().any(|it| it.1 != *text) })?;
-                }
+                let copies = Vec::from_iter(sources.iter_mut().map(|terms| terms.next_if(|it| it.0 == key)));
+                let (_, text) = copies.iter().flatten().next().expect("some source has the key");
+                let is_logged = copies.last().is_some_and(Option::is_some);
+                visit(id_of_term_key(key), TermRef::from_encoded(text), is_logged)?;
             }
             sources.pop();
             next_window = last.checked_add(1);
@@ -175,20 +164,12 @@ impl Rebuild {
         Ok(())
     }
 
-    fn is_wanted(&self, id: Id) -> bool {
-        let is_given = |given: &IdCounts| {
-            let count = id.kind().and_then(|kind| given.get(&(id.bucket(), kind)));
-            id.is_stored() && count.is_some_and(|&count| id.counter() < count)
-        };
-        self.shard.contains(id.bucket()) && self.given.as_ref().is_none_or(is_given)
-    }
-
-    /// All offered terms from the key `first` on, as far as they fit in memory, and the last key that they cover.
+    /// The wanted terms of the log from the key `first` on, as far as they fit in memory, and the last key that they cover.
     fn window_from(&self, first: u64) -> Result<(BTreeMap<u64, String>, u64)> {
         let (mut window, mut bytes, mut last) = (BTreeMap::new(), 0, u64::MAX);
-        (self.offered)(&mut |id, term| {
+        (self.logged)(&mut |id, term| {
             let key = term_key(id);
-            if self.is_wanted(id) && (first..=last).contains(&key) && !window.contains_key(&key) {
+            if is_within(&self.ranges, key) && (first..=last).contains(&key) && !window.contains_key(&key) {
                 bytes += ENTRY_BYTES + term.encoded().len();
                 window.insert(key, term.encoded().to_owned());
             }
@@ -201,100 +182,117 @@ impl Rebuild {
         })?;
         Ok((window, last))
     }
+
+    /// What cannot be read is left out, which the digest shows.
+    fn wanted_terms_of<'a>(&'a self, run: &'a DictionaryRun) -> Sorted<'a, (u64, String)> {
+        sorted(run.terms.readable_blocks().flat_map(move |(block, symbols)| {
+            let mut text = Text::default();
+            (0..block.len()).filter_map(move |index| {
+                let key = Some(block.key(index)).filter(|&key| is_within(&self.ranges, key))?;
+                text.clear();
+                block.read(block.locate(index), &symbols, &mut text).ok()?;
+                Some((key, text.as_str().ok()?.to_owned()))
+            })
+        }))
+    }
 }
 
-/// What cannot be read is left out, which either proof shows.
-fn terms_of(run: &Arc<DictionaryRun>) -> Terms<'_> {
-    boxed(run.terms.readable_blocks().flat_map(|(block, symbols)| {
-        let mut text = Text::default();
-        (0..block.len()).filter_map(move |index| {
-            text.clear();
-            block.read(block.locate(index), &symbols, &mut text).ok()?;
-            Some((block.key(index), text.as_str().ok()?.to_owned()))
-        })
-    }))
+/// When an id reached the shard, compared with the others of its hash. The oldest is the least.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Age {
+    /// A write numbers only terms that the shard does not have, so any other id of that term came later.
+    Written,
+    Older,
+    Listed(usize),
+    Newer,
 }
 
-fn boxed<'a>(terms: impl Iterator<Item = (u64, String)> + 'a) -> Terms<'a> {
-    (Box::new(terms) as Box<dyn Iterator<Item = _>>).peekable()
-}
+/// What can be read of one replica's tables of ids by hash, oldest first.
+struct HashTables<'a>(Vec<Sorted<'a, Key>>);
 
-/// Keeps only the last bytes that are written to it.
-struct Footer([u8; FOOTER_BYTES]);
-
-impl Write for Footer {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let last = &bytes[bytes.len().saturating_sub(FOOTER_BYTES)..];
-        self.0.copy_within(last.len().., 0);
-        self.0[FOOTER_BYTES - last.len()..].copy_from_slice(last);
-        Ok(bytes.len())
+impl<'a> HashTables<'a> {
+    fn of(runs: &'a [Arc<DictionaryRun>]) -> Self {
+        Self(runs.iter().map(|run| sorted(readable_hashes(run))).collect())
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    /// The ids that have this hash, each with its place in the order of age. Hashes must rise from call to call.
+    fn places_under(&mut self, hash: u64) -> BTreeMap<Id, usize> {
+        let mut places = BTreeMap::new();
+        for table in &mut self.0 {
+            let passed = std::iter::from_fn(|| table.next_if(|entry| entry[0] <= hash));
+            for entry in passed.filter(|entry| entry[0] == hash) {
+                let place = places.len();
+                places.entry(id_of_hash_entry(&entry)).or_insert(place);
+            }
+        }
+        places
     }
+}
+
+fn sorted<'a, T>(entries: impl Iterator<Item = T> + 'a) -> Sorted<'a, T> {
+    (Box::new(entries) as Box<dyn Iterator<Item = T>>).peekable()
 }
 
 #[cfg(test)]
 mod tests {
-    use hexad_model::BUCKETS;
+    use hexad_model::TermKind;
 
     use super::*;
 
-    const SHARD: ShardId = ShardId { start: 0, end: BUCKETS as u16 };
-
-    /// Gives the texts their ids as the commit log does.
-    fn numbered(texts: impl Iterator<Item = String>) -> (Vec<(Id, String)>, IdCounts) {
-        let mut given = IdCounts::new();
+    /// Gives terms their ids as the commit log does.
+    fn numbered(count: usize) -> Vec<(Id, String)> {
+        let mut counters = BTreeMap::new();
         let number = |text: String| {
-            let bucket = (TermRef::from_encoded(&text).stable_hash() % BUCKETS as u64) as Bucket;
-            let count = given.entry((bucket, TermKind::Iri)).or_default();
-            *count += 1;
-            (Id::stored(TermKind::Iri, bucket, *count - 1), text)
+            let bucket = TermRef::from_encoded(&text).bucket();
+            let counter = counters.entry(bucket).and_modify(|counter| *counter += 1).or_insert(0);
+            (Id::stored(TermKind::Iri, bucket, *counter), text)
         };
-        (texts.map(number).collect(), given)
+        (0..count).map(|number| format!("<urn:{number}")).map(number).collect()
     }
 
-    fn texts(count: usize) -> impl Iterator<Item = String> {
-        (0..count).map(|number| format!("<urn:{number}"))
+    fn inventory_of(terms: &[(Id, String)]) -> Inventory {
+        let mut builder = InventoryBuilder::new();
+        let by_key = BTreeMap::from_iter(terms.iter().map(|(id, text)| (term_key(*id), text)));
+        by_key.into_iter().for_each(|(key, text)| builder.add_term(key, text));
+        builder.finish()
     }
 
-    fn rebuild_from(terms: Vec<(Id, String)>, given: Option<IdCounts>) -> Rebuild {
-        let offered: TermSource = Arc::new(move |visit| {
+    fn find_among(inventory: &Inventory, terms: Vec<(Id, String)>) -> Option<Rebuild> {
+        let logged: LoggedTerms = Arc::new(move |visit| {
             terms.iter().for_each(|(id, text)| visit(*id, TermRef::from_encoded(text)));
             Ok(())
         });
-        Rebuild { given, window_bytes: 50 * ENTRY_BYTES, ..Rebuild::new(SHARD, offered) }
+        Rebuild::find(inventory, Vec::new(), logged).unwrap()
     }
 
     #[test]
     fn a_run_is_written_again_from_more_terms_than_fit_in_memory() {
-        let (terms, _) = numbered(texts(1000));
-        let mut writer = DictionaryWriter::new(Footer([0; FOOTER_BYTES]));
-        for (id, text) in BTreeMap::from_iter(terms.iter().map(|it| (term_key(it.0), it))).into_values() {
-            writer.push(*id, TermRef::from_encoded(text)).unwrap();
-        }
-        let checksum = checksum_in(&writer.finish().unwrap().0);
-        assert!(!rebuild_from(terms[1..].to_vec(), None).matches(checksum).unwrap());
-        assert!(rebuild_from([&terms[..], &terms].concat(), None).matches(checksum).unwrap());
+        let terms = numbered(1000);
+        let inventory = inventory_of(&terms);
+        let rebuild = find_among(&inventory, [&terms[..], &terms].concat()).unwrap();
+        assert_eq!(Rebuild { window_bytes: 50 * ENTRY_BYTES, ..rebuild }.inventory().unwrap(), inventory);
     }
 
     #[test]
-    fn later_terms_do_not_make_up_for_a_missing_one() {
-        let ((terms, _), (_, given)) = (numbered(texts(300)), numbered(texts(200)));
-        for missing in 0..terms.len() {
-            let rest = [&terms[..missing], &terms[missing + 1..]].concat();
-            assert_eq!(rebuild_from(rest, Some(given.clone())).has_every_id().unwrap(), missing >= 200);
+    fn later_terms_do_not_make_up_for_a_missing_or_a_wrong_one() {
+        let terms = numbered(300);
+        let inventory = inventory_of(&terms[..200]);
+        for index in 0..terms.len() {
+            let mut offered = terms.clone();
+            offered[index].1.push('x');
+            assert_eq!(find_among(&inventory, offered.clone()).is_some(), index >= 200);
+            offered.remove(index);
+            assert_eq!(find_among(&inventory, offered).is_some(), index >= 200);
         }
     }
 
     #[test]
-    fn it_is_not_guessed_which_id_of_a_term_counts_or_which_term_of_an_id() {
-        let (terms, given) = numbered(texts(20).chain(texts(1)));
-        assert!(!rebuild_from(terms, Some(given)).has_every_id().unwrap());
-
-        let (terms, given) = numbered(texts(20));
-        let patched = BTreeMap::from([(term_key(terms[0].0), "<urn:other".to_owned())]);
-        assert!(!Rebuild { patched, ..rebuild_from(terms, Some(given)) }.has_every_id().unwrap());
+    fn any_number_of_unused_ids_leaves_the_inventory_small_and_the_proof_sound() {
+        let spaced = |(id, text): (Id, String)| (Id::stored(TermKind::Iri, 7, 2 * id.counter()), text);
+        let terms = Vec::from_iter(numbered(600_000).into_iter().filter(|it| it.0.bucket() == 7).map(spaced));
+        let inventory = inventory_of(&terms);
+        assert!(terms.len() > 100 && inventory.size_bytes() < 128);
+        assert!(find_among(&inventory, terms.clone()).is_some());
+        assert!(find_among(&inventory, [&terms[..1], &terms[2..]].concat()).is_none());
     }
 }

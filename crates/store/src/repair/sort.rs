@@ -93,7 +93,7 @@ impl<'a> Sorter<'a> {
                 "a rebuilt {order:?} ordering has {found:?}, not {expected:?}"
             )));
         }
-        Ok(Some(sorted.file.name))
+        Ok(Some(sorted.file.name.clone()))
     }
 
     /// Empties `batch` into a run. Runs are merged as soon as there are enough of a size, so few are ever open.

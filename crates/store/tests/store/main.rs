@@ -2,6 +2,7 @@
 
 mod faults;
 mod histories;
+mod lost_runs;
 mod model;
 mod repair;
 mod sizes;

@@ -1,6 +1,7 @@
 //! Which damage a store can repair from its own files.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use hexad_model::{Error, Id, Order, Quad, Result, Side, Term};
 use hexad_runtime::Env;
@@ -107,6 +108,14 @@ fn replica(env: &Env, dir: &str, commits: u64, commits_per_run: u64) {
     }
 }
 
+/// Where the file of a dictionary run has its inventory, which follows its tables. The manifest has a copy of that page.
+fn inventory_page(file: &[u8]) -> Range<usize> {
+    // The root ends with the page's offset and length, as varints, and with its checksum. Then comes the footer.
+    let mut varints = file[..file.len() - 8 - 28].split_inclusive(|byte| *byte < 0x80).rev();
+    let [len, offset] = [(); 2].map(|()| postcard::from_bytes::<usize>(varints.next().unwrap()).unwrap());
+    offset..offset + len
+}
+
 #[test]
 fn a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common() {
     let changes = (1..=4).map(|commit| numbered_commit(commit, 8000));
@@ -122,7 +131,7 @@ fn a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common() {
             {
                 replica(&env, dir, commits, per_run);
                 disk.edit(format!("{dir}/00000006.run"), |bytes| {
-                    let at = bytes.len() * percent / 100;
+                    let at = inventory_page(bytes).start * percent / 100;
                     bytes[at] ^= u8::from(percent > 0);
                 });
             }
@@ -179,7 +188,7 @@ fn lost_pages_of_a_dictionary_are_patched_exactly_or_not_at_all() {
             let store = ShardStore::open_existing(&env, "repaired", WHOLE, &cache).unwrap();
             store.verify().unwrap();
             check_terms(&store.snapshot(2).unwrap(), &terms);
-            assert_eq!(own.highest_ids(&[]), store.highest_ids());
+            assert_eq!(own.highest_ids(&[]), store.highest_ids().unwrap());
         });
     }
     assert!((1..15).contains(&patched_by_itself), "only pages of hashes need no help: {patched_by_itself}");
@@ -199,7 +208,7 @@ fn lost_hashes_are_not_guessed_if_a_term_has_two_ids() {
             world.disk(1).edit(file, |bytes| bytes[at] ^= 1);
             let mut own = DamagedStore::inspect(&env, "own", WHOLE, &cache, Unreadable::Fails).unwrap();
             own.patch_dictionary(&[], |_| Ok(())).unwrap();
-            assert!(own.check_repairable(&[]).is_err(), "{at}");
+            assert_eq!(own.check_repairable(&[]).is_ok(), inventory_page(bytes).contains(&at), "{at}");
             world.disk(1).edit(file, |bytes| bytes[at] ^= 1);
         }
     });

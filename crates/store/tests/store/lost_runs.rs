@@ -1,0 +1,216 @@
+//! Runs of the dictionary that are lost whole are written again exactly, or not at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hexad_model::{Id, ShardChanges, Term, TermList};
+use hexad_runtime::Env;
+use hexad_runtime::sim;
+use hexad_store::{Cache, DamagedStore, LoggedTerms, ShardStore, Unreadable};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::model::{Quads, WHOLE, check_terms, id_for, stage};
+
+type Terms = Vec<(Id, Term)>;
+
+/// What a commit adds to the dictionary.
+enum Added {
+    Written(Terms),
+    Loaded(Terms),
+}
+
+impl Added {
+    fn terms(&self) -> &Terms {
+        let (Self::Written(terms) | Self::Loaded(terms)) = self;
+        terms
+    }
+}
+
+/// Terms of one bucket, so that their ids come from one counter.
+fn terms_of_a_bucket(count: usize) -> Vec<Term> {
+    let terms = (0..).map(|number| Term::iri(&format!("urn:{number}")));
+    terms.filter(|term| term.as_ref().bucket() == 0).take(count).collect()
+}
+
+/// Writes, and loads that reserve their ids, and later bring their terms or are aborted. They often number the same term.
+fn random_history(random: &mut StdRng, vocabulary: &[Term]) -> Vec<Added> {
+    let (mut history, mut open, mut known, mut counter) = (Vec::new(), Vec::new(), BTreeSet::new(), 0);
+    while history.len() < 16 {
+        let candidates = vocabulary.iter().filter(|term| !known.contains(*term)).take(6);
+        let mut terms = Terms::new();
+        for term in candidates.filter(|_| random.random_bool(0.4)) {
+            terms.push((id_for(term, counter), term.clone()));
+            counter += 1;
+        }
+        let added = match random.random_range(0..6) {
+            0 | 1 if !open.is_empty() => Added::Loaded(open.swap_remove(random.random_range(0..open.len()))),
+            2 | 3 => {
+                open.push(terms);
+                continue;
+            }
+            4 => continue,
+            _ => Added::Written(terms),
+        };
+        known.extend(added.terms().iter().map(|(_, term)| term.clone()));
+        history.push(added);
+    }
+    history
+}
+
+/// Applies `history`, and flushes and merges after each commit for which `chance` says so.
+fn replica(env: &Env, dir: &str, history: &[Added], mut chance: impl FnMut() -> bool) {
+    let store = ShardStore::open(env, dir, WHOLE, &Cache::new(&env.memory)).unwrap();
+    for (commit, added) in (1..).zip(history) {
+        match added {
+            Added::Written(terms) => {
+                let mut changes = ShardChanges::default();
+                for (id, term) in terms {
+                    changes.term_ids.push(*id);
+                    changes.terms.push(term.as_ref());
+                }
+                store.apply(commit, &changes).unwrap();
+            }
+            Added::Loaded(terms) => store.adopt(commit, &stage(env, &Quads::default(), terms), None).unwrap(),
+        }
+        if chance() {
+            store.flush().unwrap();
+        }
+        while chance() && store.compact_step().unwrap() {}
+    }
+    store.flush().unwrap();
+}
+
+fn lose_runs(env: &Env, dir: &str, mut is_lost: impl FnMut() -> bool) {
+    let runs = env.disk.list(dir).unwrap().into_iter().filter(|name| name.ends_with(".run"));
+    runs.filter(|_| is_lost()).for_each(|name| env.disk.remove(format!("{dir}/{name}")).unwrap());
+}
+
+/// Repairs the store in `own`, which has applied `history`, and checks it. False if the repair is refused.
+fn is_repaired(env: &Env, history: &[Added], donors: &[&str], logged: Terms) -> bool {
+    let cache = Cache::new(&env.memory);
+    let inspect = |dir: &&str| DamagedStore::inspect(env, dir, WHOLE, &cache, Unreadable::Fails).unwrap();
+    let logged: LoggedTerms = Arc::new(move |visit| {
+        logged.iter().for_each(|(id, term)| visit(*id, term.as_ref()));
+        Ok(())
+    });
+    let mut own = inspect(&"own");
+    own.rebuild_dictionary_runs(&Vec::from_iter(donors.iter().map(inspect)), logged).unwrap();
+    if own.repair("repaired", &[]).is_err() {
+        return false;
+    }
+    let store = ShardStore::open_existing(env, "repaired", WHOLE, &cache).unwrap();
+    store.verify().unwrap();
+    let (snapshot, terms) =
+        (store.snapshot(history.len() as u64).unwrap(), history.iter().flat_map(Added::terms));
+    assert_eq!(store.stats().terms, terms.clone().count() as u64);
+    for (id, term) in terms.clone() {
+        let mut found = TermList::default();
+        snapshot.terms_of(&[*id], &mut found).unwrap();
+        assert_eq!(found.get(0), term.as_ref());
+    }
+    // The first id of a term counts.
+    check_terms(&snapshot, &BTreeMap::from_iter(terms.rev().map(|(id, term)| (term.clone(), *id))));
+    true
+}
+
+fn written(history: &[Added]) -> Terms {
+    history
+        .iter()
+        .filter(|added| matches!(added, Added::Written(_)))
+        .flat_map(Added::terms)
+        .cloned()
+        .collect()
+}
+
+fn for_each_history(check: impl Fn(&Env, &[Added], &mut StdRng)) {
+    let vocabulary = terms_of_a_bucket(120);
+    for seed in 0..200 {
+        sim::run(seed, async |world| {
+            let random = &mut StdRng::seed_from_u64(seed);
+            check(&world.start(1), &random_history(random, &vocabulary), random);
+        });
+    }
+}
+
+/// The second repair is of runs that the first has written.
+#[test]
+fn lost_runs_are_written_again_from_a_replica_that_is_ahead_whatever_loads_have_done() {
+    for_each_history(|env, history, random| {
+        let own = &history[..random.random_range(4..=history.len())];
+        replica(env, "own", own, || random.random());
+        replica(env, "ahead", history, || random.random());
+        for _ in 0..2 {
+            lose_runs(env, "own", || random.random_bool(0.7));
+            assert!(is_repaired(env, own, &["ahead"], Terms::new()));
+            env.disk.remove_dir("own").unwrap();
+            env.disk.rename("repaired", "own").unwrap();
+        }
+    });
+}
+
+#[test]
+fn lost_runs_are_written_again_from_the_log_and_a_replica_that_has_only_the_loads() {
+    for_each_history(|env, history, random| {
+        let only_loaded = |added: &Added| match added {
+            Added::Written(_) => Added::Written(Terms::new()),
+            Added::Loaded(terms) => Added::Loaded(terms.clone()),
+        };
+        replica(env, "own", &history[..12], || random.random());
+        replica(env, "donor", &Vec::from_iter(history.iter().map(only_loaded)), || random.random());
+        lose_runs(env, "own", || true);
+        assert!(is_repaired(env, &history[..12], &["donor"], written(history)));
+    });
+}
+
+/// Some logged terms are a deposed leader's, and one donor has had the same loads in another order.
+#[test]
+fn no_missing_term_wrong_term_or_wrong_id_is_accepted() {
+    let outcomes = std::cell::RefCell::new(BTreeSet::new());
+    for_each_history(|env, history, random| {
+        replica(env, "own", &history[..12], || random.random());
+        replica(env, "ahead", history, || random.random());
+        let reversed = history.iter().rev().map(|added| Added::Loaded(added.terms().clone()));
+        replica(env, "reversed", &Vec::from_iter(reversed), || random.random());
+        ["own", "ahead", "reversed"].into_iter().for_each(|dir| lose_runs(env, dir, || random.random()));
+        let mut logged = written(history);
+        logged.retain(|_| random.random_bool(0.9));
+        logged.iter_mut().filter(|_| random.random_bool(0.1)).for_each(|it| it.1 = Term::iri("urn:other"));
+        outcomes.borrow_mut().insert(is_repaired(env, &history[..12], &["ahead", "reversed"], logged));
+    });
+    assert_eq!(outcomes.into_inner().len(), 2, "some repairs succeed, and some are refused");
+}
+
+/// One load stays open while `aborted` others reserve ids between writes. Only the donor has lived to get its terms.
+fn is_repaired_beside_an_open_load(aborted: u64) -> bool {
+    sim::run(0, async |world| {
+        let (env, vocabulary) = (world.start(1), terms_of_a_bucket(aborted as usize + 3));
+        let mut terms = vocabulary.into_iter();
+        let mut numbered = |counter| Vec::from_iter(terms.next().map(|term| (id_for(&term, counter), term)));
+        let mut history = Vec::from_iter((0..aborted + 2).map(|write| Added::Written(numbered(2 * write))));
+        history.push(Added::Loaded(numbered(1)));
+        let own = &history[..history.len() - 1];
+        replica(&env, "own", own, || false);
+        replica(&env, "ahead", &history, || false);
+        let store = ShardStore::open(&env, "ahead", WHOLE, &Cache::new(&env.memory)).unwrap();
+        let later = Vec::from_iter(terms_of_a_bucket(200).into_iter().skip(100).zip(1000..));
+        let later = Vec::from_iter(later.into_iter().map(|(term, counter)| (id_for(&term, counter), term)));
+        store.adopt(1000, &stage(&env, &Quads::default(), &later), None).unwrap();
+        while store.compact_step().unwrap() {}
+        assert_eq!(store.stats().runs, 1, "the donor has all its terms in one run");
+        lose_runs(&env, "own", || true);
+        is_repaired(&env, own, &["ahead"], Terms::new())
+    })
+}
+
+#[test]
+fn the_terms_of_a_load_that_was_open_are_left_out_although_many_later_ones_were_aborted() {
+    assert!(is_repaired_beside_an_open_load(30));
+}
+
+/// The inventory no longer lists the open load's gap, so nothing tells that the lost run lacked its term.
+#[test]
+#[should_panic(expected = "the repair is refused")]
+fn the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted() {
+    assert!(is_repaired_beside_an_open_load(31), "the repair is refused");
+}
