@@ -149,7 +149,13 @@ fn drain(draft: &mut Draft, nodes: &[NodeId], allows_fewer_zones: bool) -> Resul
         }
         // Of two voting zones, one would rule if the other had a vote less. That is allowed only if it is the last.
         let voting_zones: BTreeSet<&str> = voters.iter().map(|voter| voter.zone.as_str()).collect();
-        if leaving.voter && voting_zones.len() == 2 && zones.len() > 1 {
+        // A third zone may be about to get its vote, as just after another voter has left. The review then waits for that.
+        let is_third_zone_due = draft.members.values().any(|it| {
+            !voting_zones.contains(it.zone.as_str())
+                && !draft.draining.contains(&it.id)
+                && !draft.given_up.contains(&it.id)
+        });
+        if leaving.voter && voting_zones.len() == 2 && zones.len() > 1 && !is_third_zone_due {
             return Err(format!(
                 "while the vote of node {node} changed hands, one zone could acknowledge writes alone; \
                  add a node in a third zone first"
