@@ -28,4 +28,7 @@ The inventory is a page of its own in the run. In the root, it would have made t
 **Tests.** replicas: `lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_aborted`, which was expected to fail before, and the others in `lost_runs.rs`.
 store: those in `lost_runs.rs`, each over 200 random histories of writes and of loads that race, stay open or are aborted. `no_missing_term_wrong_term_or_wrong_id_is_accepted` offers wrong terms, and a replica with the loads in another order.
 
+On real processes, six overlapping loads raced twice, and two of each six were killed. One replica then stopped early and lost some or all of its dictionary, and the other went ahead and lost its newest run.
+51750b2 refused two of three such recoveries. All six with the fix gave the exact graph, by scans and by look-ups of every term. With terms that were nowhere, the recovery was refused. The manifest had grown from 0.5 KB to 66 and 88 KB.
+
 **A fault of this fix.** At first up to 32 ranges were listed for every bucket and kind, whatever that took. `a_store_far_larger_than_its_memory_keeps_few_runs`, in which no two ids are neighbours, then overran its cache. The gaps now have a budget in bytes.

@@ -23,6 +23,10 @@ Both exceptions went too far, and let a recovery drop an acknowledged write with
 - `log/voter` and `log/incarnations` were both removed. A founding voter is no longer taken for one that has yet to begin (replicas: `a_founding_voter_without_its_log_and_its_incarnation_is_a_doubt`).
   One that got its vote later still is, since a crash leaves the same files. It then counts as an older copy, as does a note that has lost exactly its last write.
 
+Later the power was cut in 150 runs while a deposed leader came back. Of the 450 folders, four needed `--roll-back`, each with a note that was torn by the crash. The notes of the sound folders were then cut by 16 lengths, up to ten writes.
+A cut into the first copy of a record always left the last commit or a doubt. A cut by whole records could hide the last commit: often for up to three writes, which is one batch, and rarely for four or five.
+Those last cases were not traced, and are taken for batches with one commit index, which look like one. All of these are the older copies that are described above.
+
 **What no fix can do.** If the entries are gone from every log without a trace, no copy is left. Notes that were cut back as well make the disks older copies.
 
 **Cost.** Such recoveries need `--roll-back`, even if nothing turns out to be lost.
