@@ -13,6 +13,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use hexad_log::LastWrite;
 use hexad_model::{Commit, Epoch, Error, NodeId, Result};
@@ -28,6 +29,8 @@ pub(crate) const SUPERSEDED_FILE: &str = "superseded.json";
 pub(crate) const CONTESTED_FILE: &str = "contested.json";
 /// A node that is still starting has to read its whole log.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an old node that is stopping tries to tell the recovered ones why.
+const FAREWELL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Where a recovery left the epoch before it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -243,13 +246,16 @@ impl Bootstrap {
             meeting.standings.extend(answer.ok().and_then(Result::ok).flatten());
         }
         drop(calls);
+        // An old node may have called meanwhile, and stopped before its answer was sent.
+        meeting.standings.extend(self.0.caller.borrow().clone().filter(|_| !is_old));
 
         // Recovered nodes that are silent may have stopped for this very reason. If not, they are met again.
         let may_be_contested = meeting.recovery().is_none() || meeting.is_contested();
         match (is_old, meeting.reason_to_go_back(), meeting.lacks()) {
             (true, _, lacks) if !(may_be_contested && self.is_serving()) => {
                 let note = Superseded { by: new, lacks };
-                Err(self.give_way(note.error(old), move |disk| note.write(disk)).await)
+                let give_way = self.give_way(note.error(old), move |disk| note.write(disk));
+                Err(tokio::join!(biased; give_way, self.tell_of_later_writes(&meeting)).0)
             }
             (false, Some(lacks), _) => {
                 let write = move |disk: &Disk| notes::write(disk, CONTESTED_FILE, &lacks);
@@ -263,6 +269,20 @@ impl Bootstrap {
             }
             (_, _, None) => Ok(()),
         }
+    }
+
+    /// An answer that is on its way is lost when this node stops. If every old node did that, the recovered ones would go
+    /// on without ever hearing of the writes that they lack.
+    async fn tell_of_later_writes(&self, meeting: &Meeting) {
+        let old = meeting.standings.iter().filter(|it| it.epoch == meeting.old);
+        let furthest = old.max_by_key(|it| it.last_write.map(|write| write.commit));
+        let Some((furthest, recovery)) = furthest.zip(meeting.recovery()).filter(|_| meeting.is_contested())
+        else {
+            return;
+        };
+        let survivors = recovery.survivors.iter().filter(|&&node| node != self.env().node);
+        let calls = survivors.map(|&node| self.env().net.call(node, furthest.clone()));
+        let _ = timeout(FAREWELL_TIMEOUT, join_all(calls)).await;
     }
 
     async fn give_way(
