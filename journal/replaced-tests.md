@@ -168,3 +168,10 @@ A dictionary run now ends with a page that the manifest has a copy of, so damage
 - `lost_hashes_are_not_guessed_if_a_term_has_two_ids` demanded a refusal for damage to any byte. It now demands a repair for the bytes of that page, and a refusal for all others.
 
 The unit tests in `repair/rebuild.rs` went with the proof by counters. Their cases, a missing term, a wrong one and a term with two ids, are in the new ones there and in the store's `lost_runs.rs`.
+
+## The checker's slow copies during a rebalance
+
+`recover-copying`, `recover-missed-load` and `stormy-power-cut` restart every node with copies limited to 5,000 bytes a second, and then demand that all become `ready`. In seed 17006 two nodes had joined in the fault before.
+The controller gave each a replica half a second before that restart, which at that pace takes far longer than the 180 s allowed. They rightly said `catching-up`, so the mistake was the checker's.
+It now waits, before that restart, until no shard has been split, built or moved for 4 s, and fails if that does not come about. The pace, the limits and every other demand are the same. Seed 17006 then passed, with its faults in the same order.
+**This still needs a second reader.**

@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -99,12 +100,32 @@ impl Cluster {
 
     /// Each shard's name and holders.
     pub fn shards(&self, ask: &Node) -> Result<Vec<(String, Vec<NodeId>)>> {
-        let listing = run(self.hexad().args(["cluster", "shards", "--endpoint", &ask.http]))?;
+        let listing = self.list_shards(ask)?;
         let shard = |line: &str| {
             let (name, holders) = line.split_once(" on nodes ")?;
             Some((name.into(), serde_json::from_str(holders.split_inclusive(']').next()?).ok()?))
         };
         listing.lines().map(|line| shard(line).with_context(|| format!("reading {line:?}"))).collect()
+    }
+
+    /// Until no shard has been split, built or moved for that long.
+    pub fn wait_until_shards_rest(&self, ask: &Node, time: Duration) -> Result<()> {
+        let (mut last, mut since) = (String::new(), Instant::now());
+        let is_at_rest = eventually(PATIENCE, || {
+            let listing = self.list_shards(ask).unwrap_or_default();
+            let is_busy =
+                listing.is_empty() || listing.contains("splitting") || listing.contains("being built");
+            if is_busy || listing != last {
+                (last, since) = (listing, Instant::now());
+            }
+            since.elapsed() >= time
+        });
+        ensure!(is_at_rest, "splits and moves end: {last}");
+        Ok(())
+    }
+
+    fn list_shards(&self, ask: &Node) -> Result<String> {
+        run(self.hexad().args(["cluster", "shards", "--endpoint", &ask.http]))
     }
 
     /// Starts those that are down, without waiting for them to catch up.

@@ -22,8 +22,7 @@ impl Nemesis<'_> {
     /// C must be recovered with every write.
     pub(super) fn recover_while_copying(&mut self, blow: &Blow) -> Result<()> {
         let [c, _, b] = blow.zones(&mut self.random)?;
-        self.restart_all_with(&blow.all, SLOW_COPIES)?;
-        self.settle()?;
+        self.slow_copies_down(&blow.all)?;
         self.cluster.kill(&c)?;
         if blow.fault.kind == Kind::RecoverCopying {
             c.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
@@ -83,8 +82,7 @@ impl Nemesis<'_> {
     /// so that a node which misses a load does not make up for it.
     pub(super) fn stormy_power_cut(&mut self, blow: &Blow) -> Result<()> {
         if self.random.random() {
-            self.restart_all_with(&blow.all, SLOW_COPIES)?;
-            self.settle()?;
+            self.slow_copies_down(&blow.all)?;
         }
         let mut command = self.split_command(blow)?;
         thread::scope(|scope| {
@@ -147,6 +145,13 @@ impl Nemesis<'_> {
         ensure!(self.clients.wait_for_writes(), "two zones commit");
         self.cluster.kill(all)?;
         network::heal()
+    }
+
+    /// Nodes that have just joined are `ready` before they are given replicas, which at this pace they would never get.
+    fn slow_copies_down(&self, all: &[Node]) -> Result<()> {
+        self.cluster.wait_until_shards_rest(&all[0], HOLD)?;
+        self.restart_all_with(all, SLOW_COPIES)?;
+        self.settle().map(drop)
     }
 
     fn restart_all_with(&self, all: &[Node], setting: &str) -> Result<()> {
