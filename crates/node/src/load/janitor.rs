@@ -119,18 +119,10 @@ async fn sweep(node: &Node, kept: &mut Kept) -> Result<()> {
     let has_ended = |load: &LoadId| *load <= layout.version && !layout.loads.contains(load);
     let ended = names.iter().filter_map(|name| name.parse().ok()).filter(has_ended).collect();
     for load in kept.review(node, &layout, ended).await {
-        if has_applied(node, &layout) {
+        if kept.release(node, &layout, load) {
             let disk = node.env().disk.clone();
             node.env().tasks.blocking(move || disk.remove_dir(load_folder(load))).await?;
         }
     }
     Ok(())
-}
-
-/// Whether every replica here has reached `layout`, or has been given up and will go no further. Their adoptions
-/// must be durable too, so that none of them will ask again for a file of a load that had ended by then.
-fn has_applied(node: &Node, layout: &Layout) -> bool {
-    let mut assigned = layout.placement.shards_of(node.env().node);
-    assigned.all(|shard| node.replicas().applied(shard.id).is_some_and(|applied| applied >= layout.version))
-        && !node.replicas().may_adopt_through(layout.version)
 }

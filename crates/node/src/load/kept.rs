@@ -3,6 +3,9 @@
 //! A replica that was left out of a load fetches its files from a peer. If none has them it must copy its whole
 //! shard, and may meanwhile be left out of the next load. So a node keeps a load's files until the shard's other
 //! replicas have got past that load. This only saves work: nothing is lost if the files go early.
+//!
+//! They must stay while one of the node's own replicas may need them. That is judged for each load, since a node
+//! that is always a few loads behind never reaches the newest layout.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,6 +37,8 @@ struct EndedLoad {
     bytes: u64,
     /// When a peer last said that it had not, or else when the load was first seen to have ended.
     wanted_at: Instant,
+    /// Whether every replica here has at some time been past the load.
+    was_applied: bool,
 }
 
 impl Kept {
@@ -61,6 +66,7 @@ impl Kept {
         let mut room_bytes = node.env().disk.checked_free_bytes() / FREE_SPACE_PARTS;
         for id in newest {
             let Some(load) = self.0.get_mut(&id) else { continue };
+            load.was_applied |= has_applied(node, layout, load.ended_by);
             let mut is_wanted = false;
             for (shard, peer) in load.shards.iter().flat_map(|&it| peers_of(it).map(move |peer| (it, peer))) {
                 match statuses.get(&peer) {
@@ -77,6 +83,23 @@ impl Kept {
         ended
     }
 
+    /// Whether this node can do without the files of `load`. If so it is forgotten, and the caller removes them.
+    pub fn release(&mut self, node: &Node, layout: &Layout, load: LoadId) -> bool {
+        let is_spent = match self.0.get(&load) {
+            // A replica that has lost its store since then is marked, so no write relies on its having these files.
+            // Its copy may need their room.
+            Some(load) if load.was_applied => {
+                !node.replicas().has_store_that_may_adopt_through(load.ended_by)
+            }
+            Some(load) => has_applied(node, layout, load.ended_by),
+            None => has_applied(node, layout, layout.version),
+        };
+        if is_spent {
+            self.0.remove(&load);
+        }
+        is_spent
+    }
+
     /// A load whose files cannot be measured is left out, and so is not kept.
     async fn note(&mut self, node: &Node, load: LoadId, ended_by: Commit) {
         let disk = node.env().disk.clone();
@@ -84,9 +107,18 @@ impl Kept {
             && let Ok((shards, bytes)) =
                 node.env().tasks.blocking(move || staging::measure(&disk, load)).await
         {
-            self.0.insert(load, EndedLoad { ended_by, shards, bytes, wanted_at: Instant::now() });
+            let wanted_at = Instant::now();
+            self.0.insert(load, EndedLoad { ended_by, shards, bytes, wanted_at, was_applied: false });
         }
     }
+}
+
+/// Whether every replica here has reached `commit`, or has been given up and will go no further. Their adoptions
+/// must be durable too, so that none of them will ask again for a file of a load that had ended by then.
+fn has_applied(node: &Node, layout: &Layout, commit: Commit) -> bool {
+    let mut assigned = layout.placement.shards_of(node.env().node);
+    assigned.all(|shard| node.replicas().applied(shard.id).is_some_and(|applied| applied >= commit))
+        && !node.replicas().may_adopt_through(commit)
 }
 
 /// The statuses of those of `peers` that answer.

@@ -161,6 +161,12 @@ impl Replicas {
         self.0.held.read().values().any(|held| held.replica.may_adopt_through(commit))
     }
 
+    /// As [`Replicas::may_adopt_through`], but only of the replicas that have a store.
+    pub(crate) fn has_store_that_may_adopt_through(&self, commit: Commit) -> bool {
+        let held = self.0.held.read();
+        held.values().any(|held| held.replica.store().is_some() && held.replica.may_adopt_through(commit))
+    }
+
     /// The objects with at least `entries_min(the shard's number of quads)` entries in the shard.
     pub(crate) async fn heavy_objects(
         &self,

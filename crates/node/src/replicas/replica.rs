@@ -131,7 +131,7 @@ impl Replica {
         let is_active = !self.is_resting.load(Relaxed) && !matches!(self.role(), Role::HalfOf(_));
         // In this order, because a store applies such a load and gets its unlisted runs in one step.
         (is_active && self.store().is_none_or(|store| store.applied() < commit))
-            || self.store().is_some_and(|store| store.has_unlisted_runs())
+            || self.store().is_some_and(|store| store.has_unlisted_runs() && store.durable() < commit)
     }
 
     pub fn store(&self) -> Option<Arc<ShardStore>> {

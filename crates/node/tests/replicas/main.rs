@@ -13,6 +13,7 @@ mod clears;
 mod confined;
 mod damage;
 mod failover;
+mod fetch_faults;
 mod histories;
 mod lagging_zone;
 mod leftovers;

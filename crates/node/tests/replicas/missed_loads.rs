@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
-use hexad_model::{Commit, Id, NodeId, Order, ShardId};
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_model::{Commit, Error, Id, NodeId, Order, ShardId};
 use hexad_node::load::{Call, Upload};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::World;
@@ -180,5 +180,42 @@ fn files_are_not_kept_for_a_peer_on_a_disk_that_is_nearly_full() {
         world.disk(1).set_capacity(Some(world.disk(1).used_bytes() + (100 << 10)));
         sleep(5 * SECOND).await;
         assert_eq!((staged(world, 1).len(), staged(world, 2).len()), (0, 2));
+    });
+}
+
+pub fn staged_loads(world: &World, node: NodeId) -> BTreeSet<LoadId> {
+    staged(world, node).iter().filter_map(|file| file.split('/').nth(1)?.parse().ok()).collect()
+}
+
+#[test]
+fn a_replica_that_is_always_some_loads_behind_removes_the_files_that_it_has_adopted() {
+    for_each_seed(async |world| {
+        let cluster = start(world).await;
+        let (mut commits, mut most_staged) = (Vec::new(), 0);
+        for _ in 0..60 {
+            commits.push(load(&cluster, 200, &[1, 2]).await);
+            // The next load comes as soon as the replica is only two behind.
+            let due = commits.iter().rev().nth(2).copied();
+            cluster.wait_until("it follows", || cluster.node(SLOW).replicas().applied(SHARD) >= due).await;
+            most_staged = most_staged.max(staged_loads(world, SLOW).len());
+        }
+        assert!(most_staged <= 10, "the files of {most_staged} loads");
+        assert_caught_up(&cluster, commits[59]).await;
+    });
+}
+
+#[test]
+fn kept_files_make_way_for_the_copy_of_a_damaged_replica() {
+    for_each_seed(async |world| {
+        let cluster = start(world).await;
+        // It answers, but applies nothing.
+        world.disk(SLOW).stall(true);
+        load(&cluster, 4000, &[1, 2]).await;
+        sleep(30 * SECOND).await;
+        assert_eq!(staged_loads(world, 1).len(), 1);
+        world.disk(1).set_capacity(Some(world.disk(1).used_bytes() + (10 << 10)));
+        cluster.node(1).replicas().report_corrupt(SHARD, &Error::Corrupt("a bad checksum".into()));
+        sleep(10 * SECOND).await;
+        assert_eq!(staged_loads(world, 1), BTreeSet::new());
     });
 }

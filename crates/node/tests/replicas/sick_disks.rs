@@ -12,6 +12,7 @@ use hexad_store::RunWriter;
 use tokio::time::{Instant, sleep};
 
 use crate::for_each_seed;
+use crate::missed_loads::staged_loads;
 use crate::traffic::Traffic;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -313,6 +314,28 @@ fn a_load_that_commits_on_full_disks_is_read_and_survives_a_crash() {
             }
         });
     }
+}
+
+#[test]
+fn files_that_were_kept_for_a_peer_leave_a_full_disk_but_those_of_a_load_in_memory_stay() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::with_three_voters(6);
+        (config.settings.dead_after, config.settings.hub_entries_min) = (3600 * SECOND, Some(u64::MAX));
+        let cluster = TestCluster::start_with(world, config).await;
+        // It answers, but applies nothing.
+        world.disk(6).stall(true);
+        stage(&cluster, 1, &[4, 5]).await.answer(&cluster.node(2)).await.unwrap();
+        sleep(30 * SECOND).await;
+        let record = stage(&cluster, 2, &[4, 5]).await;
+        let mut loads = staged_loads(world, 4);
+        assert_eq!(loads.len(), 2);
+        world.disk(4).set_capacity(Some(0));
+        let Ok(LoadOutcome::Committed(commit)) = record.answer(&cluster.node(2)).await else { panic!() };
+        sleep(10 * SECOND).await;
+        assert!(cluster.node(4).replicas().applied(last_shard(&cluster)) >= Some(commit));
+        loads.pop_first();
+        assert_eq!(staged_loads(world, 4), loads);
+    });
 }
 
 /// The loader does not count a node whose last sync failed. The node may see the file even so, until its power fails.
