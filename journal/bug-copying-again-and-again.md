@@ -30,3 +30,22 @@ two_zones.rs: `a_zone_that_has_fetched_the_files_of_a_load_recovers_the_writes_t
 The case on real processes, which was expected to fail, passed in both of two runs, the second without any copy. Beside that one, 51750b2 failed it. Two variants kept the node down for 26 s more, so that the files had gone, and froze it for
 1.5 s in every 5.5 s or for 6 s in every 16 s. Each made one copy, of about 25 s, fetched what it had missed meanwhile, and was `ready`. The script depended on the machine's speed, and [has been replaced](replaced-tests.md#a-replica-that-missed-a-load).
 The first failure came once in 383 restarts, and its cause was never proved, so no run can show that this was it.
+
+**Attempts to break it.** Somebody who did not write the fix found two ways in which it filled disks. Both are fixed. A node removed staged files only when all its replicas had reached the *newest* layout.
+
+- A replica that stayed a few loads behind, which is the very case of this fix, so kept every file that it had fetched: those of 58 loads of 60. Each load is now judged by the commit by which it had ended.
+  The test is `a_replica_that_is_always_some_loads_behind_removes_the_files_that_it_has_adopted`.
+- Files that were kept for a peer did not go when the disk filled, if the keeper had meanwhile lost a store or adopted a later load in memory, although it then needs the room most. A node now remembers that it has been past a load,
+  and keeps the files only for a store that may still need them. It forgets that when it restarts, so they then stay until all its replicas have stores again. The tests are `kept_files_make_way_for_the_copy_of_a_damaged_replica` and
+  sick_disks.rs: `files_that_were_kept_for_a_peer_leave_a_full_disk_but_those_of_a_load_in_memory_stay`.
+
+All three tests fail without this change. These attempts found nothing:
+
+- fetch_faults.rs has loads that each leave a replica out, and of which some replace a graph or are aborted. Fetchers and lenders are stopped before a random write, lose power, freeze and are drained. Every replica must end with exactly
+  the committed quads and no staged file, and two zones must each recover the last write. It passed for 100 seeds.
+- A folder of another history had a load of the same number with a file of the same name, and was the only one to have it. The handshake refused it, and the replica copied the right data: 20 seeds. Load numbers that
+  `hexad recover` frees were only checked by reading: their files go before the node starts, and a folder of the old epoch cannot connect.
+- On three real nodes of 128 MiB, four clients loaded for 150 s, with and without `--replace`, with an admin and a write token, and were interrupted, while nodes were killed and frozen. In one run before the change above and one after it,
+  234 loads committed, and there were 450 fetches and no copy. Every graph was exact through every node. With a dead or frozen peer, the files went after 21 to 24 s.
+- The checker, with `loads` and `releases`, found no violation under `pause:zone`, `stay-dead`, `kill:leader` and `recover-missed-load` (seed 7). It looks for staged files only once all faults have ended.
+- `node.read_staged` is served only on the peer port, like the copy of a whole shard. No HTTP path gives a staged file to a write token. By reading, a name may hold only letters and digits, and the lender reserves each chunk's memory.

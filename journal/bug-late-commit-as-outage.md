@@ -16,3 +16,8 @@ and was applying commits while the reader waited, and its disk has neither faile
 **Tests.** `ready_replicas_that_are_late_with_a_commit_are_overload` in crates/node/src/query/routing.rs was expected to fail, and passes unchanged. crates/node/tests/replicas/behind.rs has whole clusters:
 `replicas_that_are_slow_to_apply_a_commit_are_overload` fails without the fix. `replicas_that_are_cut_off_from_the_log_are_an_outage` and `replicas_whose_disks_block_are_an_outage` fail if every late replica is taken to be merely behind.
 The run that first showed it happened once, by chance, and has not been reproduced.
+
+**Attempts to break it.** Somebody who did not write the fix ran nine simulated nodes with twelve shards, so that other shards of a node went on applying commits, and four queries and four large writes after each fault, for four seeds.
+Queries got a 503 when a shard's replicas were cut off from the voters (either way or both), had blocked disks, lacked a load that nobody had, or had one such fault each, and when the voters were dead. On full or failing disks they were answered,
+and writes got a 503. They got a 429 only while a living replica was starved, and, when starved replicas were then cut off, in the one query that began at the moment of the cut.
+After the repair, every acknowledged write was there and no refused one, in all cases but the lost load, which cannot be repaired. No write got a 429: a look-up comes before the append, and waits overload out until its deadline. Nothing was found.

@@ -151,7 +151,11 @@ tests/known_bugs/P59-a-slow-node-copies-again.py passes, but gave the node 45 s 
 
 graphs: `closures_with_no_fixed_end_are_exact` failed once on a very busy machine, with "queries like this one have waited 395 ms for a core". The queries of that file are now sent again after [that one refusal](#a-query-that-finds-no-core), and judged as before.
 
-These three have not yet been checked by somebody else.
+Somebody who did not change them has checked these three, by reading and running them.
+The first is as strict: only its set-up waits, every demand is kept, and the old timing has a test that demands a recovery from that zone alone.
+The second is stricter in its demands: no outcome of the script was an error, and it did not bound the copies. The new test has no freezes, no `--replace` and no real loader. fetch_faults.rs now has freezes and replacing loads, and the script still passes.
+The third judges every answer and plan as before. It would no longer notice a needless refusal that passes, but a lasting one still fails.
+`ready_replicas_that_are_late_with_a_commit_are_overload` lost only its mark as expected to fail.
 
 ## Lost runs after an aborted load
 
