@@ -11,4 +11,15 @@ Each commit costs one more round trip, and one more kind of message.
 
 Tests: replicas: `loads_wait_for_the_merging_of_their_runs`. There is no script.
 
-**Attempts to break it.** The change was read, and nothing was found. No new case was run.
+**Attempts to break it.** Forty loaders of 600 triples each ran against one node with 32 shards, under `ulimit -n 4096`. They all asked at about the same moment and passed, which is 8,960 runs. The node had 4,095 files open,
+and queries, updates and loads were refused. It had not recovered half a minute after the last load, since no merge could open its files either.
+
+A node now compares its runs, and those that all open loads would add, with its limit on open files. Above half of it, each node that is asked to commit lets one load through at a time, and only when the holders have adopted its last one, or
+30 seconds have passed. While runs take over a quarter of the limit, loads also wait for every overdue merge. Under a limit of 65,536, as in docs/hexad.service, that takes thousands of runs. The message that asks for the backlog has changed.
+
+A replica that was away meets its loads all at once, whatever their commits waited for. So above that half it also adopts them one at a time, and none while it has an overdue merge. Readers of it wait meanwhile.
+
+The forty loaders now take the node to 1,577 files, and no request is refused. Their loads took nearly two minutes on three busy cores.
+
+Tests: replicas: `loads_commit_in_turns_if_together_they_could_use_up_the_open_files` and `a_replica_that_meets_many_loads_at_once_merges_between_them_if_open_files_are_scarce`. Both set a limit through a call that
+the fix adds, so they could not be run without it. With no limit set, the second sees 20 runs instead of 5, and fails.

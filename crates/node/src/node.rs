@@ -29,6 +29,7 @@ pub struct Node {
     pub(crate) dictionary: Arc<Dictionary>,
     pub(crate) queries: Queries,
     pub(crate) load_quotas: crate::load::Quotas,
+    pub(crate) load_turn: crate::load::CommitTurn,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
     pub(crate) lease: placement::Lease,
@@ -67,6 +68,7 @@ impl Node {
         let dictionary = Dictionary::start(&env, zone, &log, &peers, &replicas);
         let node = Arc::new(Self {
             load_quotas: crate::load::Quotas::new(&env.memory),
+            load_turn: crate::load::CommitTurn::default(),
             env,
             config,
             identity,

@@ -41,6 +41,7 @@ pub(crate) trait Volume: Send + Sync {
     fn create_dir(&self, path: &Path) -> io::Result<()>;
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+    fn open_files_max(&self) -> Option<u64>;
 }
 
 pub(crate) trait OpenFile: Send + Sync {
@@ -232,6 +233,11 @@ impl Disk {
     pub fn free_bytes(&self) -> Result<u64> {
         self.volume.free_bytes().map_err(failed("measure", Path::new(".")))
     }
+
+    /// How many files and sockets the process may have open.
+    pub fn open_files_max(&self) -> u64 {
+        self.volume.open_files_max().unwrap_or(u64::MAX)
+    }
 }
 
 /// An open file. Nothing is buffered: each append is a system call.
@@ -397,6 +403,10 @@ impl Volume for Folder {
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.handle)?;
         Ok(stats.f_bavail * stats.f_frsize)
+    }
+
+    fn open_files_max(&self) -> Option<u64> {
+        rustix::process::getrlimit(rustix::process::Resource::Nofile).current
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! Each load adds a run to each list of each shard, however small it is, and each run is an open file. So a load's
 //! commit waits while a replica that would adopt it has too many.
+//!
+//! Loads that ask at the same moment would all pass. So where the open loads could together use up a node's files, they
+//! commit in turns, each when the one before it has been adopted.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -10,33 +13,85 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::Staged;
-use hexad_model::{NodeId, ShardId};
-use hexad_runtime::{Message, TrafficClass};
+use hexad_model::{Commit, NodeId, Order, ShardId};
+use hexad_runtime::{Disk, Message, TrafficClass};
+use hexad_store::ShardStore;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, timeout};
 
 use crate::Node;
 
 /// A replica that does not answer in this time holds up no load.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Nor does one that has not adopted the last load after this time.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// One for each ordering, and the dictionary's.
+const RUNS_PER_LOAD: usize = Order::ALL.len() + 1;
+/// Loads take turns if runs might take one in this many of the files that a node may open. Sockets need the others.
+const SCARCE_PARTS: u64 = 2;
+/// They also wait for every merge that is overdue while runs take one in this many.
+const CROWDED_PARTS: u64 = 4;
 
-/// Asks a node for its shards that have too many runs.
+/// The commit of the last load that has had its turn at this node, and when it was made.
+type LastTurn = Option<(Commit, Instant)>;
+
+/// Is held by the one load that this node is committing, while files are scarce.
+#[derive(Default)]
+pub(crate) struct CommitTurn(Mutex<LastTurn>);
+
+/// Asks a node whether it can adopt a further load.
 #[derive(Serialize, Deserialize)]
-struct AskBacklog;
+struct AskBacklog {
+    /// The commit of the load before it.
+    after: Commit,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Backlog {
+    /// The shards that should take none yet.
+    busy: Vec<ShardId>,
+    are_files_scarce: bool,
+}
 
 impl Message for AskBacklog {
     const NAME: &'static str = "load.backlog";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    type Reply = Vec<ShardId>;
+    type Reply = Backlog;
+}
+
+fn run_count(stores: &[Arc<ShardStore>]) -> u64 {
+    stores.iter().map(|store| store.run_count() as u64).sum()
+}
+
+/// Whether a node's `stores` would hold too many files open after so many further `loads`, if they merged nothing.
+pub(crate) fn are_files_scarce(disk: &Disk, stores: &[Arc<ShardStore>], loads: usize) -> bool {
+    run_count(stores) + (loads * stores.len() * RUNS_PER_LOAD) as u64 > disk.open_files_max() / SCARCE_PARTS
 }
 
 pub(crate) fn report_backlog(node: &Arc<Node>) {
-    let replicas = node.replicas().clone();
-    node.env().net.handle(move |_, AskBacklog| ready(Ok(replicas.with_too_many_runs())));
+    let (replicas, log, disk) = (node.replicas().clone(), node.log().clone(), node.env().disk.clone());
+    node.env().net.handle(move |_, AskBacklog { after }| {
+        let stores = replicas.writable_stores();
+        let are_files_scarce = are_files_scarce(&disk, &stores, log.layout().loads.len());
+        let is_crowded = run_count(&stores) > disk.open_files_max() / CROWDED_PARTS;
+        let busy = stores.iter().filter(|store| {
+            store.has_too_many_runs()
+                || are_files_scarce && store.applied() < after
+                || is_crowded && store.is_compaction_overdue()
+        });
+        ready(Ok(Backlog { busy: busy.map(|store| store.shard()).collect(), are_files_scarce }))
+    });
 }
 
-/// Why a load with these files should not commit yet, if it should not.
-pub(super) async fn obstacle(node: &Node, staged: &[Staged]) -> Option<String> {
+/// Lets a load with these files commit, or says why it should not yet. If it is given a turn, it notes its commit there.
+pub(super) async fn admit<'a>(
+    node: &'a Node,
+    staged: &[Staged],
+) -> Result<Option<MutexGuard<'a, LastTurn>>, String> {
+    let not_its_turn = || "other loads are committing, and open files are scarce".to_owned();
+    let last = *node.load_turn.0.try_lock().map_err(|_| not_its_turn())?;
+    let after = last.filter(|(_, made)| made.elapsed() < ADOPTION_TIMEOUT).map_or(0, |(commit, _)| commit);
     let placement = &node.log().layout().placement;
     // A further copy that is slow holds nobody up.
     let sets_pace =
@@ -44,9 +99,19 @@ pub(super) async fn obstacle(node: &Node, staged: &[Staged]) -> Option<String> {
     let holders: BTreeSet<NodeId> =
         staged.iter().flat_map(|it| it.holders.iter().copied()).filter(sets_pace).collect();
     let ask = async |holder| {
-        let shards = timeout(ANSWER_TIMEOUT, node.env().net.call(holder, AskBacklog)).await.ok()?.ok()?;
-        let shard = shards.into_iter().find(|&shard| staged.iter().any(|it| it.shard == shard))?;
-        Some(format!("node {holder} is merging what earlier loads added to shard {shard}"))
+        let call = node.env().net.call(holder, AskBacklog { after });
+        Some((holder, timeout(ANSWER_TIMEOUT, call).await.ok()?.ok()?))
     };
-    join_all(holders.into_iter().map(ask)).await.into_iter().flatten().next()
+    let mut needs_turn = false;
+    for (holder, backlog) in join_all(holders.into_iter().map(ask)).await.into_iter().flatten() {
+        if let Some(shard) = backlog.busy.iter().find(|&&shard| staged.iter().any(|it| it.shard == shard)) {
+            return Err(format!("node {holder} is merging what earlier loads added to shard {shard}"));
+        }
+        needs_turn |= backlog.are_files_scarce;
+    }
+    if !needs_turn {
+        return Ok(None);
+    }
+    // The answers are out of date if another load has had a turn meanwhile.
+    node.load_turn.0.try_lock().ok().filter(|turn| **turn == last).map(Some).ok_or_else(not_its_turn)
 }

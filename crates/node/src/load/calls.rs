@@ -22,6 +22,8 @@ const TERMS_STEP: usize = 64;
 const PAGE_QUADS: usize = 32 << 10;
 
 /// A request that is posted to [`Call::PATH`]. It and its reply are encoded with postcard.
+///
+/// Sixteen bytes of the client's choice may follow it. They then follow the reply, which shows that a node sent it.
 pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     const PATH: &'static str;
     /// After this long the client asks another node.
@@ -42,15 +44,23 @@ impl Call for LoadRecord {
     type Reply = LoadOutcome;
 
     async fn answer(self, node: &Node) -> Result<LoadOutcome> {
+        let mut turn = None;
         if let Self::Step(load, LoadStep::Commit(staged)) = &self
             // One that has ended is told how.
             && node.log().layout().loads.contains(load)
-            && let Some(reason) = backlog::obstacle(node, staged).await
         {
-            return Ok(LoadOutcome::Wait(reason));
+            match backlog::admit(node, staged).await {
+                Ok(admitted) => turn = admitted,
+                Err(reason) => return Ok(LoadOutcome::Wait(reason)),
+            }
         }
         match node.log().append(Record::Load(self), Instant::now() + Self::TIMEOUT).await? {
-            Outcome::Load(outcome) => Ok(outcome),
+            Outcome::Load(outcome) => {
+                if let (Some(turn), LoadOutcome::Committed(commit)) = (&mut turn, &outcome) {
+                    **turn = Some((*commit, Instant::now()));
+                }
+                Ok(outcome)
+            }
             other => Err(Error::Internal(format!("a load's record had the outcome {other:?}"))),
         }
     }

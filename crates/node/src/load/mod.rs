@@ -26,7 +26,7 @@ mod quotas;
 mod small;
 mod staging;
 
-pub(crate) use backlog::report_backlog;
+pub(crate) use backlog::{CommitTurn, are_files_scarce, report_backlog};
 pub use calls::{
     ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
     IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, knows_introducer,

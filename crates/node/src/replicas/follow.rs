@@ -105,16 +105,20 @@ async fn try_apply(
         replica.compaction_wanted.notify_one();
         return Ok(false);
     }
+    let Some(through) = last_commit_with_room_for_files(shared, replica, store, tick) else {
+        replica.compaction_wanted.notify_one();
+        return Ok(false);
+    };
     let _applying = (tick.through > store.applied()).then(|| shared.ticks.begin());
     replica.changed_at.fetch_max(tick.events.last().map_or(0, |(commit, _)| *commit), Relaxed);
     let memory = &shared.env.memory;
     // A store that finds no memory flushes, which must not happen on this thread.
     let has_room = || memory.used(Pool::Memtable) < memory.limit(Pool::Memtable) / 4 * 3;
     let applied = if tick.events.is_empty() || is_small(tick) && has_room() {
-        apply_tick(store, tick)
+        apply_through(store, tick, through)
     } else {
         let (store, tick) = (store.clone(), tick.clone());
-        shared.env.tasks.blocking(move || apply_tick(&store, &tick)).await
+        shared.env.tasks.blocking(move || apply_through(&store, &tick, through)).await
     };
     match applied {
         Err((commit, error @ Error::Disk(_))) if adoption_at(tick, commit).is_none() => {
@@ -122,8 +126,34 @@ async fn try_apply(
             replica.flush_wanted.notify_one();
             Ok(false)
         }
-        applied => applied.map(|()| true),
+        applied => applied.map(|()| through == tick.through),
     }
+}
+
+/// How far the tick may be applied, or `None` if the store must merge first.
+///
+/// A replica that was away or slow meets many loads at once. Were their runs to use up the node's open files, no merge
+/// could open its own, and the node would never get any back.
+fn last_commit_with_room_for_files(
+    shared: &Shared,
+    replica: &Replica,
+    store: &ShardStore,
+    tick: &Tick,
+) -> Option<Commit> {
+    let is_new_load = |(commit, event): &&(Commit, ShardEvent)| {
+        *commit > store.applied() && matches!(event, ShardEvent::Adopt { .. })
+    };
+    let loads = Vec::from_iter(tick.events.iter().filter(is_new_load).map(|(commit, _)| *commit));
+    // Only a replica that can merge has anything to wait for.
+    if loads.is_empty() || replica.role() != Role::Assigned || replica.problem().is_some() {
+        return Some(tick.through);
+    }
+    let stores = Vec::from_iter(shared.held.read().values().filter_map(|held| held.replica.store()));
+    let are_files_scarce = |loads| crate::load::are_files_scarce(&shared.env.disk, &stores, loads);
+    if are_files_scarce(0) && store.is_compaction_overdue() {
+        return None;
+    }
+    Some(if loads.len() > 1 && are_files_scarce(loads.len()) { loads[0] } else { tick.through })
 }
 
 fn adoption_at(tick: &Tick, at: Commit) -> Option<Adoption> {
@@ -147,8 +177,14 @@ fn is_small(tick: &Tick) -> bool {
 
 /// Applies those of the tick's commits that the store lacks. This may block.
 pub(crate) fn apply_tick(store: &ShardStore, tick: &Tick) -> Applied {
+    apply_through(store, tick, tick.through)
+}
+
+fn apply_through(store: &ShardStore, tick: &Tick, through: Commit) -> Applied {
     store.note_lineage(&tick.terms, tick.layout_version);
-    for (commit, event) in tick.events.iter().filter(|(commit, _)| *commit > store.applied()) {
+    for (commit, event) in
+        tick.events.iter().filter(|(commit, _)| *commit > store.applied() && *commit <= through)
+    {
         let applied = match event {
             ShardEvent::Changes(changes) => store.apply(*commit, changes),
             ShardEvent::Adopt { load, files, cleared_graph } => {
@@ -157,6 +193,6 @@ pub(crate) fn apply_tick(store: &ShardStore, tick: &Tick) -> Applied {
         };
         applied.map_err(|error| (*commit, error))?;
     }
-    store.advance(tick.through);
+    store.advance(through);
     Ok(())
 }

@@ -196,13 +196,12 @@ impl Replicas {
         Ok((replica.lag().mul_f64(PAUSE_PER_LAG) + PAUSE_PER_BACKLOG * backlog * backlog).min(PAUSE_MAX))
     }
 
-    /// The shards that should take no further load until they have merged. One that cannot write is not waited for.
-    pub(crate) fn with_too_many_runs(&self) -> Vec<ShardId> {
+    /// The stores that loads may have to wait for. One that cannot write is not waited for.
+    pub(crate) fn writable_stores(&self) -> Vec<Arc<ShardStore>> {
         let is_sick = self.0.env.disk.sickness().is_some();
         let held = self.0.held.read();
         let working = held.values().map(|held| &held.replica).filter(|it| !is_sick && it.problem().is_none());
-        let stores = working.filter_map(|replica| replica.store());
-        stores.filter(|store| store.has_too_many_runs()).map(|store| store.shard()).collect()
+        working.filter_map(|replica| replica.store()).collect()
     }
 
     /// Whether some replica has lately kept failing to write its files.

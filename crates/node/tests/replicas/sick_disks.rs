@@ -384,3 +384,58 @@ fn loads_wait_for_the_merging_of_their_runs() {
         assert!(waits > 0);
     });
 }
+
+#[test]
+fn loads_commit_in_turns_if_together_they_could_use_up_the_open_files() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::with_three_voters(6);
+        config.settings.load_timeout = 3600 * SECOND;
+        let cluster = TestCluster::start_with(world, config).await;
+        let (node, mut records) = (cluster.node(2), Vec::new());
+        for token in 0..10 {
+            records.push(stage(&cluster, token, &[4, 5, 6]).await);
+        }
+        world.disk(4).set_open_files_max(Some(100));
+        let commit_all = async || {
+            let answers = futures::future::join_all(records.iter().map(|it| it.clone().answer(&node))).await;
+            answers.iter().filter(|answer| matches!(answer, Ok(LoadOutcome::Committed(_)))).count()
+        };
+        assert!(commit_all().await < records.len() / 2);
+        for _ in 0..2 * records.len() {
+            sleep(SECOND).await;
+            commit_all().await;
+        }
+        assert_eq!(commit_all().await, records.len());
+    });
+}
+
+#[test]
+fn a_replica_that_meets_many_loads_at_once_merges_between_them_if_open_files_are_scarce() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::with_three_voters(6);
+        config.settings.load_timeout = 3600 * SECOND;
+        let cluster = TestCluster::start_with(world, config).await;
+        let (disk, mut records) = (world.disk(4), Vec::new());
+        for token in 0..20 {
+            records.push(stage(&cluster, token, &[4, 5, 6]).await);
+        }
+        world.kill(4);
+        for record in records {
+            while let LoadOutcome::Wait(_) = record.clone().answer(&cluster.node(2)).await.unwrap() {
+                sleep(SECOND).await;
+            }
+        }
+        disk.set_open_files_max(Some(4));
+        let is_run = |name: &&String| name.starts_with("shards/") && name.ends_with(".run");
+        let mut runs_max = 0;
+        let watch = async {
+            for _ in 0..6000 {
+                runs_max = runs_max.max(disk.files().iter().filter(is_run).count());
+                sleep(SECOND / 200).await;
+            }
+        };
+        tokio::join!(cluster.restart(4), watch).0.unwrap();
+        let has_adopted_all = disk.files().iter().all(|name| !name.starts_with("loads/"));
+        assert!(has_adopted_all && runs_max <= 8, "{runs_max}");
+    });
+}

@@ -81,6 +81,10 @@ impl Volume for Watched<Arc<dyn Volume>> {
     fn free_bytes(&self) -> io::Result<u64> {
         self.call(Access::Read, |volume| volume.free_bytes())
     }
+
+    fn open_files_max(&self) -> Option<u64> {
+        self.inner.open_files_max()
+    }
 }
 
 impl OpenFile for Watched<Box<dyn OpenFile>> {

@@ -83,6 +83,7 @@ struct State {
     /// Stands for the calls that block while the disk is stalled.
     blocked_call: Option<Call>,
     capacity_bytes: Option<u64>,
+    open_files_max: Option<u64>,
     file_bytes_max: Option<usize>,
     syncs_fail: bool,
     read_faults: ReadFaults,
@@ -103,6 +104,7 @@ impl SimDisk {
             health: Arc::default(),
             blocked_call: None,
             capacity_bytes: None,
+            open_files_max: None,
             file_bytes_max: None,
             syncs_fail: false,
             read_faults: ReadFaults::None,
@@ -201,6 +203,11 @@ impl SimDisk {
     /// Appends fail once the files take this much.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// Sets the limit that the node is told of. It is not enforced.
+    pub fn set_open_files_max(&self, files: Option<u64>) {
+        self.0.lock().open_files_max = files;
     }
 
     /// Appends fail if they would make a file longer than this, as under `ulimit -f`. The disk still seems to have room.
@@ -500,6 +507,10 @@ impl Volume for Mount {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.to_read()?.free_bytes())
+    }
+
+    fn open_files_max(&self) -> Option<u64> {
+        self.disk.0.lock().open_files_max
     }
 }
 

@@ -193,6 +193,11 @@ impl ShardStore {
         joined_runs > USUAL_JOINED_RUNS_MAX || runs.depth() > USUAL_RUNS_MAX * 2 / 3
     }
 
+    /// How many runs it has in all its lists.
+    pub fn run_count(&self) -> usize {
+        self.layers().runs.iter().count()
+    }
+
     /// Whether a further bulk load should wait for merges. Each run is an open file.
     pub fn has_too_many_runs(&self) -> bool {
         self.layers().runs.depth() > LOADED_RUNS_MAX
