@@ -16,3 +16,5 @@ evaluated for several parts of the rows, as in `EXISTS` or graph by graph, fails
 
 **Attempts to break it.** Ten forms of query (a group, `EXISTS`, `NOT EXISTS`, `OPTIONAL`, `GRAPH ?g`, a subquery with `LIMIT`, `UNION`, paths, a variable endpoint) ran
 on three shards against an endpoint that fails after 0, 1 or 2 requests, or never. Each answer was that of all requests working or of all failing.
+
+Fifteen more forms, among them `MINUS`, nested `EXISTS`, aggregates and answers with blank nodes, ran against an endpoint that fails or cuts its answer at the first, a middle or the last request. None gave a mixture.

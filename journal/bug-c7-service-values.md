@@ -20,3 +20,7 @@ Both expect the same refusals as before.
 
 **Independent check of the changed tests.** Both are as strict. The first still demands the 400 for 3,000 rows at once, and its last query would get that 400 if an unread
 blank node forced one request. The second's 422 can come only from the single request, since the test beside it sends the same rows in several and gets a 200.
+
+Seventy joins of plain patterns with odd values, `UNDEF` and blank nodes then ran against real rdflib and Oxigraph, with and without `SILENT`, and were compared with the same pattern sent without values. With rdflib two kinds of `VALUES` made the request fail,
+which `SILENT` turned into rows that should not be there. One was a block without rows, sent when every local value was a blank node; it now has a row that joins with nothing. The other was a literal with a backslash before `u` and four digits, which rdflib takes for an
+escape, as the standard says. Such a value is now sent as `UNDEF` and compared here, which costs a larger answer (`values_that_endpoints_misread_are_not_sent`, which fails without that).

@@ -427,3 +427,23 @@ fn values_are_sent_only_with_plain_triple_patterns() {
         }
     }
 }
+
+#[test]
+fn values_that_endpoints_misread_are_not_sent() {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        queries.send(String::from_utf8(body).unwrap()).unwrap();
+        write!(socket, "{NO_SOLUTION}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    let data = r#"<urn:a> <urn:blank> [] ; <urn:text> "C:\\u006Eew" ."#;
+    cluster.request(1, "PUT", "/store?default").body("text/turtle", data).send().ok();
+    for (property, row) in
+        [("blank", "%280%20%3Curn%3Ahexad%3Ablank%2Dnode%3E%29"), ("text", "%280%20UNDEF%29")]
+    {
+        let query = format!("SELECT * {{ ?s <urn:{property}> ?o SERVICE <{web}/> {{ ?x <urn:p> ?o }} }}");
+        assert!(cluster.select(1, &query).is_empty());
+        let sent = received.try_recv().unwrap();
+        assert!(sent.contains(row), "{sent}");
+    }
+}

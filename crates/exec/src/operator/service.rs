@@ -26,6 +26,8 @@ const REQUEST_COPIES: usize = 3;
 /// A request that may be cut in two is, if its values have more text than this.
 const REQUEST_TEXT_BYTES_MAX: usize = 1 << 20;
 const ROW_NUMBER: &str = "hexad_row_number";
+/// Is sent in the place of a blank node. Whatever an endpoint says of it does not join with that node.
+const STAND_IN: &str = "<urn:hexad:blank-node>";
 
 /// The way to other SPARQL endpoints.
 pub trait Federation: Send + Sync + 'static {
@@ -287,6 +289,8 @@ fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option
 }
 
 /// A blank node of ours is none of the endpoint's, so it joins only with solutions that leave its variable unbound.
+///
+/// A value that is not sent is compared here, with the solutions that come back.
 fn values_block(
     row_number: &str,
     keys: &[&RemoteColumn],
@@ -299,6 +303,7 @@ fn values_block(
     }
     let mut block =
         keys.iter().fold(format!("VALUES (?{row_number}"), |head, key| head + " ?" + &key.name) + ") {\n";
+    let head_bytes = block.len();
     for (position, &row) in numbers.iter().enumerate() {
         let id = |key: &RemoteColumn| rows.column(key.var)[row as usize];
         if keys.iter().any(|key| key.is_certain && id(key).kind() == Some(TermKind::Blank)) {
@@ -306,11 +311,25 @@ fn values_block(
         }
         let cell = |key: &&RemoteColumn| match (Inline::from_id(id(key)), terms.get(key.var, row as usize)) {
             (Some(value), _) => value.to_term().as_ref().to_rdf().to_string(),
-            (_, Some(term)) if term.kind() != TermKind::Blank => term.to_rdf().to_string(),
+            (_, Some(term)) if term.kind() != TermKind::Blank => {
+                // The standard has `\u` expanded before a query is parsed, and some engines do so even after a backslash.
+                let text = term.to_rdf().to_string();
+                if has_code_point_escape(&text) { "UNDEF".to_owned() } else { text }
+            }
             _ => "UNDEF".to_owned(),
         };
         writeln!(block, "({position} {})", keys.iter().map(cell).collect::<Vec<_>>().join(" "))
             .expect("a string takes any text");
     }
+    // Some engines fail on a block without rows. The request is made all the same, since `SILENT` depends on its outcome.
+    if block.len() == head_bytes {
+        block += &format!("(0 {})\n", vec![STAND_IN; keys.len()].join(" "));
+    }
     block + "}\n"
+}
+
+fn has_code_point_escape(text: &str) -> bool {
+    text.as_bytes().windows(6).any(|bytes| {
+        matches!(bytes, [b'\\', b'u' | b'U', digits @ ..] if digits.iter().all(u8::is_ascii_hexdigit))
+    })
 }
