@@ -12,3 +12,5 @@ The reproduction script exits with 1 on 3cbfda1, and now with 0.
 
 **Attempts to break it.** Each of 18 IRIs of one document was made invalid in six ways: under `@reverse`, in nested lists, language maps, datatypes, types, graph names, prefixes and a property's context.
 All 108 loads stored exactly the valid document's quads without those that held the IRI, and named as many as they left out.
+
+Eleven more documents, with lists, reversed properties and further invalid keys below an invalid key, a blank node as a key, and an invalid `@vocab`, `@base` or term, lost no valid triple.

@@ -32,3 +32,6 @@ Four more ways replaced a graph with exit status 0. Each is now refused, and its
 - A folder in which one file was still `b.nt.part`, or was a named pipe. It was passed over with a warning (`a_folder_with_an_unfinished_download_does_not_replace_a_graph`).
 
 Two members of each of the four compressions were cut at every byte and sent with `PUT`. All were refused but the cut between the members, which is a whole file.
+
+One line of XML such as `<Error>SlowDown</Error>` still counted as a damaged statement, and `b.nt.tmp` and `b.nt.download` as no data. They are now in the last two tests, which fail without that. Ordinary RDF/XML with a typed node at its
+root still loads. XML errors with yet other roots, such as WebDAV's `multistatus`, still pass for data.

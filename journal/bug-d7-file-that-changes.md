@@ -14,3 +14,7 @@ Tests: `a_file_that_changes_during_a_load_fails_it` in `published_data`, and `a_
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
 
 **Attempts to break it.** A file was replaced by renaming before its turn, and another was changed in place with its time set back. Both loads failed.
+
+Thirty such changes, in each syntax and compression, failed their loads too. But a file to which a slow writer added whole lines ten times a second replaced a graph with 800 of its 3,000 triples, since it was read between two writes.
+With `--replace`, every file is now looked at again when all the input has been read, and not before its last write is a second old (`a_file_that_is_still_being_written_replaces_nothing`, which fails without that).
+That delays the replacement by a file that has only just been written for up to a second. A writer that pauses for longer still cannot be seen.

@@ -142,7 +142,7 @@ fn a_failed_download_does_not_replace_a_graph() {
 #[test]
 fn a_few_triples_and_a_line_of_text_do_not_replace_a_graph() {
     let cluster = Cluster::start(1);
-    for message in ["upstream connect error\n", "{\"error\": \"not found\"}\n"] {
+    for message in ["upstream connect error\n", "{\"error\": \"not found\"}\n", "<Error>SlowDown</Error>\n"] {
         let short = write(cluster.dir(), "short.nt", triples(0..1) + message);
         assert!(load(&cluster, &["--lenient", &short], 1).contains("is it the right file"));
     }
@@ -155,7 +155,7 @@ fn a_folder_with_an_unfinished_download_does_not_replace_a_graph() {
     let whole = folder.path().to_str().unwrap();
     write(folder.path(), "a.nt", triples(0..1));
     write(folder.path(), "a.nt.md5", "");
-    for name in ["b.nt.part", "b.ttl.gz.crdownload"] {
+    for name in ["b.nt.part", "b.ttl.gz.crdownload", "b.nt.tmp"] {
         let unfinished = write(folder.path(), name, triples(1..2));
         assert!(load(&cluster, &[whole], 1).contains(name));
         std::fs::remove_file(unfinished).unwrap();
@@ -206,6 +206,29 @@ fn a_file_that_changes_during_a_load_fails_it() {
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.code() == Some(1) && said.contains("it has changed"), "{said}");
     assert!(subjects(&cluster).is_empty());
+}
+
+#[test]
+fn a_file_that_is_still_being_written_replaces_nothing() {
+    let cluster = Cluster::start(1);
+    let (release, pipe) = (write(cluster.dir(), "release.nt", triples(0..10)), cluster.dir().join("pipe"));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut command = hexad();
+    command.args(["load", "--endpoint", cluster.url(1), "--threads=1", "--graph=urn:g", "--replace"]);
+    let loading = command.arg(&release).arg(&pipe).stderr(Stdio::piped()).spawn().unwrap();
+    // The pipe opens once the command's one reader has come to the end of the file.
+    let mut pipe = std::fs::File::options().write(true).open(pipe).unwrap();
+    std::fs::write(&release, triples(0..20)).unwrap();
+    pipe.write_all(triples(20..21).as_bytes()).unwrap();
+    drop(pipe);
+    let output = loading.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && said.contains("it has changed"), "{said}");
+    assert!(subjects(&cluster).is_empty());
+
+    let started = std::time::Instant::now();
+    load(&cluster, &[&write(cluster.dir(), "new.nt", triples(0..1))], 0);
+    assert!(started.elapsed() > Duration::from_millis(800), "its writer had no time to go on");
 }
 
 #[test]

@@ -101,7 +101,8 @@ fn begins_statement(line: &[u8]) -> bool {
 
 /// Whether an invalid line is no damaged statement, but other text.
 pub(crate) fn is_other_text(line: &[u8]) -> bool {
-    !words(line).any(|word| word.starts_with(b"<") || word.starts_with(b"_:"))
+    let is_markup = line.trim_ascii_end().ends_with(b">") && memchr::memmem::find(line, b"</").is_some();
+    is_markup || !words(line).any(|word| word.starts_with(b"<") || word.starts_with(b"_:"))
 }
 
 fn begins_graph(line: &[u8]) -> bool {

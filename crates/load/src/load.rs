@@ -120,6 +120,9 @@ fn parse(
     let parsed = steps.run("parse", Amount::Bytes(input_bytes), |progress| {
         input::parse(&inputs.sources, settings, partitions, space, progress, cluster)
     })?;
+    if settings.replaces_graph {
+        inputs.sources.iter().try_for_each(Source::check_settled)?;
+    }
     // An interruption also ends the input, which must not be taken for all of it.
     if inputs.sources.iter().any(|source| source.size_bytes.is_none()) {
         std::thread::sleep(SIGNAL_SPREAD_TIME);

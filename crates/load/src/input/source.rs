@@ -3,7 +3,9 @@
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::os::fd::AsFd;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use hexad_formats::{FileVersion, decompress_reserving, format_of_name, refuse_by_name};
 use hexad_model::{Error, Result, iri_of_url};
@@ -18,7 +20,11 @@ use crate::signals::Stream;
 
 /// What browsers and other programs append to the name of a file until they have downloaded it. `aria2` keeps such a
 /// file beside it.
-const DOWNLOAD_SUFFIXES: [&str; 5] = [".part", ".partial", ".crdownload", ".filepart", ".aria2"];
+const DOWNLOAD_SUFFIXES: [&str; 7] =
+    [".part", ".partial", ".tmp", ".download", ".crdownload", ".filepart", ".aria2"];
+
+/// A file that replaces a graph must have been left alone for this long, or its writer may only be between two writes.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) type Reader = Box<dyn Read + Send>;
 
@@ -30,6 +36,8 @@ pub(crate) struct Source {
     pub base_iri: Option<String>,
     /// As stored, if known.
     pub size_bytes: Option<u64>,
+    /// Its path and what it was when the inputs were listed, if it is a plain file.
+    pub listed: Option<(PathBuf, Metadata)>,
     pub open: Box<dyn Fn() -> io::Result<Reader> + Send + Sync>,
 }
 
@@ -93,9 +101,18 @@ impl Source {
             let format = format.unwrap_or(RdfFormat::NQuads);
             // The shell may have connected it to a file.
             let stdin = || io::stdin().as_fd().try_clone_to_owned().map(File::from);
-            let version = stdin().and_then(|file| file.metadata()).ok().as_ref().and_then(version_of);
+            let metadata = stdin().and_then(|file| file.metadata()).ok().filter(Metadata::is_file);
+            let version = metadata.as_ref().map(FileVersion::of);
+            let listed = metadata.map(|metadata| ("/dev/stdin".into(), metadata));
             let open = Box::new(move || Ok(reader_of(stdin()?, version)));
-            return Ok(Self { name: "standard input".into(), format, base_iri, size_bytes: None, open });
+            return Ok(Self {
+                name: "standard input".into(),
+                format,
+                base_iri,
+                size_bytes: None,
+                listed,
+                open,
+            });
         }
         let name = path.display().to_string();
         let metadata = path.metadata().map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
@@ -119,8 +136,31 @@ impl Source {
             Some(iri_of_url(url.as_str()).ok()?.into_inner())
         });
         let (path, version) = (path.to_owned(), version_of(&metadata));
+        let size_bytes = metadata.is_file().then_some(metadata.len());
+        let listed = metadata.is_file().then(|| (path.clone(), metadata));
         let open = Box::new(move || Ok(reader_of(File::open(&path)?, version)));
-        Ok(Self { name, format, base_iri, size_bytes: metadata.is_file().then_some(metadata.len()), open })
+        Ok(Self { name, format, base_iri, size_bytes, listed, open })
+    }
+
+    /// Fails if the file has been written to since it was listed. One that has only just been written is given time for that,
+    /// since a slow writer leaves a valid document after each line. It may have been removed or replaced by now.
+    pub fn check_settled(&self) -> Result<()> {
+        let Some((path, listed)) = &self.listed else { return Ok(()) };
+        // A time in the future is that of another machine's clock, and tells nothing.
+        if let Ok(age) = listed.modified()?.elapsed() {
+            std::thread::sleep(SETTLING_TIME.saturating_sub(age));
+        }
+        let is_rewritten = |now: Metadata| {
+            now.ino() == listed.ino()
+                && (now.len(), now.modified().ok()) != (listed.len(), listed.modified().ok())
+        };
+        if path.metadata().is_ok_and(is_rewritten) {
+            return Err(Error::Invalid(format!(
+                "{}: it has changed since the load began; load it again once it is complete",
+                self.name
+            )));
+        }
+        Ok(())
     }
 
     /// The document's text. `progress` counts its stored bytes.

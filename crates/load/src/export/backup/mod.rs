@@ -176,5 +176,5 @@ fn source(cluster: &Cluster, location: Arc<Location>, part: Part) -> Source {
         }
         Ok(Box::new(std::io::Cursor::new(bytes)) as Reader)
     };
-    Source { name, format: RdfFormat::NQuads, base_iri: None, size_bytes, open: Box::new(open) }
+    Source { name, format: RdfFormat::NQuads, base_iri: None, size_bytes, listed: None, open: Box::new(open) }
 }
