@@ -18,4 +18,7 @@ say that the outcome is unknown, which is safe. An update that committed after i
 
 A proxy then answered each of the last three requests of an update, a small load, a staged load and a restore by itself, in eight ways. One was a fault, of the opposite kind: after a page with status 200, a small load exited with 0 whether or not
 it had committed, since the page's first byte decoded as the commit's number. An answer must now decode with no byte left over, and the load exits with 3 (`a_proxys_page_is_not_taken_for_the_commit_of_a_load`, which fails without that).
-A page of a single byte would still pass.
+
+A page of a single byte still passed. Each call now ends with 16 random bytes, which the node repeats after its reply, and no other answer counts (the same test, which fails without that). That changes the protocol of loads,
+dumps and backups: the commands refuse a node that does not repeat them. A proxy's page also passed for the receipt of a staged file, so the load committed files that no node had. A receipt must now be an
+empty 201 (`a_proxys_page_is_not_taken_for_the_receipt_of_a_file`, which fails without that).

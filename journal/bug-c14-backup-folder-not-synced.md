@@ -13,3 +13,6 @@ Status: fixed
 **Test.** `a_backup_syncs_the_name_of_every_folder_that_it_makes` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** Under strace, a backup went to a relative path through a symbolic link, with `..` and two new folders in it. The backup's folder and every real folder above it were synced.
+
+Each of a backup's ten syncs was made to fail in turn. It exited with 1, except for the two of its claim, which is deleted anyway. `hexad dump FILE` synced only the file's own folder, and not even that if it could not be read. It now syncs
+as a backup does (`a_dump_syncs_the_name_of_a_folder_that_was_made_for_it`, which fails without that).

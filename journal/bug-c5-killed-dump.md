@@ -21,7 +21,8 @@ after its first line with `--allow-empty`. A sorted dump and one made by 3cbfda1
 all else as before. The two tests that wait for a dump to begin read 100 bytes instead of one, which again is after its snapshot is taken. They are as strict.
 
 A cut dump still loaded if its lines ended in carriage returns, or if empty lines stood for its missing quads or came before it in Turtle. These are now refused
-(`other_line_breaks_and_empty_lines_hide_no_cut`, which fails without that). One that is read as Turtle after other text is not checked, since a mark might there be inside a literal.
+(`other_line_breaks_and_empty_lines_hide_no_cut`, which fails without that). One that was read as Turtle after other text, as in `cat schema.ttl dump.nt`, was not checked, since a mark might there be inside a literal.
+Turtle's lexer now notes the marks among its comments, and the triples are counted (`other_turtle_before_a_dump_hides_no_cut`, and the test in cut_short.rs, which fails without that).
 Twenty-seven odd terms, the results of odd expressions and blank graph names came back alike from a dump and from a backup.
 
 **Why the marks have lines of their own.** They make `wc -l` two more than the number of quads, which G8's script takes for a fault. No form without those lines is as strict:

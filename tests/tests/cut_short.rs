@@ -169,6 +169,9 @@ fn a_dump_that_is_cut_between_two_lines_is_refused_by_every_reader() {
     for flag in ["--format=nq", "--format=ttl", "--lenient"] {
         assert!(run(&cluster, &["load", flag], &cut, 1).contains("cut off"));
     }
+    assert!(
+        run(&cluster, &["load", "--format=ttl"], format!("PREFIX : <urn:>\n{cut}"), 1).contains("cut off")
+    );
     let put = cluster.request(1, "PUT", "/store?default").body("application/n-triples", cut);
     assert_eq!((put.send().status, size(&cluster)), (400, 0));
     run(&cluster, &["load"], dump, 0);
@@ -242,6 +245,21 @@ fn a_backup_syncs_the_name_of_every_folder_that_it_makes() {
     }
 }
 
+#[test]
+fn a_dump_syncs_the_name_of_a_folder_that_was_made_for_it() {
+    let cluster = Cluster::start(1);
+    let top = cluster.dir().canonicalize().unwrap();
+    std::fs::create_dir(top.join("monday")).unwrap();
+    let mut dump = hexad();
+    dump.args(["dump", "--endpoint", cluster.url(1)]).arg(top.join("monday/all.nq"));
+    let output = dump.env("LD_PRELOAD", preloadable(&top, SYNC_WATCHER)).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{said}");
+    for folder in [top.join("monday"), top] {
+        assert!(said.contains(&format!("synced {}\n", folder.display())), "{said}");
+    }
+}
+
 /// Passes requests on to the node, which it stops once it holds any triple. From then on it answers with `status`.
 fn failing_proxy(status: u16) -> (String, Arc<Cluster>) {
     let cluster = Arc::new(Cluster::start(1));
@@ -288,17 +306,23 @@ fn a_proxys_refusal_leaves_the_outcome_unknown() {
 #[test]
 fn a_proxys_page_is_not_taken_for_the_commit_of_a_load() {
     let cluster = Cluster::start(1);
-    let node = cluster.url(1).to_owned();
-    let proxy = web_server(move |mut visit| {
-        let mut body = b"<html>Down for maintenance</html>".to_vec();
-        if !visit.path.ends_with(WriteQuads::PATH) {
-            body =
-                Request::new("POST", format!("{node}{}", visit.path)).bare_body(visit.body).send().ok().body;
-        }
-        let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
-        let _ = visit.socket.write_all(&[head.as_bytes(), &body].concat());
-    });
-    finish(start(&proxy, &["load"]), triples(10).as_bytes(), 3);
+    for page in ["<html>Down for maintenance</html>", "1"] {
+        let node = cluster.url(1).to_owned();
+        let proxy = web_server(move |mut visit| {
+            let mut body = page.as_bytes().to_vec();
+            if !visit.path.ends_with(WriteQuads::PATH) {
+                body = Request::new("POST", format!("{node}{}", visit.path))
+                    .bare_body(visit.body)
+                    .send()
+                    .ok()
+                    .body;
+            }
+            let head =
+                format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+            let _ = visit.socket.write_all(&[head.as_bytes(), &body].concat());
+        });
+        finish(start(&proxy, &["load"]), triples(10).as_bytes(), 3);
+    }
     assert_eq!(size(&cluster), 0);
 }
 
@@ -320,4 +344,23 @@ fn commands_end_when_their_node_is_frozen() {
         wait_until("the command has ended", || command.try_wait().unwrap().is_some());
         assert_eq!(command.wait().unwrap().code(), Some(status));
     }
+}
+
+#[test]
+fn a_proxys_page_is_not_taken_for_the_receipt_of_a_file() {
+    let cluster = Cluster::start(1);
+    let proxy = web_server(move |mut visit| {
+        let mut body = b"<html>Down for maintenance</html>".to_vec();
+        if visit.path.contains("/load/") && !visit.path.contains("/load/files/") {
+            body = Request::new("POST", visit.path).bare_body(visit.body).send().body;
+        }
+        let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+        let _ = visit.socket.write_all(&[head.as_bytes(), &body].concat());
+    });
+    let mut load = hexad();
+    load.args(["load", "--endpoint", cluster.url(1)]);
+    load.env("http_proxy", &proxy).env("HTTP_PROXY", &proxy).env_remove("no_proxy").env_remove("NO_PROXY");
+    let load = load.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    assert!(finish(load, triples(1000).as_bytes(), 1).contains("does not answer like a node"));
+    assert_eq!(size(&cluster), 0);
 }

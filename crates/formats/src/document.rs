@@ -10,7 +10,7 @@ use oxrdfio::RdfFormat;
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
 use crate::broken_statements::{BrokenStatements, is_other_text};
-use crate::dump_marks::{Marks, WholeDumps};
+use crate::dump_marks::WholeDumps;
 use crate::lines::{Block, Blocks};
 use crate::meter::{Meter, unreadable};
 use crate::plain::{self, PlainLine};
@@ -121,7 +121,7 @@ impl Document {
         is_lenient: bool,
     ) -> Blocks<impl Read + use<R>> {
         // A restore reads a backup part by part, and has the manifest to say whether it is whole.
-        let text = WholeDumps::new(text, if self.is_backup { Marks::Ignored } else { Marks::Anywhere });
+        let text = WholeDumps::new(text, !self.is_backup);
         let broken = is_lenient.then(|| BrokenStatements::new(self.format.supports_datasets()));
         Blocks::new(text, block_bytes, broken)
     }
@@ -139,7 +139,7 @@ impl Document {
         let mut start = Vec::new();
         text.by_ref().take(foreign::START_BYTES as u64).read_to_end(&mut start).map_err(unreadable)?;
         foreign::refuse_by_start(&start)?;
-        let text = WholeDumps::new(start.as_slice().chain(text), Marks::FromFirstLine);
+        let text = start.as_slice().chain(text);
         let mut sink = Scoped { prefix: &self.blank_prefix, sink };
         let (meter, base) = (Meter::new(&mut sink), self.base.clone());
         match self.format {

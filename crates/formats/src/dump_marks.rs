@@ -20,41 +20,75 @@ pub fn dump_ends(quads: u64) -> String {
     format!("{END_PREFIX}{quads}{END_SUFFIX}\n")
 }
 
-/// Which lines of a text can be marks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Marks {
-    Anywhere,
-    /// None, unless the first line is one. In Turtle, any other may be inside a literal.
-    FromFirstLine,
-    Ignored,
-}
-
-/// Passes a text through, and fails at its end if it holds only a part of a dump.
-pub(crate) struct WholeDumps<R> {
-    text: R,
-    marks: Marks,
-    /// The end of the line that the last read left unfinished.
-    unfinished_line: Vec<u8>,
+/// The marks that a text has had so far.
+#[derive(Default)]
+pub(crate) struct DumpMarks {
     beginnings: u64,
     endings: u64,
     is_continued: bool,
     quads_promised: u64,
+}
+
+impl DumpMarks {
+    /// Notes a line or a comment if it is a mark, and returns whether it is.
+    ///
+    /// A mark is known by its end, since it may follow a dump that was cut off within a line.
+    pub fn note(&mut self, line: &[u8]) -> bool {
+        let line = last_bytes(line).trim_ascii_end();
+        if line.ends_with(DUMP_BEGINS.trim_end().as_bytes()) {
+            self.beginnings += 1;
+        } else if line.ends_with(DUMP_CONTINUES.trim_end().as_bytes()) {
+            self.is_continued = true;
+        } else if let Some(quads) = quads_in_ending(line) {
+            self.endings += 1;
+            self.quads_promised = self.quads_promised.saturating_add(quads);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Fails if the text, which has ended after at most so many `statements`, holds only a part of a dump.
+    pub fn check_whole(&self, statements: u64) -> Result<(), String> {
+        if self.beginnings == 0 && !self.is_continued {
+            return Ok(());
+        }
+        let is_framed = self.beginnings > 0 && self.endings >= self.beginnings;
+        let problem = if is_framed && statements >= self.quads_promised {
+            return Ok(());
+        } else if self.is_continued {
+            "it is only a part of a backup, which `hexad restore` reads".to_owned()
+        } else if is_framed {
+            format!("it is a dump of {} quads, but has only {statements} lines", self.quads_promised)
+        } else {
+            "it is cut off: it begins a dump or a backup, and lacks the line that ends one".to_owned()
+        };
+        Err(format!("{problem}. To load it all the same, remove its lines that begin with `# hexad dump`"))
+    }
+}
+
+/// Appends a piece of a line to `end`, which keeps only as much as a mark can have.
+pub(crate) fn extend_line_end(end: &mut Vec<u8>, piece: &[u8]) {
+    end.extend_from_slice(last_bytes(piece));
+    end.drain(..end.len().saturating_sub(LINE_END_BYTES_KEPT));
+}
+
+/// Passes a line-based text through, and fails at its end if it holds only a part of a dump.
+///
+/// In Turtle a line may be inside a literal, so there the lexer notes the marks.
+pub(crate) struct WholeDumps<R> {
+    text: R,
+    /// `None` if the text is not to be checked.
+    marks: Option<DumpMarks>,
+    /// The end of the line that the last read left unfinished.
+    unfinished_line: Vec<u8>,
     /// Those that are neither marks nor empty.
     lines: u64,
 }
 
 impl<R: Read> WholeDumps<R> {
-    pub fn new(text: R, marks: Marks) -> Self {
-        Self {
-            text,
-            marks,
-            unfinished_line: Vec::new(),
-            beginnings: 0,
-            endings: 0,
-            is_continued: false,
-            quads_promised: 0,
-            lines: 0,
-        }
+    pub fn new(text: R, is_checked: bool) -> Self {
+        Self { text, marks: is_checked.then(DumpMarks::default), unfinished_line: Vec::new(), lines: 0 }
     }
 
     fn scan(&mut self, bytes: &[u8]) {
@@ -63,17 +97,12 @@ impl<R: Read> WholeDumps<R> {
             if self.unfinished_line.is_empty() {
                 self.count_line(&bytes[start..end]);
             } else {
-                self.extend_unfinished_line(&bytes[start..end]);
+                extend_line_end(&mut self.unfinished_line, &bytes[start..end]);
                 self.finish_line();
             }
             start = end + 1;
         }
-        self.extend_unfinished_line(&bytes[start..]);
-    }
-
-    fn extend_unfinished_line(&mut self, bytes: &[u8]) {
-        self.unfinished_line.extend_from_slice(last_bytes(bytes));
-        self.unfinished_line.drain(..self.unfinished_line.len().saturating_sub(LINE_END_BYTES_KEPT));
+        extend_line_end(&mut self.unfinished_line, &bytes[start..]);
     }
 
     fn finish_line(&mut self) {
@@ -81,45 +110,12 @@ impl<R: Read> WholeDumps<R> {
         self.count_line(&line);
     }
 
-    /// A mark is known by the end of its line, since it may follow a dump that was cut off within a line.
     fn count_line(&mut self, line: &[u8]) {
-        let line = last_bytes(line).trim_ascii_end();
-        if line.is_empty() {
-            return;
-        }
-        let may_be_mark =
-            self.marks == Marks::Anywhere || (self.marks == Marks::FromFirstLine && self.lines == 0);
-        if !may_be_mark || line.ends_with(b".") {
-            self.lines += 1;
-        } else if line.ends_with(DUMP_BEGINS.trim_end().as_bytes()) {
-            self.beginnings += 1;
-            self.marks = Marks::Anywhere;
-        } else if line.ends_with(DUMP_CONTINUES.trim_end().as_bytes()) {
-            self.is_continued = true;
-            self.marks = Marks::Anywhere;
-        } else if let Some(quads) = quads_in_ending(line) {
-            self.endings += 1;
-            self.quads_promised = self.quads_promised.saturating_add(quads);
-        } else {
+        let Some(marks) = &mut self.marks else { return };
+        let line = line.trim_ascii_end();
+        if line.ends_with(b".") || !(line.is_empty() || marks.note(line)) {
             self.lines += 1;
         }
-    }
-
-    fn check_whole(&self) -> Result<(), String> {
-        if self.beginnings == 0 && !self.is_continued {
-            return Ok(());
-        }
-        let is_framed = self.beginnings > 0 && self.endings >= self.beginnings;
-        let problem = if is_framed && self.lines >= self.quads_promised {
-            return Ok(());
-        } else if self.is_continued {
-            "it is only a part of a backup, which `hexad restore` reads".to_owned()
-        } else if is_framed {
-            format!("it is a dump of {} quads, but has only {} lines", self.quads_promised, self.lines)
-        } else {
-            "it is cut off: it begins a dump or a backup, and lacks the line that ends one".to_owned()
-        };
-        Err(format!("{problem}. To load it all the same, remove its lines that begin with `# hexad dump`"))
     }
 }
 
@@ -131,7 +127,9 @@ impl<R: Read> Read for WholeDumps<R> {
             if !self.unfinished_line.is_empty() {
                 self.finish_line();
             }
-            self.check_whole().map_err(io::Error::other)?;
+            if let Some(marks) = &self.marks {
+                marks.check_whole(self.lines).map_err(io::Error::other)?;
+            }
         }
         Ok(count)
     }
@@ -148,14 +146,35 @@ fn quads_in_ending(line: &[u8]) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use hexad_model::TermParts;
+    use oxrdfio::RdfFormat;
+
     use super::*;
+    use crate::{BlankNodes, Document, Sink};
+
+    struct Discard;
+
+    impl Sink for Discard {
+        fn quad(&mut self, _: [TermParts<'_>; 3], _: Option<TermParts<'_>>) -> hexad_model::Result<()> {
+            Ok(())
+        }
+
+        fn reserve(&mut self, _: usize) -> hexad_model::Result<()> {
+            Ok(())
+        }
+    }
+
+    fn is_whole_turtle(text: &str) -> bool {
+        let document = Document::new(RdfFormat::Turtle, None, BlankNodes::Fresh(0)).unwrap();
+        document.read(text.as_bytes(), &mut Discard).is_ok()
+    }
 
     const QUAD: &str = "<urn:s> <urn:p> \"# hexad dump begins\" .\n";
 
     /// Reads in pieces of every size, which must not matter.
-    fn is_whole(text: &str, marks: Marks) -> bool {
+    fn is_whole(text: &str) -> bool {
         let read = |piece_bytes| {
-            let (mut reader, mut piece) = (WholeDumps::new(text.as_bytes(), marks), vec![0; piece_bytes]);
+            let (mut reader, mut piece) = (WholeDumps::new(text.as_bytes(), true), vec![0; piece_bytes]);
             std::iter::repeat_with(|| reader.read(&mut piece))
                 .find(|it| !matches!(it, Ok(1..)))
                 .unwrap()
@@ -174,29 +193,41 @@ mod tests {
         let dump = dump();
         for length in DUMP_BEGINS.len()..dump.len() - 1 {
             let cut = &dump[..length];
-            assert!(!is_whole(cut, Marks::Anywhere) && !is_whole(cut, Marks::FromFirstLine), "{cut}");
-            assert!(!is_whole(&[cut, &dump].concat(), Marks::Anywhere), "{cut}");
-            assert!(!is_whole(&[QUAD, cut].concat(), Marks::Anywhere), "{cut}");
+            assert!(!is_whole(cut) && !is_whole_turtle(cut), "{cut}");
+            assert!(!is_whole(&[cut, &dump].concat()), "{cut}");
+            assert!(!is_whole(&[QUAD, cut].concat()), "{cut}");
         }
-        assert!(!is_whole(&dump.replacen(QUAD, "", 1), Marks::Anywhere));
+        assert!(!is_whole(&dump.replacen(QUAD, "", 1)));
     }
 
     #[test]
     fn other_line_breaks_and_empty_lines_hide_no_cut() {
         let cut = [DUMP_BEGINS, QUAD].concat();
         for text in [cut.replace('\n', "\r"), format!("\n{cut}"), format!("{cut}\n{}", dump_ends(2))] {
-            assert!(!is_whole(&text, Marks::Anywhere) && !is_whole(&text, Marks::FromFirstLine), "{text}");
+            assert!(!is_whole(&text) && !is_whole_turtle(&text), "{text}");
         }
-        assert!(is_whole(&dump().replace('\n', "\r"), Marks::Anywhere));
+        assert!(is_whole(&dump().replace('\n', "\r")));
+    }
+
+    #[test]
+    fn other_turtle_before_a_dump_hides_no_cut() {
+        let cut = [DUMP_BEGINS, QUAD].concat();
+        // The padding moves the mark over the end of the lexer's buffer.
+        for padding in [0].into_iter().chain(32_680..32_770) {
+            let before = format!("@prefix : <urn:> .\n:s :p '''{}\n''' .\n", " ".repeat(padding));
+            assert!(!is_whole_turtle(&[&*before, &cut].concat()), "{padding}");
+            assert!(!is_whole_turtle(&[&before, DUMP_CONTINUES, QUAD].concat()), "{padding}");
+            assert!(is_whole_turtle(&[before, dump()].concat()), "{padding}");
+        }
     }
 
     #[test]
     fn whole_dumps_may_be_joined_sorted_or_added_to() {
         let sorted = [DUMP_BEGINS, &dump_ends(2), QUAD, QUAD].concat();
         for text in [dump().repeat(2), sorted, dump() + QUAD, dump().replace('\n', "\r\n"), QUAD.into()] {
-            assert!(is_whole(&text, Marks::Anywhere) && is_whole(&text, Marks::FromFirstLine), "{text}");
+            assert!(is_whole(&text) && is_whole_turtle(&text), "{text}");
         }
-        assert!(is_whole(&format!("<urn:s> <urn:p> '''\n{DUMP_BEGINS}''' ."), Marks::FromFirstLine));
+        assert!(is_whole_turtle(&format!("<urn:s> <urn:p> '''\n{DUMP_BEGINS}''' .")));
     }
 
     #[test]
@@ -204,7 +235,7 @@ mod tests {
         let parts = [[DUMP_BEGINS, QUAD], [DUMP_CONTINUES, QUAD], [DUMP_CONTINUES, &dump_ends(2)]];
         for chosen in 1..8 {
             let text = (0..3).filter(|part| chosen >> part & 1 == 1).flat_map(|part| parts[part]);
-            assert_eq!(is_whole(&text.collect::<String>(), Marks::Anywhere), chosen == 7);
+            assert_eq!(is_whole(&text.collect::<String>()), chosen == 7);
         }
     }
 }

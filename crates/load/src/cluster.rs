@@ -2,7 +2,7 @@
 //!
 //! The callers are plain threads, so everything here blocks.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -26,6 +26,9 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const ENDPOINT: NodeId = NodeId::MAX;
 /// How many other nodes are asked for what any node can answer, in one round.
 const STAND_INS_MAX: usize = 4;
+/// Follows each [`Call`], and a node repeats it after its reply. Nearly any text begins with a valid number, so a
+/// proxy's own page would otherwise pass for a commit.
+static NONCE: LazyLock<[u8; 16]> = LazyLock::new(rand::random);
 
 /// Where a cluster is, and an HTTP client that carries the credentials for it.
 #[derive(Clone)]
@@ -233,7 +236,7 @@ impl Cluster {
 }
 
 fn encode(call: &impl Call) -> Result<Bytes> {
-    postcard::to_stdvec(call).map(Bytes::from).map_err(|error| Error::Internal(error.to_string()))
+    postcard::to_stdvec(&(call, *NONCE)).map(Bytes::from).map_err(|error| Error::Internal(error.to_string()))
 }
 
 /// Whether another node, or a later try, might do better.
@@ -264,8 +267,14 @@ impl Reply {
         Ok(Self { status: response.status(), is_refusal, body: response.bytes().await.map_err(broken)? })
     }
 
+    /// Fails unless the node has stored the file that it was sent. A proxy's page does not come with this status.
+    pub fn check_receipt(self, base: &str) -> Result<()> {
+        let is_created = self.status == StatusCode::CREATED;
+        if self.accept(base)?.is_empty() && is_created { Ok(()) } else { Err(not_a_node(base)) }
+    }
+
     /// The body, if the status is one of success.
-    pub fn accept(self, base: &str) -> Result<Bytes> {
+    fn accept(self, base: &str) -> Result<Bytes> {
         let Self { status, body, .. } = self;
         if status.is_success() {
             return Ok(body);
@@ -281,10 +290,13 @@ impl Reply {
     }
 
     fn decode<C: Call>(self, base: &str) -> Result<C::Reply> {
-        // Nearly any text begins with a valid number, so a proxy's page would pass for a commit if its rest were ignored.
         match postcard::take_from_bytes(&self.accept(base)?) {
-            Ok((reply, [])) => Ok(reply),
-            _ => Err(Error::Invalid(format!("{base} does not answer like a node of this version of hexad"))),
+            Ok((reply, rest)) if rest == *NONCE => Ok(reply),
+            _ => Err(not_a_node(base)),
         }
     }
+}
+
+fn not_a_node(base: &str) -> Error {
+    Error::Invalid(format!("{base} does not answer like a node of this version of hexad"))
 }

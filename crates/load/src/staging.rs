@@ -195,7 +195,7 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
     };
     let sending = async {
         tokio::select! {
-            reply = Reply::to(&base, request.body(reqwest::Body::wrap_stream(pieces))) => reply?.accept(&base).map(drop),
+            reply = Reply::to(&base, request.body(reqwest::Body::wrap_stream(pieces))) => reply?.check_receipt(&base),
             stalled = watchdog => stalled,
         }
     };

@@ -5,6 +5,7 @@ use std::io::Read;
 use hexad_model::{Error, Result, is_xml_name_part, is_xml_name_start};
 
 use crate::document::BYTE_ORDER_MARK;
+use crate::dump_marks::{DumpMarks, extend_line_end};
 use crate::meter::Meter;
 
 const READ_BYTES: usize = 32 << 10;
@@ -73,6 +74,8 @@ pub(super) struct Lexer<'a, R> {
     pub token: Token,
     pub text: String,
     pub position: Position,
+    /// Those among the comments so far.
+    pub dump_marks: DumpMarks,
 }
 
 impl<'a, R: Read> Lexer<'a, R> {
@@ -90,6 +93,7 @@ impl<'a, R: Read> Lexer<'a, R> {
             token: Token::End,
             text: String::new(),
             position,
+            dump_marks: DumpMarks::default(),
         };
         lexer.refill()?;
         if lexer.buffer.starts_with(BYTE_ORDER_MARK) {
@@ -127,7 +131,6 @@ impl<'a, R: Read> Lexer<'a, R> {
     }
 
     fn skip_space(&mut self) -> Result<()> {
-        let mut is_in_comment = false;
         loop {
             match self.buffer.get(self.offset) {
                 None if self.is_at_end => return Ok(()),
@@ -135,18 +138,34 @@ impl<'a, R: Read> Lexer<'a, R> {
                     self.refill()?;
                     continue;
                 }
-                Some(b'\n') => {
-                    self.next_position = Position { line: self.next_position.line + 1, column: 0 };
-                    is_in_comment = false;
+                Some(b'\n') => self.next_position = Position { line: self.next_position.line + 1, column: 0 },
+                Some(b'#') => {
+                    self.skip_comment()?;
+                    continue;
                 }
-                Some(b'\r') => is_in_comment = false,
-                Some(b'#') => is_in_comment = true,
-                Some(b' ' | b'\t') => {}
-                Some(_) if is_in_comment => {}
+                Some(b' ' | b'\t' | b'\r') => {}
                 Some(_) => return Ok(()),
             }
             self.offset += 1;
             self.next_position.column += 1;
+        }
+    }
+
+    /// Stops at the line break, of which there is one after the text's last byte.
+    fn skip_comment(&mut self) -> Result<()> {
+        let mut end = Vec::new();
+        loop {
+            let rest = &self.buffer[self.offset..];
+            let line_break = memchr::memchr2(b'\n', b'\r', rest);
+            let piece = &rest[..line_break.unwrap_or(rest.len())];
+            extend_line_end(&mut end, piece);
+            self.offset += piece.len();
+            self.next_position.column += piece.len() as u64;
+            if line_break.is_some() {
+                self.dump_marks.note(&end);
+                return Ok(());
+            }
+            self.refill()?;
         }
     }
 

@@ -95,6 +95,8 @@ struct Parser<'a, R> {
     literal: String,
     longest_node_bytes: usize,
     blank_nodes: u64,
+    /// Whether given out or left out.
+    triples: u64,
     is_lenient: bool,
 }
 
@@ -118,13 +120,14 @@ pub(crate) fn read(
         literal: String::new(),
         longest_node_bytes: 0,
         blank_nodes: 0,
+        triples: 0,
     };
     while parser.lexer.token != Token::End || parser.graph.is_some() {
         if !parser.directive()? {
             parser.statement()?;
         }
     }
-    Ok(())
+    parser.lexer.dump_marks.check_whole(parser.triples).map_err(Error::Invalid)
 }
 
 impl<R: Read> Parser<'_, R> {
@@ -431,6 +434,7 @@ impl<R: Read> Parser<'_, R> {
 
     /// Gives out the frame's subject and predicate, with the object that began at `position`.
     fn emit(&mut self, position: Position, object: Object) -> Result<()> {
+        self.triples += 1;
         let object = match object {
             Object::Node => self.node.parts(),
             Object::Simple => TermParts::Simple(&self.literal),

@@ -100,10 +100,8 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     let file = file.into_inner();
     file.as_file().sync_all().map_err(failed)?;
     file.persist(path).map_err(|error| failed(error.error))?;
-    // The new name is durable only once its folder is. A folder that cannot be read cannot be synced.
-    if let Ok(folder) = File::open(folder) {
-        folder.sync_all().map_err(failed)?;
-    }
+    // The new name is durable only once its folder is, which may itself be new.
+    hexad_runtime::sync_ancestors(path)?;
     Ok(exported)
 }
 

@@ -185,9 +185,14 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
         };
         let request = axum::body::to_bytes(body, size_bytes).await.map_err(broke_off)?;
         let strange = |_| Problem::bad_request("the call does not decode; is the client another version?");
-        let call: C = postcard::from_bytes(&request).map_err(strange)?;
+        let (call, nonce) = postcard::take_from_bytes::<C>(&request).map_err(strange)?;
+        let nonce = <[u8; 16]>::try_from(nonce).ok();
         drop(request);
-        let reply = postcard::to_stdvec(&reply_to(call).await?);
+        let reply = reply_to(call).await?;
+        let reply = match nonce {
+            Some(nonce) => postcard::to_stdvec(&(reply, nonce)),
+            None => postcard::to_stdvec(&{ reply }),
+        };
         // The call's memory is given back when this returns, and its client may read the answer much later.
         let reply = reply.map_err(|error| Error::Internal(error.to_string()))?;
         Ok(server.spools.respond_with(connection, reply).await?)
