@@ -19,3 +19,4 @@ and `full_disks_on_all_nodes_of_a_zone_cost_none_its_place`. Six of the real cas
 
 **Attempts to break it.** On nine nodes, a retirement and a repair whose first taker failed in those ways went to the zone's third node within 22 s.
 A node whose large writes fail while its replicas can still flush is not replaced, and need not be.
+A shard whose replicas were all full never moved, which is [fixed](bug-all-replicas-on-full-disks.md).

@@ -14,3 +14,5 @@ commits, but it still exits with 1, wrongly: it counts the two comments that now
 
 **Attempts to break it.** The claim about the script was checked independently, and is right. A copy of it that leaves out only the comment lines, and compares every other line with the
 input instead of counting, exits with 0. The dump had exactly two comments, its first and last lines, and the load exited with 0.
+
+Beside a paused dump and a split, a backup and a load that made a hub each ended in 13 s, and the dump was whole. A retirement did not end, which is [fixed](bug-paused-dump-holds-up-a-retirement.md).

@@ -240,7 +240,11 @@ impl Silences {
             };
             let silence = before.get(&id).map_or(Duration::ZERO, |&silence| silence + watched);
             self.0.insert(id, silence);
-            (id, if silence >= dead_after { Observation::Dead } else { living })
+            match living {
+                living if silence < dead_after => (id, living),
+                Observation::Answered(status) => (id, Observation::Full(status)),
+                _ => (id, Observation::Dead),
+            }
         };
         statuses.into_iter().map(observe).collect()
     }

@@ -26,6 +26,8 @@ pub enum Observation {
     Silent,
     /// Its disk has been blocking or failing for a while.
     Sick,
+    /// It has been unable to write for `dead_after`. It is replaced as a dead node is, but can still be copied from.
+    Full(NodeStatus),
     Dead,
 }
 
@@ -97,7 +99,7 @@ impl Review<'_> {
     }
 
     fn is_dead(&self, node: NodeId) -> bool {
-        matches!(self.observations.get(&node), Some(Observation::Dead))
+        matches!(self.observations.get(&node), Some(Observation::Dead | Observation::Full(_)))
     }
 
     fn is_leaving(&self, draft: &Draft, node: NodeId) -> bool {
@@ -126,10 +128,29 @@ impl Review<'_> {
         })
     }
 
-    /// The size of the shard's smallest sound replica, which is the one that has been compacted best.
+    /// The size of the shard's smallest sound replica, which is the one that has been compacted best. Without one,
+    /// that of a full node's: a shard's replicas grow alike, so they may all be on full disks.
     fn size_bytes(&self, draft: &Draft, shard: ShardId) -> Option<u64> {
-        let serving = draft.shards[&shard].iter().filter(|replica| replica.serving);
-        serving.filter_map(|replica| Some(self.sound_replica(replica.node, shard)?.disk_bytes)).min()
+        let serving = || draft.shards[&shard].iter().filter(|replica| replica.serving);
+        let sound = serving().filter_map(|replica| self.sound_replica(replica.node, shard));
+        let on_full_disks = serving().filter_map(|replica| self.replica_on_full_disk(replica.node, shard));
+        sound.map(|it| it.disk_bytes).min().or_else(|| on_full_disks.map(|it| it.disk_bytes).min())
+    }
+
+    /// The replica of `shard` on a node that cannot write, if it is up to date in memory. It lends what it last
+    /// flushed, and the log has the rest.
+    fn replica_on_full_disk(&self, node: NodeId, shard: ShardId) -> Option<&ReplicaStatus> {
+        let (Observation::Answered(status) | Observation::Full(status)) = self.observations.get(&node)?
+        else {
+            return None;
+        };
+        let is_current = |it: &&ReplicaStatus| it.state == ReplicaState::Current && !it.is_marked;
+        status
+            .replicas
+            .iter()
+            .find(|it| it.shard == shard)
+            .filter(is_current)
+            .filter(|_| status.cannot_write())
     }
 
     /// Whether there is a source to build `shard` from, and `node` has room to build and then compact it.
@@ -213,6 +234,11 @@ impl Review<'_> {
         all.iter().filter(takes_part).copied().collect()
     }
 
+    /// No split ends while a load is open, and a dump keeps one open for as long as its reader likes.
+    fn would_hold_up_a_retirement(&self, draft: &Draft, shard: ShardId) -> bool {
+        self.splits_from.is_none() && draft.shards[&shard].iter().any(|it| draft.draining.contains(&it.node))
+    }
+
     fn finish_splits(&self, draft: &mut Draft) {
         for shard in draft.splitting.clone() {
             let replicas = self.splitters(draft, shard);
@@ -233,7 +259,9 @@ impl Review<'_> {
                 draft.splitting.remove(&shard);
                 draft.shards.remove(&shard);
                 draft.shards.extend(halves.map(|half| (half, replicas.clone())));
-            } else if !is_in_every_zone(draft, &replicas, |node| !is_hopeless(node)) {
+            } else if !is_in_every_zone(draft, &replicas, |node| !is_hopeless(node))
+                || self.would_hold_up_a_retirement(draft, shard)
+            {
                 // Redundancy comes first, and a splitting shard does not move.
                 draft.splitting.remove(&shard);
             }
@@ -343,7 +371,8 @@ impl Review<'_> {
         let is_sound = is_in_every_zone(draft, &self.splitters(draft, shard), |node| {
             self.sound_replica(node, shard).is_some() && self.can_build(draft, node, shard)
         });
-        if is_few && is_sound && draft.is_settled(shard) && shard.halves().is_some() {
+        let is_free = draft.is_settled(shard) && !self.would_hold_up_a_retirement(draft, shard);
+        if is_few && is_sound && is_free && shard.halves().is_some() {
             draft.splitting.insert(shard);
         }
     }

@@ -252,6 +252,37 @@ fn a_node_that_cannot_write_is_replaced_if_its_zone_has_room() {
     }
 }
 
+/// A shard's replicas grow alike, so their disks tend to fill together.
+#[test]
+fn a_shard_moves_off_its_nodes_although_all_of_them_are_full() {
+    for is_written_to in [false, true] {
+        for_each_seed(async |world| {
+            let mut config = TestConfig::with_three_voters(6);
+            config.settings.dead_after = 4 * SECOND;
+            let cluster = TestCluster::start_with(world, config).await;
+            let traffic = Traffic::start(&cluster);
+            traffic.writes(30).await;
+            let traffic = if is_written_to {
+                Some(traffic)
+            } else {
+                traffic.check().await;
+                sleep(60 * SECOND).await;
+                None
+            };
+            (4..=6).for_each(|node| world.disk(node).set_capacity(Some(0)));
+            let has_moved = || {
+                let placement = &cluster.layout().placement;
+                placement.shards().iter().all(|shard| shard.serving().filter(|&it| it < 4).count() == 3)
+            };
+            cluster.wait_until("the nodes with room serve both shards", has_moved).await;
+            (4..=6).for_each(|node| world.disk(node).set_capacity(None));
+            if let Some(traffic) = traffic {
+                traffic.check().await;
+            }
+        });
+    }
+}
+
 #[test]
 fn full_disks_on_all_nodes_of_a_zone_cost_none_its_place() {
     for_each_seed(async |world| {
@@ -277,6 +308,21 @@ fn a_load_that_stays_open_keeps_no_other_waiting_for_a_split() {
             LoadRecord::Step(load, LoadStep::Abort).answer(&cluster.node(2)).await.unwrap();
         }
         cluster.wait_until("it has split", || cluster.layout().placement.shard(shard).is_none()).await;
+    });
+}
+
+#[test]
+fn a_split_that_waits_for_an_open_load_holds_up_no_retirement() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.load_timeout = 3600 * SECOND;
+        let cluster = TestCluster::start_with(world, config).await;
+        let (_dump, shard) = (open_load(&cluster, 1).await, last_shard(&cluster));
+        split(&cluster, shard).await;
+        cluster.node(2).order(&PlacementOrder::Drain(4), Instant::now() + 30 * SECOND).await.unwrap();
+        let has_moved =
+            || cluster.layout().placement.shards().iter().all(|shard| shard.serving().all(|it| it != 4));
+        cluster.wait_until("its replica has moved", has_moved).await;
     });
 }
 
