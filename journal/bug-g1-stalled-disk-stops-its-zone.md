@@ -21,3 +21,4 @@ Dumps, backups, three kinds of load and updates were begun at the moment when a 
 Twelve clusters of one to six real nodes took writes, loads, splits and kills for 45 s each, while random kinds of call failed on one disk or on all, with `EIO`, `ENOSPC`, `EROFS` or `EMFILE`. Some failed calls took effect all the same,
 and some failed syncs lost their bytes. No acknowledged write was lost, no refused one appeared, and no answer was partial.
 A disk whose calls each take 0.7 to 3 s is not sick. Writes went on beside one, but a split or a load goes at its pace, and with reads of 0.7 s, 5 of 62 scans in its zone passed a timeout of 8 s.
+Such reads are now [gone round](bug-slow-reads-of-one-disk.md).

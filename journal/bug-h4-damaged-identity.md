@@ -17,3 +17,4 @@ The simulation's corruption no longer spares `identity.json`. Two unit tests of 
 
 **Attempts to break it.** The node started with the file emptied, cut short, overwritten with other bytes, and naming an older format. With the file deleted it refuses the folder and changes nothing, which is meant: the rest may be gone
 too. `hexad recover` on a damaged file still asks for `--roll-back`, and then keeps everything.
+On three nodes at once, a random bit was changed in the copy, the file, the copy and the file again, with a start after each. All four starts succeeded.

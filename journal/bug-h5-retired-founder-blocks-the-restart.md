@@ -13,3 +13,4 @@ Status: fixed
 **Test.** replicas: `a_cluster_that_has_left_its_first_zone_starts_with_or_without_the_retired_founder`. The reproduction script showed the bug before, and holds now.
 
 **Attempts to break it.** By reading only: a node that waits or is empty answers the question, so no two can wait for each other. The waits that were tried under [B3](bug-b3-old-disks-of-former-voters.md) ended once every node ran.
+On real nodes, the founder was retired, a new node was started, and all were stopped at once. The cluster was ready 5 s after its next start.

@@ -9,3 +9,4 @@ A locked file now means a running node, whatever it holds. The node writes its o
 Test: `a_node_whose_number_was_never_written_counts_as_running` in `tests/tests/access/launcher.rs`. The reproduction script exited with 1 before, and exits with 0 now.
 
 **Attempts to break it.** The pid file of a running node was emptied. `down` still stopped it.
+Fourteen launchers got `SIGKILL`, `SIGINT` or `SIGTERM` as their first, second or third node appeared. `up` and `down` worked afterwards, and left no process. A launcher did hang [beside a stalled disk](bug-launcher-beside-a-stalled-disk.md).

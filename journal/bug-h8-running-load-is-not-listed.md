@@ -14,3 +14,4 @@ is still listed only once it is parsed, which waits for nobody. A cancelled writ
 **Test.** load_operation: `a_write_that_waits_for_a_document_is_listed_and_can_be_cancelled`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.
 
 **Attempts to break it.** By reading only: the body, the parsing, documents and contexts of a write are all supervised. No fault was found.
+A `PUT` and a `POST` to `/store` whose bodies had stopped were listed, got a 504 when cancelled, and changed nothing. An update whose own text is still arriving is not listed.

@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** One thread, and two switches of thread for each line. A blocked log keeps 256 KiB of lines, drops the rest, and later says how many.
 
 **Test.** repair: `a_node_answers_while_its_log_file_blocks`, which fails without the fix.
+
+**Attempts to break it.** By reading: the line that counts the dropped ones was not JSON, and now is. A node that exits while its log is blocked loses the lines that were waiting.

@@ -72,7 +72,8 @@ fn keep_writing() {
         let dropped_lines = std::mem::take(&mut queue.dropped_lines);
         drop(queue);
         if dropped_lines > 0 {
-            lines.extend(format!("{dropped_lines} lines were dropped while the log was blocked\n").bytes());
+            let message = format!("{dropped_lines} lines were dropped while the log was blocked");
+            lines.extend(format!("{}\n", serde_json::json!({ "level": "WARN", "message": message })).bytes());
         }
         // A log on a full disk must not take the node with it.
         let _ = io::stderr().write_all(&lines);

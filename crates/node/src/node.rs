@@ -87,7 +87,7 @@ impl Node {
         net.handle(move |_, AskStatus| ready(Ok(this.status())));
         let this = node.clone();
         node.peers.report_health(move || {
-            let lag = this.replicas().lag().max(this.env.disk.query_stall().unwrap_or_default());
+            let lag = this.replicas().lag().max(this.env.disk.query_delay().unwrap_or_default());
             let is_ready = this.is_fit_to_serve();
             Health { is_ready, is_outrun: !is_ready && this.is_only_outrun(), lag }
         });

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use hexad_tests::{Cluster, NodeId, preloadable, wait_until};
 
-/// Reads of a node's files block while its folder holds a file called `stalled`. Nothing is in the page cache.
+/// Reads of a node's files block while its folder holds a file called `stalled`, and take 0.7 s while it holds one called `slow`.
+/// Nothing is in the page cache.
 const STALLING_READS: &str = r#"
 #define _GNU_SOURCE
 #include <errno.h>
@@ -35,6 +36,8 @@ ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
     if (readlink(link, path, 4000) > 0 && (shards = strstr(path, "/shards/"))) {
         strcpy(shards, "/stalled");
         while (access(path, F_OK) == 0) usleep(10000);
+        strcpy(shards, "/slow");
+        if (access(path, F_OK) == 0) usleep(700000);
     }
     return syscall(SYS_pread64, file, bytes, count, offset);
 }"#;
@@ -44,10 +47,14 @@ const SCAN: &str = "SELECT ?s { ?s ?p ?o FILTER (STRENDS(STR(?o), ':value77')) }
 
 /// Six nodes that hold a bulk load. The disk of node 1 has stalled, and node 4 is the other node of its zone.
 fn with_a_stalled_disk(test: impl FnOnce(&Cluster)) {
+    with_a_marked_disk("stalled", 20_000, test);
+}
+
+fn with_a_marked_disk(marker: &str, size: usize, test: impl FnOnce(&Cluster)) {
     let folder = tempfile::tempdir().unwrap();
     let library = preloadable(folder.path(), STALLING_READS);
     let cluster = Cluster::builder().nodes(6).set("threads", "1").env("LD_PRELOAD", library).start();
-    let triples: String = (0..20_000).map(|it| format!("<urn:s{it}> <urn:p> <urn:value{it}> .\n")).collect();
+    let triples: String = (0..size).map(|it| format!("<urn:s{it}> <urn:p> <urn:value{it}> .\n")).collect();
     let path = folder.path().join("data.nt");
     fs::write(&path, triples).unwrap();
     let loaded = cluster.hexad(&["load", path.to_str().unwrap()]);
@@ -55,7 +62,7 @@ fn with_a_stalled_disk(test: impl FnOnce(&Cluster)) {
     wait_until("node 1 has the load", || cluster.query(1, "ASK { <urn:s1> ?p ?o }").is_ok());
     cluster.wait_ready();
 
-    let marker = cluster.data_dir(1).join("stalled");
+    let marker = cluster.data_dir(1).join(marker);
     fs::write(&marker, "").unwrap();
     test(&cluster);
     fs::remove_file(marker).unwrap();
@@ -78,6 +85,14 @@ fn queries_go_round_a_node_whose_disk_has_stalled() {
             cluster.query_request(1, SCAN).parameter("timeout", "1").send();
             readiness(cluster, 1).contains("its disk has not answered")
         });
+    });
+}
+
+/// At node 1's pace, the scan would take minutes.
+#[test]
+fn queries_go_round_a_node_whose_reads_are_slow() {
+    with_a_marked_disk("slow", 100_000, |cluster| {
+        cluster.query_request(4, SCAN).parameter("timeout", "30").send().ok();
     });
 }
 
@@ -196,5 +211,13 @@ fn a_body_that_cannot_be_spooled_to_a_stalled_disk_ends_at_its_timeout() {
             let reply = cluster.update_request(1, &text).parameter("timeout", "2").send();
             assert!([204, 429, 503, 504].contains(&reply.status), "{} {}", reply.status, reply.text());
         }
+    });
+}
+
+#[test]
+fn the_launcher_starts_the_other_nodes_beside_a_folder_that_blocks() {
+    while_calls_block(3, "read", "/node-1/identity", |cluster| {
+        cluster.kill(2);
+        cluster.restart(2);
     });
 }

@@ -16,6 +16,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hexad_model::{AccessPolicy, Epoch, NodeId};
@@ -27,10 +29,20 @@ use super::PidFile;
 use crate::config::Config;
 
 const LOG_LINES_SHOWN: usize = 5;
+/// A node calls its own disk sick after half of this.
+const READ_TIME_MAX: Duration = Duration::from_secs(10);
 const LOCK_FILE: &str = "run/launcher.lock";
 const UNFOUNDED_FILE: &str = "unfounded";
 
 pub struct Folder(PathBuf);
+
+/// What the launcher needs to know of a node's folder. What cannot be read is left for its node to complain of.
+pub struct Contents {
+    pub has_data: bool,
+    pub epoch: Option<Epoch>,
+    /// The latest that the folder knows of.
+    pub access_policy: Option<AccessPolicy>,
+}
 
 impl Folder {
     pub fn new(path: &Path) -> Result<Self> {
@@ -78,26 +90,32 @@ impl Folder {
     }
 
     /// Whether anything is in the node's folder. One that cannot be read is left for its node to complain of.
-    pub fn has_data(&self, id: NodeId) -> bool {
+    fn has_data(&self, id: NodeId) -> bool {
         match fs::read_dir(self.data_dir(id)) {
             Ok(entries) => entries.flatten().any(|entry| entry.file_name() != "lost+found"),
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         }
     }
 
-    /// The epoch of the node's folder, if it has one that can be read.
-    pub fn epoch(&self, id: NodeId) -> Option<Epoch> {
-        Some(Identity::read(&self.disk(id)?).ok()??.epoch)
+    /// Reads the node's folder, on a thread that is left behind if its disk has stalled.
+    pub fn contents(&self, id: NodeId) -> Result<Contents> {
+        let (folder, (sender, receiver)) = (Self(self.0.clone()), mpsc::channel());
+        std::thread::Builder::new()
+            .spawn(move || drop(sender.send(folder.read_contents(id))))
+            .context("cannot start threads; is `ulimit -u` too low?")?;
+        Ok(receiver.recv_timeout(READ_TIME_MAX).unwrap_or_else(|_| {
+            eprintln!("warning: the disk of {} does not answer.", self.data_dir(id).display());
+            Contents { has_data: true, epoch: None, access_policy: None }
+        }))
     }
 
-    /// The latest access policy that the node's folder knows of, if it has one that can be read.
-    pub fn access_policy(&self, id: NodeId) -> Option<AccessPolicy> {
-        let disk = self.disk(id)?;
-        Identity::read(&disk).ok()??.saved_access_policy(&disk).ok()
-    }
-
-    fn disk(&self, id: NodeId) -> Option<Disk> {
-        self.has_data(id).then(|| Disk::new(self.data_dir(id)))?.ok()
+    fn read_contents(&self, id: NodeId) -> Contents {
+        let has_data = self.has_data(id);
+        let disk = has_data.then(|| Disk::new(self.data_dir(id)).ok()).flatten();
+        let identity = disk.as_ref().and_then(|disk| Identity::read(disk).ok()?);
+        let epoch = identity.as_ref().map(|identity| identity.epoch);
+        let access_policy = identity.zip(disk).and_then(|(it, disk)| it.saved_access_policy(&disk).ok());
+        Contents { has_data, epoch, access_policy }
     }
 
     /// Durably, because the cluster's name is in there, and its nodes' folders are no use without it.

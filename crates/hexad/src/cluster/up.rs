@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hexad_model::{Epoch, Member, NodeId};
 use hexad_node::NodeState;
 
+use super::folder::Contents;
 use super::status::Prober;
 use super::{Folder, POLL_INTERVAL, limits};
 use crate::config::{Config, DEFAULT_PORT, Entry, Machine};
@@ -86,7 +87,9 @@ pub async fn run(args: Args) -> Result<()> {
     let is_wanted = |member: &&Member| args.only.is_empty() || args.only.contains(&member.id);
     let wanted: Vec<&Member> = here.iter().map(|entry| &entry.member).filter(is_wanted).collect();
 
-    check_access(&folder, &config, &here)?;
+    let read = |entry: &&Entry<'_>| Ok((entry.member.id, folder.contents(entry.member.id)?));
+    let contents: BTreeMap<NodeId, Contents> = here.iter().map(read).collect::<Result<_>>()?;
+    check_access(&config, &contents)?;
     // If all the machines are this one, there is nobody to carry certificates to.
     if let Some(certificates) = config.certificates.as_ref().filter(|_| host.is_none()) {
         certificates::issue(certificates, certificates::names_in(&config))?;
@@ -108,7 +111,7 @@ pub async fn run(args: Args) -> Result<()> {
     if is_new && has_all_nodes {
         folder.allow_founding()?;
     }
-    let has_lost_all = !is_new && !folder.may_found() && !here.iter().any(|it| folder.has_data(it.member.id));
+    let has_lost_all = !is_new && !folder.may_found() && !contents.values().any(|it| it.has_data);
     // One machine of several gets its data back from the others.
     ensure!(
         !(has_lost_all && has_all_nodes),
@@ -116,7 +119,7 @@ pub async fn run(args: Args) -> Result<()> {
          mounted? Put the folders back, or start a new cluster elsewhere and restore a backup into it",
         args.dir.display()
     );
-    check_epochs(&folder, &here, &missing)?;
+    check_epochs(&folder, &contents, &missing)?;
     folder.save(&config, host.as_deref())?;
     // Voters first: everybody else waits for them.
     missing.sort_by_key(|member| !member.voter);
@@ -236,8 +239,8 @@ fn grown(mut config: Config, args: &Args) -> Result<Config> {
 }
 
 /// Refuses settings for tokens that the nodes would refuse, before they are saved.
-fn check_access(folder: &Folder, config: &Config, here: &[&Entry<'_>]) -> Result<()> {
-    let policies = here.iter().filter_map(|entry| folder.access_policy(entry.member.id));
+fn check_access(config: &Config, contents: &BTreeMap<NodeId, Contents>) -> Result<()> {
+    let policies = contents.values().filter_map(|it| it.access_policy.clone());
     match policies.reduce(|latest, other| if other.supersedes(&latest) { other } else { latest }) {
         Some(in_force) => Ok(config.http_settings()?.access_policy().check_against(&in_force)?),
         None => Ok(()),
@@ -270,9 +273,9 @@ fn check_running_settings(args: &Args, folder: &Folder, config: &Config, here: &
 
 /// Refuses to start a node on a folder from before a recovery that another folder here has been through. The nodes
 /// find that out by themselves, but only while both run.
-fn check_epochs(folder: &Folder, here: &[&Entry<'_>], starting: &[&Member]) -> Result<()> {
+fn check_epochs(folder: &Folder, contents: &BTreeMap<NodeId, Contents>, starting: &[&Member]) -> Result<()> {
     let epochs: BTreeMap<NodeId, Epoch> =
-        here.iter().filter_map(|it| Some((it.member.id, folder.epoch(it.member.id)?))).collect();
+        contents.iter().filter_map(|(&id, it)| Some((id, it.epoch?))).collect();
     for (id, own) in starting.iter().filter_map(|member| epochs.get_key_value(&member.id)) {
         if let Some((other, later)) = epochs.iter().find(|(_, epoch)| epoch.supersedes(*own)) {
             bail!(

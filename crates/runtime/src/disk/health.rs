@@ -18,6 +18,11 @@ use super::Disk;
 
 /// A query that has waited this long for one call is better off on another replica.
 const QUERY_STALL: Duration = Duration::from_secs(1);
+/// A scan makes hundreds of reads, so it is also better off elsewhere once [`SLOW_READS_MIN`] have each taken this long.
+const SLOW_READ: Duration = Duration::from_millis(100);
+const SLOW_READS_MIN: u32 = 4;
+/// Slow reads count together if each begins this soon after the last, and are forgotten after twice this.
+const SLOW_READ_GAP_MAX: Duration = Duration::from_secs(1);
 /// A busy disk may take seconds over a sync, but not this many.
 const STALL: Duration = Duration::from_secs(5);
 /// Written, read and removed again, to find out whether a disk that has failed a call still does.
@@ -44,6 +49,8 @@ pub(crate) enum Access {
 pub(crate) struct Health {
     /// The calls that are under way, and when each began.
     calls: Mutex<Slab<(Instant, Access)>>,
+    /// When the last slow read or spill ended, and how many have followed each other up to then.
+    slow_reads: Mutex<Option<(Instant, u32)>>,
     /// Since the last check.
     errors: Mutex<Errors>,
     checked: Mutex<Checked>,
@@ -72,7 +79,10 @@ pub(crate) struct Call(Arc<Health>, usize);
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.0.calls.lock().remove(self.1);
+        let (began, access) = self.0.calls.lock().remove(self.1);
+        if access != Access::Write && began.elapsed() >= SLOW_READ {
+            self.0.note_slow_read(began);
+        }
     }
 }
 
@@ -95,6 +105,17 @@ impl Health {
             _ if access == Access::Read => self.errors.lock().of_read = Some(error.to_string()),
             _ => self.errors.lock().of_write = Some(error.to_string()),
         })
+    }
+
+    fn note_slow_read(&self, began: Instant) {
+        let mut slow_reads = self.slow_reads.lock();
+        let count = match *slow_reads {
+            // Reads that overlap count once, since one pause of the process makes them all slow.
+            Some((ended, _)) if began < ended => return,
+            Some((ended, count)) if began < ended + SLOW_READ_GAP_MAX => count.saturating_add(1),
+            _ => 1,
+        };
+        *slow_reads = Some((Instant::now(), count));
     }
 
     /// The age of the oldest call that is under way and `counts`.
@@ -140,6 +161,14 @@ impl Disk {
     pub fn query_stall(&self) -> Option<Duration> {
         Some(self.volume.health.longest_wait(|access| access != Access::Write))
             .filter(|&wait| wait >= QUERY_STALL)
+    }
+
+    /// As [`Disk::query_stall`], but also while reads end, and one after another is slow.
+    pub fn query_delay(&self) -> Option<Duration> {
+        let slow_reads = *self.volume.health.slow_reads.lock();
+        let is_slow = slow_reads
+            .is_some_and(|(ended, count)| count >= SLOW_READS_MIN && ended.elapsed() < 2 * SLOW_READ_GAP_MAX);
+        self.query_stall().or(is_slow.then_some(QUERY_STALL))
     }
 
     /// For how long the oldest call of any kind has been under way.
