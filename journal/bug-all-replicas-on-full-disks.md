@@ -12,3 +12,4 @@ All three were given up and stopped being ready, but the shard stayed on them fo
 **Cost.** None.
 
 **Test.** replicas: `a_shard_moves_off_its_nodes_although_all_of_them_are_full`, with and without writes meanwhile, which fails without the fix.
+On nine real nodes with those three disks full, the shard moved once to each zone's other node, and all 100 writes meanwhile were kept.

@@ -13,3 +13,4 @@ Status: fixed
 **Tests.** node: `a_newcomer_without_room_has_no_shard_split`, `no_split_begins_in_the_review_that_ends_the_last`; replicas: `a_split_is_refused_beside_a_zone_that_is_down`. The reproduction script showed the bug before, and holds now.
 
 **Attempts to break it.** Only ordinary use was tried: two splits that were ordered while loads ran without pause both ended, and failed no load.
+A newcomer seemed to have room, but failed every write of 2,000 bytes to a replica. One shard was split, once, and four backups over 40 s each took at most 2 s.

@@ -21,3 +21,4 @@ a producer that was silent then, and later sent 20 MB at once, was refused too.
 
 That is mended: a thread now notes when the hang-up comes (cut_short: `under_nohup_a_producer_that_was_silent_at_the_hangup_may_send_the_rest_at_once`, which fails without it). A whole pipeline under `nohup` with less than 1 MiB left is still refused.
 That the parent ignores the signal proves nothing, since a producer may set its own handler and exit, and flush its buffers as it does.
+Four producers then got the hang-up: a silent one, a busy one, and two that flushed 400 kB as they exited, at once and after 3 s. Nothing was loaded.

@@ -18,3 +18,4 @@ Under load, a second way showed: an answer that had been spooled, and could not 
 
 **Attempts to break it.** Five clients sent sorts, groups, joins, closures, `PUT`s and updates, most of which spill, to a node of one or two threads in clusters of one, three and six. Its reads, its writes or both were stalled up to five times for 10 s.
 Apart from that spooled answer, all of about 1,000 requests ended, and the node had at most 28 threads. The other locks of the engine, the store and the log were read.
+For 50 s, the reads or writes of spills and spools on two of six nodes stalled, failed or were slow. Of 57 joins, whole or streamed, 49 were exact and 8 got an explicit error.
