@@ -179,3 +179,11 @@ The unit tests in `repair/rebuild.rs` went with the proof by counters. Their cas
 The controller gave each a replica half a second before that restart, which at that pace takes far longer than the 180 s allowed. They rightly said `catching-up`, so the mistake was the checker's.
 It now waits, before that restart, until no shard has been split, built or moved for 4 s, and fails if that does not come about. The pace, the limits and every other demand are the same. Seed 17006 then passed, with its faults in the same order.
 **This still needs a second reader.**
+
+## The checker's queries with a short timeout, while a shard is lost
+
+With `--timed`, `lose-shard` demanded that every status given to a query for everything be a 503 that names the shard. But the roaming readers give one query in fifty a `timeout` of under 20 ms, and most others 1 s, while a node tries the replicas for
+about 2 s before it gives up. `timeout` bounds a request, and its status is 504, so no system could keep both demands. In seed 5005 one such query got a 504 after 6 ms. That history does not hold the timeouts, so that this one had run out is an inference.
+
+The history now holds each query's `timeout`. A 504 is accepted only if that very timeout had run out, and was under the 2 s for which a fault may hold up any request. It does not count as naming the shard. An early 504 is still a violation,
+and so is one to the readers that allow 5 s or to the fault's own queries, which allow 20 s. No limit, timing, workload or seed has changed. `a_lost_shard_excuses_a_504_only_once_a_short_timeout_has_run_out` has each of these cases.

@@ -122,6 +122,8 @@ pub struct Write {
 pub struct Read {
     pub call: Call,
     pub question: Question,
+    /// The request's `timeout`, if the checker chose it.
+    pub timeout_us: Option<u64>,
     pub reply: Result<Answer, Failure>,
 }
 

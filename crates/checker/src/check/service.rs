@@ -4,7 +4,7 @@
 //! which one of the nodes that should serve answered none of them, nor anybody else.
 
 use super::{History, Verdict};
-use crate::history::{Call, Change, Due, Failure, NodeId, Promise, Window};
+use crate::history::{Call, Change, Due, Failure, NodeId, Promise, Read, Window};
 use crate::question::{Question, Scope};
 
 const OUTAGE_MAX_US: u64 = 2_000_000;
@@ -120,6 +120,7 @@ fn check_without(history: &History, window: &Window, shards: &[String], timed: b
             {
                 was_named = true;
             }
+            (Question::Everything, Err(Failure::Status { code: 504, .. })) if had_too_little_time(read) => {}
             (Question::Everything, Err(Failure::Status { .. })) if timed => {
                 verdict.broken(Promise::ExplicitFailure, format!("{shards:?} was not named: {read:?}"));
             }
@@ -138,6 +139,13 @@ fn check_without(history: &History, window: &Window, shards: &[String], timed: b
         verdict
             .broken(Promise::Available, format!("without {shards:?}, no query of other shards was answered"));
     }
+}
+
+/// Whether the request's own `timeout` ran out, and was shorter than a fault may hold up any request.
+/// One that allows more time is owed the 503.
+fn had_too_little_time(read: &Read) -> bool {
+    let took_us = read.call.end_us - read.call.start_us;
+    read.timeout_us.is_some_and(|timeout_us| timeout_us <= took_us && timeout_us < OUTAGE_MAX_US)
 }
 
 fn outage_us(window: &Window, node: NodeId, served: &[Call]) -> u64 {

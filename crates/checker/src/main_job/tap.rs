@@ -117,7 +117,12 @@ impl Drop for Pending<'_> {
         let answer = |commit| Answer { commit, numbers: Vec::new(), rows: Digest::default() };
         recorder.add(&match self.key {
             Some(key) => Event::Write(Write { call, change: Change::Job { key }, reply }),
-            None => Event::Read(Read { call, question: Question::Job, reply: reply.map(answer) }),
+            None => Event::Read(Read {
+                call,
+                question: Question::Job,
+                timeout_us: None,
+                reply: reply.map(answer),
+            }),
         });
     }
 }

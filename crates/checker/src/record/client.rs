@@ -151,7 +151,8 @@ impl<'a> Client<'a> {
             Ok(Answer { commit, numbers: Vec::new(), rows })
         });
         let outcome = reply.as_ref().map(|_| ()).map_err(Failure::clone);
-        self.recorder.add(&Event::Read(Read { call: self.call(to, start_us), question, reply }));
+        let (call, timeout_us) = (self.call(to, start_us), Some(timeout.as_micros() as u64));
+        self.recorder.add(&Event::Read(Read { call, question, timeout_us, reply }));
         outcome
     }
 

@@ -209,6 +209,7 @@ impl Contents {
             .map(|(question, numbers, rows)| Read {
                 call,
                 question,
+                timeout_us: None,
                 reply: Ok(Answer { commit, numbers, rows }),
             })
             .collect()

@@ -320,7 +320,12 @@ fn an_answer_from_another_clusters_node_is_caught() {
         broken(|store| {
             store.during(Due::Shunned, |store| {
                 let (call, reply) = (Call { node, ..store.call() }, Ok(store.answer(Question::Tally)));
-                store.events.push(Event::Read(Read { call, question: Question::Tally, reply }));
+                store.events.push(Event::Read(Read {
+                    call,
+                    question: Question::Tally,
+                    timeout_us: None,
+                    reply,
+                }));
             })
         })
     };

@@ -88,7 +88,7 @@ impl Store {
 
     fn tell(&mut self, question: Question, reply: Result<Answer, Failure>) {
         let call = self.call();
-        self.events.push(Event::Read(Read { call, question, reply }));
+        self.events.push(Event::Read(Read { call, question, timeout_us: None, reply }));
     }
 
     fn read(&mut self, question: Question) {
@@ -361,6 +361,30 @@ fn a_lost_shard_must_be_named_and_the_others_served() {
 }
 
 #[test]
+fn a_lost_shard_excuses_a_504_only_once_a_short_timeout_has_run_out() {
+    let without = |code, timeout_us, took_us: u64, is_named: bool| {
+        broken(|store| {
+            store.during(Due::WithoutQuorum(vec!["0000-2048".into()]), |store| {
+                let call = store.call();
+                let call = Call { end_us: call.start_us + took_us, ..call };
+                let (question, reply) = (Question::Everything, Err(status(code, "timed out")));
+                store.events.push(Event::Read(Read { call, question, timeout_us, reply }));
+                while store.call().end_us < call.end_us {}
+                if is_named {
+                    store.tell(question, Err(status(503, "shard 0000-2048")));
+                }
+            })
+        })
+    };
+    assert_eq!(without(504, Some(5_000), 6_000, true), []);
+    assert_eq!(without(504, Some(5_000), 6_000, false), [Promise::ExplicitFailure]);
+    assert_eq!(without(504, Some(7_000), 6_000, true), [Promise::ExplicitFailure]);
+    assert_eq!(without(504, None, 6_000, true), [Promise::ExplicitFailure]);
+    assert_eq!(without(504, Some(5_000_000), 5_001_000, true), [Promise::ExplicitFailure]);
+    assert_eq!(without(503, Some(5_000), 6_000, true), [Promise::ExplicitFailure]);
+}
+
+#[test]
 fn a_lost_shard_must_be_named_even_if_the_log_went_with_it() {
     let without = |body: &str| {
         let due = Due::WithoutQuorum(vec!["0000-2048".into()]);
@@ -488,6 +512,7 @@ fn an_answer_that_needs_a_replaced_process_is_caught() {
                     Event::Read(Read {
                         call,
                         question: Question::Tally,
+                        timeout_us: None,
                         reply: Ok(store.answer(Question::Tally)),
                     })
                 };
