@@ -138,6 +138,9 @@ differential: `closures_and_cycles_with_almost_no_memory` failed once, on two co
 `Endpoint::post`, which the differential and W3C tests use, now sends a request again after that one refusal. Any other 429, and every wrong answer, is a failure as before.
 Somebody who did not change it has checked it, by reading: every answer is judged as before. It would no longer notice a needless refusal that passes, but a lasting one still fails.
 
+memory: `the_rows_that_a_union_shares_are_freed_while_the_query_runs` failed once in the same way, at a load average of 200 ("waited 1495 ms for a core"). The query of stages.rs is now sent again after that one refusal too.
+Its answer and its memory are judged as before. **This still needs a second reader.**
+
 replicas: `replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered` failed for 2 seeds of 40, in which a merge had made the two destroyed runs share terms. Those were then intact nowhere, and the refusal was right.
 It now writes until the newest run of each replica holds one write. The damage and the demands are unchanged.
 Somebody who did not change it has checked it, by reading: it is as strict. Its loop only sets the case up, before any damage, and both runs are still destroyed.

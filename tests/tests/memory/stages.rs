@@ -1,6 +1,6 @@
 //! Queries whose number of stages follows the data must keep nothing for each.
 
-use hexad_tests::{Cluster, Reply};
+use hexad_tests::{Cluster, Reply, Request};
 
 use crate::{pieces, small_node};
 
@@ -11,8 +11,11 @@ fn visit_graphs(cluster: &Cluster, graphs: usize, explain: Option<&str>) -> Repl
     let union = "{ ?o <q> ?x . ?x <p> ?y } UNION { ?o <p> ?x . ?x <q> ?y }";
     let inner = format!("{{ SELECT ?o {{ ?s <p> ?o }} LIMIT 5 }} {union}");
     let query = format!("SELECT (COUNT(*) AS ?n) {{ GRAPH ?g {{ GRAPH ?h {{ GRAPH ?i {{ {inner} }} }} }} }}");
-    let request = cluster.query_request(1, &query).parameter("timeout", "110");
-    explain.into_iter().fold(request, |request, how| request.parameter("explain", how)).send().ok()
+    let request = || {
+        let request = cluster.query_request(1, &query).parameter("timeout", "110");
+        explain.into_iter().fold(request, |request, how| request.parameter("explain", how))
+    };
+    Request::send_until_admitted(request).ok()
 }
 
 #[test]
