@@ -23,4 +23,4 @@ On a file system that cannot allocate in advance, or that copies on write, an el
 
 **Attempts to break it.** With real processes on full disks: three leaders killed in turn and each started again, and then a start of all three nodes. Reads were answered each time, and writes once there was room.
 So they were with the leader's zone frozen or cut off, and with no inodes left. Eight writers of 800 KB each, with the disks filled under them, met the limit above in one run of two: reads stopped with the leader's zone, and the 503 named the full disks.
-A voter cannot write an election's entry behind writes that it has taken and has no room for, so that would take a reserve as large as all that may be under way.
+A voter cannot write an election's entry behind writes that it has taken and has no room for, so that would take a reserve as large as all that may be under way. It is [an open bug](bug-disks-fill-under-large-writes.md).

@@ -224,3 +224,26 @@ fn voters_whose_disks_are_full_elect_one_leader_after_another() {
         });
     }
 }
+
+/// A known issue. The voters have taken more entries than their reserves hold, and an election's entry comes after those.
+#[test]
+#[should_panic(expected = "reads stop with the leader")]
+fn voters_whose_disks_fill_under_large_writes_elect_another_leader() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start_with(world, LogConfig::new(placement(3, 3)), 4 << 30).await;
+        cluster.write(0, insert(0)).await;
+        let old = cluster.leader();
+        (0..3).for_each(|node| cluster.world.disk(node).set_capacity(Some(0)));
+        let large = |part: u64| {
+            let inserts = (1..=25_000).map(|number| quad(part * 25_000 + number)).collect();
+            cluster.append(old, Record::Write(Write { inserts, ..Write::default() }))
+        };
+        join_all((0..8).map(large)).await;
+        cluster.world.kill(old);
+        sleep(20 * SECOND).await;
+        if let Err(error) = cluster.log((old + 1) % 3).read_commit().await {
+            assert!(error.to_string().contains("full"), "the error does not name the disks: {error}");
+            panic!("reads stop with the leader: {error}");
+        }
+    });
+}
