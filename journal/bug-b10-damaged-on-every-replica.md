@@ -14,7 +14,7 @@ Status: fixed
 - Replicas merge at different times, so their files may all differ. A few lost pages of the dictionary are then [patched term by term](bug-recovery-and-damaged-dictionaries.md). Otherwise the dictionary is put together by buckets, each from a replica that has synced at least as much and has no damaged page for that bucket.
 
 If a term is intact on no replica, or every replica has lost all three orderings of a side and no file is identical, the shard stays out of service. So it does if more is lost than a patch can hold,
-and the pages of one bucket are damaged on every replica. Queries then fail explicitly, and no file is deleted.
+and the pages of one bucket are damaged on every replica. Queries then fail explicitly, and no file is deleted. A log that [still holds all of the shard](bug-damaged-alike-although-the-log-holds-it.md) ends each of these cases.
 
 **Cost.** A repair from other replicas needs room for a copy of each, and is tried again at growing intervals if it fails. The request for a loan has a new field. A copy is now checked after all its files have arrived, not after each.
 

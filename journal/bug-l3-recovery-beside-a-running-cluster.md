@@ -26,5 +26,7 @@ node stopped when they met, and the other two went on with everything.
 
 One attempt succeeded. A zone was recovered behind a cut, started, and recovered again with `--single-copy`, as its 503 advises. When the cut healed, the sound nodes stopped, and it answered without their writes, although it had taken none.
 A folder noted only where the last recovery left the epoch before it. It now notes the earlier recoveries too (replicas: `a_zone_that_was_recovered_twice_gives_way_too_unless_it_took_a_write_in_between`, which fails without that).
-That is one more field in the identity. The list begins anew with a recovery that could keep no log as it was, since nothing then shows that no write came in between.
+That is one more field in the identity. The list begins anew with a recovery that could keep no log as it was, unless [the layout shows](bug-recovered-again-from-a-damaged-log.md) that no write came in between.
 A recovery with a file that lists only the survivor asks nobody. With real processes, the running nodes stopped that node before it had answered a query.
+A recovered zone also gave way, with real processes, when the later write was only a `DROP ALL` or a load, when a second zone had joined it, and when it had been recovered again from that newcomer alone.
+After two recoveries, undoing both brought every write back, and a rolling restart followed.

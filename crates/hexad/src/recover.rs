@@ -134,6 +134,9 @@ pub fn run(args: Args) -> Result<()> {
         plan.check_logs(report.identity.node, &env.disk, &at_hand).context("nothing was changed")?;
     }
 
+    for damage in &plan.replayed_damage {
+        eprintln!("On {damage}. The commit log holds all of that shard, which is built again from it.");
+    }
     for Survivor { path, env, report } in &survivors {
         for damage in report.repairable_damage() {
             eprintln!("In {}: {damage}. Other files hold the same, so nothing is lost.", path.display());

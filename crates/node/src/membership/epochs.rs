@@ -41,7 +41,7 @@ pub struct Recovery {
     pub term: u64,
     /// The nodes whose folders it was made from.
     pub survivors: Vec<NodeId>,
-    /// The recoveries that came before, latest first, as far as the log still shows every write since them. Their own
+    /// The recoveries that came before, latest first, as far as the log would show any write since them. Their own
     /// lists are empty.
     pub earlier: Vec<Recovery>,
 }

@@ -32,7 +32,7 @@ pub(super) fn committed_histories<'a>(
     for report in reports {
         let node = report.identity.node;
         let stores = report.stores.iter().map(|store| (&store.lineage.terms, store.durable));
-        let damaged = report.damaged_stores.iter().filter_map(|(_, lineage)| lineage.as_ref());
+        let damaged = report.damaged_stores.iter().filter_map(|store| store.lineage.as_ref());
         let stores = stores.chain(damaged.map(|(lineage, durable)| (&lineage.terms, *durable)));
         let log = report.log.entries.iter().map(|entries| (&entries.terms, entries.committed));
         histories.extend(stores.chain(log).map(|(terms, through)| Committed { node, terms, through }));

@@ -14,11 +14,12 @@ use hexad_log::LoadId;
 use hexad_log::recovery::{Entries, Restart};
 use hexad_model::{
     Commit, Epoch, Error, Hub, Hubs, Layout, Member, NodeId, Placement, RaftTerms, Replica, Result, Shard,
+    ShardId,
 };
 
 use super::history::{Usable, committed_histories, usable_part};
 use super::holders::{Holder, Target};
-use super::report::{Report, StoreReport};
+use super::report::{DamagedStoreReport, Report, StoreReport};
 use super::salvage::{self, KeySources};
 use crate::membership::FOUNDING_VERSION;
 use crate::{Identity, Recovery};
@@ -32,6 +33,8 @@ pub struct Plan {
     pub newest_seen: Commit,
     /// Other reasons why the survivors may hold writes that the plan drops, such as damaged files.
     pub doubts: Vec<String>,
+    /// What is damaged in the stores of shards that are built again from the log. That loses nothing.
+    pub replayed_damage: Vec<String>,
     /// The epoch that the recovery begins.
     pub epoch: Epoch,
     /// What every folder notes of the recovery.
@@ -100,15 +103,27 @@ impl Plan {
         let cuts = survivors.cuts();
         let best = cuts.iter().take_while(|cut| (cut.term, cut.commit) == (cuts[0].term, cuts[0].commit));
         let best_end = best.map(Cut::end_of_source).max();
+        let newest = cuts.first().map(|&cut| (cut, survivors.outcome_of(cut)));
+        let newest_holders = newest.iter().flat_map(|(_, outcome)| outcome).flat_map(|(_, holders)| holders);
+        let replayed: BTreeSet<ShardId> =
+            newest_holders.filter(|holder| holder.folder.is_none()).map(|holder| holder.shard).collect();
+        // The log holds all of such a store's shard, and its manifest says how far it had come, as a sound one's would.
+        let is_made_up_for =
+            |store: &DamagedStoreReport| replayed.contains(&store.shard) && store.lineage.is_some();
+        let mut replayed_damage = Vec::new();
         for (node, report) in &reports {
             // Damage to a log hides no write, if the best log holds or overrules all that it can have acknowledged.
             let may_hide_writes = report.log.acknowledged_at_most.is_none_or(|last| Some(last) > best_end);
-            let damage = report.log.damage.iter().filter(|_| may_hide_writes).chain(&report.damage);
+            let (harmless, harmful): (Vec<_>, Vec<_>) =
+                report.damaged_stores.iter().partition(|store| is_made_up_for(store));
+            replayed_damage.extend(harmless.iter().map(|store| format!("node {node}: {}", store.damage)));
+            let of_log = report.log.damage.iter().filter(|_| may_hide_writes);
+            let damage = of_log.chain(harmful.iter().map(|store| &store.damage)).chain(&report.damage);
             doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
         }
-        let newest =
-            *cuts.first().ok_or_else(|| refusal("the folders hold neither a log nor a shard", &doubts))?;
-        let (cut, (layout, holders)) = match survivors.outcome_of(newest) {
+        let (newest, outcome) =
+            newest.ok_or_else(|| refusal("the folders hold neither a log nor a shard", &doubts))?;
+        let (cut, (layout, holders)) = match outcome {
             Ok(outcome) => (newest, outcome),
             // What keeps the shards from the newest commit says best what is missing.
             Err(missing) => {
@@ -130,7 +145,10 @@ impl Plan {
             ));
         }
         // The folder that held such a shard may only have been left out, and may know of later commits.
-        doubts.extend(holders.iter().filter(|holder| holder.folder.is_none()).map(|holder| {
+        let damaged = reports.values().flat_map(|report| &report.damaged_stores);
+        let at_hand: BTreeSet<ShardId> = damaged.filter(|it| is_made_up_for(it)).map(|it| it.shard).collect();
+        let absent = holders.iter().filter(|it| it.folder.is_none() && !at_hand.contains(&it.shard));
+        doubts.extend(absent.map(|holder| {
             format!("there is no surviving replica of shard {}, so it is rebuilt from the log", holder.shard)
         }));
         if doubts.is_empty() {
@@ -169,18 +187,25 @@ impl Plan {
         let kept_loads = reports.iter().map(|(&node, report)| (node, loads_of(report))).collect();
         let former = &reports.values().next().expect("there is a report").identity;
         // A log that begins again forgets its last write, and so whether there was one since an earlier recovery.
-        let previous = former.recovery.clone().filter(|_| restart.keeps_entries);
+        let earlier = match former.recovery.clone() {
+            Some(previous) if restart.keeps_entries => previous.with_earlier(),
+            Some(previous) if survivors.has_refused_writes_since(previous.commit, cut) => {
+                vec![Recovery { earlier: Vec::new(), ..previous }]
+            }
+            _ => Vec::new(),
+        };
         let recovery = Recovery {
             from: former.epoch,
             commit,
             term: cut.term,
             survivors: reports.keys().copied().collect(),
-            earlier: previous.map(Recovery::with_earlier).unwrap_or_default(),
+            earlier,
         };
         Ok(Self {
             commit,
             newest_seen,
             doubts,
+            replayed_damage,
             epoch,
             recovery,
             reports,
@@ -300,6 +325,19 @@ impl<'a> Survivors<'a> {
             Source::Salvage(_, usable) => usable.confirmed,
             Source::Store(_) => cut.commit,
         }
+    }
+
+    /// Whether the zone that was recovered at `commit` has awaited a second one all the way to `cut`. Only a recovery
+    /// makes it wait, so the newest layouts speak for those before them.
+    fn has_refused_writes_since(&self, commit: Commit, cut: Cut<'_>) -> bool {
+        let committed = self.committed_layouts()[0];
+        let later = match cut.source {
+            Source::Log(_, entries) | Source::Salvage(entries, _) => &entries.layouts[..],
+            Source::Store(_) => &[],
+        };
+        committed.version > commit
+            && committed.awaits_second_zone
+            && later.iter().all(|layout| layout.version <= committed.version || layout.awaits_second_zone)
     }
 
     /// A log that has lost its last files looks whole, and only its note shows that it is not. Each acknowledged write is

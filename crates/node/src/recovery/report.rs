@@ -24,9 +24,9 @@ pub struct Report {
     pub(super) log: LogReport,
     /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
-    /// The others, each with its lineage and durable commit if those can still be read.
-    pub(super) damaged_stores: Vec<(ShardId, Option<(Lineage, Commit)>)>,
-    /// What is wrong with them, and any other reason to doubt the folder.
+    /// The others.
+    pub(super) damaged_stores: Vec<DamagedStoreReport>,
+    /// Any other reason to doubt the folder.
     pub(super) damage: Vec<String>,
     /// The staged files of bulk loads that pass every check.
     pub(super) staged: Vec<StagedFile>,
@@ -67,6 +67,14 @@ pub(super) struct StoreReport {
     pub repairable_damage: Option<String>,
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DamagedStoreReport {
+    pub shard: ShardId,
+    /// With the last commit that the store has synced. `None` if its manifest is lost too.
+    pub lineage: Option<(Lineage, Commit)>,
+    pub damage: String,
+}
+
 impl StoreReport {
     /// The last commit that it can be read at. The founding holds no quads, so even an empty store has that.
     pub fn last_commit(&self) -> Commit {
@@ -99,12 +107,12 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
     for folder in folders::list(&env.disk)? {
         match inspect_store(env, folder, other_folders) {
             Err(error @ Error::Corrupt(_)) => {
-                damage.push(error.to_string());
                 let lineage = match Lineage::read(&env.disk, &folder.path()) {
                     Err(Error::Corrupt(_)) => None,
                     lineage => lineage?,
                 };
-                damaged_stores.push((folder.shard, lineage));
+                let (shard, damage) = (folder.shard, error.to_string());
+                damaged_stores.push(DamagedStoreReport { shard, lineage, damage });
             }
             store => stores.push(store?),
         }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::folders::{self, Folder};
 use super::follow::Stranded;
 use super::stores::Stores;
-use super::{Replica, Role, Shared, copy, follow, missed_load, parents, split, upkeep};
+use super::{Replica, Role, Shared, copy, follow, missed_load, parents, replay, split, upkeep};
 use crate::ReplicaState;
 use crate::node::confirmed_layout;
 
@@ -61,8 +61,11 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
                 if gap == RETRY_GAP_MIN {
                     tracing::warn!(%shard, %error, "cannot build a replica yet");
                 }
-                // With no peer to copy from, the node's own folders are all that is left.
+                // With no peer to copy from, the node's own folders and the log are all that is left.
                 next = stores.find_usable(&shared, &replica, at_least).await;
+                if next.is_none() {
+                    next = replay::begin_again(&shared, &replica, &mut stores).await;
+                }
                 sleep(gap).await;
                 gap = (gap * 2).min(RETRY_GAP_MAX);
             }
@@ -150,7 +153,7 @@ impl Shared {
         Folder { shard, generation: self.next_generation.fetch_add(1, Relaxed) }
     }
 
-    async fn create(&self, folder: Folder) -> Result<()> {
+    pub(super) async fn create(&self, folder: Folder) -> Result<()> {
         let (env, cache) = (self.env.clone(), self.cache.clone());
         let create =
             move || ShardStore::open(&env, &folder.unfinished_path(), folder.shard, &cache).map(drop);

@@ -9,7 +9,7 @@
 //! no peer has kept gets a whole checkpoint from a peer (`copy`), and follows the feed from there.
 //! The halves of a split get theirs from the whole, on the same disk (`split`). If no peer
 //! can lend, a damaged replica is repaired from what is left of it (`stores`), and a half is cut from the whole
-//! again (`parents`).
+//! again (`parents`). The last resort is a log that still holds all of the shard (`replay`).
 //!
 //! `assignment` starts and retires replicas as the placement changes. Nothing is discarded that the zone would need
 //! to recover by itself (`standing`).
@@ -25,6 +25,7 @@ mod life;
 mod missed_load;
 mod pace;
 mod parents;
+mod replay;
 mod replica;
 mod split;
 mod standing;

@@ -37,6 +37,10 @@ struct Failures {
     rests_until: Option<Instant>,
     /// Whether another folder has been made from it.
     is_repaired: bool,
+    /// Whether a repair has failed for want of sound files.
+    is_beyond_repair: bool,
+    /// Whether the log has been [replayed](super::replay) in its place, or cannot be.
+    is_replay_tried: bool,
 }
 
 impl Stores {
@@ -50,6 +54,17 @@ impl Stores {
     /// The folder that was put into service last.
     pub fn latest(&self) -> Option<Folder> {
         self.opened.last().map(|&(folder, _)| folder)
+    }
+
+    /// Whether the log is worth a try. It gets one while the damaged folders last, so that a disk that spoils whatever
+    /// is written does not fill up with further ones.
+    pub fn is_replay_due(&self) -> bool {
+        self.failures.values().any(|it| it.is_beyond_repair)
+            && self.failures.values().all(|it| !it.is_replay_tried)
+    }
+
+    pub fn note_replay_tried(&mut self) {
+        self.failures.values_mut().for_each(|it| it.is_replay_tried = true);
     }
 
     /// The newest folder that is not in use, holds `at_least`, and passes every check, if need be after a repair.
@@ -83,6 +98,7 @@ impl Stores {
                 Err(error @ Error::UnknownFormat(_)) => shared.env.halt(error),
                 Err(Error::Disk(_)) if unreadable == Unreadable::Fails => failures.failed_reads += 1,
                 Err(error) => {
+                    failures.is_beyond_repair = matches!(error, Error::Corrupt(_));
                     let rest = REST_MIN.max(started.elapsed() * REST_PER_ATTEMPT);
                     if failures.rests_until.replace(Instant::now() + rest).is_none() {
                         tracing::error!(%shard, %error, "a damaged replica cannot be repaired yet");

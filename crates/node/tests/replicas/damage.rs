@@ -6,7 +6,7 @@ use std::time::Duration;
 use hexad_model::{NodeId, Order};
 use hexad_node::PlacementOrder;
 use hexad_node::recovery::{Plan, inspect, inspect_beside};
-use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::testing::{TestCluster, TestConfig, try_count_rows};
 use hexad_runtime::sim::{ReadFaults, World};
 use tokio::time::{Instant, sleep};
 
@@ -384,5 +384,89 @@ fn replicas_whose_dictionaries_are_each_damaged_in_another_place_come_back() {
         sleep(Duration::from_secs(30)).await;
         assert_holds(&cluster, &[1, 2, 3], &written).await;
         assert!((1..=3).flat_map(|node| world.disk(node).files()).all(|file| !file.contains(".part")));
+    });
+}
+
+/// Cuts the power, and zeroes every run on all three nodes. No replica can then mend another.
+async fn cluster_without_a_sound_run(world: &World, has_load: bool) -> TestCluster {
+    let cluster = cluster_with_a_long_log(world).await;
+    write(&cluster, 0..2).await;
+    if has_load {
+        load_on(&cluster, cluster.layout().placement.shards()[0].id, vec![1, 2, 3]).await.unwrap();
+    }
+    write(&cluster, 2..4).await;
+    edit_everywhere(world, ".run", |bytes| bytes.fill(0));
+    cluster
+}
+
+#[test]
+fn a_shard_that_no_replica_can_mend_comes_back_if_the_log_holds_all_of_it() {
+    for are_manifests_lost in [false, true] {
+        for_each_seed(async |world| {
+            let cluster = cluster_without_a_sound_run(world, false).await;
+            if are_manifests_lost {
+                edit_everywhere(world, "/manifest", Vec::clear);
+            }
+            for node in 1..=3 {
+                cluster.launch(node).await.unwrap();
+            }
+            sleep(Duration::from_secs(20)).await;
+            assert!((1..=3).all(|node| !runs_of(world, node, None).is_empty()), "it stays out of service");
+            write(&cluster, 4..5).await;
+            assert_holds(&cluster, &[1, 2, 3], &written(0..5)).await;
+        });
+    }
+}
+
+#[test]
+fn a_shard_that_no_replica_can_mend_is_left_as_it_is_if_a_load_went_around_the_log() {
+    for_each_seed(async |world| {
+        let cluster = cluster_without_a_sound_run(world, true).await;
+        let files_of_shards = || {
+            [1, 2, 3].map(|node| {
+                let files = world.disk(node).files().into_iter();
+                Vec::from_iter(files.filter(|file| file.starts_with("shards/") && !file.contains(".part")))
+            })
+        };
+        let before = files_of_shards();
+        for node in 1..=3 {
+            cluster.launch(node).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        assert!(try_count_rows(&cluster.node(1), "?s ?p ?o").await.is_err());
+        assert_eq!(files_of_shards(), before);
+    });
+}
+
+/// Without a manifest, nothing shows that the store had not come further than the log.
+#[test]
+fn a_recovery_that_builds_a_damaged_shard_again_from_the_log_has_no_doubt_unless_a_manifest_is_lost() {
+    for survivors in [&[1][..], &[1, 2, 3]] {
+        for is_manifest_lost in [false, true] {
+            for_each_seed(async |world| {
+                let cluster = cluster_without_a_sound_run(world, false).await;
+                if is_manifest_lost {
+                    edit_everywhere(world, "/manifest", Vec::clear);
+                }
+                let plan = recover(&cluster, survivors);
+                assert_eq!(plan.keeps_everything(), !is_manifest_lost, "{:?}", plan.doubts);
+                assert_eq!(start_and_read(&cluster, survivors).await, written(0..4));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_damaged_store_that_has_come_further_than_the_log_needs_a_roll_back() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_long_log(world).await;
+        write(&cluster, 0..2).await;
+        let earlier = world.disk(1).contents();
+        write(&cluster, 2..4).await;
+        edit_everywhere(world, ".run", |bytes| bytes.fill(0));
+        for (file, bytes) in earlier.iter().filter(|(file, _)| file.starts_with("log/")) {
+            world.disk(1).edit(file, |now| now.clone_from(bytes));
+        }
+        assert!(!recover(&cluster, &[1]).keeps_everything());
     });
 }

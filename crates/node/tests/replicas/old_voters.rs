@@ -414,6 +414,31 @@ fn a_zone_that_was_recovered_twice_gives_way_too_unless_it_took_a_write_in_betwe
     }
 }
 
+/// The second recovery begins the log again, which then shows no write. The layout shows whether there can have been one.
+#[test]
+fn a_zone_that_was_recovered_again_from_a_damaged_log_gives_way_if_it_could_take_no_write() {
+    for (lost, has_written) in [("/base", false), (".segment", false), ("/base", true), (".segment", true)] {
+        for_each_seed(async |world| {
+            let cluster = recovered_behind_a_cut(world, has_written).await;
+            if has_written {
+                write(&cluster, 1, "new").await.unwrap();
+                sleep(LONG).await;
+            }
+            world.crash(1);
+            let files = world.disk(1).files().into_iter().filter(|file| file.starts_with("log/"));
+            files
+                .filter(|file| file.ends_with(lost))
+                .for_each(|file| _ = world.disk(1).edit(file, Vec::clear));
+            recover(world, 1, false);
+            cluster.restart(1).await.unwrap();
+            sleep(LONG).await;
+            world.heal();
+            sleep(LONG).await;
+            assert_eq!([1, 2, 3].map(|id| world.is_running(id)), [has_written, !has_written, !has_written]);
+        });
+    }
+}
+
 #[test]
 fn a_recovered_zone_that_has_taken_a_write_goes_on_and_the_old_nodes_name_what_it_lacks() {
     for_each_seed(async |world| {
