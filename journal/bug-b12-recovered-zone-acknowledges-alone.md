@@ -22,3 +22,5 @@ use `recover_from`; `tests/machines.sh`; and the checker's `recover-damaged`.
 
 **Attempts to break it.** A `PUT`, `CLEAR ALL`, `DELETE WHERE`, a keyed write and a load of three triples were sent to the lone zone: after the recovery, after a second one without `--zone`, while a second zone was copying,
 after that zone had died, and after a third recovery. None was acknowledged.
+
+With real processes, a recovered zone also acknowledged no write after a node had joined in the same zone, after a second and a third recovery, or after a second zone had joined and died at once. Retiring that zone was refused without `--fewer-zones`.

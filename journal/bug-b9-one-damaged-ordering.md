@@ -21,3 +21,5 @@ of random histories with clears, loads and merges; `a_large_ordering_is_sorted_i
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** With the real binary: an ordering's file deleted, emptied, cut in half, and with a changed footer. Each zone was recovered whole, without `--roll-back`.
+
+With real processes, four of a load's six orderings were changed, deleted or overwritten with another's file, in five combinations. Four recoveries gave every ordering back, and one was refused.

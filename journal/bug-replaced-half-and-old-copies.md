@@ -12,3 +12,7 @@ Queries were answered without the write. Half of any even number of voters could
 **Cost.** If half of the voters restart together, as either of two does, the log waits for every member that is not given up or retiring, or for an empty node in its place. The 503 names them.
 
 **Test.** replicas: `a_replaced_process_and_an_old_copy_wait_for_the_other_members`. Without the fix it gets the old answer.
+
+**Attempts to break it.** With real processes, every node was restarted in turn: with two voters among four nodes, at each size while growing from one node to four, and after shrinking from six to three and to two, with the retired machines switched off.
+Cold starts followed, and one of two voters was replaced by an empty node. Each served again within 2 s, with every write. While another member was dead, a restart of one of two voters, or of a lone voter, waited as the cost says.
+`hexad cluster retire` cannot end that wait, since it needs the log. An empty node did.
