@@ -23,3 +23,9 @@ If the crash has taken committed entries, the voter and a recovery now know that
 **Tests.** log: `entries_that_a_later_leader_was_about_to_replace_are_no_doubt` and `a_log_that_a_raft_snapshot_was_about_to_replace_still_knows_its_last_commit` cut the power at every write, and both failed before the fix.
 replicas: `a_former_voter_that_gets_its_vote_back_has_no_note_to_lose`, which also shows that the doubt comes back without the empty folder.
 `a_note_that_is_cut_back_to_a_removal_does_not_hide_later_commits` (log) and `a_former_voter_that_has_voted_again_and_lost_its_log_is_a_doubt` (replicas) show that real losses are still doubts.
+
+**Attempts to break it.** Keeping the commit index brought a new bug. If a segment is an old copy, with entries that a later leader overruled, the note ends with an entry that the log lacks, and only that keeps the voter from applying them.
+The voter lowered the note before it removed them. After a crash just then, the note fitted the log, and its commit index vouched for the overruled entries, which the voter applied.
+A note that is ahead of its log now stays so until the log has passed it, which also keeps what it knows of the lost commits (log: `overruled_entries_that_have_come_back_are_not_taken_for_committed_while_they_are_removed`, which failed before).
+
+A vote went back to a former voter, and the log of the voter in between was destroyed. The empty folder did not hide that loss (replicas: `a_discarded_log_does_not_hide_that_the_voter_before_has_lost_its_own`).

@@ -187,7 +187,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     let ballot = (hard_state.term, hard_state.vote);
     let committed = noted_commit.min(end.index).max(applied);
     let noted = Synced { last: synced.max(end), ballot, committed, doubted };
-    let note = SyncedNote::open(disk, noted, has_shared_files)?;
+    let note = SyncedNote::open(disk, noted, end, has_shared_files)?;
 
     hard_state.term = hard_state.term.max(end.term);
     let store = Store {

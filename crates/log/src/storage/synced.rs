@@ -105,13 +105,16 @@ pub(super) struct SyncedNote {
     open: Option<(File, u64)>,
     /// Whether `current` has yet to be written by this process.
     is_owed: bool,
+    /// Whether the log lacks the entry that the note ends with. Its last entries may then be others than the committed ones.
+    is_ahead_of_log: bool,
 }
 
 impl SyncedNote {
-    /// Goes on with a note, which is to say `current`. If it `is_shared` with a hard link, it is not changed in place.
+    /// Goes on with a note, which is to say `current` of a log that ends at `end`. If it `is_shared` with a hard link, it is not changed in place.
     /// Otherwise it stays as it is until it is [settled](Self::settle), since the folder may be another history's.
-    pub fn open(disk: &Disk, current: Synced, is_shared: bool) -> Result<Self> {
-        let mut note = Self { disk: disk.clone(), current, open: None, is_owed: true };
+    pub fn open(disk: &Disk, current: Synced, end: Position, is_shared: bool) -> Result<Self> {
+        let is_ahead_of_log = current.last > end;
+        let mut note = Self { disk: disk.clone(), current, open: None, is_owed: true, is_ahead_of_log };
         if !is_shared && disk.exists(FILE)? {
             // A part of a write at its end would put all the later ones out of step.
             note.open = Some(note.open_file()?).filter(|(_, len)| len.is_multiple_of(WRITE_BYTES as u64));
@@ -129,16 +132,20 @@ impl SyncedNote {
     /// Notes that the log is synced up to `last`, and committed up to `committed`. An entry beyond it that was lost
     /// stays noted.
     pub fn raise(&mut self, last: Position, committed: Commit) -> Result<()> {
+        self.is_ahead_of_log &= last < self.current.last;
         let (last, committed) = (last.max(self.current.last), committed.max(self.current.committed));
         let raised = Synced { last, committed, ..self.current };
         if raised == self.current { self.settle() } else { self.write(raised) }
     }
 
-    /// Notes that the log ends at `last`. That must come before entries are removed, or they would count as lost.
+    /// Notes that the log ends at `end`. That must come before entries are removed, or they would count as lost.
     ///
     /// The commit index stays. Committed entries go only for a later Raft snapshot, and until that is written, they *are* lost.
-    pub fn lower(&mut self, last: Position) -> Result<()> {
-        self.write(Synced { last, doubted: self.current.doubted.min(last.index), ..self.current })
+    ///
+    /// A note that is ahead of its log stays so. Otherwise its commit index would vouch for the entries that are to be removed.
+    pub fn lower(&mut self, end: Position) -> Result<()> {
+        let last = if self.is_ahead_of_log { self.current.last } else { end };
+        self.write(Synced { last, doubted: self.current.doubted.min(end.index), ..self.current })
     }
 
     /// Notes a term and a vote, in place of a ballot file.

@@ -81,3 +81,31 @@ fn a_note_that_is_cut_back_to_a_removal_does_not_hide_later_commits() {
         assert_eq!(inspect(&world.start(1).disk).unwrap().doubted, 7);
     });
 }
+
+/// The segment is an old copy, so the note's commit index is about other entries than the log's.
+#[test]
+fn overruled_entries_that_have_come_back_are_not_taken_for_committed_while_they_are_removed() {
+    let snapshot = || Job { snapshot: Some(snapshot_at(Position { term: 3, index: 20 })), ..Job::default() };
+    for (removal, writes) in (0..20).flat_map(|writes| [(job(3, 6, 5), writes), (snapshot(), writes)]) {
+        sim::run(0, async |world| {
+            let mut writer = deposed_leader(&world, u64::MAX);
+            let path = Segment::new(FOUNDING_COMMIT + 1).path();
+            let mut old_copy = Vec::new();
+            world.disk(1).edit(&path, |segment| old_copy.clone_from(segment));
+            writer.run(&job(3, 6, 6)).unwrap();
+            world.crash(1);
+            world.disk(1).edit(&path, |segment| segment.clone_from(&old_copy));
+
+            let opened = open(&world.start(1).disk, OnDamage::SetAside).unwrap();
+            assert_eq!(opened.applied, 5);
+            world.disk(1).stop_process_after(writes);
+            let _ = Writer::new(opened.store, u64::MAX).run(&removal);
+            world.crash(1);
+            let disk = world.start(1).disk;
+            let report = inspect(&disk).unwrap();
+            assert!(report.known_committed >= 6, "after {writes} writes: {report:?}");
+            let opened = open(&disk, OnDamage::SetAside).unwrap();
+            assert!(opened.applied != 6 || opened.store.tail.lock().term(6) == 3, "after {writes} writes");
+        });
+    }
+}

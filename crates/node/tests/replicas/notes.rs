@@ -214,3 +214,27 @@ fn a_former_voter_that_has_voted_again_and_lost_its_log_is_a_doubt() {
         assert!(!keeps_everything());
     });
 }
+
+/// Only node 6 has noted the last writes of its zone. That node 3 has nothing to lose must not hide their loss.
+#[test]
+fn a_discarded_log_does_not_hide_that_the_voter_before_has_lost_its_own() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_former_voter(world).await;
+        write(&cluster, 100..103).await;
+        cluster.node(3).env().disk.create_dir("log/voter/synced.tmp").unwrap();
+        cluster
+            .node(1)
+            .order(&PlacementOrder::Drain(6), Instant::now() + Duration::from_secs(30))
+            .await
+            .unwrap();
+        cluster
+            .wait_until("node 3 has the vote", || cluster.layout().placement.member(3).unwrap().voter)
+            .await;
+        (1..=6).for_each(|node| world.crash(node));
+        world.start(6).disk.remove_dir("log/voter").unwrap();
+        for survivors in [&[3, 6][..], &[3]] {
+            let plan = Plan::new(&reports(&cluster, survivors).unwrap());
+            assert!(!plan.is_ok_and(|it| it.keeps_everything()), "{survivors:?}");
+        }
+    });
+}
