@@ -32,3 +32,14 @@ On real processes, six overlapping loads raced twice, and two of each six were k
 51750b2 refused two of three such recoveries. All six with the fix gave the exact graph, by scans and by look-ups of every term. With terms that were nowhere, the recovery was refused. The manifest had grown from 0.5 KB to 66 and 88 KB.
 
 **A fault of this fix.** At first up to 32 ranges were listed for every bucket and kind, whatever that took. `a_store_far_larger_than_its_memory_keeps_few_runs`, in which no two ids are neighbours, then overran its cache. The gaps now have a budget in bytes.
+
+**Attempts to break it.**
+
+- Six overlapping loads were enough to have a lost run refused, although the log had all its terms. That is [mended in part](bug-lost-dictionary-runs-with-many-gaps.md).
+- On real processes with 256 MiB, five clients raced 30 loads beside two writers, and killed some of them. One zone then lost every run of its dictionary, once after a split and once without, and was recovered with another's damaged or whole folder. Both times the dump was the same as before.
+- That run is also the worst cost that was seen. Each load adds a run with an inventory of its own, so the manifest of its one shard reached 1.4 MB, and at least 78 MB of manifests were written in 15 s, for a million triples. On `51750b2` the largest was 6 KB. The writers were no slower, in one run each on shared cores.
+- A client with a write token cannot lie in an inventory, since it sends lists of terms and the node writes the run. E1, E2, E5 and E12 still hold.
+- Folders of `3cbfda1` and `51750b2` were refused by a start and by `hexad recover`, with both format numbers in the message, and no byte of them changed. Their `hexad load` was refused, and their backups restored exactly.
+- By reading only: the digest also covers the order of *different* terms that share a hash, which no look-up depends on. If no replica lists them all, one guess at that order has to fit the whole run. So a run of millions of terms, from both loads and writes, may be refused needlessly.
+
+No way to a missing or a wrong term was found.

@@ -6,7 +6,7 @@
 //!
 //! Ids come from counters, so those of one bucket and kind are usually one range, which takes a few bytes. But each aborted
 //! load can leave a gap for good, and inventories stay in memory. So if there are many gaps, the oldest are not listed. That
-//! does no harm unless their ids get terms after all, and then a recovery refuses.
+//! does no harm unless their ids get terms after all. Then a recovery has to guess which, and refuses if no guess gives the digest.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -190,7 +190,9 @@ impl DamagedStore {
             Vec::from_iter([&*self].into_iter().chain(donors).map(|it| it.opened_runs().dictionaries));
         for own in self.runs.iter_mut().filter(|own| own.loss().is_some()) {
             if let Some(inventory) = &own.name.inventory {
-                own.rebuild = Rebuild::find(inventory, replicas.clone(), logged.clone())?;
+                let mut other_runs = replicas[0].clone();
+                other_runs.retain(|run| run.file.name.checksum != own.name.checksum);
+                own.rebuild = Rebuild::find(inventory, replicas.clone(), other_runs, logged.clone())?;
             }
         }
         Ok(())

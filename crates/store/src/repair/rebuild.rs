@@ -38,10 +38,24 @@ pub(super) struct Rebuild {
     ranges: Vec<RangeInclusive<u64>>,
     /// What is left of the dictionary of each replica, oldest run first.
     replicas: Vec<Vec<Arc<DictionaryRun>>>,
+    /// The runs of the damaged store itself that can be opened, apart from the lost one.
+    other_runs: Vec<Arc<DictionaryRun>>,
     logged: LoggedTerms,
     window_bytes: usize,
+    selection: Selection,
     /// A guess at the ids that a replica lacks among those of one hash: that it has lost them, or that it is behind.
     are_unlisted_older: bool,
+}
+
+/// A guess at which terms within the ranges were the run's. The ranges may span gaps, whose ids bulk loads had reserved.
+#[derive(Clone, Copy)]
+enum Selection {
+    /// No gap has been filled.
+    All,
+    /// The store had the terms of those loads, in other runs.
+    NotInOtherRuns,
+    /// The run had only the terms of writes.
+    Logged,
 }
 
 /// An entry of one of the run's two tables.
@@ -62,15 +76,24 @@ impl Rebuild {
     pub fn find(
         inventory: &Inventory,
         replicas: Vec<Vec<Arc<DictionaryRun>>>,
+        other_runs: Vec<Arc<DictionaryRun>>,
         logged: LoggedTerms,
     ) -> Result<Option<Self>> {
-        let ranges = inventory.ranges().collect();
-        let mut rebuild =
-            Self { ranges, replicas, logged, window_bytes: WINDOW_BYTES, are_unlisted_older: false };
-        for are_unlisted_older in [false, true] {
-            rebuild.are_unlisted_older = are_unlisted_older;
-            if rebuild.inventory()? == *inventory {
-                return Ok(Some(rebuild));
+        let mut rebuild = Self {
+            ranges: inventory.ranges().collect(),
+            replicas,
+            other_runs,
+            logged,
+            window_bytes: WINDOW_BYTES,
+            selection: Selection::All,
+            are_unlisted_older: false,
+        };
+        for selection in [Selection::All, Selection::NotInOtherRuns, Selection::Logged] {
+            for are_unlisted_older in [false, true] {
+                (rebuild.selection, rebuild.are_unlisted_older) = (selection, are_unlisted_older);
+                if rebuild.inventory()? == *inventory {
+                    return Ok(Some(rebuild));
+                }
             }
         }
         Ok(None)
@@ -146,6 +169,12 @@ impl Rebuild {
     /// Visits each wanted id that some source has, in the order of the keys, and says whether the log has it.
     fn for_each_term(&self, mut visit: impl FnMut(Id, TermRef<'_>, bool) -> Result<()>) -> Result<()> {
         let mut sources = Vec::from_iter(self.replicas.iter().flatten().map(|run| self.wanted_terms_of(run)));
+        let mut other_runs = match self.selection {
+            Selection::NotInOtherRuns => {
+                self.other_runs.iter().map(|run| self.wanted_terms_of(run)).collect()
+            }
+            Selection::All | Selection::Logged => Vec::new(),
+        };
         let mut next_window = Some(0);
         while let Some(first) = next_window {
             let (window, last) = self.window_from(first)?;
@@ -156,7 +185,14 @@ impl Rebuild {
                 let copies = Vec::from_iter(sources.iter_mut().map(|terms| terms.next_if(|it| it.0 == key)));
                 let (_, text) = copies.iter().flatten().next().expect("some source has the key");
                 let is_logged = copies.last().is_some_and(Option::is_some);
-                visit(id_of_term_key(key), TermRef::from_encoded(text), is_logged)?;
+                let is_selected = match self.selection {
+                    Selection::All => true,
+                    Selection::NotInOtherRuns => !other_runs.iter_mut().any(|terms| skips_to(terms, key)),
+                    Selection::Logged => is_logged,
+                };
+                if is_selected {
+                    visit(id_of_term_key(key), TermRef::from_encoded(text), is_logged)?;
+                }
             }
             sources.pop();
             next_window = last.checked_add(1);
@@ -229,6 +265,12 @@ impl<'a> HashTables<'a> {
     }
 }
 
+/// Passes over the terms before `key`, and says whether that is the next.
+fn skips_to(terms: &mut Sorted<'_, (u64, String)>, key: u64) -> bool {
+    while terms.next_if(|term| term.0 < key).is_some() {}
+    terms.peek().is_some_and(|term| term.0 == key)
+}
+
 fn sorted<'a, T>(entries: impl Iterator<Item = T> + 'a) -> Sorted<'a, T> {
     (Box::new(entries) as Box<dyn Iterator<Item = T>>).peekable()
 }
@@ -262,7 +304,7 @@ mod tests {
             terms.iter().for_each(|(id, text)| visit(*id, TermRef::from_encoded(text)));
             Ok(())
         });
-        Rebuild::find(inventory, Vec::new(), logged).unwrap()
+        Rebuild::find(inventory, Vec::new(), Vec::new(), logged).unwrap()
     }
 
     #[test]

@@ -214,3 +214,44 @@ fn the_terms_of_a_load_that_was_open_are_left_out_although_many_later_ones_were_
 fn the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted() {
     assert!(is_repaired_beside_an_open_load(31), "the repair is refused");
 }
+
+/// Loads reserve ids in all buckets, one after the other, with writes in between. Then they bring their terms.
+fn history_of_overlapping_loads(loads: usize, terms_each: usize) -> Vec<Added> {
+    let mut counters = BTreeMap::new();
+    let mut terms = (0..).map(|number| {
+        let name = format!("urn:{number}");
+        let term = if number % 2 == 0 { Term::iri(&name) } else { Term::typed(&name, "urn:type") };
+        let counter = counters.entry(id_for(&term, 0)).and_modify(|counter| *counter += 1).or_insert(0);
+        (id_for(&term, *counter), term)
+    });
+    let (mut written, mut loaded) = (Terms::new(), Vec::new());
+    for _ in 0..loads {
+        written.extend(terms.by_ref().take(terms_each));
+        loaded.push(Added::Loaded(terms.by_ref().take(terms_each).collect()));
+    }
+    written.extend(terms.take(terms_each));
+    [Added::Written(written)].into_iter().chain(loaded).collect()
+}
+
+/// The gaps that the loads leave in the written run are too many to be listed.
+#[test]
+fn a_lost_run_is_written_again_although_other_runs_fill_its_gaps() {
+    sim::run(0, async |world| {
+        let (env, history) = (world.start(1), history_of_overlapping_loads(6, 20_000));
+        ["own", "donor"].into_iter().for_each(|dir| replica(&env, dir, &history, || false));
+        let mut is_first = true;
+        lose_runs(&env, "own", || std::mem::take(&mut is_first));
+        assert!(is_repaired(&env, &history, &["donor"], Terms::new()));
+    });
+}
+
+#[test]
+fn a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps() {
+    sim::run(0, async |world| {
+        let (env, history) = (world.start(1), history_of_overlapping_loads(6, 20_000));
+        replica(&env, "own", &history[..1], || false);
+        replica(&env, "ahead", &history, || false);
+        lose_runs(&env, "own", || true);
+        assert!(is_repaired(&env, &history[..1], &["ahead"], written(&history)));
+    });
+}
