@@ -176,12 +176,15 @@ A dictionary run now ends with a page that the manifest has a copy of, so damage
 
 The unit tests in `repair/rebuild.rs` went with the proof by counters. Their cases, a missing term, a wrong one and a term with two ids, are in the new ones there and in the store's `lost_runs.rs`.
 
+Somebody who did not change them has checked these: they are as strict. Damage to every byte that a run had before must still be refused, and the highest ids are now compared where both sides had been allowed to fail alike.
+With the text left out of the digest, or the order of a term's ids, the new tests fail.
+
 ## The checker's slow copies during a rebalance
 
 `recover-copying`, `recover-missed-load` and `stormy-power-cut` restart every node with copies limited to 5,000 bytes a second, and then demand that all become `ready`. In seed 17006 two nodes had joined in the fault before.
 The controller gave each a replica half a second before that restart, which at that pace takes far longer than the 180 s allowed. They rightly said `catching-up`, so the mistake was the checker's.
 It now waits, before that restart, until no shard has been split, built or moved for 4 s, and fails if that does not come about. The pace, the limits and every other demand are the same. Seed 17006 then passed, with its faults in the same order.
-**This still needs a second reader.**
+Somebody who did not change it has checked it, by reading: it is as strict. The wait comes before the fault, draws no random number and can itself fail. These faults no longer restart the nodes in the middle of a move by chance, which `stormy-move` does on purpose.
 
 ## The checker's queries with a short timeout, while a shard is lost
 
