@@ -8,7 +8,6 @@ Status: fixed
 
 **Fix.** A backup that has begun any upload and fails keeps its claim, so the place is not used again. In case somebody empties and reuses it all the same, parts and manifests are
 created only if they are absent and are never deleted, and a restore passes over a part that a manifest with a checksum does not list.
-On a store that ignores `If-None-Match`, only the claim protects, so the message says to choose a new name.
 
 **Cost.** A backup that fails leaves its files, which the operator deletes.
 
@@ -17,3 +16,7 @@ On a store that ignores `If-None-Match`, only the claim protects, so the message
 
 **Attempts to break it.** By reading: nothing but a backup's own claim is ever deleted, and a second backup to a used folder was refused. A backup made by 3cbfda1
 restored into three nodes, and dumped the same quads.
+
+On a store that ignores or refuses `If-None-Match`, a late upload still replaced a part or the manifest of the next backup, once the operator had emptied the prefix and used it again. A backup now tries to create its claim a second time. Unless the
+store refuses that as it should, the names of all the backup's files include the claim's random id, and a restore takes the one manifest whose parts are all there. If there are two such, it asks for one to be removed
+(`late_uploads_to_an_emptied_prefix_spoil_no_backup_although_the_store_ignores_conditions` in `backup`, which fails without that). That costs one request, and earlier versions cannot restore a backup with such names. Other stores keep the old names.

@@ -1,12 +1,13 @@
 //! Dumps, backups and restores of real clusters.
 
-use std::collections::BTreeSet;
-use std::io::Read;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
-use hexad_tests::{Cluster, hexad, quad_lines};
+use hexad_tests::{Cluster, Visit, hexad, quad_lines, web_server};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// Enough for several pages in each of two shards.
@@ -189,6 +190,58 @@ fn of_backups_to_one_folder_at_once_one_succeeds_and_restores() {
     assert_eq!(statuses, [0, 1, 1, 1].map(Some));
     run(&target, &["restore", place.to_str().unwrap()], 0);
     assert!(dump(&target) == dump(&source));
+}
+
+/// Serves `objects` as the bucket `b` of S3, which takes no notice of `If-None-Match`. Gives its URL.
+fn bucket_without_conditions(objects: Arc<Mutex<BTreeMap<String, Vec<u8>>>>) -> String {
+    web_server(move |Visit { path, body, mut socket }| {
+        let (mut objects, key) = (objects.lock().unwrap(), path.trim_start_matches("/b/"));
+        let reply = if path.contains("list-type") {
+            let entries = String::from_iter(objects.iter().map(|(key, bytes)| {
+                let (size, time) = (bytes.len(), "<LastModified>2020-01-01T00:00:00Z</LastModified>");
+                format!("<Contents><Key>{key}</Key><Size>{size}</Size>{time}</Contents>")
+            }));
+            Some(format!("<ListBucketResult>{entries}</ListBucketResult>").into_bytes())
+        } else if path.contains("?delete") {
+            objects.retain(|key, _| !String::from_utf8_lossy(&body).contains(key));
+            Some(b"<DeleteResult></DeleteResult>".to_vec())
+        } else if body.is_empty() {
+            objects.get(key).cloned()
+        } else {
+            objects.insert(key.to_owned(), body);
+            Some(Vec::new())
+        };
+        let (status, reply) = reply.map_or((404, Vec::new()), |reply| (200, reply));
+        let headers = "ETag: \"1\"\r\nLast-Modified: Wed, 01 Jan 2020 00:00:00 GMT\r\nConnection: close";
+        write!(socket, "HTTP/1.1 {status} \r\n{headers}\r\nContent-Length: {}\r\n\r\n", reply.len()).unwrap();
+        socket.write_all(&reply).unwrap();
+    })
+}
+
+#[test]
+fn late_uploads_to_an_emptied_prefix_spoil_no_backup_although_the_store_ignores_conditions() {
+    let (cluster, objects) = (Cluster::start(1), Arc::new(Mutex::default()));
+    let bucket = bucket_without_conditions(objects.clone());
+    let run = |command| {
+        let mut hexad = hexad();
+        hexad.args([command, "--endpoint", cluster.url(1), "s3://b/nightly"]).env("AWS_ENDPOINT", &bucket);
+        hexad.envs([("AWS_ALLOW_HTTP", "true"), ("AWS_ACCESS_KEY_ID", "i"), ("AWS_SECRET_ACCESS_KEY", "s")]);
+        let output = hexad.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    run("backup");
+    let earlier = std::mem::take(&mut *objects.lock().unwrap());
+    assert_eq!(earlier.len(), 2, "a part and a manifest");
+    cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 1, 2 }").ok();
+    let before = dump(&cluster);
+    run("backup");
+    let later = objects.lock().unwrap().clone();
+    for late in earlier {
+        *objects.lock().unwrap() = later.clone().into_iter().chain([late]).collect();
+        cluster.update(1, "DROP ALL").ok();
+        run("restore");
+        assert_eq!(dump(&cluster), before);
+    }
 }
 
 #[test]

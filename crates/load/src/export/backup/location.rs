@@ -11,7 +11,6 @@ use object_store::path::{self, Path};
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 
-pub(super) const MANIFEST: &str = "manifest.json";
 /// Exists while a backup is being written, and holds that backup's random id.
 pub(super) const CLAIM: &str = "unfinished";
 
@@ -29,6 +28,9 @@ pub(super) struct Claim<'a> {
     id: Bytes,
     /// Whether the store can create a file only if it is absent.
     can_create: bool,
+    /// Ends the names of this backup's files, before their extensions. It is empty if the store keeps a late upload from
+    /// replacing another backup's file, and has the claim's id otherwise.
+    pub tag: String,
 }
 
 impl Location {
@@ -92,9 +94,12 @@ impl Location {
             let is_unfinished = self.get(CLAIM).await.is_ok();
             return Err(if is_unfinished { self.claimed_by_another() } else { self.not_empty() });
         }
-        let id = format!("{:032x}\n", rand::random::<u128>()).into();
-        let mut claim = Claim { location: self, id, can_create: true };
-        match self.store.put_opts(&Path::from(CLAIM), claim.id.clone().into(), PutMode::Create.into()).await {
+        let id = format!("{:032x}", rand::random::<u128>());
+        let mut claim =
+            Claim { location: self, id: format!("{id}\n").into(), can_create: true, tag: String::new() };
+        let (path, content) = (Path::from(CLAIM), claim.id.clone());
+        let create = || self.store.put_opts(&path, content.clone().into(), PutMode::Create.into());
+        match create().await {
             // A request that was sent twice finds its own file, so the content decides.
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
             // Some stores and file systems cannot create a file only if it is absent. The last claim then
@@ -106,6 +111,10 @@ impl Location {
             Err(_) => {}
         }
         claim.check().await?;
+        // Some stores accept the condition and ignore it. Only one that refuses to create the claim again is trusted.
+        if !claim.can_create || !matches!(create().await, Err(object_store::Error::AlreadyExists { .. })) {
+            claim.tag = format!("-{id}");
+        }
         // A whole backup may have come and gone since the first look.
         if self.files().await?.iter().any(|(name, _)| name != CLAIM) {
             claim.release().await;

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Version 1 had no checksum of its own, and is still read.
 const FORMAT_VERSION: u32 = 2;
+pub(super) const MANIFEST: &str = "manifest.json";
 const PART_PREFIX: &str = "part-";
 const PART_SUFFIX: &str = ".nq.zst";
 
@@ -27,9 +28,9 @@ pub(super) struct Part {
 }
 
 impl Part {
-    /// Describes the part with this number and content.
-    pub fn new(number: usize, bytes: &[u8]) -> Self {
-        Self { name: part_name(number), size_bytes: bytes.len() as u64, xxh3: checksum(bytes) }
+    /// Describes the part with this number and content, of the backup with this tag.
+    pub fn new(number: usize, tag: &str, bytes: &[u8]) -> Self {
+        Self { name: part_name(number, tag), size_bytes: bytes.len() as u64, xxh3: checksum(bytes) }
     }
 
     pub fn matches(&self, bytes: &[u8]) -> bool {
@@ -45,7 +46,7 @@ impl Manifest {
 
     /// Reads a manifest, and checks it against itself and against the names and sizes of the `files` beside it.
     /// The error says what is wrong.
-    pub fn read(json: &[u8], files: &[(String, u64)]) -> Result<Self, String> {
+    pub fn read(json: &[u8], tag: &str, files: &[(String, u64)]) -> Result<Self, String> {
         #[derive(Deserialize)]
         struct Version {
             format_version: u32,
@@ -67,7 +68,7 @@ impl Manifest {
             .map(|(name, size)| (name.as_str(), *size))
             .collect();
         for (number, part) in manifest.parts.iter().enumerate() {
-            let name = part_name(number);
+            let name = part_name(number, tag);
             if part.name != name {
                 return Err(format!("its manifest lists {} where {name} should be", part.name));
             }
@@ -95,8 +96,19 @@ pub(super) fn is_part_name(name: &str) -> bool {
     name.starts_with(PART_PREFIX) && name.ends_with(PART_SUFFIX)
 }
 
-fn part_name(number: usize) -> String {
-    format!("{PART_PREFIX}{number:06}{PART_SUFFIX}")
+fn part_name(number: usize, tag: &str) -> String {
+    format!("{PART_PREFIX}{number:06}{tag}{PART_SUFFIX}")
+}
+
+pub(super) fn manifest_name(tag: &str) -> String {
+    format!("manifest{tag}.json")
+}
+
+/// The tag of the backup whose manifest has this name, if it is the name of one.
+pub(super) fn tag_of_manifest(name: &str) -> Option<&str> {
+    let tag = name.strip_prefix("manifest")?.strip_suffix(".json")?;
+    let is_id = |id: &str| id.len() == 32 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+    (tag.is_empty() || tag.strip_prefix('-').is_some_and(is_id)).then_some(tag)
 }
 
 fn checksum(bytes: &[u8]) -> String {

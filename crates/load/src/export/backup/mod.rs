@@ -5,8 +5,8 @@
 //! so can any other RDF store. A restore is a bulk load that keeps the labels of blank nodes.
 //!
 //! A backup goes only to an empty location, which it claims first. It neither replaces nor deletes a part or a
-//! manifest, so no request of its own, however late, harms another. A restore checks the manifest,
-//! every part and the number of quads before it sends the cluster anything.
+//! manifest, so no request of its own, however late, harms another. Where the store cannot be trusted with that, its files have
+//! names that no other backup uses. A restore checks the manifest, every part and the number of quads before it sends the cluster anything.
 
 mod location;
 mod manifest;
@@ -21,8 +21,8 @@ use hexad_node::load::QuadsAfter;
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
 
-use self::location::{CLAIM, Claim, Location, MANIFEST};
-use self::manifest::{Manifest, Part, is_part_name};
+use self::location::{CLAIM, Claim, Location};
+use self::manifest::{MANIFEST, Manifest, Part, is_part_name, manifest_name, tag_of_manifest};
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::{self, Resources, interruptibly};
@@ -95,7 +95,7 @@ fn write_backup(
     let put_part = |mut bytes: Vec<u8>| {
         let mut parts = parts.lock();
         bytes.splice(..0, compress(if parts.is_empty() { DUMP_BEGINS } else { DUMP_CONTINUES })?);
-        let part = Part::new(parts.len(), &bytes);
+        let part = Part::new(parts.len(), &claim.tag, &bytes);
         parts.push(part.clone());
         drop(parts);
         cluster.runtime.block_on(claim.put(&part.name, bytes))
@@ -115,7 +115,7 @@ fn write_backup(
     put_part(last)?;
     let manifest = Manifest::new(commit, quads, parts.lock().clone());
     let json = serde_json::to_vec_pretty(&manifest).map_err(|error| Error::Internal(error.to_string()))?;
-    cluster.runtime.block_on(claim.put(MANIFEST, json))?;
+    cluster.runtime.block_on(claim.put(&manifest_name(&claim.tag), json))?;
     Ok(manifest)
 }
 
@@ -144,12 +144,27 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
 async fn read_manifest(location: &Location) -> Result<Manifest> {
     let invalid = |problem| Error::Invalid(format!("{} is not a whole backup: {problem}", location.name));
     let files = location.files().await?;
-    let has = |wanted| files.iter().any(|(name, _)| name == wanted);
-    if has(CLAIM) && !has(MANIFEST) {
-        return Err(invalid("it is still being written, or was interrupted".to_owned()));
+    let mut tags = Vec::from_iter(files.iter().filter_map(|(name, _)| tag_of_manifest(name)));
+    if tags.is_empty() {
+        if files.iter().any(|(name, _)| name == CLAIM) {
+            return Err(invalid("it is still being written, or was interrupted".to_owned()));
+        }
+        tags.push("");
     }
-    let json = location.get(MANIFEST).await.map_err(|error| invalid(error.to_string()))?;
-    Manifest::read(&json, &files).map_err(invalid)
+    // The manifest of an earlier backup may have arrived late, after its parts were deleted.
+    let (mut whole, mut problems) = (Vec::new(), Vec::new());
+    for tag in tags {
+        let json = location.get(&manifest_name(tag)).await.map_err(|error| invalid(error.to_string()))?;
+        match Manifest::read(&json, tag, &files) {
+            Ok(manifest) => whole.push(manifest),
+            Err(problem) => problems.push(problem),
+        }
+    }
+    if whole.len() > 1 {
+        let name = &location.name;
+        return Err(Error::Invalid(format!("{name} holds several backups; leave only the manifest of one")));
+    }
+    whole.pop().ok_or_else(|| invalid(problems.join("; ")))
 }
 
 /// Restoring on top of data would give neither the backup's graph nor the old one. Returns the commit that
