@@ -22,3 +22,5 @@ it had committed, since the page's first byte decoded as the commit's number. An
 A page of a single byte still passed. Each call now ends with 16 random bytes, which the node repeats after its reply, and no other answer counts (the same test, which fails without that). That changes the protocol of loads,
 dumps and backups: the commands refuse a node that does not repeat them. A proxy's page also passed for the receipt of a staged file, so the load committed files that no node had. A receipt must now be an
 empty 201 (`a_proxys_page_is_not_taken_for_the_receipt_of_a_file`, which fails without that).
+
+Small and staged loads, a backup, a restore and a dump all worked through nginx with compression on, both as the endpoint and as the proxy of every call.

@@ -24,3 +24,5 @@ blank node forced one request. The second's 422 can come only from the single re
 Seventy joins of plain patterns with odd values, `UNDEF` and blank nodes then ran against real rdflib and Oxigraph, with and without `SILENT`, and were compared with the same pattern sent without values. With rdflib two kinds of `VALUES` made the request fail,
 which `SILENT` turned into rows that should not be there. One was a block without rows, sent when every local value was a blank node; it now has a row that joins with nothing. The other was a literal with a backslash before `u` and four digits, which rdflib takes for an
 escape, as the standard says. Such a value is now sent as `UNDEF` and compared here, which costs a larger answer (`values_that_endpoints_misread_are_not_sent`, which fails without that).
+
+144 more queries, with control characters, backslashes, quotes, blank nodes and the stand-in's own IRI as values, ran against Oxigraph and hexad itself, under `SILENT`, `OPTIONAL` and `NOT EXISTS`. Each gave what it gives when no values are sent.

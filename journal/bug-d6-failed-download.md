@@ -34,4 +34,8 @@ Four more ways replaced a graph with exit status 0. Each is now refused, and its
 Two members of each of the four compressions were cut at every byte and sent with `PUT`. All were refused but the cut between the members, which is a whole file.
 
 One line of XML such as `<Error>SlowDown</Error>` still counted as a damaged statement, and `b.nt.tmp` and `b.nt.download` as no data. They are now in the last two tests, which fail without that. Ordinary RDF/XML with a typed node at its
-root still loads. XML errors with yet other roots, such as WebDAV's `multistatus`, still pass for data.
+root still loads. XML errors with yet other roots, such as WebDAV's `multistatus`, still passed for data.
+
+No list of roots can be complete. So XML now replaces a graph only if some element or attribute is written in RDF's namespace, whatever its root. An `ID` or a `resource` without a prefix does not count. That holds for `--replace`, for a `PUT`
+to a graph that has triples when the request is read, and for a `LOAD` in an update that can remove triples (`xml_with_nothing_in_the_namespace_of_rdf_replaces_no_graph`, which fails without that). Elsewhere such a document is still
+loaded, as the standard demands. The cost is that a valid one, which can describe only blank nodes, must be put in an `rdf:RDF` to replace a graph, and that a `PUT` of RDF/XML looks at its graph once more.

@@ -231,6 +231,61 @@ fn a_file_that_is_still_being_written_replaces_nothing() {
     assert!(started.elapsed() > Duration::from_millis(800), "its writer had no time to go on");
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_file_whose_writer_has_stalled_replaces_nothing() {
+    let cluster = Cluster::start(1);
+    let release = write(cluster.dir(), "release.nt", triples(0..1));
+    let stalled = std::fs::File::options().append(true).open(&release).unwrap();
+    assert!(load(&cluster, &[&release], 1).contains("still has it open for writing"));
+    assert!(subjects(&cluster).is_empty());
+    drop(stalled);
+
+    // Like some downloaders, this one has the file open both ways.
+    let both_ways = std::fs::File::options().read(true).write(true).open(&release).unwrap();
+    let mut stalled = Command::new("cat").stdin(Stdio::piped()).stdout(both_ways).spawn().unwrap();
+    assert!(load(&cluster, &[&release], 1).contains(&format!("process {} still", stalled.id())));
+    stalled.wait().unwrap();
+    load(&cluster, &[&release], 0);
+
+    let mut temporary = tempfile::NamedTempFile::with_suffix(".nt").unwrap();
+    temporary.write_all(triples(0..2).as_bytes()).unwrap();
+    temporary.as_file().set_modified(std::time::SystemTime::now() + Duration::from_secs(86_400)).unwrap();
+    load(&cluster, &[temporary.path().to_str().unwrap()], 0);
+    assert_eq!(subjects(&cluster).len(), 2);
+}
+
+#[test]
+fn xml_with_nothing_in_the_namespace_of_rdf_replaces_no_graph() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = format!("file://{}/", folder.path().display());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{place}']")).start();
+    let put = |graph: &str, xml: &str| {
+        let target = format!("/store?graph={graph}");
+        cluster.request(1, "PUT", &target).body("application/rdf+xml", xml).send()
+    };
+    let data = "<Thing xmlns='urn:' xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' r:about='urn:a'><p>1</p></Thing>";
+    load(&cluster, &[&write(folder.path(), "data.rdf", data)], 0);
+    put("urn:g", data).ok();
+    for (number, page) in [
+        "<multistatus xmlns='DAV:'><responsedescription>Locked</responsedescription></multistatus>",
+        "<Fehler xmlns='http://e/api#' ID='f1'><Grund>Nicht gefunden</Grund></Fehler>",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        assert!(load(&cluster, &[&write(folder.path(), "page.rdf", page)], 1).contains("replaces no graph"));
+        assert_eq!(put("urn:g", page).status, 400);
+        let reload = format!("CLEAR GRAPH <urn:g>; LOAD <{place}page.rdf> INTO GRAPH <urn:g>");
+        assert_eq!(cluster.update(1, &reload).status, 400);
+        assert_eq!(subjects(&cluster), ["<urn:a>"]);
+
+        // It is valid RDF/XML, and is taken where nothing can be lost.
+        put(&format!("urn:new{number}"), page).ok();
+        cluster.update(1, &format!("LOAD <{place}page.rdf>")).ok();
+    }
+}
+
 #[test]
 fn a_body_that_decompresses_to_nothing_is_given_up_with_its_request() {
     const EMPTY_BZIP2: &[u8] = b"BZh9\x17\x72\x45\x38\x50\x90\0\0\0\0";

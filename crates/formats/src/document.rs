@@ -36,6 +36,11 @@ pub trait Sink {
         false
     }
 
+    /// Whether the quads take the place of others, so that a text which is RDF only by chance would lose data.
+    fn replaces_graph(&self) -> bool {
+        false
+    }
+
     /// Tells a lenient sink of a statement that was left out, with an [`Error::Syntax`] that says where and why.
     fn left_out(&mut self, _problem: Error) {}
 
@@ -292,6 +297,10 @@ impl<S: Sink> Sink for Scoped<'_, S> {
 
     fn is_lenient(&self) -> bool {
         self.sink.is_lenient()
+    }
+
+    fn replaces_graph(&self) -> bool {
+        self.sink.replaces_graph()
     }
 
     fn left_out(&mut self, problem: Error) {

@@ -89,6 +89,11 @@ impl<'a> Meter<'a> {
         self.sink.is_lenient()
     }
 
+    /// Whether the quads take the place of others.
+    pub fn replaces_graph(&self) -> bool {
+        self.sink.replaces_graph()
+    }
+
     /// Reports an invalid statement, which is an error unless the sink is lenient.
     pub fn leave_out(&mut self, problem: Error) -> Result<()> {
         leave_out(self.sink, problem)

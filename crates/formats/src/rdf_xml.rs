@@ -98,6 +98,8 @@ struct Parser<'a, R> {
     is_lenient: bool,
     /// Whether the root has the name of an error page's, and no element or attribute so far has been one of RDF's own.
     may_be_error_page: bool,
+    /// Whether any element or attribute so far has been written in RDF's namespace, which no XML is by chance.
+    has_rdf_name: bool,
 }
 
 pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, meter: Meter<'_>) -> Result<()> {
@@ -110,6 +112,7 @@ pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, meter: Meter<'_>)
         ids: HashSet::new(),
         blank_nodes: 0,
         may_be_error_page: false,
+        has_rdf_name: false,
     };
     while let Some(event) = parser.xml.next()? {
         parser.take(event)?;
@@ -118,6 +121,12 @@ pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, meter: Meter<'_>)
     if parser.may_be_error_page {
         return Err(parser.xml.error(
             "this is an error page, as a failed download leaves; if it is data, put it in an rdf:RDF",
+        ));
+    }
+    if !parser.has_rdf_name && parser.xml.meter().replaces_graph() {
+        return Err(parser.xml.error(
+            "nothing in this XML is in RDF's namespace, so it may be an error page, and replaces no graph; if it is \
+             data, put it in an rdf:RDF",
         ));
     }
     Ok(())
@@ -155,6 +164,10 @@ impl<R: Read> Parser<'_, R> {
         if matches!(parent.content, Content::Root) {
             self.may_be_error_page = is_root_of_error_page(&element.name.namespace, element.name.local());
         }
+        let is_rdf_name = |name: &Name| &*name.namespace == RDF_NAMESPACE;
+        self.has_rdf_name = self.has_rdf_name
+            || is_rdf_name(&element.name)
+            || element.attributes.iter().any(|(name, _)| is_rdf_name(name));
         let attributes = self.classify(element.attributes, &mut scope)?;
         let name = self.iri_of(&element.name)?;
         self.may_be_error_page &= rdf_name(&name).is_none();

@@ -121,7 +121,7 @@ fn parse(
         input::parse(&inputs.sources, settings, partitions, space, progress, cluster)
     })?;
     if settings.replaces_graph {
-        inputs.sources.iter().try_for_each(Source::check_settled)?;
+        input::unfinished::refuse(&inputs.sources)?;
     }
     // An interruption also ends the input, which must not be taken for all of it.
     if inputs.sources.iter().any(|source| source.size_bytes.is_none()) {

@@ -138,6 +138,7 @@ pub async fn parse(
     documents: Vec<Stored>,
     base: NamedNode,
     graph: GraphName,
+    replaces_graph: bool,
     room: Room,
 ) -> Result<Parsed, Problem> {
     let env = server.node.env();
@@ -151,6 +152,7 @@ pub async fn parse(
         random: env.random.u128(),
         quads: Vec::new(),
         graph,
+        replaces_graph,
         room,
         held_bytes,
         reader_bytes: 0,
@@ -195,6 +197,7 @@ struct Collector {
     random: u128,
     quads: Vec<Quad>,
     graph: GraphName,
+    replaces_graph: bool,
     room: Room,
     /// The documents, their contexts, and the quads so far.
     held_bytes: usize,
@@ -285,6 +288,10 @@ impl Sink for Collector {
         }
         self.reader_bytes = bytes;
         self.room.cover(self.held_bytes.saturating_add(bytes))
+    }
+
+    fn replaces_graph(&self) -> bool {
+        self.replaces_graph
     }
 
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext, Error> {

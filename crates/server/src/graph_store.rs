@@ -19,6 +19,7 @@ use hexad_model::{AnswerRows, Error};
 use hexad_node::{AnswerSink, Explain, QueryRequest, writer_name};
 use hexad_sparql::Update;
 use oxrdf::NamedNode;
+use oxrdfio::RdfFormat;
 use spargebra::term::GraphName;
 
 use crate::access::Client;
@@ -247,8 +248,11 @@ impl Operation<'_> {
             _ => parameters::stable_iri(self.server, "/store")?,
         };
         let graph = self.graph.clone();
+        // Only XML can be RDF by chance, so only it is worth a further look at the graph.
+        let has_xml = documents.iter().any(|document| document.format == RdfFormat::RdfXml);
+        let replaces_graph = self.head.method == Method::PUT && has_xml && self.has_triples().await?;
         let Parsed { quads: data, room, .. } =
-            documents::parse(self.server, documents, base, graph, room).await?;
+            documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
 
         let is_new = is_minted || !self.exists().await?;
         let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
@@ -265,9 +269,10 @@ impl Operation<'_> {
     }
 
     async fn exists(&self) -> Result<bool, Problem> {
-        if self.graph == GraphName::DefaultGraph {
-            return Ok(true);
-        }
+        Ok(self.graph == GraphName::DefaultGraph || self.has_triples().await?)
+    }
+
+    async fn has_triples(&self) -> Result<bool, Problem> {
         // A write asks as an update's `WHERE` clause does, which waits for a core where a query would be refused.
         let (client, at) = match self.job.kind {
             Kind::Query => (self.job.client.clone(), None),

@@ -8,6 +8,7 @@ pub(crate) mod chunk;
 pub(crate) mod contexts;
 mod ill_typed;
 pub(crate) mod source;
+pub(crate) mod unfinished;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -239,6 +240,10 @@ impl Sink for ChunkSink<'_, '_, '_> {
 
     fn is_lenient(&self) -> bool {
         self.input.settings.is_lenient
+    }
+
+    fn replaces_graph(&self) -> bool {
+        self.input.settings.replaces_graph
     }
 
     fn left_out(&mut self, problem: Error) {

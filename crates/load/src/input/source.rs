@@ -3,9 +3,7 @@
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use hexad_formats::{FileVersion, decompress_reserving, format_of_name, refuse_by_name};
 use hexad_model::{Error, Result, iri_of_url};
@@ -22,9 +20,6 @@ use crate::signals::Stream;
 /// file beside it.
 const DOWNLOAD_SUFFIXES: [&str; 7] =
     [".part", ".partial", ".tmp", ".download", ".crdownload", ".filepart", ".aria2"];
-
-/// A file that replaces a graph must have been left alone for this long, or its writer may only be between two writes.
-const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) type Reader = Box<dyn Read + Send>;
 
@@ -140,27 +135,6 @@ impl Source {
         let listed = metadata.is_file().then(|| (path.clone(), metadata));
         let open = Box::new(move || Ok(reader_of(File::open(&path)?, version)));
         Ok(Self { name, format, base_iri, size_bytes, listed, open })
-    }
-
-    /// Fails if the file has been written to since it was listed. One that has only just been written is given time for that,
-    /// since a slow writer leaves a valid document after each line. It may have been removed or replaced by now.
-    pub fn check_settled(&self) -> Result<()> {
-        let Some((path, listed)) = &self.listed else { return Ok(()) };
-        // A time in the future is that of another machine's clock, and tells nothing.
-        if let Ok(age) = listed.modified()?.elapsed() {
-            std::thread::sleep(SETTLING_TIME.saturating_sub(age));
-        }
-        let is_rewritten = |now: Metadata| {
-            now.ino() == listed.ino()
-                && (now.len(), now.modified().ok()) != (listed.len(), listed.modified().ok())
-        };
-        if path.metadata().is_ok_and(is_rewritten) {
-            return Err(Error::Invalid(format!(
-                "{}: it has changed since the load began; load it again once it is complete",
-                self.name
-            )));
-        }
-        Ok(())
     }
 
     /// The document's text. `progress` counts its stored bytes.

@@ -36,10 +36,14 @@ pub async fn load_documents(
 ) -> Result<Room, Problem> {
     // One room for them all. Each room may grow a little without asking, so one for each would have no bound.
     let (mut loaded_room, mut loaded_bytes) = (server.rooms.empty(client, deadline), 0);
+    // As in `CLEAR GRAPH <g>; LOAD <release> INTO GRAPH <g>`.
+    let replaces_graph = update.operations.iter().any(|operation| {
+        !matches!(operation, Operation::Load { .. } | Operation::InsertData { .. } | Operation::Create { .. })
+    });
     for operation in &mut update.operations {
         let Operation::Load { silent, source, destination } = operation else { continue };
         let room = server.rooms.empty(client, deadline);
-        let loaded = timeout_at(deadline, quads_of(server, source, destination, room)).await;
+        let loaded = timeout_at(deadline, quads_of(server, source, destination, replaces_graph, room)).await;
         let data = match loaded.unwrap_or_else(|_| Err(cannot_load(source, "it came too slowly"))) {
             Ok(Parsed { quads, size_bytes, room }) => {
                 drop(room);
@@ -64,6 +68,7 @@ async fn quads_of(
     server: &Server,
     source: &NamedNode,
     graph: &GraphName,
+    replaces_graph: bool,
     room: Room,
 ) -> Result<Parsed, Problem> {
     let places = &server.settings.load_from;
@@ -91,8 +96,8 @@ async fn quads_of(
         moved_to.map_or_else(|| Ok(source.clone()), |url| iri_of_url(url.as_str()).map(NamedNode::from));
     let base =
         base.map_err(|error| cannot_load(source, format_args!("its new URL is not an IRI: {error}")))?;
-    documents::parse(server, vec![Stored { format, charset, bytes: bytes.into() }], base, graph.clone(), room)
-        .await
+    let documents = vec![Stored { format, charset, bytes: bytes.into() }];
+    documents::parse(server, documents, base, graph.clone(), replaces_graph, room).await
 }
 
 /// Gets the context of a JSON-LD document, if it is in one of the `places`.
