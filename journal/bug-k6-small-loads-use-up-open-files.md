@@ -21,5 +21,8 @@ A replica that was away meets its loads all at once, whatever their commits wait
 
 The forty loaders now take the node to 1,577 files, and no request is refused. Their loads took nearly two minutes on three busy cores.
 
-Tests: replicas: `loads_commit_in_turns_if_together_they_could_use_up_the_open_files` and `a_replica_that_meets_many_loads_at_once_merges_between_them_if_open_files_are_scarce`. Both set a limit through a call that
-the fix adds, so they could not be run without it. With no limit set, the second sees 20 runs instead of 5, and fails.
+Tests: replicas: `loads_commit_in_turns_if_together_they_could_use_up_the_open_files` and `a_replica_that_meets_many_loads_at_once_merges_between_them_if_open_files_are_scarce`. Both fail if the node takes no notice
+of its limit, and both pass on twelve seeds.
+
+Under `ulimit -n 1024`, one node with 64 shards took three loads with at most 868 files open. With 32 shards, four loaders ran beside 33 that were killed or stopped at random moments, and it had at most 568. No query or update was refused.
+A turn belongs to a call at the node, so no loader can keep one.
