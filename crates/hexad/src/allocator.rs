@@ -7,7 +7,9 @@
 //! process nears its budget. Further from it they are kept, which saves a third of the processor time.
 //!
 //! That thread is one among many, and on busy cores the others free pages faster than it can return them. So near the
-//! budget they return their larger pieces themselves. On a small node each also caches only tiny allocations.
+//! budget they return their larger pieces themselves. It may not even get a core before they have gone from far below
+//! the budget to beyond it, so they always return pieces that are large beside the budget. On a small node each also
+//! caches only tiny allocations.
 //!
 //! What is still resident then, beyond all that the node has counted, is counted too. So memory that is fragmented, or
 //! that somebody has underestimated, is taken from the cache and from queries.
@@ -37,6 +39,8 @@ const HUGE_PAGES_BUDGET_BYTES_PER_THREAD: usize = 64 << 20;
 const ARENAS: usize = 4;
 /// A thread that frees a piece of this size returns it at once: near the budget, and otherwise.
 const RETURNED_BYTES_MIN: (usize, usize) = (16 << 10, 8 << 20);
+/// So does one that frees this part of the budget.
+const RETURNED_PARTS: usize = 256;
 /// Without huge pages, a thread caches no larger allocations. With the default of 32 KiB, each kept a megabyte.
 const THREAD_CACHED_BYTES_MAX: usize = 1 << 10;
 /// What an idle node takes.
@@ -97,6 +101,9 @@ pub fn guard(budget_bytes: usize, threads: usize) -> std::io::Result<Guard> {
     } else {
         hexad_runtime::prepare_threads_with(shrink_thread_cache);
     }
+    let large_bytes = RETURNED_BYTES_MIN.1.min(budget_bytes / RETURNED_PARTS);
+    create_arenas();
+    return_pieces_from(large_bytes);
     let guard = Guard::default();
     let (counter, mut was_near) = (guard.clone(), false);
     let watch = move || {
@@ -106,7 +113,7 @@ pub fn guard(budget_bytes: usize, threads: usize) -> std::io::Result<Guard> {
                 allow_huge_pages(false);
             }
             if std::mem::replace(&mut was_near, is_near) != is_near {
-                return_pieces_from(if is_near { RETURNED_BYTES_MIN.0 } else { RETURNED_BYTES_MIN.1 });
+                return_pieces_from(if is_near { RETURNED_BYTES_MIN.0 } else { large_bytes });
             }
             // 4096 means all arenas. Left alone, they age their freed pages only while they are being used.
             command(if is_near { c"arena.4096.purge" } else { c"arena.4096.decay" });
@@ -150,23 +157,28 @@ fn keep_freed_pages() {
 }
 
 fn shrink_thread_cache() {
-    assert!(set_size(c"thread.tcache.max", THREAD_CACHED_BYTES_MAX), "jemalloc knows the setting");
+    assert!(set(c"thread.tcache.max", THREAD_CACHED_BYTES_MAX), "jemalloc knows the setting");
 }
 
-/// Returns how many arenas took the setting. One that no thread has used yet does not exist.
+/// An arena exists, and takes settings, only once a thread has used it. This thread ends up in the first one.
+fn create_arenas() {
+    for arena in (0..ARENAS as u32).rev() {
+        assert!(set(c"thread.arena", arena), "jemalloc has that many arenas");
+    }
+}
+
+/// Returns how many arenas took the setting.
 fn return_pieces_from(bytes: usize) -> usize {
     let name =
         |arena| CString::new(format!("arena.{arena}.oversize_threshold")).expect("it has no zero byte");
-    (0..ARENAS).filter(|&arena| set_size(&name(arena), bytes)).count()
+    (0..ARENAS).filter(|&arena| set(&name(arena), bytes)).count()
 }
 
 /// False if jemalloc has no such setting.
-fn set_size(name: &CStr, mut bytes: usize) -> bool {
-    let value = (&raw mut bytes).cast();
+fn set<T: Copy>(name: &CStr, mut value: T) -> bool {
+    let value = (&raw mut value).cast();
     // SAFETY: the name is a C string, and jemalloc reads no more of the value than the length says.
-    unsafe {
-        tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value, size_of::<usize>()) == 0
-    }
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value, size_of::<T>()) == 0 }
 }
 
 fn command(name: &CStr) {
@@ -189,7 +201,8 @@ fn jemalloc_has_read_our_options_and_knows_our_commands() {
         )
     };
     assert_eq!(arenas as usize, ARENAS);
-    assert!(return_pieces_from(RETURNED_BYTES_MIN.1) > 0);
+    create_arenas();
+    assert_eq!(return_pieces_from(RETURNED_BYTES_MIN.1), ARENAS);
     shrink_thread_cache();
     command(c"arena.4096.purge");
     command(c"arena.4096.decay");

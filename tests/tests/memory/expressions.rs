@@ -51,7 +51,6 @@ fn the_copies_of_a_long_expression_that_go_to_another_node_stay_within_its_budge
 
 /// The query is short, but each task makes a text of 3 MB, and all wait for one shard to number it.
 #[test]
-#[ignore = "an open bug: the node comes within a few MiB of its budget, and may pass it now and then"]
 fn long_values_that_wait_for_their_ids_are_reserved() {
     let cluster = node_of_many_shards();
     let long = format!("REPLACE('{}', 'a', '{}')", "a".repeat(300), "b".repeat(10_000));
@@ -61,6 +60,34 @@ fn long_values_that_wait_for_their_ids_are_reserved() {
     let peak_mib = peak_mib_during(&cluster, &[1], || {
         for _ in 0..8 {
             let status = cluster.query_request(1, &query).parameter("timeout", "2").send().status;
+            assert!([200, 422, 429, 504].contains(&status), "{status}");
+        }
+    });
+    assert!(peak_mib < 128, "the node took {peak_mib} MiB");
+}
+
+/// Every thread makes, copies and frees texts of megabytes, faster than the allocator's guard can look.
+#[test]
+fn long_values_stay_within_the_budget_whatever_is_done_with_them() {
+    let cluster = node_of_many_shards();
+    let long_of = |piece: &str| {
+        format!(
+            "IF(BOUND(?o), REPLACE('{}', 'a', '{}'), 0)",
+            "a".repeat(300),
+            piece.repeat(10_000 / piece.len())
+        )
+    };
+    let (long, references) = (long_of("b"), long_of(r"\\$1"));
+    let queries = [
+        format!("SELECT (GROUP_CONCAT({long}) AS ?all) {{ ?s <urn:p> ?o }} GROUP BY ?s"),
+        format!("SELECT (MAX({long}) AS ?most) {{ ?s <urn:p> ?o }} GROUP BY ?s"),
+        format!("SELECT ?s {{ ?s <urn:p> ?o }} ORDER BY ({long}) LIMIT 1"),
+        format!("BASE <http://e/> SELECT ?s {{ ?s <urn:p> ?o FILTER(isBlank(IRI({long}))) }}"),
+        format!("SELECT ?s {{ ?s <urn:p> ?o FILTER(REPLACE(?o, 'y', {references}) = '') }}"),
+    ];
+    let peak_mib = peak_mib_during(&cluster, &[1], || {
+        for query in queries.iter().cycle().take(3 * queries.len()) {
+            let status = cluster.query_request(1, query).parameter("timeout", "2").send().status;
             assert!([200, 422, 429, 504].contains(&status), "{status}");
         }
     });

@@ -206,10 +206,11 @@ pub(super) fn extend<'a>(context: &'a Context, var: Var, expr: &'a Expr, input: 
             while values.len() < batch.len {
                 let terms = context.terms(&batch, &vars, values.len()).await?;
                 for row in terms.rows.clone() {
-                    if values.push(metered.evaluator.value(&Row { batch: &batch, terms: &terms, row })?) {
+                    let is_due = values.push(metered.evaluator.value(&Row { batch: &batch, terms: &terms, row })?)?;
+                    metered.pay(context).await?;
+                    if is_due {
                         values.number(context).await?;
                     }
-                    metered.pay(context).await?;
                 }
                 context.pace(work(&terms)).await?;
             }
@@ -240,7 +241,7 @@ impl Values {
     }
 
     /// Returns whether it is time to call [`Values::number`].
-    pub fn push(&mut self, value: Option<Computed>) -> bool {
+    pub fn push(&mut self, value: Option<Computed>) -> Result<bool> {
         match value {
             Some(Computed::Id(id)) => self.ids.push(id),
             Some(Computed::Term(term)) => {
@@ -250,7 +251,14 @@ impl Values {
             }
             None => self.ids.push(Id::UNBOUND),
         }
-        self.waiting_bytes > COMPUTED_BYTES_MAX || !self.try_cover()
+        if self.waiting_bytes <= COMPUTED_BYTES_MAX && self.try_cover() {
+            return Ok(false);
+        }
+        // The caller may pause first, and gives up what it had reserved for making the value.
+        if self.waiting_bytes > self.reserved_bytes + 2 * SMALL_BYTES {
+            self.grant.reserve_required(self.waiting_bytes, "numbering computed terms")?;
+        }
+        Ok(true)
     }
 
     /// Whether the waiting terms are few, or have their memory.

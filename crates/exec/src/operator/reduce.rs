@@ -440,7 +440,7 @@ impl<'a> Groups<'a> {
             for &count in &self.weights[groups.clone()] {
                 let id = i64::try_from(count).ok().and_then(|count| Inline::Integer(count).id());
                 let long = || Computed::Term(Term::typed(&count.to_string(), Inline::Integer(0).datatype()));
-                if counts.push(Some(id.map_or_else(long, Computed::Id))) {
+                if counts.push(Some(id.map_or_else(long, Computed::Id)))? {
                     counts.number(context).await?;
                 }
             }
@@ -452,7 +452,7 @@ impl<'a> Groups<'a> {
         for (position, function) in functions.iter().enumerate() {
             let mut values = Values::new(context);
             for group in groups.clone() {
-                if values.push(self.accumulators[group * functions.len() + position].finish()) {
+                if values.push(self.accumulators[group * functions.len() + position].finish())? {
                     values.number(context).await?;
                 }
             }

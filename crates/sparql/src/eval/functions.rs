@@ -10,12 +10,18 @@ use crate::value::{Meaning, Number, Unary, Value};
 
 /// Resolving an IRI goes segment by segment, and a segment can be one byte long.
 const STEPS_PER_BYTE_RESOLVED: usize = 16;
+/// Resolving joins the paths, removes their dot segments, and puts the IRI together.
+const RESOLVING_COPIES: usize = 3;
 
 impl State {
     /// Not inlined, so that its large frame is not part of the recursion over an expression.
     #[inline(never)]
     pub(super) fn call(&mut self, function: &Function, arguments: &[Value<'_>]) -> Option<Value<'static>> {
         use Function as F;
+        if matches!(function, F::Iri | F::BNode | F::StrDt | F::StrLang | F::Cast(_)) {
+            // These copy their arguments, by way of one more copy at most.
+            self.make_room(2 * arguments.iter().map(Value::text_bytes).sum::<usize>())?;
+        }
         Some(match (function, arguments) {
             (F::IsNumeric, [a]) => {
                 Value::Boolean(matches!(a.meaning(), Meaning::Number(_) | Meaning::LongNumber(_)))
@@ -71,8 +77,9 @@ impl State {
             (Meaning::String(text), Some(base)) => {
                 // Resolving reads the whole base, however little of it the result keeps.
                 let spent = self.work.spend(base.as_str().len() * STEPS_PER_BYTE_RESOLVED);
-                let resolved = resolve_iri(base, text);
-                self.within_limits(spent)?;
+                let room = self.work.make_room(RESOLVING_COPIES * (base.as_str().len() + text.len()));
+                let resolved = spent.and(room).map(|()| resolve_iri(base, text));
+                let resolved = self.within_limits(resolved)?;
                 valid(TermParts::Iri(resolved.ok()?.as_str()))
             }
             (Meaning::String(text), None) => valid(TermParts::Iri(text)),

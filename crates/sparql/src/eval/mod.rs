@@ -81,7 +81,7 @@ impl<'e> Evaluator<'e> {
     }
 
     /// Makes it call `reserve` with the memory that a row needs for long strings and regular expressions, and with
-    /// zero when that row is done. An error from `reserve` fails the row. It must not fail for zero.
+    /// zero when the row's toll is taken. An error from `reserve` fails the row. It must not fail for zero.
     #[must_use]
     pub fn reserving(mut self, reserve: impl FnMut(usize) -> Result<()> + Send + Sync + 'static) -> Self {
         self.state.work.reserve = Some(Box::new(reserve));
@@ -97,13 +97,15 @@ impl<'e> Evaluator<'e> {
 
     /// `None` is a SPARQL error.
     pub fn value(&mut self, row: &impl Row) -> Result<Option<Computed>> {
-        let value = self.state.value(self.expr, row).map(Value::into_computed);
+        let value = self.state.value(self.expr, row).and_then(|value| self.state.computed(value));
         self.state.end_row(value)
     }
 
-    /// To be asked after each row. It is `None` until there has been enough work to be worth a pause.
+    /// To be asked after each row, once its value has been dropped or reserved by the caller. It is `None` until there
+    /// has been enough work to be worth a pause.
     #[inline]
     pub fn take_toll(&mut self) -> Option<Toll> {
+        self.state.work.release();
         self.state.work.take_steps().map(|steps| Toll { steps, held_bytes: self.state.patterns.held_bytes() })
     }
 }
@@ -129,6 +131,22 @@ impl State {
     /// Notes a limit for the end of the row, and carries on as after a SPARQL error.
     fn within_limits<T>(&mut self, result: Result<T>) -> Option<T> {
         result.map_err(|error| self.exceeded = Some(error)).ok()
+    }
+
+    /// Reserves memory for the step at hand. `None` if there is no room.
+    #[inline]
+    fn make_room(&mut self, bytes: usize) -> Option<()> {
+        let reserved = self.work.make_room(bytes);
+        self.within_limits(reserved)
+    }
+
+    /// Text that has no id is copied into a term.
+    #[inline]
+    fn computed(&mut self, value: Value<'_>) -> Option<Computed> {
+        if matches!(value, Value::Text(_) | Value::Borrowed(Id::UNBOUND, _)) {
+            self.make_room(value.text_bytes())?;
+        }
+        Some(value.into_computed())
     }
 
     /// Every use of a term's text passes here, so after a limit nothing more is read.

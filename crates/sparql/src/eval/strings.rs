@@ -1,5 +1,7 @@
 //! The [functions on strings](https://www.w3.org/TR/sparql11-query/#func-strings), and the hashes.
 
+use std::borrow::Cow;
+
 use md5::Md5;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sha1::Sha1;
@@ -34,10 +36,9 @@ impl State {
             self.within_limits(spent)?;
         }
         if matches!(function, F::UCase | F::LCase | F::EncodeForUri) {
-            let reserved = self.work.make_room(value.len() * GROWTH_MAX);
-            self.within_limits(reserved)?;
+            self.make_room(value.len() * GROWTH_MAX)?;
         }
-        let (result, language) = match (function, rest) {
+        let (result, language): (Cow<'_, str>, _) = match (function, rest) {
             (F::StrLen, []) => return Some(Value::integer(value.chars().count() as u64)),
             (F::StrStarts, _) => return Some(Value::Boolean(value.starts_with(compatible()?))),
             (F::StrEnds, _) => return Some(Value::Boolean(value.ends_with(compatible()?))),
@@ -50,14 +51,14 @@ impl State {
                 return self.within_limits(is_match)?.map(Value::Boolean);
             }
             (F::StrBefore | F::StrAfter, _) => match value.split_once(compatible()?) {
-                Some((before, _)) if *function == F::StrBefore => (before.to_owned(), language),
-                Some((_, after)) => (after.to_owned(), language),
+                Some((before, _)) if *function == F::StrBefore => (before.into(), language),
+                Some((_, after)) => (after.into(), language),
                 None => return Some(text("")),
             },
-            (F::SubStr, [start, length @ ..]) => (substring(value, start, length.first())?, language),
-            (F::UCase, []) => (value.to_uppercase(), language),
-            (F::LCase, []) => (value.to_lowercase(), language),
-            (F::EncodeForUri, []) => (utf8_percent_encode(value, RESERVED).to_string(), None),
+            (F::SubStr, [start, length @ ..]) => (substring(value, start, length.first())?.into(), language),
+            (F::UCase, []) => (value.to_uppercase().into(), language),
+            (F::LCase, []) => (value.to_lowercase().into(), language),
+            (F::EncodeForUri, []) => (utf8_percent_encode(value, RESERVED).into(), None),
             (F::Replace, [pattern, with, ..]) => {
                 let replaced = self.patterns.replace(
                     &mut self.work,
@@ -66,7 +67,7 @@ impl State {
                     with.as_simple()?,
                     flags(2)?,
                 );
-                (self.within_limits(replaced)??, language)
+                (self.within_limits(replaced)??.into(), language)
             }
             (F::Md5, []) => (hash::<Md5>(first.as_simple()?), None),
             (F::Sha1, []) => (hash::<Sha1>(first.as_simple()?), None),
@@ -75,7 +76,9 @@ impl State {
             (F::Sha512, []) => (hash::<Sha512>(first.as_simple()?), None),
             _ => return None,
         };
-        Some(Value::string(result, language))
+        // With a language, it is copied once more.
+        self.make_room(2 * result.len() + language.map_or(0, str::len))?;
+        Some(Value::string(result.into_owned(), language))
     }
 }
 
@@ -90,17 +93,17 @@ fn language_matches(tag: &str, range: &str) -> bool {
 }
 
 /// The characters whose positions, from 1, lie in the range: which may begin before the string does.
-fn substring(value: &str, start: &Value<'_>, length: Option<&Value<'_>>) -> Option<String> {
+fn substring<'a>(value: &'a str, start: &Value<'_>, length: Option<&Value<'_>>) -> Option<&'a str> {
     let rounded =
         |number: &Value<'_>| Some(Number::Double(number.meaning().to_double()?).round()?.to_double());
     let start = rounded(start)?;
     let range = start..length.map_or(Some(f64::INFINITY), |length| Some(start + rounded(length)?))?;
-    Some(
-        value.chars().zip(1u32..).filter(|(_, at)| range.contains(&f64::from(*at))).map(|(c, _)| c).collect(),
-    )
+    let within = value.char_indices().zip(1u32..).filter(|(_, at)| range.contains(&f64::from(*at)));
+    let spans = within.map(|((offset, character), _)| offset..offset + character.len_utf8());
+    Some(&value[spans.reduce(|first, last| first.start..last.end).unwrap_or_default()])
 }
 
-fn hash<D: Digest>(value: &str) -> String {
+fn hash<D: Digest>(value: &str) -> Cow<'static, str> {
     D::digest(value).into_iter().flat_map(hex).collect()
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A row is evaluated without a pause, so one row may take only so many steps. Between rows, the caller is told
 //! when to let others run, and how much memory the evaluator has come to hold. Memory that one row takes for
-//! a moment cannot wait for that, since every thread may be in such a row at once. It is reserved as it is needed.
+//! a moment cannot wait for that, since every thread may be in such a row at once. It is reserved before it is taken,
+//! and until the caller has stored the row's value, which it may have to copy.
 
 use hexad_model::{Error, Result};
 
@@ -31,7 +32,7 @@ pub struct Toll {
 pub(super) struct Work {
     row_steps: usize,
     unreported_steps: usize,
-    /// The length of all the strings that this row has built.
+    /// The length of all the strings that this row has built, and what else it [holds](Self::hold).
     built_bytes: usize,
     reserved_bytes: usize,
     pub reserve: Option<Reserve>,
@@ -55,11 +56,18 @@ impl Work {
         is_affordable
     }
 
-    /// For a string that has grown by `added_bytes` to `total_bytes`.
+    /// For a string that grows by `added_bytes` to `total_bytes`. It gets room for one copy too, since it is moved as
+    /// it grows, and again when it becomes a term.
     pub fn build(&mut self, added_bytes: usize, total_bytes: usize) -> Result<()> {
         check_string_size(total_bytes)?;
         self.spend(added_bytes * STEPS_PER_BYTE_BUILT)?;
         self.built_bytes += added_bytes;
+        self.make_room(total_bytes)
+    }
+
+    /// Reserves memory that the following steps need their own room beside.
+    pub fn hold(&mut self, bytes: usize) -> Result<()> {
+        self.built_bytes += bytes;
         self.make_room(0)
     }
 
@@ -90,13 +98,17 @@ impl Work {
     #[inline]
     pub fn end_row(&mut self, fixed_steps: usize) {
         self.built_bytes = 0;
-        if self.reserved_bytes > 0 {
-            self.set_reservation(0).expect("a reservation can always shrink");
-        }
         self.unreported_steps = self
             .unreported_steps
             .saturating_add(std::mem::take(&mut self.row_steps))
             .saturating_add(fixed_steps);
+    }
+
+    #[inline]
+    pub fn release(&mut self) {
+        if self.reserved_bytes > 0 {
+            self.set_reservation(0).expect("a reservation can always shrink");
+        }
     }
 
     #[inline]

@@ -117,7 +117,11 @@ impl Cache {
         let Some(compiled) = self.get(work, pattern, flags)? else { return Ok(None) };
         let pieces = match compiled.flags.literal {
             true => Some(vec![Piece::Text(replacement)]),
-            false => pieces(replacement, compiled.groups),
+            false => {
+                let pieces_max = 2 * replacement.matches(['$', '\\']).count() + 1;
+                work.hold(pieces_max * size_of::<Piece<'_>>())?;
+                pieces(replacement, compiled.groups, pieces_max)
+            }
         };
         let Some(pieces) = pieces else { return Ok(None) };
         if compiled.is_match("", work)? {
@@ -127,16 +131,15 @@ impl Cache {
         while let Some(spans) = compiled.find(text, from, work)? {
             let found = spans[0].clone().expect("a match has a span");
             work.spend(pieces.len() + spans.len())?;
-            replaced.push_str(&text[copied..found.start]);
+            append(&mut replaced, &text[copied..found.start], work)?;
             for piece in &pieces {
-                replaced.push_str(match piece {
+                let piece = match piece {
                     Piece::Text(text) => text,
                     Piece::Group(group) => {
                         spans.get(*group).cloned().flatten().map_or("", |span| &text[span])
                     }
-                });
-                check_string_size(replaced.len())?;
-                work.make_room(replaced.len())?;
+                };
+                append(&mut replaced, piece, work)?;
             }
             (copied, from) = (found.end, found.end);
             // `\b` can match nothing in a text that is not empty, and must not do so twice in one place.
@@ -145,7 +148,8 @@ impl Cache {
                 from += next.len_utf8();
             }
         }
-        Ok(Some(replaced + &text[copied..]))
+        append(&mut replaced, &text[copied..], work)?;
+        Ok(Some(replaced))
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -229,6 +233,15 @@ impl Compiled {
     }
 }
 
+/// Reserves first, and twice the length, since a string that grows may be moved.
+fn append(string: &mut String, piece: &str, work: &mut Work) -> Result<()> {
+    let bytes = string.len() + piece.len();
+    check_string_size(bytes)?;
+    work.make_room(2 * bytes)?;
+    string.push_str(piece);
+    Ok(())
+}
+
 /// A part of a replacement.
 enum Piece<'a> {
     Text(&'a str),
@@ -237,8 +250,8 @@ enum Piece<'a> {
 
 /// Splits a replacement, or returns `None` if it is invalid. A backslash escapes only `$` and itself. `$` takes
 /// digits for as long as the number is below ten or names a group.
-fn pieces(mut rest: &str, groups: usize) -> Option<Vec<Piece<'_>>> {
-    let mut pieces = Vec::new();
+fn pieces(mut rest: &str, groups: usize, pieces_max: usize) -> Option<Vec<Piece<'_>>> {
+    let mut pieces = Vec::with_capacity(pieces_max);
     while let Some(at) = rest.find(['$', '\\']) {
         pieces.push(Piece::Text(&rest[..at]));
         let is_escape = rest[at..].starts_with('\\');
