@@ -18,6 +18,6 @@ branches than a union may. Waiting terms are reserved, and short ones are number
 **Cost.** A query with megabytes of expressions runs on fewer shards at a time. One step may send another node about 7 MB of them if the smallest has 128 MiB. Many long computed values at once get a 422 or a 429.
 Every stage walks its operators once for each message, to learn their size. Not timed. No format or message changed.
 
-**Tests.** The four in `tests/tests/memory/expressions.rs`. Three fail on 51750b2. Whether `long_values_that_wait_for_their_ids_are_reserved` shows its bug depends on how many tasks happen to wait together: it failed in three runs of five there. It is ignored for now, since [its margin is too thin](bug-long-values-near-the-budget.md).
+**Tests.** The four in `tests/tests/memory/expressions.rs`. Three fail on 51750b2. Whether `long_values_that_wait_for_their_ids_are_reserved` shows its bug depends on how many tasks happen to wait together: it failed in three runs of five there. It later showed [another bug](bug-long-values-near-the-budget.md).
 
-**Attempts to break it.** Only by its author. Thousands of sort keys, filters, regular expressions and aggregates, and long separators, bases, stored texts and grouping keys, were each sent to a node of 128 MiB with 256 shards. It peaked at 91 MiB.
+**Attempts to break it.** Others found that long values still took a node to 250 MiB, which is [that other bug](bug-long-values-near-the-budget.md). Before that, thousands of sort keys, filters, regular expressions and aggregates, and long separators, bases, stored texts and grouping keys, were each sent by its author to a node of 128 MiB with 256 shards. It peaked at 91 MiB.

@@ -172,9 +172,15 @@ impl Accumulator {
             State::Concat { text, separator } => match Value::of(id, term).as_ref().and_then(Value::spelling)
             {
                 Some(spelling) => {
-                    let piece = [&spelling, separator.as_str()].concat();
-                    check_string_size(piece.len().saturating_mul(times as usize).saturating_add(text.len()))?;
-                    text.push_str(&piece.repeat(times as usize));
+                    let added_bytes = (spelling.len() + separator.len()).saturating_mul(times as usize);
+                    check_string_size(added_bytes.saturating_add(text.len()))?;
+                    // It is repeated in place, by doubling, since a copy would not be reserved.
+                    let (start, end) = (text.len(), text.len() + added_bytes);
+                    text.reserve(added_bytes);
+                    text.extend([&spelling, separator.as_str()]);
+                    while text.len() < end {
+                        text.extend_from_within(start..text.len().min(start + end - text.len()));
+                    }
                 }
                 None => self.0 = State::Failed,
             },

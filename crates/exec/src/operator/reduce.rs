@@ -372,12 +372,18 @@ impl<'a> Groups<'a> {
             _ => argument.columns_needing_terms(),
         };
         let mut metered = Metered::new(context, argument)?;
-        let mut reserved_bytes = self.heap_bytes;
+        let (mut reserved_bytes, mut copy_grant) = (self.heap_bytes, context.grant());
+        let keeps_text = function.keeps_text();
         while start < batch.len {
             let terms = context.terms(batch, &vars, start).await?;
             for row in terms.rows.clone() {
                 let fields = Row { batch, terms: &terms, row };
                 let mut add = |(id, term): (Id, Option<TermRef<'_>>)| {
+                    // The aggregate copies the text, and the groups' grant follows only afterwards.
+                    let text_bytes = term.map_or(0, |term| term.encoded().len());
+                    if keeps_text && text_bytes > UNRESERVED_BYTES_MAX {
+                        copy_grant.reserve_required(text_bytes, "grouping")?;
+                    }
                     self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))
                 };
                 // A computed value may be long, and is dropped before the task pauses.
@@ -388,6 +394,7 @@ impl<'a> Groups<'a> {
                 // A batch's size says nothing of how long its texts are, or how often each occurs.
                 if self.heap_bytes > reserved_bytes + UNRESERVED_BYTES_MAX {
                     let bytes = self.bytes_with(&Batch::default());
+                    copy_grant.release();
                     let has_room = grant.try_reserve_spillable(bytes);
                     grant.reserve_required(bytes, "grouping")?;
                     if may_stop && !has_room {
