@@ -94,6 +94,16 @@ fn long_values_stay_within_the_budget_whatever_is_done_with_them() {
     assert!(peak_mib < 128, "the node took {peak_mib} MiB");
 }
 
+/// Each task may need a piece of keyed rows at the same moment, and all those pieces must fit.
+#[test]
+fn a_sort_on_long_keys_spills_on_a_small_node_with_many_shards() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=32").memory("128MiB").start();
+    insert_texts(&cluster);
+    let key = format!("CONCAT(?o, '!{}')", "y".repeat(20_000));
+    let query = format!("SELECT ?o {{ ?s <urn:p> ?o }} ORDER BY ({key}) OFFSET 3999");
+    assert_eq!(select_patiently(&cluster, 1, &query), [[r#""x999""#]]);
+}
+
 #[test]
 fn a_large_node_sends_no_expression_that_a_small_one_could_not_hold() {
     let builder = Cluster::builder().nodes(6).flag("--shards=16").memory("128MiB");

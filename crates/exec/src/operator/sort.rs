@@ -9,6 +9,7 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::Result;
 use hexad_plan::Var;
+use hexad_runtime::Pool;
 use hexad_sparql::{Expr, ordinal, sort_key};
 
 use super::formula::{Metered, Row, separately};
@@ -21,6 +22,8 @@ use crate::worker::Context;
 const KEYED_ROWS_MAX: usize = 4_096;
 /// Rows whose keys take less than this are not cut into smaller pieces, however short memory is.
 const PIECE_KEY_BYTES_MIN: usize = 1 << 20;
+/// But all of a node's tasks may need such a piece at once, so together they take this part of the pool at most.
+const PIECES_PARTS: usize = 16;
 /// Copying this much takes as long as one row of a join.
 const COPIED_BYTES_PER_ROW: usize = 128;
 /// Sorted runs are merged [`SPILL_PARTS`] at a time, with one piece of each in memory.
@@ -125,6 +128,11 @@ fn ids_as_keys(rows: &Batch, vars: &[Var]) -> Notes {
     notes
 }
 
+fn piece_key_bytes_min(context: &Context) -> usize {
+    let pieces_bytes = context.engine.env.memory.limit(Pool::Query) / PIECES_PARTS;
+    PIECE_KEY_BYTES_MIN.min(pieces_bytes / context.engine.tasks_running().max(1))
+}
+
 impl Key<'_> {
     /// The rows' notes, each lengthened by this key. If memory is short, those of the first rows only.
     async fn append(
@@ -155,7 +163,7 @@ impl Key<'_> {
                     let bytes = 2 * (held_bytes + reserved_bytes);
                     if !grant.try_reserve_spillable(bytes) {
                         grant.reserve_required(bytes, "sorting")?;
-                        is_full = reserved_bytes > PIECE_KEY_BYTES_MIN;
+                        is_full = reserved_bytes > piece_key_bytes_min(context);
                     }
                 }
                 // Only now, since other tasks run meanwhile, and must find a long key reserved.
