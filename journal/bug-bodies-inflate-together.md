@@ -16,3 +16,6 @@ gets a 429 if the connections' buffers are at twice their limit. A plain body of
 
 **Attempts to break it.** A body whose spool was being written to a stalled disk outlived its timeout, as it had before, and now kept its turn too. Reading a body now ends at the timeout whatever it waits for
 (repair: `a_body_that_cannot_be_spooled_to_a_stalled_disk_ends_at_its_timeout`, which fails without that).
+
+Later, 200 clients stalled in gzip, in plain text, in empty gzip members and in a gzip header's name, and 32 sent empty members without end. None kept a turn, and the node stayed below 70 MiB. Of 60 prompt
+requests beside them, one got a 429, and one was closed in the first second of a crowd from its own address. Without a crowd, 64 bodies at once were all taken.

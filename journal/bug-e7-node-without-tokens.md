@@ -18,3 +18,5 @@ Tests: `a_node_whose_file_would_let_others_in_does_not_run` and `a_node_that_mis
 **Attempts to break it.** A node was started without the hash but with a higher `access_version`, and with `anonymous_role =
 "admin"`, on its own folder and on an empty one. It stopped each time, and answered none of the anonymous requests that were sent
 to it meanwhile. Doubled slashes, `..`, escapes and the prefix `/confined` reached no administrator's path.
+
+Later, the first token was set, and then replaced while another node was frozen, each time through one restarted node. All three nodes then refused anonymous clients and the old token.

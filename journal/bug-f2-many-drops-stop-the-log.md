@@ -20,3 +20,5 @@ The overlay that a later operation of the same update reads lists the clears for
 
 **Attempts to break it.** 3,000 `COPY`s in one update got a 422 or a 429, and the log went on. So did templates of 5,000 triples
 over 30,000 rows. Many shards were not tried again.
+
+Later, updates with 20,000 `CLEAR`s, 5,000 `MOVE`s or `COPY`s and 30,000 `DROP NAMED`s on 64 shards were taken, were refused or timed out, in 55 MiB, and the next write was taken.

@@ -18,3 +18,5 @@ exited with 1 before, and with 0 now.
 
 **Attempts to break it.** Four clients analysed a path with a `UNION` in each round, along a chain of 60,000 edges, until their 15
 s were up. The peak was 29 MiB.
+
+Later, analyses of nested graphs with `NOT EXISTS`, and of a path with IRIs of 50 KB, stayed at 30 MiB.

@@ -16,3 +16,5 @@ with 1 before, and with 0 now.
 
 **Attempts to break it.** Four clients ran paths, a `UNION`, a `MINUS` and a `NOT EXISTS` inside two `GRAPH ?g` over 8,000 graphs,
 until their 15 s were up. The peak was 30 MiB.
+
+Later, a nested path over 15,000 edges, and nested graphs with `OPTIONAL`, `UNION` and `MINUS` for six seconds, stayed below 60 MiB.

@@ -25,3 +25,5 @@ begun, and the same load gave 33 threads and 107 MiB. That costs a wait for a th
 runtime: `brief_calls_to_the_disk_start_few_threads_although_threads_are_slow_to_start`. The `madvise` was read and is sound: only
 threads with a stack of 16 MiB note their top, the range begins 512 KiB above the stack's end and ends 64 KiB below the live
 frame, both ends are aligned, and a paused task keeps nothing on the stack.
+
+Later, 32 clients with nested `OPTIONAL`s, paths and functions took three nodes of 128 MiB to 88 MiB at most.

@@ -20,3 +20,4 @@ A batch that holds one long key or group is still copied on its way to the excha
 
 **Tests.** The test above is unchanged, and no longer ignored. `long_values_stay_within_the_budget_whatever_is_done_with_them` failed in five runs of five without the fix, with 181 to 250 MiB.
 `crates/sparql/tests/reservations.rs` counts the allocations of thirteen expressions against their reservations, and fails without the fix.
+In over twenty runs on two or three busy cores, the first now peaked at 70 MiB and the second at 92. More cores than three were not tried.
