@@ -20,4 +20,6 @@ A batch that holds one long key or group is still copied on its way to the excha
 
 **Tests.** The test above is unchanged, and no longer ignored. `long_values_stay_within_the_budget_whatever_is_done_with_them` failed in five runs of five without the fix, with 181 to 250 MiB.
 `crates/sparql/tests/reservations.rs` counts the allocations of thirteen expressions against their reservations, and fails without the fix.
-In over twenty runs on two or three busy cores, the first now peaked at 70 MiB and the second at 92. More cores than three were not tried.
+In 165 runs on two or three busy cores, the first now took about 57 MiB, and 78 at most but for one run with 95, which was not traced. In 36 runs the second took 92 at most. More cores than three were not tried.
+
+**Attempts to break it.** Only by its author. Texts of 450 KB, which the allocator still keeps, took such a node to 71 MiB. Texts of 3 MB took a node of 512 MiB with 32 threads to 291.
