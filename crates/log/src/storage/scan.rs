@@ -15,10 +15,10 @@ use raft::prelude::Entry;
 use super::files::HARD_STATE_FILE;
 use super::salvage::list_stretches;
 use super::segment::{Frame, Segment, is_unfinished_frame, read_frame};
-use super::synced::{Synced, is_intact_before_last_write};
+use super::synced::{Synced, highest_noted, is_intact_before_last_write};
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
 use crate::entry::effect_of;
-use crate::state::{Generation, State};
+use crate::state::{FOUNDING_COMMIT, Generation, State};
 
 /// What a voter's files hold.
 pub(crate) struct Scan {
@@ -53,6 +53,12 @@ pub(crate) struct Scan {
     is_note_lost: bool,
     /// The commit index of the first job whose entries the note lacks.
     unnoted_job: Option<Commit>,
+    /// The highest position that the note has ever held, as far as its file goes back.
+    highest_noted: Position,
+    /// The first entry of the segment that holds the first frame which was never noted.
+    unnoted_segment: Option<Commit>,
+    /// Whether there are frames that the writer can only have written after a later record than the note's last.
+    is_note_behind: bool,
     options: ScanOptions,
 }
 
@@ -102,6 +108,9 @@ impl Scan {
             written: Position::default(),
             is_note_lost: false,
             unnoted_job: None,
+            highest_noted: Position::default(),
+            unnoted_segment: None,
+            is_note_behind: false,
             options,
         };
         let names = disk.list(FOLDER)?;
@@ -113,6 +122,10 @@ impl Scan {
         let note @ Synced { last, ballot, committed, doubted } =
             scan.unless_damaged(Synced::read(disk).map(Some))?.unwrap_or(Synced::LOST);
         (scan.known_committed, scan.noted_commit, scan.doubted) = (hinted.max(committed), committed, doubted);
+        // A note that cannot be read has been counted as damage already.
+        if note != Synced::LOST {
+            scan.highest_noted = scan.unless_damaged(highest_noted(disk).map(Some))?.unwrap_or_default();
+        }
         let HardState { term, vote, .. } = &mut scan.hard_state;
         (scan.synced, (*term, *vote)) = (last, ballot.max((*term, *vote)));
         if let Some((snapshot, key_files)) = scan.unless_damaged(read_snapshot(disk))? {
@@ -132,6 +145,10 @@ impl Scan {
         // Then nothing shows that a damaged end of the log was never acknowledged.
         if scan.is_note_lost || note == Synced::LOST {
             (scan.synced, scan.doubted) = (scan.synced.max(scan.written), Commit::MAX);
+        }
+        // The records that are gone may have said that any entry is committed. If the log ends before the note, it is the older one.
+        if scan.is_note_behind && !scan.has_lost_synced_entries() {
+            scan.doubted = scan.doubted.max(scan.last_frame);
         }
         // A doubt reaches beyond the log, into the files that an earlier start has set aside.
         if scan.doubted == Commit::MAX {
@@ -226,6 +243,7 @@ impl Scan {
             // Even an entry that is left out must be one that this version understands.
             effect_of(&frame.entry).map_err(in_file)?;
             self.take_evidence(&frame);
+            self.is_note_behind |= self.needs_later_record(self.written, segment.first);
             next = Position { index: self.written.index + 1, ..self.written };
             self.has_ended |=
                 frame.entry.index != self.tail.last + 1 || frame.entry.index > self.options.through;
@@ -262,6 +280,22 @@ impl Scan {
         {
             self.is_note_lost = true;
         }
+    }
+
+    /// Whether the note must have had a further record before `frame` was written into the segment that begins at `segment`.
+    fn needs_later_record(&mut self, frame: Position, segment: Commit) -> bool {
+        let (noted, snapshot) = (self.synced, self.tail.snapshot);
+        // The note is lowered before an entry that it covers is replaced.
+        let has_replaced_noted = (frame.index < noted.index && frame.term > noted.term)
+            || (frame.index == noted.index && frame.term != noted.term);
+        // A leader sends no entries until its Raft snapshot has been synced, and so noted.
+        let follows_unnoted_snapshot = snapshot.index > self.noted_commit.max(FOUNDING_COMMIT)
+            && snapshot.index >= noted.index
+            && snapshot != noted;
+        // A job writes to one segment. Frames that were noted once are no job's: they were about to be removed.
+        let is_of_second_job =
+            frame > self.highest_noted && *self.unnoted_segment.get_or_insert(segment) != segment;
+        has_replaced_noted || follows_unnoted_snapshot || is_of_second_job
     }
 
     fn push(&mut self, frame: Frame, observe: &mut impl FnMut(Scanned<'_>) -> Result<()>) -> Result<()> {

@@ -97,6 +97,13 @@ pub(super) fn is_intact_before_last_write(disk: &Disk) -> Result<bool> {
     Ok(write.as_chunks().0.iter().any(|it| Synced::decode(it).is_some()))
 }
 
+/// The highest position in any intact record, even if the note has been lowered since. This blocks.
+pub(super) fn highest_noted(disk: &Disk) -> Result<Position> {
+    let bytes = disk.read(FILE)?.unwrap_or_default();
+    let records = bytes.as_chunks().0.iter().filter_map(Synced::decode);
+    Ok(records.map(|record| record.last).max().unwrap_or_default())
+}
+
 /// The writing end of the note. What a method writes is durable when it returns.
 pub(super) struct SyncedNote {
     disk: Disk,

@@ -1,6 +1,9 @@
-//! What a recovery makes of a log whose writer was stopped while it removed entries.
+//! What a recovery makes of a log whose writer was stopped while it removed entries, or whose note was cut.
+
+use std::collections::BTreeMap;
 
 use hexad_model::{Placement, Shard, ShardId};
+use hexad_runtime::Random;
 use hexad_runtime::sim::{self, World};
 
 use super::*;
@@ -108,4 +111,133 @@ fn overruled_entries_that_have_come_back_are_not_taken_for_committed_while_they_
             assert!(opened.applied != 6 || opened.store.tail.lock().term(6) == 3, "after {writes} writes");
         });
     }
+}
+
+const NOTE: &str = "log/voter/synced";
+/// Two copies of a record.
+const WRITE_BYTES: usize = 112;
+
+/// What a voter's writer is given: entries, commits, a later leader's entries in place of others, and Raft snapshots.
+fn random_jobs(random: &Random) -> Vec<Job> {
+    // The term of each entry, from 0 on.
+    let mut terms = vec![FOUNDING_TERM; FOUNDING_COMMIT as usize + 1];
+    let (mut jobs, mut term, mut committed) = (Vec::new(), 2, FOUNDING_COMMIT);
+    while jobs.len() < 10 {
+        let uncommitted = terms.len() as u64 - 1 - committed;
+        match random.below(8) {
+            0 | 1 if uncommitted > 0 => {
+                committed += 1 + random.below(uncommitted);
+                jobs.push(Job { committed, ..Job::default() });
+                continue;
+            }
+            2 => {
+                (term, committed) = (term + 1, committed + 1 + random.below(4));
+                terms.resize(committed as usize, term);
+                terms.push(term);
+                let snapshot = Some(snapshot_at(Position { term, index: committed }));
+                jobs.push(Job { snapshot, committed, ..Job::default() });
+                continue;
+            }
+            3 | 4 => {
+                terms.truncate((committed + 1 + random.below(uncommitted + 1)) as usize);
+                term += 1;
+            }
+            _ => {}
+        }
+        let (first, previous_term) = (terms.len() as u64, terms[terms.len() - 1]);
+        let entries =
+            (first..=first + random.below(3)).map(|index| Entry { term, index, ..Entry::default() });
+        let entries = Vec::from_iter(entries);
+        terms.extend(entries.iter().map(|entry| entry.term));
+        if random.chance(0.3) {
+            committed += random.below(terms.len() as u64 - committed);
+        }
+        jobs.push(Job { entries, previous_term, committed, ..Job::default() });
+    }
+    jobs.push(Job { committed: terms.len() as u64 - 1, ..Job::default() });
+    jobs
+}
+
+/// Runs `jobs` on the empty disk of `node`, and gives the length of the note after each.
+fn run_all(world: &World, node: NodeId, segment_bytes: u64, jobs: &[Job]) -> Vec<usize> {
+    let disk = world.start(node).disk;
+    disk.create_dir(FOLDER).unwrap();
+    snapshot_at(Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT }).write(&disk).unwrap();
+    let store = open(&disk, OnDamage::Refuse).unwrap().store;
+    let mut writer = Writer::new(store.clone(), segment_bytes);
+    let run = |job: &Job| {
+        job.snapshot.iter().for_each(|snapshot| store.reset(snapshot.position));
+        writer.run(job).unwrap();
+        disk.read(NOTE).unwrap().unwrap().len()
+    };
+    let note_bytes = jobs.iter().map(run).collect();
+    world.crash(node);
+    note_bytes
+}
+
+/// The files of a voter that has run the first `noted` of `jobs`, and then got the other entries as one job. The power went
+/// before it had noted that, so it never acknowledged them, nor any later commit.
+fn files_after_a_power_cut(seed: u64, segment_bytes: u64, noted: usize) -> BTreeMap<String, Vec<u8>> {
+    sim::run(seed, async |world| {
+        let mut jobs = random_jobs(world.random());
+        let mut later = jobs.split_off(noted);
+        while later.pop_if(|job| job.entries.is_empty() && job.snapshot.is_none()).is_some() {}
+        let batch = later.into_iter().reduce(|mut batch, job| {
+            batch.merge(job);
+            batch
+        });
+        let unwritten_bytes = if batch.is_some() { WRITE_BYTES } else { 0 };
+        jobs.extend(batch);
+        run_all(&world, 1, segment_bytes, &jobs);
+        world.disk(1).edit(NOTE, |note| note.truncate(note.len() - unwritten_bytes));
+        world.disk(1).contents()
+    })
+}
+
+#[test]
+fn a_cut_note_hides_a_commit_only_if_a_power_cut_leaves_the_very_same_files() {
+    let mut deepest_cut = 0;
+    for (seed, segment_bytes) in (0..200).flat_map(|seed| [(seed, 1), (seed, u64::MAX)]) {
+        let hiding_cuts = sim::run(seed, async |world| {
+            let jobs = random_jobs(world.random());
+            let (note_bytes, mut cuts) = (run_all(&world, 1, segment_bytes, &jobs), Vec::new());
+            let (disk, whole_bytes) = (world.start(1).disk, note_bytes[jobs.len() - 1]);
+            for writes in 1..whole_bytes / WRITE_BYTES {
+                let bytes = whole_bytes - writes * WRITE_BYTES;
+                world.disk(1).edit(NOTE, |note| note.truncate(bytes));
+                let report = inspect(&disk).unwrap();
+                let shown = report.known_committed.max(report.entries.unwrap().committed);
+                if shown.max(report.doubted) < jobs[jobs.len() - 1].committed {
+                    cuts.push((
+                        writes,
+                        note_bytes.partition_point(|&it| it <= bytes),
+                        world.disk(1).contents(),
+                    ));
+                }
+            }
+            cuts
+        });
+        for (writes, noted, files) in hiding_cuts {
+            let is_same = files == files_after_a_power_cut(seed, segment_bytes, noted);
+            assert!(is_same, "seed {seed}, segments of {segment_bytes} bytes, a cut of {writes} writes");
+            deepest_cut = deepest_cut.max(writes);
+        }
+    }
+    assert!(deepest_cut >= 5, "deep cuts that hide a commit were among the cases");
+}
+
+#[test]
+fn a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits() {
+    sim::run(0, async |world| {
+        let mut writer = deposed_leader(&world, u64::MAX);
+        writer.run(&job(3, 6, 5)).unwrap();
+        writer.run(&Job { previous_term: 3, ..job(3, 7, 6) }).unwrap();
+        writer.run(&Job { committed: 7, ..Job::default() }).unwrap();
+        world.crash(1);
+        world.disk(1).edit(NOTE, |note| note.truncate(note.len() - 4 * WRITE_BYTES));
+        let disk = world.start(1).disk;
+        assert_eq!(inspect(&disk).unwrap().doubted, 7);
+        Writer::new(open(&disk, OnDamage::Refuse).unwrap().store, u64::MAX).run(&Job::default()).unwrap();
+        assert_eq!(inspect(&disk).unwrap().doubted, 7, "a start keeps the doubt");
+    });
 }
