@@ -68,7 +68,12 @@ impl ShardStore {
 
     fn remove_runs(&self, numbers: impl IntoIterator<Item = u64>) {
         for number in numbers {
-            if let Err(error) = self.disk.remove(self.run_path(number)) {
+            let list = self.id_list_path(number);
+            let removed = self
+                .disk
+                .remove(self.run_path(number))
+                .and_then(|()| if self.disk.exists(&list)? { self.disk.remove(&list) } else { Ok(()) });
+            if let Err(error) = removed {
                 tracing::warn!(%error, "an unused run stays on disk until the shard is next opened");
             }
         }
@@ -263,7 +268,11 @@ impl ShardStore {
             listed.chain(change.added.into_iter().map(|run| (run, change.adopted_at))).collect();
         let numbers: Vec<u64> = added.iter().map(|(run, _)| run.number).collect();
         let open = |(run, adopted_at): (NewRun, Commit)| {
-            Run::open(&self.disk, &self.dir, run.number, adopted_at, run.filter, &self.cache)
+            let run = Run::open(&self.disk, &self.dir, run.number, adopted_at, run.filter, &self.cache)?;
+            if let Run::Dictionary(run) = &run {
+                self.mend_id_list(run);
+            }
+            Ok(run)
         };
         let added = added.into_iter().map(open).collect::<Result<Vec<_>>>();
         let added = added.inspect_err(|_| self.remove_runs(numbers.iter().copied()))?;

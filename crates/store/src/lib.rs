@@ -27,6 +27,7 @@ mod entry;
 mod estimate;
 mod file;
 mod filter;
+mod id_list;
 mod manifest;
 mod memtable;
 mod repair;

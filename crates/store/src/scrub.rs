@@ -14,6 +14,8 @@ pub struct Scrub {
     /// `None` until the manifest is checked.
     runs_left: Option<Vec<u64>>,
     index_page: usize,
+    /// Whether a run's [list of ids](crate::id_list) is left as it is, even if it is missing or damaged.
+    is_read_only: bool,
 }
 
 impl ShardStore {
@@ -41,15 +43,18 @@ impl ShardStore {
                 return bytes.map(Some);
             }
             run.as_ref().map_or(Ok(()), Run::verify_inventory)?;
+            if let Some(Run::Dictionary(run)) = run.filter(|_| !scrub.is_read_only) {
+                self.mend_id_list(&run);
+            }
             runs_left.pop();
             scrub.index_page = 0;
         }
         Ok(None)
     }
 
-    /// A whole pass at once.
+    /// A whole pass at once, which writes nothing.
     pub fn verify(&self) -> Result<()> {
-        let mut scrub = Scrub::default();
+        let mut scrub = Scrub { is_read_only: true, ..Scrub::default() };
         while self.scrub_step(&mut scrub)?.is_some() {}
         Ok(())
     }

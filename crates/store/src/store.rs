@@ -112,11 +112,15 @@ impl ShardStore {
         Ok(store)
     }
 
-    /// Removes the runs that a crash left unlisted. It must come before the first change to the store.
+    /// Removes the runs that a crash left unlisted, and writes the lists of ids that the others lack. It must come before the
+    /// first change to the store.
     pub fn remove_leftovers(&self) -> Result<()> {
         // A process that was killed may have left a manifest that is visible but not yet durable.
         self.disk.sync_dir(&self.dir)?;
-        self.on_disk.lock().manifest.remove_unlisted_runs(&self.disk, &self.dir)
+        let on_disk = self.on_disk.lock();
+        on_disk.manifest.remove_unlisted_runs(&self.disk, &self.dir)?;
+        on_disk.runs.dictionaries.iter().for_each(|run| self.mend_id_list(run));
+        Ok(())
     }
 
     /// Opens the store in `dir` without writing anything. If there is none, that is [`Error::Corrupt`].

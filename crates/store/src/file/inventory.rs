@@ -5,8 +5,8 @@
 //! long before it brings their terms, or never does.
 //!
 //! Ids come from counters, so those of one bucket and kind are usually one range, which takes a few bytes. But each aborted
-//! load can leave a gap for good, and inventories stay in memory. So if there are many gaps, the oldest are not listed. That
-//! does no harm unless their ids get terms after all. Then a recovery has to guess which, and refuses if no guess gives the digest.
+//! load can leave a gap for good, and inventories stay in memory. So if there are many gaps, the oldest are not listed, and
+//! the run gets an exact [list](crate::id_list) on the disk. If that is lost too, a recovery has to guess, and refuses if no guess gives the digest.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

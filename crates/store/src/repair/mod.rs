@@ -30,6 +30,7 @@ use self::sort::Sorter;
 use crate::Cache;
 use crate::copy::HighestIds;
 use crate::file::{Inventory, Sink, id_of_term_key};
+use crate::id_list::IdList;
 use crate::manifest::{Lineage, Manifest};
 use crate::run::{Run, RunFile, RunName, Runs, run_name};
 
@@ -48,6 +49,7 @@ pub enum Unreadable {
 pub struct DamagedStore {
     env: Env,
     cache: Cache,
+    dir: String,
     manifest: Manifest,
     /// In the manifest's order.
     runs: Vec<Inspected>,
@@ -106,7 +108,7 @@ impl DamagedStore {
                 is_borrowed: false,
             });
         }
-        Ok(Self { env: env.clone(), cache: cache.clone(), manifest, runs })
+        Ok(Self { env: env.clone(), cache: cache.clone(), dir: dir.to_owned(), manifest, runs })
     }
 
     /// The last commit that the store has synced.
@@ -190,9 +192,11 @@ impl DamagedStore {
             Vec::from_iter([&*self].into_iter().chain(donors).map(|it| it.opened_runs().dictionaries));
         for own in self.runs.iter_mut().filter(|own| own.loss().is_some()) {
             if let Some(inventory) = &own.name.inventory {
+                let id_list = IdList::open(&self.env.disk, &self.dir, own.name.number, &self.cache);
                 let mut other_runs = replicas[0].clone();
                 other_runs.retain(|run| run.file.name.checksum != own.name.checksum);
-                own.rebuild = Rebuild::find(inventory, replicas.clone(), other_runs, logged.clone())?;
+                own.rebuild =
+                    Rebuild::find(inventory, id_list, replicas.clone(), other_runs, logged.clone())?;
             }
         }
         Ok(())

@@ -1,8 +1,9 @@
 //! Writing a lost run of the dictionary again.
 //!
-//! The manifest has the run's [inventory](crate::file::Inventory), which says which ids it held. Their terms are gathered
-//! from other replicas, however those have merged their runs, and from the commit log. The result is used only if it has
-//! the same inventory, whose digest shows that no term is missing or wrong. So no source has to be trusted.
+//! The manifest has the run's [inventory](crate::file::Inventory), which says which ids it held, with the help of a
+//! [list](crate::id_list) if they have very many gaps. Their terms are gathered from other replicas, however those have merged
+//! their runs, and from the commit log. The result is used only if it has the same inventory, whose digest shows that no term is
+//! missing or wrong. So no source has to be trusted.
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -19,6 +20,7 @@ use crate::file::{
     DictionaryWriter, Inventory, InventoryBuilder, Sink, hash_entry, hash_key, id_of_hash_entry,
     id_of_term_key, term_key,
 };
+use crate::id_list::IdList;
 use crate::run::DictionaryRun;
 
 /// The memory for logged terms, which come in no order. If there are more, they are asked for again, a range at a time.
@@ -34,8 +36,10 @@ type Sorted<'a, T> = Peekable<Box<dyn Iterator<Item = T> + 'a>>;
 
 /// Where the terms of a lost run are.
 pub(super) struct Rebuild {
-    /// The run's term keys.
+    /// The run's term keys, and perhaps others.
     ranges: Vec<RangeInclusive<u64>>,
+    /// Tells them from those others.
+    id_list: Option<IdList>,
     /// What is left of the dictionary of each replica, oldest run first.
     replicas: Vec<Vec<Arc<DictionaryRun>>>,
     /// The runs of the damaged store itself that can be opened, apart from the lost one.
@@ -75,12 +79,14 @@ impl Rebuild {
     /// `None` unless the terms at hand make a run with this `inventory`. This blocks.
     pub fn find(
         inventory: &Inventory,
+        id_list: Option<IdList>,
         replicas: Vec<Vec<Arc<DictionaryRun>>>,
         other_runs: Vec<Arc<DictionaryRun>>,
         logged: LoggedTerms,
     ) -> Result<Option<Self>> {
         let mut rebuild = Self {
             ranges: inventory.ranges().collect(),
+            id_list,
             replicas,
             other_runs,
             logged,
@@ -175,6 +181,12 @@ impl Rebuild {
             }
             Selection::All | Selection::Logged => Vec::new(),
         };
+        let mut listed = self.id_list.as_ref().map(|list| list.ranges().peekable());
+        let mut is_listed = |key: u64| {
+            let Some(ranges) = &mut listed else { return true };
+            while ranges.next_if(|keys| *keys.end() < key).is_some() {}
+            ranges.peek().is_some_and(|keys| keys.contains(&key))
+        };
         let mut next_window = Some(0);
         while let Some(first) = next_window {
             let (window, last) = self.window_from(first)?;
@@ -190,7 +202,7 @@ impl Rebuild {
                     Selection::NotInOtherRuns => !other_runs.iter_mut().any(|terms| skips_to(terms, key)),
                     Selection::Logged => is_logged,
                 };
-                if is_selected {
+                if is_selected && is_listed(key) {
                     visit(id_of_term_key(key), TermRef::from_encoded(text), is_logged)?;
                 }
             }
@@ -304,7 +316,7 @@ mod tests {
             terms.iter().for_each(|(id, text)| visit(*id, TermRef::from_encoded(text)));
             Ok(())
         });
-        Rebuild::find(inventory, Vec::new(), Vec::new(), logged).unwrap()
+        Rebuild::find(inventory, None, Vec::new(), Vec::new(), logged).unwrap()
     }
 
     #[test]

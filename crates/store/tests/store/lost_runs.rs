@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use hexad_model::{Id, ShardChanges, Term, TermList};
 use hexad_runtime::Env;
-use hexad_runtime::sim;
-use hexad_store::{Cache, DamagedStore, LoggedTerms, ShardStore, Unreadable};
+use hexad_runtime::sim::{self, World};
+use hexad_store::{Cache, DamagedStore, LoggedTerms, Scrub, ShardStore, Unreadable};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -208,11 +208,98 @@ fn the_terms_of_a_load_that_was_open_are_left_out_although_many_later_ones_were_
     assert!(is_repaired_beside_an_open_load(30));
 }
 
-/// The inventory no longer lists the open load's gap, so nothing tells that the lost run lacked its term.
+/// The inventory no longer lists the open load's gap.
 #[test]
-#[should_panic(expected = "the repair is refused")]
 fn the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted() {
     assert!(is_repaired_beside_an_open_load(31), "the repair is refused");
+}
+
+/// Two writes and six loads take turns at the counters, id by id. One load is aborted, and two end after the first five commits.
+fn interleaved_history(random: &mut StdRng, vocabulary: &[Term]) -> Vec<Added> {
+    let (mut parts, mut counters) = (vec![Terms::new(); 8], BTreeMap::new());
+    for term in vocabulary {
+        let counter = counters.entry(term.as_ref().bucket()).and_modify(|it| *it += 1).or_insert(0);
+        parts[random.random_range(0..8)].push((id_for(term, *counter), term.clone()));
+    }
+    let added =
+        |(part, terms)| if part == 1 || part == 4 { Added::Written(terms) } else { Added::Loaded(terms) };
+    parts.into_iter().take(7).enumerate().map(added).collect()
+}
+
+fn for_each_interleaving(check: impl Fn(&World, &Env, &[Added], &mut StdRng)) {
+    // The first has too many gaps for one counter, and the second for the bytes of a run's inventory.
+    let of_all_buckets = Vec::from_iter((0..300_000).map(|number| Term::iri(&format!("urn:{number}"))));
+    for (vocabulary, seeds) in [(terms_of_a_bucket(600), 0..20), (of_all_buckets, 0..1)] {
+        for seed in seeds {
+            sim::run(seed, async |world| {
+                let random = &mut StdRng::seed_from_u64(seed);
+                check(&world, &world.start(1), &interleaved_history(random, &vocabulary), random);
+            });
+        }
+    }
+}
+
+fn id_lists(env: &Env, dir: &str) -> Vec<String> {
+    let names = env.disk.list(dir).unwrap().into_iter().filter(|name| name.ends_with(".ids"));
+    names.map(|name| format!("{dir}/{name}")).collect()
+}
+
+/// The second repair is of runs that the first has written, and that got their lists when the store was opened.
+#[test]
+fn lost_runs_are_written_again_however_the_ids_of_loads_are_interleaved() {
+    for_each_interleaving(|_, env, history, random| {
+        replica(env, "own", &history[..5], || random.random());
+        replica(env, "ahead", history, || random.random());
+        for _ in 0..2 {
+            let has_run = |list: &String| env.disk.exists(list.replace(".ids", ".run")).unwrap();
+            assert!(id_lists(env, "own").iter().all(has_run), "a list goes with its run");
+            lose_runs(env, "own", || true);
+            assert!(is_repaired(env, &history[..5], &["ahead"], Terms::new()));
+            env.disk.remove_dir("own").unwrap();
+            env.disk.rename("repaired", "own").unwrap();
+            ShardStore::open(env, "own", WHOLE, &Cache::new(&env.memory)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_scrub_writes_a_missing_or_damaged_list_of_ids_again() {
+    for_each_interleaving(|world, env, history, random| {
+        replica(env, "own", &history[..5], || random.random());
+        let store = ShardStore::open(env, "own", WHOLE, &Cache::new(&env.memory)).unwrap();
+        let (sound, lists) = (world.disk(1).contents(), id_lists(env, "own"));
+        assert!(!lists.is_empty());
+        for list in lists {
+            if random.random() {
+                env.disk.remove(list).unwrap()
+            } else {
+                assert!(world.disk(1).corrupt(list))
+            }
+        }
+        let damaged = world.disk(1).contents();
+        store.verify().unwrap();
+        assert!(world.disk(1).contents() == damaged, "a mere check writes nothing");
+        let mut scrub = Scrub::default();
+        while store.scrub_step(&mut scrub).unwrap().is_some() {}
+        assert!(world.disk(1).contents() == sound);
+    });
+}
+
+/// The wrong list is that of a replica with another load's terms.
+#[test]
+fn a_wrong_list_of_ids_or_a_missing_term_is_not_accepted() {
+    sim::run(0, async |world| {
+        let history = interleaved_history(&mut StdRng::seed_from_u64(0), &terms_of_a_bucket(600));
+        let (env, own) = (&world.start(1), &history[..1]);
+        replica(env, "own", own, || false);
+        replica(env, "other", &history[2..3], || false);
+        replica(env, "ahead", &history, || false);
+        lose_runs(env, "own", || true);
+        assert!(!is_repaired(env, own, &[], own[0].terms()[1..].to_vec()));
+        assert!(is_repaired(env, own, &[], own[0].terms().clone()));
+        env.disk.rename(&id_lists(env, "other")[0], &id_lists(env, "own")[0]).unwrap();
+        assert!(!is_repaired(env, own, &["ahead"], Terms::new()));
+    });
 }
 
 /// Loads reserve ids in all buckets, one after the other, with writes in between. Then they bring their terms.
@@ -241,6 +328,7 @@ fn a_lost_run_is_written_again_although_other_runs_fill_its_gaps() {
         ["own", "donor"].into_iter().for_each(|dir| replica(&env, dir, &history, || false));
         let mut is_first = true;
         lose_runs(&env, "own", || std::mem::take(&mut is_first));
+        id_lists(&env, "own").iter().for_each(|list| env.disk.remove(list).unwrap());
         assert!(is_repaired(&env, &history, &["donor"], Terms::new()));
     });
 }
@@ -252,6 +340,7 @@ fn a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_f
         replica(&env, "own", &history[..1], || false);
         replica(&env, "ahead", &history, || false);
         lose_runs(&env, "own", || true);
+        id_lists(&env, "own").iter().for_each(|list| env.disk.remove(list).unwrap());
         assert!(is_repaired(&env, &history[..1], &["ahead"], written(&history)));
     });
 }
