@@ -17,7 +17,7 @@ So it does not matter how the run was made, how the other replicas have merged t
 
 The inventory is a page of its own in the run. In the root, it would have made the one part larger whose damage costs the whole run.
 
-**What is still refused.** A run some of whose terms are nowhere, as it must be. And a run with [too many gaps in its ids](bug-lost-dictionary-runs-with-many-gaps.md).
+**What is still refused.** A run some of whose terms are nowhere, as it must be. A run with [too many gaps in its ids](bug-lost-dictionary-runs-with-many-gaps.md) was refused too, and now has a list of them.
 
 **Cost.**
 
@@ -35,7 +35,7 @@ On real processes, six overlapping loads raced twice, and two of each six were k
 
 **Attempts to break it.**
 
-- Six overlapping loads were enough to have a lost run refused, although the log had all its terms. That is [mended in part](bug-lost-dictionary-runs-with-many-gaps.md).
+- Six overlapping loads were enough to have a lost run refused, although the log had all its terms. That is [mended](bug-lost-dictionary-runs-with-many-gaps.md).
 - On real processes with 256 MiB, five clients raced 30 loads beside two writers, and killed some of them. One zone then lost every run of its dictionary, once after a split and once without, and was recovered with another's damaged or whole folder. Both times the dump was the same as before.
 - That run is also the worst cost that was seen. Each load adds a run with an inventory of its own, so the manifest of its one shard reached 1.4 MB, and at least 78 MB of manifests were written in 15 s, for a million triples. On `51750b2` the largest was 6 KB. The writers were no slower, in one run each on shared cores.
 - A client with a write token cannot lie in an inventory, since it sends lists of terms and the node writes the run. E1, E2, E5 and E12 still hold.

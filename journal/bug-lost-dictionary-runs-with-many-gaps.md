@@ -1,19 +1,26 @@
-# A lost dictionary run with very many gaps in its ids may not be written again
+# A lost dictionary run with very many gaps in its ids was not written again
 
-Status: tried
+Status: fixed
 
-**How it shows.** A load reserves ids and stays open while 31 later ones are aborted. A replica stops, and another goes on, gets the load's terms and merges them with the rest. The first then loses that run of its dictionary, and the second loses
-some other part, so that neither is whole. `hexad recover` does not use the first replica, although every term is at hand. It has been seen only in a test that was made for it.
+**How it showed.** A load reserved ids and stayed open while 31 later ones were aborted. A replica stopped, and another went on, got the load's terms and merged them with the rest. The first then lost that run of its dictionary, and the second lost
+some other part, so that neither was whole. `hexad recover` did not use the first replica, although every term was at hand. It was seen only in tests that were made for it.
 
-**Cause.** A run's [inventory](bug-lost-dictionary-runs-and-unused-ids.md) lists at most 31 gaps for a bucket and kind, and fewer if all its gaps would take over 32 KiB and a byte for every 16 terms. Older gaps are listed as if the run had those ids.
-That does no harm if they never got terms. If they did, in another run, the recovery gathers too many terms, and the digest does not match. It takes far fewer than 31 loads if they touch every bucket of a large shard, since the budget in bytes then runs out first: with 20,000 terms in each load and between them, four were listed and six were not.
+**Cause.** A run's [inventory](bug-lost-dictionary-runs-and-unused-ids.md) lists at most 31 gaps for a bucket and kind, and fewer if all its gaps would take over 32 KiB and a byte for every 16 terms. That is only a few, if loads have terms in every bucket: with 20,000 terms in each load and between them, four were listed and six were not.
+Older gaps are listed as if the run had those ids. If they got terms in another run, the recovery gathered too many, and the digest did not match.
 
-**What was tried.** Listing every gap is exact, but a client could then use up a node's memory by aborting loads. A limit of 32 or 16 ranges without a budget in bytes was still too much for a small node.
+**Why no digest can do it.** The digest can judge a set of terms, but cannot find it among its subsets. Nor can any summary of a fixed size prove that a set *includes* the run. Given all ids but one, it would have to say whether the run had that one,
+so it would hold a bit for every id, and loads that overlap can leave any pattern. Sharing the gaps within a store does not help with an open load's. So the exact list has to be kept, and only the disk has room for it.
 
-A recovery now makes two more guesses, which the digest judges: it leaves out the ids that the store's other runs hold, and then all that no log has. That settles a lost run whose gaps the same store has filled, and a lost run of writes whose terms the log still has.
-Both were refused after six overlapping loads. What remains is a run that needs terms from another replica, while the terms in its unlisted gaps are not in a readable run of its own store.
+**Fix.** A run whose inventory spans ids that it lacks has a file beside it, `<number>.ids`, with its exact ranges (`crates/store/src/id_list.rs`). It is written and read as a stream, and is synced before a manifest lists the run.
+A recovery leaves out the ids that it does not list. The inventory's digest still decides, so a wrong list can only cause a refusal.
 
-**What is left to try.** The inventories could stay on disk, and be copied from manifest to manifest, so that they need no limit. Or the recovery could try again without the ids that the log shows an open load to have reserved.
+The file is no part of the store's state. It is not copied, and a failure to write it is only logged. One that is missing or damaged is written again from its run when the store is opened for writing, and by the scrub.
 
-**Tests.** store: `a_lost_run_is_written_again_although_other_runs_fill_its_gaps` and `a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps` both failed without those guesses.
-`the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted` is expected to fail.
+**What is still refused.** A run that is [lost together with its list](bug-lost-dictionary-run-and-its-list.md).
+
+**Cost.** No format changes, and most runs have no list. For one that has, the terms are read once more and a file is synced, which delays that flush, merge, adoption or first opening. That takes 512 KiB of the background pool. The time has not been measured.
+
+**Tests.** store: `the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted`, which was expected to fail before, `lost_runs_are_written_again_however_the_ids_of_loads_are_interleaved`, with up to 300,000 terms,
+`a_scrub_writes_a_missing_or_damaged_list_of_ids_again` and `a_wrong_list_of_ids_or_a_missing_term_is_not_accepted`. All four fail if no list is written.
+
+On real processes, 18 loads of 150,000 triples raced six at a time, and a third were killed. Two recoveries from lost runs gave the exact graph. But no run had needed a list at the end, so only the store's tests have used one.

@@ -25,7 +25,7 @@ Both exceptions went too far, and let a recovery drop an acknowledged write with
 
 Later the power was cut in 150 runs while a deposed leader came back. Of the 450 folders, four needed `--roll-back`, each with a note that was torn by the crash. The notes of the sound folders were then cut by 16 lengths, up to ten writes.
 A cut into the first copy of a record always left the last commit or a doubt. A cut by whole records could hide the last commit: often for up to three writes, which is one batch, and rarely for four or five.
-Those last cases were not traced, and are taken for batches with one commit index, which look like one. All of these count as the older copies that are described above.
+Some of the deeper cuts [were a bug](bug-cut-note-hides-a-commit.md). The others leave the same files as a power cut, and count as the older copies that are described above.
 
 **What no fix can do.** If the entries are gone from every log without a trace, no copy is left. Notes that were cut back as well make the disks older copies.
 

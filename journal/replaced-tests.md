@@ -193,3 +193,9 @@ about 2 s before it gives up. `timeout` bounds a request, and its status is 504,
 
 The history now holds each query's `timeout`. A 504 is accepted only if that very timeout had run out, and was under the 2 s for which a fault may hold up any request. It does not count as naming the shard. An early 504 is still a violation,
 and so is one to the readers that allow 5 s or to the fault's own queries, which allow 20 s. No limit, timing, workload or seed has changed. `a_lost_shard_excuses_a_504_only_once_a_short_timeout_has_run_out` has each of these cases.
+
+## Lists of ids beside dictionary runs
+
+`the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted` (store) was expected to fail, and [now passes](bug-lost-dictionary-runs-with-many-gaps.md) with the same case and assertion.
+Its helper can now also remove the lists. The test with 30 aborted loads does that, and so still shows that the inventory alone is enough there.
+`a_lost_run_is_written_again_although_other_runs_fill_its_gaps` and `a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps` remove the lists too, so that they still need the guesses that they test.

@@ -182,7 +182,7 @@ fn no_missing_term_wrong_term_or_wrong_id_is_accepted() {
 }
 
 /// One load stays open while `aborted` others reserve ids between writes. Only the donor has lived to get its terms.
-fn is_repaired_beside_an_open_load(aborted: u64) -> bool {
+fn is_repaired_beside_an_open_load(aborted: u64, is_list_lost: bool) -> bool {
     sim::run(0, async |world| {
         let (env, vocabulary) = (world.start(1), terms_of_a_bucket(aborted as usize + 3));
         let mut terms = vocabulary.into_iter();
@@ -199,19 +199,29 @@ fn is_repaired_beside_an_open_load(aborted: u64) -> bool {
         while store.compact_step().unwrap() {}
         assert_eq!(store.stats().runs, 1, "the donor has all its terms in one run");
         lose_runs(&env, "own", || true);
+        if is_list_lost {
+            id_lists(&env, "own").iter().for_each(|list| env.disk.remove(list).unwrap());
+        }
         is_repaired(&env, own, &["ahead"], Terms::new())
     })
 }
 
 #[test]
 fn the_terms_of_a_load_that_was_open_are_left_out_although_many_later_ones_were_aborted() {
-    assert!(is_repaired_beside_an_open_load(30));
+    assert!(is_repaired_beside_an_open_load(30, true));
 }
 
 /// The inventory no longer lists the open load's gap.
 #[test]
 fn the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted() {
-    assert!(is_repaired_beside_an_open_load(31), "the repair is refused");
+    assert!(is_repaired_beside_an_open_load(31, false), "the repair is refused");
+}
+
+/// Nothing in the store tells any longer that the lost run lacked the open load's term.
+#[test]
+#[should_panic(expected = "the repair is refused")]
+fn a_run_with_many_gaps_is_written_again_although_its_list_of_ids_is_lost_too() {
+    assert!(is_repaired_beside_an_open_load(31, true), "the repair is refused");
 }
 
 /// Two writes and six loads take turns at the counters, id by id. One load is aborted, and two end after the first five commits.
