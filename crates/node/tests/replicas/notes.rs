@@ -173,19 +173,17 @@ async fn cluster_with_a_former_voter(world: &World) -> TestCluster {
 }
 
 /// A folder is in the way of node 3's new note, which draws out the moment before it has begun its log.
+async fn give_vote_back_without_a_note(cluster: &TestCluster) {
+    cluster.node(3).env().disk.create_dir("log/voter/synced.tmp").unwrap();
+    cluster.node(1).order(&PlacementOrder::Drain(6), Instant::now() + Duration::from_secs(30)).await.unwrap();
+    cluster.wait_until("node 3 has the vote", || cluster.layout().placement.member(3).unwrap().voter).await;
+}
+
 #[test]
 fn a_former_voter_that_gets_its_vote_back_has_no_note_to_lose() {
     for_each_seed(async |world| {
         let cluster = cluster_with_a_former_voter(world).await;
-        cluster.node(3).env().disk.create_dir("log/voter/synced.tmp").unwrap();
-        cluster
-            .node(1)
-            .order(&PlacementOrder::Drain(6), Instant::now() + Duration::from_secs(30))
-            .await
-            .unwrap();
-        cluster
-            .wait_until("node 3 has the vote", || cluster.layout().placement.member(3).unwrap().voter)
-            .await;
+        give_vote_back_without_a_note(&cluster).await;
         sleep(Duration::from_secs(10)).await;
         (1..=6).for_each(|node| world.crash(node));
         let plan = || Plan::new(&reports(&cluster, &[3, 6]).unwrap()).unwrap();
@@ -221,15 +219,7 @@ fn a_discarded_log_does_not_hide_that_the_voter_before_has_lost_its_own() {
     for_each_seed(async |world| {
         let cluster = cluster_with_a_former_voter(world).await;
         write(&cluster, 100..103).await;
-        cluster.node(3).env().disk.create_dir("log/voter/synced.tmp").unwrap();
-        cluster
-            .node(1)
-            .order(&PlacementOrder::Drain(6), Instant::now() + Duration::from_secs(30))
-            .await
-            .unwrap();
-        cluster
-            .wait_until("node 3 has the vote", || cluster.layout().placement.member(3).unwrap().voter)
-            .await;
+        give_vote_back_without_a_note(&cluster).await;
         (1..=6).for_each(|node| world.crash(node));
         world.start(6).disk.remove_dir("log/voter").unwrap();
         for survivors in [&[3, 6][..], &[3]] {

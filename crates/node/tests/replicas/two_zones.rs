@@ -86,17 +86,22 @@ async fn restart_and_vote(cluster: &TestCluster, nodes: &[NodeId]) {
     cluster.wait_until("they can vote", || nodes.iter().all(|&it| cluster.node(it).status().can_vote)).await;
 }
 
+/// Node 6 is left down.
+async fn cluster_whose_node_6_missed_a_load(world: &World) -> TestCluster {
+    let cluster = TestCluster::start_with(world, with_slow_copies(TestConfig::with_three_voters(6))).await;
+    write(&cluster, 0..100).await;
+    world.kill(6);
+    let outcome = load_on(&cluster, SECOND_SHARD.parse().unwrap(), vec![4, 5]).await;
+    assert!(matches!(outcome, Ok(LoadOutcome::Committed(_))), "{outcome:?}");
+    cluster
+}
+
 #[test]
 fn a_zone_that_missed_a_load_counts_for_no_write_until_it_has_copied_the_shard() {
     // The node that misses the files has no vote. Its zone's voter has every entry throughout.
     for is_back in [true, false] {
         for_each_seed(async |world| {
-            let cluster =
-                TestCluster::start_with(world, with_slow_copies(TestConfig::with_three_voters(6))).await;
-            write(&cluster, 0..100).await;
-            world.kill(6);
-            let outcome = load_on(&cluster, SECOND_SHARD.parse().unwrap(), vec![4, 5]).await;
-            assert!(matches!(outcome, Ok(LoadOutcome::Committed(_))), "{outcome:?}");
+            let cluster = cluster_whose_node_6_missed_a_load(world).await;
             if is_back {
                 // Or it would fetch the files at once, as in the next test.
                 let has_files = |node| world.disk(node).files().iter().any(|it| it.starts_with("loads/"));
@@ -115,12 +120,7 @@ fn a_zone_that_missed_a_load_counts_for_no_write_until_it_has_copied_the_shard()
 #[test]
 fn a_zone_that_has_fetched_the_files_of_a_load_recovers_the_writes_that_it_counted_for() {
     for_each_seed(async |world| {
-        let cluster =
-            TestCluster::start_with(world, with_slow_copies(TestConfig::with_three_voters(6))).await;
-        write(&cluster, 0..100).await;
-        world.kill(6);
-        let outcome = load_on(&cluster, SECOND_SHARD.parse().unwrap(), vec![4, 5]).await;
-        assert!(matches!(outcome, Ok(LoadOutcome::Committed(_))), "{outcome:?}");
+        let cluster = cluster_whose_node_6_missed_a_load(world).await;
         cluster.restart(6).await.unwrap();
         B.into_iter().for_each(|node| world.kill(node));
         sleep(Duration::from_secs(3)).await;
