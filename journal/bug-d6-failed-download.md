@@ -39,3 +39,5 @@ root still loads. XML errors with yet other roots, such as WebDAV's `multistatus
 No list of roots can be complete. So XML now replaces a graph only if some element or attribute is written in RDF's namespace, whatever its root. An `ID` or a `resource` without a prefix does not count. That holds for `--replace`, for a `PUT`
 to a graph that has triples when the request is read, and for a `LOAD` in an update that can remove triples (`xml_with_nothing_in_the_namespace_of_rdf_replaces_no_graph`, which fails without that). Elsewhere such a document is still
 loaded, as the standard demands. The cost is that a valid one, which can describe only blank nodes, must be put in an `rdf:RDF` to replace a graph, and that a `PUT` of RDF/XML looks at its graph once more.
+
+The RDF/XML that hexad writes for an empty graph and for a full one replaced a graph by `PUT`, and the empty one with `--replace --allow-empty`. So did documents that have RDF's namespace as their default or in an entity.

@@ -20,7 +20,11 @@ With `--replace`, every file is now looked at again when all the input has been 
 That delays the replacement by a file that has only just been written for up to a second.
 
 A writer that paused for longer was still missed, as a stalled `curl -o` would be. The command now looks in `/proc` for a process that has one of its files open for writing, and refuses if there is one. It passes over
-a file that one of its own callers has open both ways, since that is how programs hand over a temporary file. A read lease cannot tell those apart, works only for the file's owner, and is refused on NFS whether or not there is a writer.
-A file whose time is in the future got no second to settle, and now does (`a_file_whose_writer_has_stalled_replaces_nothing`, which fails without the look in `/proc`). The cost is that look, and that a script must close its output before it loads it.
+its own callers, since programs often keep open a file that they hand over. A read lease cannot tell those apart, works only for the file's owner, and is refused on NFS whether or not there is a writer.
+A file whose time is in the future got no second to settle, and now does (`a_file_whose_writer_has_stalled_replaces_nothing`, which fails without the look in `/proc`). The cost is that look.
+
+At first a caller was passed over only if it had the file open both ways. That refused finished files in 8 of 15 ordinary uses, such as Python's `open(path, "w")` or a shell's `exec 3>` and `9>>`, where the command even named itself as the writer.
+Callers now never count, nor do programs that have the file under a caller's descriptor number, such as a `tee` after the command. A subshell that has it does count, since it writes with that number
+(`a_script_may_keep_a_finished_file_open_but_not_in_a_subshell`, which fails without that). Four kinds of stalled writer are still refused. A caller that has more to write, or a program that writes with the inherited number, looks like one that has finished, and is seen only by its next write.
 
 What is left is beyond any fix in the command: a writer that has closed the file or has died, or whose open files the kernel does not show to this user, leaves the same bytes and metadata as one that has finished. docs/loading.md says so.

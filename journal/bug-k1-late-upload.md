@@ -20,3 +20,5 @@ restored into three nodes, and dumped the same quads.
 On a store that ignores or refuses `If-None-Match`, a late upload still replaced a part or the manifest of the next backup, once the operator had emptied the prefix and used it again. A backup now tries to create its claim a second time. Unless the
 store refuses that as it should, the names of all the backup's files include the claim's random id, and a restore takes the one manifest whose parts are all there. If there are two such, it asks for one to be removed
 (`late_uploads_to_an_emptied_prefix_spoil_no_backup_although_the_store_ignores_conditions` in `backup`, which fails without that). That costs one request, and earlier versions cannot restore a backup with such names. Other stores keep the old names.
+
+On such a store, a backup restored from the bucket and from a copy in a folder, and a second backup to its prefix was refused. So were restores of two whole backups in one prefix, and of one's manifest with the other's part. `hexad load` refused the folder of one with three parts, and each part.

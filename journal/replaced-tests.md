@@ -139,7 +139,7 @@ differential: `closures_and_cycles_with_almost_no_memory` failed once, on two co
 Somebody who did not change it has checked it, by reading: every answer is judged as before. It would no longer notice a needless refusal that passes, but a lasting one still fails.
 
 memory: `the_rows_that_a_union_shares_are_freed_while_the_query_runs` failed once in the same way, at a load average of 200 ("waited 1495 ms for a core"). The query of stages.rs is now sent again after that one refusal too.
-Its answer and its memory are judged as before. **This still needs a second reader.**
+Its answer and its memory are judged as before. Somebody who did not change it has checked it, by reading: it is as strict. Only that 429 is sent again, and a lasting one still fails. What a refused try used counts in the peak, which can only add to the growth of the measured query.
 
 replicas: `replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered` failed for 2 seeds of 40, in which a merge had made the two destroyed runs share terms. Those were then intact nowhere, and the refusal was right.
 It now writes until the newest run of each replica holds one write. The damage and the demands are unchanged.
@@ -193,6 +193,13 @@ about 2 s before it gives up. `timeout` bounds a request, and its status is 504,
 
 The history now holds each query's `timeout`. A 504 is accepted only if that very timeout had run out, and was under the 2 s for which a fault may hold up any request. It does not count as naming the shard. An early 504 is still a violation,
 and so is one to the readers that allow 5 s or to the fault's own queries, which allow 20 s. No limit, timing, workload or seed has changed. `a_lost_shard_excuses_a_504_only_once_a_short_timeout_has_run_out` has each of these cases.
+Somebody who did not change it has checked it, by reading: the old demand was wrong, and the change stays. The recorded timeout is the one that was sent, and the excuse holds for no status but 504. An answer is still a violation, and some 503 must still name the shard.
+It would no longer notice that a query with 1 s to spare gets a 504 where it could have had a 503, which nothing promises.
+
+## A file that the command's caller has open
+
+published_data: in `a_file_whose_writer_has_stalled_replaces_nothing` the first stalled writer was the test itself, which was waiting for the command. So it demanded [the refusal of a finished file](bug-d7-file-that-changes.md).
+That writer is now another process, and the test holds the file open too. Every assertion is as before. **This still needs a second reader.**
 
 ## Lists of ids beside dictionary runs
 

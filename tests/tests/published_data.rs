@@ -236,10 +236,12 @@ fn a_file_that_is_still_being_written_replaces_nothing() {
 fn a_file_whose_writer_has_stalled_replaces_nothing() {
     let cluster = Cluster::start(1);
     let release = write(cluster.dir(), "release.nt", triples(0..1));
-    let stalled = std::fs::File::options().append(true).open(&release).unwrap();
+    let output = std::fs::File::options().append(true).open(&release).unwrap();
+    let stalled = Command::new("cat").stdin(Stdio::piped()).stdout(output.try_clone().unwrap()).spawn();
     assert!(load(&cluster, &[&release], 1).contains("still has it open for writing"));
     assert!(subjects(&cluster).is_empty());
-    drop(stalled);
+    stalled.unwrap().wait().unwrap();
+    drop(output);
 
     // Like some downloaders, this one has the file open both ways.
     let both_ways = std::fs::File::options().read(true).write(true).open(&release).unwrap();
@@ -253,6 +255,24 @@ fn a_file_whose_writer_has_stalled_replaces_nothing() {
     temporary.as_file().set_modified(std::time::SystemTime::now() + Duration::from_secs(86_400)).unwrap();
     load(&cluster, &[temporary.path().to_str().unwrap()], 0);
     assert_eq!(subjects(&cluster).len(), 2);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_script_may_keep_a_finished_file_open_but_not_in_a_subshell() {
+    let cluster = Cluster::start(1);
+    // The command starts once `beside` has printed a line. Both inherit the descriptor.
+    let load_beside = |beside: &str| {
+        let begin = r#"exec 3>release.nt; echo '<urn:a> <urn:p> "1" .' >&3"#;
+        let script = format!(r#"{begin}; {beside} | {{ read line; "$0" "$@" release.nt; }}"#);
+        let mut shell = Command::new("sh");
+        shell.current_dir(cluster.dir()).args(["-c", &script]).arg(hexad().get_program());
+        shell.args(["load", "--endpoint", cluster.url(1), "--graph=urn:g", "--replace"]);
+        String::from_utf8(shell.output().unwrap().stderr).unwrap()
+    };
+    assert!(load_beside("while echo; do :; done").contains("still has it open for writing"));
+    let said = load_beside("yes");
+    assert_eq!(subjects(&cluster), ["<urn:a>"], "{said}");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
-use std::fs::{Metadata, read_dir, read_to_string};
+use std::fs::{Metadata, read_dir, read_link, read_to_string};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
@@ -15,8 +15,7 @@ use super::source::Source;
 
 /// A file must have been left alone for this long, or its writer may only be between two writes.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
-/// A link in `/proc/PID/fd` has these permissions if its file is open for reading, and for writing.
-const MAY_READ: u32 = 0o400;
+/// A link in `/proc/PID/fd` has this permission if its file is open for writing.
 const MAY_WRITE: u32 = 0o200;
 
 /// A file's device and inode.
@@ -56,29 +55,53 @@ fn id_of(file: &Metadata) -> FileId {
     (file.dev(), file.ino())
 }
 
-/// The files with these names that a process has open for writing, as far as this user may see, and that process.
+/// A descriptor with which a process can write to a file.
+struct Descriptor {
+    pid: u32,
+    number: OsString,
+    file: FileId,
+}
+
+/// The files with these names that a process may yet write to, as far as this user may see, and that process.
 ///
-/// No other file is touched, since it might be on a network's file system that hangs.
+/// A script that has made a file for this command often keeps it open until the command has ended, and the other programs
+/// that it runs inherit the descriptor. Those do not count. One whose output goes to the file has it under another number.
 fn writers_of(file_names: &HashSet<OsString>) -> HashMap<FileId, u32> {
-    let callers = HashSet::<u32>::from_iter(std::iter::successors(Some(std::process::id()), parent_of));
+    let own_pid = std::process::id();
+    let callers = Vec::from_iter(std::iter::successors(parent_of(&own_pid), parent_of));
+    let program_of = |pid: u32| read_link(format!("/proc/{pid}/exe")).ok();
+    let descriptors = descriptors_of(file_names);
+    let of_callers = descriptors.iter().filter(|it| callers.contains(&it.pid));
+    let callers_programs = Vec::from_iter(of_callers.filter_map(|it| program_of(it.pid)));
+    let is_held_by = |pids: &[u32], it: &Descriptor| {
+        let is_same = |other: &&Descriptor| other.file == it.file && other.number == it.number;
+        descriptors.iter().filter(is_same).any(|other| pids.contains(&other.pid))
+    };
+    // A part of the script that runs in the background writes with the number that it inherited.
+    let is_subshell = |it: &Descriptor| {
+        is_held_by(&[own_pid], it)
+            && program_of(it.pid).is_some_and(|program| callers_programs.contains(&program))
+    };
+    let others = descriptors.iter().filter(|it| it.pid != own_pid && !callers.contains(&it.pid));
+    others.filter(|it| !is_held_by(&callers, it) || is_subshell(it)).map(|it| (it.file, it.pid)).collect()
+}
+
+/// No file with another name is touched, since it might be on a network's file system that hangs.
+fn descriptors_of(file_names: &HashSet<OsString>) -> Vec<Descriptor> {
     let processes = read_dir("/proc").into_iter().flatten().flatten();
-    let mut writers = HashMap::new();
+    let mut descriptors = Vec::new();
     for pid in processes.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok()) {
         for link in read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
-            let mode = link.metadata().map_or(0, |link| link.mode());
-            // A program that makes a temporary file for this command keeps it open both ways until the command has ended.
-            let is_handed_over = mode & MAY_READ != 0 && callers.contains(&pid);
-            if mode & MAY_WRITE != 0
-                && !is_handed_over
+            if link.metadata().is_ok_and(|link| link.mode() & MAY_WRITE != 0)
                 && let Ok(target) = link.path().read_link()
                 && target.file_name().is_some_and(|name| file_names.contains(name))
                 && let Ok(file) = link.path().metadata()
             {
-                writers.insert(id_of(&file), pid);
+                descriptors.push(Descriptor { pid, number: link.file_name(), file: id_of(&file) });
             }
         }
     }
-    writers
+    descriptors
 }
 
 fn parent_of(pid: &u32) -> Option<u32> {
