@@ -206,3 +206,4 @@ That writer is now another process, and the test holds the file open too. Every 
 `the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted` (store) was expected to fail, and [now passes](bug-lost-dictionary-runs-with-many-gaps.md) with the same case and assertion.
 Its helper can now also remove the lists. The test with 30 aborted loads does that, and so still shows that the inventory alone is enough there.
 `a_lost_run_is_written_again_although_other_runs_fill_its_gaps` and `a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps` remove the lists too, so that they still need the guesses that they test.
+Somebody who did not change them has checked these, by reading: the first is stricter, and the other three are as strict, since they keep their assertions and get no help from the lists.
