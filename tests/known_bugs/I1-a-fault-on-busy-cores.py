@@ -1,22 +1,45 @@
 #!/usr/bin/env python3
-"""The leader's zone freezes while the cores are full. No other node's reads may stop for more than 2 s."""
+"""The leader is cut off while small joins and writes keep the cores full. No other node's joins may stop for over 2 s.
+
+As in the checker, each node has a reader and a writer of its own. A crowd also sends joins at a nearly fixed rate,
+so that they pile up during the election. What rate fills a core depends on the machine, so it is adjusted from round to
+round. A fault counts only if every node kept the limit with room to spare just before it: plain overload is not this bug.
+"""
 from busy_cores import *
+
+LIMIT_S, CALM_LIMIT_S, WATCH_S, TRYING_S = 2, 1.5, 4.5, 180
+CROWD = 300
+
+
+def stops_before_and_during_a_fault(cluster, rate):
+    nodes = cluster.status()
+    leader = next((node["id"] for node in nodes if node["leader"]), 1)
+    others = [node["id"] for node in nodes if node["id"] != leader]
+    with (sending(cluster, write, others, len(others), len(others) / rate),
+          sending(cluster, join, others, len(others), 0.25) as joins,
+          sending(cluster, join, others, CROWD, CROWD / rate) as crowd):
+        time.sleep(2)
+        before = longest_stop([joins, crowd], others, WATCH_S)
+        if before > CALM_LIMIT_S:
+            return before, None
+        cluster.cut([leader], others)
+        during = longest_stop([joins, crowd], others, WATCH_S)
+        cluster.heal()
+    return before, during
 
 
 def case(cluster):
-    start_on_one_core(cluster, 24)
-    nodes = cluster.status()
-    zone = next(node["zone"] for node in nodes if node["leader"])
-    others = [node["id"] for node in nodes if node["zone"] != zone]
-    with asking(cluster, SCAN, others, 48), asking(cluster, LOOK_UP, others, len(others)) as replies:
-        time.sleep(3)
-        began = time.monotonic()
-        cluster.pause(*(node["id"] for node in nodes if node["zone"] == zone))
-        time.sleep(10)
-    for node in others:
-        times = [began, *(at for by, at, reply in replies if by == node and at > began and reply.status == 200), time.monotonic()]
-        gap = max(later - earlier for earlier, later in zip(times, times[1:]))
-        expect(gap <= 2, f"node {node} answered no look-up for {gap:.1f} s")
+    start_on_one_core(cluster, 30)
+    rate, faults, deadline = 40, 0, time.monotonic() + TRYING_S
+    while time.monotonic() < deadline:
+        before, during = stops_before_and_during_a_fault(cluster, rate)
+        if during is None:
+            rate *= 0.8
+            continue
+        rate, faults = rate * 1.5, faults + 1
+        expect(during <= LIMIT_S, f"a node answered no join for {during:.2f} s, against {before:.2f} s before fault {faults}")
+    if not faults:
+        raise RuntimeError("the core was always too busy, even without a fault")
 
 
 main(case)
