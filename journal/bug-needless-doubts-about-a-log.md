@@ -29,3 +29,5 @@ The voter lowered the note before it removed them. After a crash just then, the 
 A note that is ahead of its log now stays so until the log has passed it, which also keeps what it knows of the lost commits (log: `overruled_entries_that_have_come_back_are_not_taken_for_committed_while_they_are_removed`, which failed before).
 
 A vote went back to a former voter, and the log of the voter in between was destroyed. The empty folder did not hide that loss (replicas: `a_discarded_log_does_not_hide_that_the_voter_before_has_lost_its_own`).
+
+The same went wrong if the overruled entries were of a later term than those that had replaced them, since the log then did not look short. That is [a bug of its own](bug-overruled-entries-of-a-later-term.md).

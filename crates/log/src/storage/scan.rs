@@ -156,7 +156,13 @@ impl Scan {
             scan.doubted = set_aside.fold(scan.last_frame.max(scan.synced.index), Commit::max);
         }
         // Unless the log has the entry that the note ends with, the two may not be about the same entries.
-        if !scan.has_lost_synced_entries() {
+        if scan.has_rival_of_synced_entry() {
+            (scan.doubted, scan.noted_commit) = (scan.doubted.max(scan.known_committed), scan.applied);
+            // Beyond the log, it vouches for no entry, and shows that some are lost.
+            if scan.known_committed <= scan.tail.last {
+                scan.known_committed = scan.applied;
+            }
+        } else if !scan.has_lost_synced_entries() {
             scan.apply_through(committed, &mut observe)?;
         }
         if scan.has_lost_synced_entries() && scan.tail.last < options.through {
@@ -169,6 +175,14 @@ impl Scan {
     /// Whether the log ends before an entry that was synced, and so may have been acknowledged.
     pub fn has_lost_synced_entries(&self) -> bool {
         self.synced > Position { term: self.tail.term(self.tail.last), index: self.tail.last }
+    }
+
+    /// Whether the log lacks the entry that the note ends with, but does not look short, since it ends in a later term.
+    fn has_rival_of_synced_entry(&self) -> bool {
+        let Position { term, index } = self.synced;
+        !self.has_lost_synced_entries()
+            && index > self.applied
+            && (index > self.tail.last || self.tail.term(index) != term)
     }
 
     /// Whether the files are as a crash leaves them while it writes the note: all else is sound, and the log is at most

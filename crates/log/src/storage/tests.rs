@@ -241,3 +241,30 @@ fn a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits() {
         assert_eq!(inspect(&disk).unwrap().doubted, 7, "a start keeps the doubt");
     });
 }
+
+/// A later leader's log may have an entry of an earlier term in their place, so such a log does not look short.
+#[test]
+fn overruled_entries_that_have_come_back_are_not_taken_for_committed_although_their_term_is_later() {
+    for last in [10, 11] {
+        sim::run(0, async |world| {
+            let mut writer = deposed_leader(&world, u64::MAX);
+            writer.run(&job(4, 10, 5)).unwrap();
+            let path = Segment::new(FOUNDING_COMMIT + 1).path();
+            let mut old_copy = Vec::new();
+            world.disk(1).edit(&path, |segment| old_copy.clone_from(segment));
+            (10..=last).for_each(|index| writer.run(&job(2, index, index)).unwrap());
+            world.crash(1);
+            world.disk(1).edit(&path, |segment| segment.clone_from(&old_copy));
+
+            for _ in 0..2 {
+                let disk = world.start(1).disk;
+                let report = inspect(&disk).unwrap();
+                let opened = open(&disk, OnDamage::SetAside).unwrap();
+                assert_eq!((opened.applied, report.doubted), (5, last));
+                assert_eq!(report.known_committed, if last == 10 { 5 } else { last });
+                Writer::new(opened.store, u64::MAX).run(&Job::default()).unwrap();
+                world.crash(1);
+            }
+        });
+    }
+}
