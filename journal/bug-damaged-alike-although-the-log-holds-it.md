@@ -16,5 +16,9 @@ A recovery no longer doubts a damaged store whose shard it builds again from the
 
 **Tests.** replicas: `a_shard_that_no_replica_can_mend_comes_back_if_the_log_holds_all_of_it` and `a_recovery_that_builds_a_damaged_shard_again_from_the_log_has_no_doubt_unless_a_manifest_is_lost`. Both fail without the fix.
 
-**Attempts to break it.** Only by its author, and kept as tests. After a load, no file of the damaged replicas changes (`a_shard_that_no_replica_can_mend_is_left_as_it_is_if_a_load_went_around_the_log`).
+**Attempts to break it.** The first were kept as tests. After a load, no file of the damaged replicas changes (`a_shard_that_no_replica_can_mend_is_left_as_it_is_if_a_load_went_around_the_log`).
 An old log beside a newer, damaged store is still a doubt (`a_damaged_store_that_has_come_further_than_the_log_needs_a_roll_back`).
+
+With real processes, every run was zeroed after a load, a load and a split, a restore, a load that was mostly terms, and a recovery that began a new log. None of those was replayed, and `hexad recover`, tried on three, demanded `--roll-back` or refused.
+After writes with a hub, a split or a load small enough for the log, the shards came back exact. So did all that came back in 320 random histories (`shards_that_are_built_again_from_the_log_are_exact`).
+Old logs beside newer, damaged stores gave no answer, on one node or three (`a_damaged_store_that_has_come_further_than_the_log_is_not_built_again_from_it`). After a split, the parent's damaged folder still makes a recovery ask for `--roll-back`.

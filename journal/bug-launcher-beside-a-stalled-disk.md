@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** Each stalled folder adds 10 s to `--wait`. The launcher's own files, in `run/` and `logs/`, are still read without a limit.
 
 **Test.** repair: `the_launcher_starts_the_other_nodes_beside_a_folder_that_blocks`, which does not end without the fix.
+
+**Attempts to break it.** Six real nodes were started cold with one folder stalled. The command warned, and exited with 1 after 20 s. Once the disk answered, that node served every triple.

@@ -12,3 +12,5 @@ and blamed a lack of room.
 **Cost.** The halves that were built are thrown away, and are built again after the move.
 
 **Test.** replicas: `a_split_that_waits_for_an_open_load_holds_up_no_retirement`, which fails without the fix.
+
+**Attempts to break it.** On nine real nodes, all three shards were splitting beside a paused dump, and nodes of two zones were retired at once. That took 5 s, and the dump was whole.

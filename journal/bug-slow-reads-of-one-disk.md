@@ -15,3 +15,5 @@ make no shard unreachable. In the same case the first scan now took 3 s, and the
 **What it leaves.** Splits and loads still go at the pace of such a disk. They get no error for it, and no promise bounds their time.
 
 **Test.** repair: `queries_go_round_a_node_whose_reads_are_slow`, which fails without the fix.
+
+**Attempts to break it.** Every read on all six real nodes took 120 ms. Three queries ended as they did on `51750b2`, and in the same time: one scan timed out, and the others were exact. Writes went on.

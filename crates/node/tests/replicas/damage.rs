@@ -470,3 +470,26 @@ fn a_damaged_store_that_has_come_further_than_the_log_needs_a_roll_back() {
         assert!(!recover(&cluster, &[1]).keeps_everything());
     });
 }
+
+#[test]
+fn a_damaged_store_that_has_come_further_than_the_log_is_not_built_again_from_it() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_long_log(world).await;
+        write(&cluster, 0..2).await;
+        sleep(Duration::from_secs(5)).await;
+        let earlier = [1, 2, 3].map(|node| world.disk(node).contents());
+        write(&cluster, 2..4).await;
+        sleep(Duration::from_secs(5)).await;
+        edit_everywhere(world, ".run", |bytes| bytes.fill(0));
+        for (node, earlier) in (1..).zip(&earlier) {
+            for (file, bytes) in earlier.iter().filter(|(file, _)| file.starts_with("log/")) {
+                world.disk(node).edit(file, |now| now.clone_from(bytes));
+            }
+        }
+        let boots = [1, 2, 3].map(|node| cluster.boot(node));
+        let starts = futures::future::join_all(boots.iter().map(|it| cluster.start_node(it)));
+        let _ = tokio::time::timeout(Duration::from_secs(30), starts).await;
+        sleep(Duration::from_secs(30)).await;
+        assert!((1..=3).all(|node| runs_of(world, node, None).is_empty()), "the old log was replayed");
+    });
+}

@@ -259,3 +259,37 @@ fn assert_recoveries_are_exact(damage: impl Fn(&Scene) -> String) {
         }
     });
 }
+
+/// The history may have splits, loads and a recovery, and the power is cut during the replay. About half of them come back.
+#[test]
+fn shards_that_are_built_again_from_the_log_are_exact() {
+    for_each_seed(async |world| {
+        let (mut scene, random) = (Scene::new(world).await, world.random());
+        scene.make_history().await;
+        if random.chance(0.4) {
+            println!("{}", scene.damage());
+            let Ok((plan, _)) = scene.recover(None) else { return };
+            scene.writes.retain(|write| write.0 <= plan.commit);
+            start_and_read(&scene.cluster, &scene.nodes).await;
+            sleep(10 * SECOND).await;
+            scene.make_history().await;
+        }
+        let (cluster, are_manifests_lost) = (&scene.cluster, random.chance(0.3));
+        for &node in &scene.nodes {
+            let mut files = world.disk(node).files();
+            files.retain(|file| file.starts_with("shards/"));
+            files.retain(|file| file.ends_with(".run") || are_manifests_lost && file.ends_with("/manifest"));
+            files.iter().for_each(|file| _ = world.disk(node).edit(file, |bytes| bytes.fill(0)));
+        }
+        for pause in [random.duration(Duration::ZERO, 3 * SECOND), 40 * SECOND] {
+            scene.cut_power();
+            let boots = Vec::from_iter(scene.nodes.iter().map(|&node| cluster.boot(node)));
+            let starts = futures::future::join_all(boots.iter().map(|it| cluster.start_node(it)));
+            let _ = futures::join!(tokio::time::timeout(pause, starts), sleep(pause));
+        }
+        if scene.nodes.iter().all(|&node| cluster.node(node).is_ready()) {
+            scene.write().await;
+            scene.assert_every_replica_is_exact().await;
+        }
+    });
+}
