@@ -19,7 +19,7 @@ Fifteen of them went back to before the deposed leader's entries were replaced. 
 **Fix.** The scan now uses three more signs that the note once had a later record (`crates/log/src/storage/scan.rs`). The last two were found by reading the writer, and a random test completed the second:
 
 - An entry that the note covers has been replaced. The note is lowered before that.
-- Entries follow a Raft snapshot that the note does not know of. A leader sends none until the snapshot has been synced and noted.
+- Entries follow a Raft snapshot that the note does not know of. The writer notes the snapshot before it writes any.
 - Entries that were never noted are in two segments. A batch is written to one.
 
 All entries are then in doubt, so a recovery keeps them and asks for `--roll-back`. A start keeps the doubt in the note.
@@ -32,3 +32,6 @@ A voter that gets entry 9 and commit 8 in one batch, and loses power before it n
 
 **Tests.** log: `a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits`, and `a_cut_note_hides_a_commit_only_if_a_power_cut_leaves_the_very_same_files`. The second cuts the notes of 400 random logs at every record. Whenever that hides
 a commit, it builds the log of a voter that only lost power, and demands that all their files are equal, byte for byte. Both fail without the fix.
+
+**Attempts to break it.** The power was cut at every write of 180 random logs, with changes of leader, Raft snapshots and new segments: 12,390 cuts. In 32, the second sign raised a needless doubt, [which is fixed](bug-power-cut-after-a-raft-snapshot.md).
+Two narrow cases of a needless doubt were found by reading only, and were neither run nor changed. Both need a power cut while overruled entries are removed: just as the note's file is begun again, if they lie in two segments, or if they directly follow a trim that is ahead of the noted commit.

@@ -302,7 +302,7 @@ impl Scan {
         // The note is lowered before an entry that it covers is replaced.
         let has_replaced_noted = (frame.index < noted.index && frame.term > noted.term)
             || (frame.index == noted.index && frame.term != noted.term);
-        // A leader sends no entries until its Raft snapshot has been synced, and so noted.
+        // A leader's Raft snapshot is noted before any entry after it is written.
         let follows_unnoted_snapshot = snapshot.index > self.noted_commit.max(FOUNDING_COMMIT)
             && snapshot.index >= noted.index
             && snapshot != noted;

@@ -268,3 +268,38 @@ fn overruled_entries_that_have_come_back_are_not_taken_for_committed_although_th
         });
     }
 }
+
+/// Jobs that queue up behind a slow write are merged, so one can hold a Raft snapshot and the entries after it.
+#[test]
+fn a_power_cut_that_leaves_the_note_intact_is_no_doubt() {
+    for (seed, segment_bytes) in (0..24).flat_map(|seed| [(seed, 1), (seed, u64::MAX)]) {
+        let is_cut_after = |&writes: &u64| {
+            sim::run(seed, async |world| {
+                let mut jobs = Vec::<Job>::new();
+                for job in random_jobs(world.random()) {
+                    match jobs.last_mut() {
+                        Some(batch) if world.random().chance(0.5) => batch.merge(job),
+                        _ => jobs.push(job),
+                    }
+                }
+                let disk = world.start(1).disk;
+                disk.create_dir(FOLDER).unwrap();
+                snapshot_at(Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT }).write(&disk).unwrap();
+                let store = open(&disk, OnDamage::Refuse).unwrap().store;
+                let mut writer = Writer::new(store.clone(), segment_bytes);
+                world.disk(1).stop_process_after(writes);
+                let is_cut = jobs.iter().any(|job| {
+                    job.snapshot.iter().for_each(|snapshot| store.reset(snapshot.position));
+                    writer.run(job).is_err()
+                });
+                world.crash(1);
+                let disk = world.start(1).disk;
+                if is_synced_note_intact(&disk).unwrap() {
+                    assert_eq!(inspect(&disk).unwrap().doubted, 0, "seed {seed}, after {writes} writes");
+                }
+                is_cut
+            })
+        };
+        assert!((0..).take_while(is_cut_after).count() > 0);
+    }
+}

@@ -93,6 +93,10 @@ impl Writer {
             let _replacing = store.snapshot_file.lock();
             self.remove_from(0)?;
             store.write_snapshot(snapshot)?;
+            // A scan takes entries after an unnoted Raft snapshot for a sign that the note was cut.
+            if !job.entries.is_empty() {
+                store.note.lock().raise(Position::default(), snapshot.position.index)?;
+            }
         }
         if let Some(first) = job.entries.first() {
             store.key_files.write()?;
