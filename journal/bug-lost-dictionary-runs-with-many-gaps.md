@@ -24,3 +24,6 @@ The file is no part of the store's state. It is not copied, and a failure to wri
 `a_scrub_writes_a_missing_or_damaged_list_of_ids_again` and `a_wrong_list_of_ids_or_a_missing_term_is_not_accepted`. All four fail if no list is written.
 
 On real processes, 18 loads of 150,000 triples raced six at a time, and a third were killed. Two recoveries from lost runs gave the exact graph. But no run had needed a list at the end, so only the store's tests have used one.
+
+**Attempts to break it.** In 780 simulated runs, with some terms of 70 KB, a store with lists adopted and merged while the power was cut at one write after another, or its disk filled, or its lists were cut short on a full disk. It always opened and passed a scrub, no list outlived its run, and all its runs could then be lost and written again.
+Copies, splits, a recovery's staging and the use of memory were only read. They showed no harm, but a scrub that mends a list just as its run is merged away can leave that file until the store is next opened.
