@@ -61,11 +61,12 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 
 **Tried, and still open in part**
 - [I1: on busy cores, a fault stops reads for more than 2 s](bug-i1-fault-on-busy-cores.md)
-- [A recovery cannot always prove that it has found all terms of lost dictionary runs](bug-lost-dictionary-runs-and-unused-ids.md)
+- [L5: if the voters' disks fill under large writes, the loss of the leader still stops reads](bug-disks-fill-under-large-writes.md)
+- [A dictionary run that is lost together with the list of its ids may not be written again](bug-lost-dictionary-run-and-its-list.md)
 
-**Not reached**
-- [A replica that is late with a commit can still be reported as unreachable](bug-late-commit-as-outage.md)
-- [A slow node may copy its shards again and again while bulk loads go on](bug-copying-again-and-again.md)
+**Beyond any fix**
+- [P37: on six nodes, requests that need only the other shard are not served](bug-p37-six-nodes-and-a-lost-shard.md)
+- [P62: with one vote in each of two zones, a dead voter keeps its vote](bug-p62-one-vote-in-each-of-two-zones.md)
 
 **Fixed**
 - [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bug-a1-voters-lower-their-floor.md)
@@ -184,23 +185,48 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [L3: a recovery stopped the zones that still ran, and answered without their writes](bug-l3-recovery-beside-a-running-cluster.md)
 - [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bug-l4-connections-outside-the-budget.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
+- [`hexad cluster up` hangs, and starts nothing, if one node's disk has stalled](bug-launcher-beside-a-stalled-disk.md)
 - [`hexad update` said that nothing changed when it was sent again during an outage](bug-update-sent-again-in-an-outage.md)
+- [A disk whose reads are slow, but end within a second, makes the queries of its zone time out](bug-slow-reads-of-one-disk.md)
+- [A dump whose reader pauses holds up a split, and so a retirement](bug-paused-dump-holds-up-a-retirement.md)
 - [A hang-up on `producer | nohup hexad load` committed the part that was read](bug-hangup-under-nohup.md)
 - [A large request that was refused for its head got a broken pipe](bug-refusal-breaks-the-pipe.md)
+- [A lost dictionary run with very many gaps in its ids was not written again](bug-lost-dictionary-runs-with-many-gaps.md)
+- [A new bug: a long expression is copied for the task of every shard](bug-long-expressions-in-many-tasks.md)
 - [A new bug: a node with many shards passes its budget when they all catch up or merge at once](bug-many-shards-at-once.md)
 - [A new bug: a stage with thousands of tasks is refused for its own sake, or breaks the budget](bug-a-stage-crowds-itself-out.md)
+- [A new bug: many compressed bodies at once take a node beyond its budget](bug-bodies-inflate-together.md)
+- [A new bug: many threads that build long values take a small node beyond its budget](bug-long-values-near-the-budget.md)
 - [A new bug: the tasks of a node with many shards take it beyond its budget](bug-tasks-of-many-shards.md)
 - [A new bug: threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)
 - [A new replica waited for ever for a voter whose disk had stalled](bug-feed-waits-for-a-stalled-disk.md)
 - [A node changed a folder of another history before it stopped](bug-files-of-another-history.md)
+- [A node that cannot write, but whose disk passes for well, holds up splits and repairs and is never replaced](bug-a-node-that-cannot-write.md)
 - [A node that gets its vote back waits for a quorum that needs it](bug-new-voter-waits-for-its-own-vote.md)
+- [A node whose own log file blocks stops answering](bug-log-file-on-a-stalled-disk.md)
+- [A note that was cut by whole records could hide a commit, although the log showed the cut](bug-cut-note-hides-a-commit.md)
+- [A power cut just after a Raft snapshot looked like a cut note](bug-power-cut-after-a-raft-snapshot.md)
+- [A recovery could not always prove that it had found all terms of lost dictionary runs](bug-lost-dictionary-runs-and-unused-ids.md)
+- [A recovery demanded `--roll-back` after a crash that had lost nothing](bug-needless-doubts-about-a-log.md)
 - [A recovery dropped an acknowledged write if both the note and an old entry were damaged](bug-doubt-lost-behind-a-damaged-entry.md)
 - [A recovery gave up a dictionary whose terms were intact elsewhere](bug-recovery-and-damaged-dictionaries.md)
+- [A replaced half of the voters and old copies of the rest answered without a write](bug-replaced-half-and-old-copies.md)
 - [A replaced process took the node's address back, for good](bug-a-replaced-process-registers-late.md)
+- [A replica that is late with a commit can still be reported as unreachable](bug-late-commit-as-outage.md)
 - [A request that could not be parsed got an error without a body](bug-errors-without-a-body.md)
 - [A request whose body stalled got its 504 five seconds late](bug-stalled-body-delays-its-refusal.md)
 - [A second recovery could take a wrong layout from the first](bug-second-recovery-and-the-layout.md)
 - [A second voter waited for a silent member, and stopped the log](bug-second-voter-waits-for-a-silent-member.md)
+- [A shard that was damaged alike on every replica stayed out of service, although the log held all of it](bug-damaged-alike-although-the-log-holds-it.md)
+- [A shard whose replicas are all on full disks never moves to the nodes that have room](bug-all-replicas-on-full-disks.md)
+- [A slow node may copy its shards again and again while bulk loads go on](bug-copying-again-and-again.md)
+- [A spill to a stalled disk stops the whole node from answering](bug-lock-held-across-a-stalled-disk.md)
+- [A voter applied overruled entries from an old copy of a segment, if their term was later than its note's](bug-overruled-entries-of-a-later-term.md)
+- [A zone that was recovered again from a damaged log answered without later writes](bug-recovered-again-from-a-damaged-log.md)
 - [Files that were cut or lost whole were given up, although their contents were intact](bug-recovery-and-whole-files.md)
+- [Old disks answered without a write, beside a running node that had been retired and had joined again](bug-old-disks-beside-a-returned-node.md)
+- [Old disks went on beside newer nodes that had lost their layouts](bug-newer-node-without-its-layout.md)
+- [Old nodes could stop before a recovered one had heard of their later writes](bug-old-nodes-stop-before-they-answer.md)
+- [Retiring one voter right after another could be refused for want of a third zone](bug-retirement-refused-between-two-votes.md)
 - [The test of a cycle's estimate failed by chance](bug-sampled-estimate-test.md)
 - [Voters that had lost their notes went on without their last entries](bug-lost-notes-hide-lost-entries.md)

@@ -199,12 +199,13 @@ It would no longer notice that a query with 1 s to spare gets a 504 where it cou
 ## A file that the command's caller has open
 
 published_data: in `a_file_whose_writer_has_stalled_replaces_nothing` the first stalled writer was the test itself, which was waiting for the command. So it demanded [the refusal of a finished file](bug-d7-file-that-changes.md).
-That writer is now another process, and the test holds the file open too. Every assertion is as before. **This still needs a second reader.**
+That writer is now another process, and the test holds the file open too. Every assertion is as before.
+Somebody who did not change it has checked it, by reading: it is as strict about any other process. It no longer demands a refusal where the stalled writer is the command's own caller, which cannot be told from a caller that has finished.
 
 ## Lists of ids beside dictionary runs
 
 `the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted` (store) was expected to fail, and [now passes](bug-lost-dictionary-runs-with-many-gaps.md) with the same case and assertion.
-Its helper can now also remove the lists. The test with 30 aborted loads does that, and so still shows that the inventory alone is enough there.
+Their set-up can now also remove the lists. The test with 30 aborted loads does that, and so still shows that the inventory alone is enough there.
 `a_lost_run_is_written_again_although_other_runs_fill_its_gaps` and `a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps` remove the lists too, so that they still need the guesses that they test.
 Somebody who did not change them has checked these, by reading: the first is stricter, and the other three are as strict, since they keep their assertions and get no help from the lists.
 A second such check agrees. The expected failure lives on as `a_run_with_many_gaps_is_written_again_although_its_list_of_ids_is_lost_too`, and the fix for cut notes only added tests.
