@@ -2,7 +2,7 @@
 
 Status: tried
 
-Seeds 5005, 2003 and 1003 now keep the limit, in one run each and by 0.4 s or more. The bug stays open, since an experiment with nearly the same code still broke it.
+With the changes below, seeds 5005, 2003 and 1003 kept the limit once each. But seed 5005 broke it again in its next run, in 3 of 23 faults, so the bug is rarer and not cured.
 
 **How it showed.** Seed 5005 of crates/checker/old-seeds.sh failed. Reads stopped for up to 2.9 s on 3cbfda1, and for up to 4.4 s on a8c96f9. Answers stayed right, and writes kept the limit.
 
@@ -50,16 +50,37 @@ On busy cores, a cycle from a few rows that meets a hub can get a worse plan. Un
 - With the floor alone, seed 5005 **failed** at 3.80 s and seed 2003 **failed** at 2.08 s. On 51750b2, 5005 **broke the limit** in 3 of 13 faults before it was stopped.
 - With the fix, the longest stops were 1.48 s in 5005, 1.54 s in 2003 and 1.58 s in 1003. The last two passed.
 - Seed 5005 **failed** all the same, on another promise. During `lose-shard`, a query for everything got a 504 after 6 ms, where the checker wants a 503 that names the shard. The checker gives one query in fifty a `timeout` of under 20 ms,
-  and `check_without` does not allow for that. The history does not hold the timeout, so this is an inference. The checker was not changed, and the seed was not run again.
+  and `check_without` did not allow for that. That history does not hold the timeout, so this is an inference. [The checker now records it](replaced-tests.md#the-checkers-queries-with-a-short-timeout-while-a-shard-is-lost), and in the next run none of 1,662 reads got its 504 early.
+- That run, on 2101ca3, **failed** on the limit. Reads stopped for 2.56 s in `kill:leader-zone`, for 2.48 s in `stranger:leader-zone`, and for all 4.69 s of a `no-calls-in:zone`. Writes kept the limit, at 1.74 s.
+  In the first, a join that began with the fault took 2.2 s. The longest began 4.6 s after `hard-case` had ended an outage of the whole cluster, while queries still took seconds. The worst node refused four queries of its reader with a 429, and its two joins straddled the window's ends.
 - The two experiments **broke the limit** in 15 of 58 faults and in 7 of 73, mostly with the changes partly or wholly off. But in the second one's last 31 faults both were on, and every fault struck the leader.
   Three of those **broke it**, at up to 2.35 s. All three came late in the run, with the backoff left out.
 
 **What is left.** An election still takes 0.8 s of the 2 s, and nothing bounds a join's time on full cores. A leader that holds no replica sees only the queries that enter there. Estimates still count old versions.
+After an outage of the whole cluster, the queries that were let in at once keep the cores full for some eight seconds. Nothing has been tried against that.
 
 **Tests.** In node's overload.rs, `writes_are_committed_in_fewer_rounds_for_as_long_as_short_queries_wait_for_cores` and `a_small_cycle_is_closed_without_further_stages_while_each_would_wait_for_cores`. Each was seen to fail with its change switched off.
 From before: `a_class_of_short_queries_is_never_shut_out_but_gets_only_one_through_at_a_time` in admission.rs, and the store's `a_scan_of_one_graph_reads_no_run_that_lacks_it_or_from_which_it_was_cleared`.
 
-tests/known_bugs/I1-a-fault-on-busy-cores.py is a short case that is expected to fail, but that depends on the machine. It has no writers. Lately it held three times of three with the fix, and twice of two on 51750b2, so it does not tell them apart.
+tests/known_bugs/I1-a-fault-on-busy-cores.py is expected to fail. It has thirty nodes on one core, with joins and writers, and cuts off the leader again and again for up to three minutes. It adjusts its load to the machine, and counts a fault only if no node stopped
+for over 1.5 s just before it. It showed the bug in eight runs of eight, at 2.01 to 2.97 s and by the seventh fault. It works near the edge of overload, where stops of over 2 s also occur without a fault, so it shows the bug and does not measure it.
+It replaces a case with look-ups and no writers, which had ceased to fail even on 51750b2.
+
+**Attempts to break the pacing and the plans.** None succeeded. Twelve nodes with 42 replicas had three cores, two plain writers, and three writers of one counter. *Forced* is a development build whose measured delay is always at its maximum.
+
+| plain writes: median, longest in ms | 51750b2 | 2101ca3 | forced |
+| --- | --- | --- | --- |
+| calm | 15, 40 | 15, 98 | 62, 75 |
+| 60 clients that only read | 57, 132 | 68, 181 | 69, 239 |
+| the same, and the leader freezes | 92, 717 | 64, 649 | 70, 718 |
+| 6 to 9 s after those clients stop | 19, 38 | 14, 41 | 61, 74 |
+| a follower that is frozen four fifths of the time | 23, 75 | 28, 83 | 61, 93 |
+| such a leader | 128, 441 | 204, 440 | 121, 241 |
+
+- So readers can slow every writer, but only by the gap, and that ends within about 6 s. The cluster had no tokens; the delay is taken over all clients, whatever their roles. A second run of 2101ca3 was much the same.
+- The counter was exact. Single updates of it lost to their rivals for seconds, with and without the pacing: up to 6.9 s on 51750b2, 5.0 s on 2101ca3 and 4.8 s when forced.
+- A load of 100,000 triples took 1.4 s when forced, against about 1 s. Beside the 60 readers it took 18 to 30 s, and 29 s on 51750b2.
+- The forced build passes the differential tests. Of 96 cycles on skewed graphs it sampled 2 where 51750b2 sampled 23, and both gave the answers that were computed separately.
 
 **Attempts to break the floor.** Reading found no permit that outlives its query, and the list of floors is pruned at each refusal. A client that does not read its stream can hold its own class's floor, which leaves that class as it was without one.
 With six nodes on one core, 60 clients that scanned and a frozen node, nine scans in ten were refused, and no short query was. That run did not show whether the floor was ever used.

@@ -192,7 +192,12 @@ With `--timed`, `lose-shard` demanded that every status given to a query for eve
 about 2 s before it gives up. `timeout` bounds a request, and its status is 504, so no system could keep both demands. In seed 5005 one such query got a 504 after 6 ms. That history does not hold the timeouts, so that this one had run out is an inference.
 
 The history now holds each query's `timeout`. A 504 is accepted only if that very timeout had run out, and was under the 2 s for which a fault may hold up any request. It does not count as naming the shard. An early 504 is still a violation,
-and so is one to the readers that allow 5 s or to the fault's own queries, which allow 20 s. No limit, timing, workload or seed has changed. `a_lost_shard_excuses_a_504_only_once_a_short_timeout_has_run_out` has each of these cases.
+and so is one to the readers that allow 5 s or to the fault's own queries, which allow 20 s. No limit, timing, workload or seed has changed. `a_lost_shard_excuses_a_504_only_once_a_short_timeout_has_run_out` has each of these cases, and was seen to fail without the change.
+
+## The case of I1
+
+tests/known_bugs/I1-a-fault-on-busy-cores.py is expected to fail, but no longer did, even on 51750b2. [Its replacement](bug-i1-fault-on-busy-cores.md) has the same limit of 2 s, asks for joins where it asked for look-ups, and has writers.
+It cuts off the leader alone, where the old one froze its zone and so freed a third of the core.
 Somebody who did not change it has checked it, by reading: the old demand was wrong, and the change stays. The recorded timeout is the one that was sent, and the excuse holds for no status but 504. An answer is still a violation, and some 503 must still name the shard.
 It would no longer notice that a query with 1 s to spare gets a 504 where it could have had a 503, which nothing promises.
 
