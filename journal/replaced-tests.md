@@ -194,6 +194,16 @@ about 2 s before it gives up. `timeout` bounds a request, and its status is 504,
 The history now holds each query's `timeout`. A 504 is accepted only if that very timeout had run out, and was under the 2 s for which a fault may hold up any request. It does not count as naming the shard. An early 504 is still a violation,
 and so is one to the readers that allow 5 s or to the fault's own queries, which allow 20 s. No limit, timing, workload or seed has changed. `a_lost_shard_excuses_a_504_only_once_a_short_timeout_has_run_out` has each of these cases, and was seen to fail without the change.
 
+## The checker's repeated writes beside a replaced process
+
+`replace` counted every success on the side of the replaced processes as a violation of P7. In seed 19004 a client there sent a write again with its key, 48 s after it had been acknowledged, and got the first commit's number, as P20 demands.
+That takes no vote, and the leader, which had not yet stepped down, answers it from the keys that it has.
+
+Such a success is now passed over only if that very write had been acknowledged before the cut, and gets the same commit's number. Every answer to a query is still a violation. So is a write that gets another number, one that
+had only been sent before the cut, and one that the other side acknowledged after it. No limit, timing, workload or seed has changed.
+`the_side_of_a_replaced_process_may_repeat_only_what_was_acknowledged_before_the_cut` has these writes, and was seen to fail without the change. The saved history of seed 19004 fails the old check and passes the new one; the seed was not run again.
+**This awaits a second reader.**
+
 ## The case of I1
 
 tests/known_bugs/I1-a-fault-on-busy-cores.py is expected to fail, but no longer did, even on 51750b2. [Its replacement](bug-i1-fault-on-busy-cores.md) has the same limit of 2 s, asks for joins where it asked for look-ups, and has writers.

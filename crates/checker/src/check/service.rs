@@ -50,7 +50,17 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
                 }
             }
             Due::Replaced => {
-                let answered = history.served().map(|(read, _)| &read.call).chain(&writes);
+                // It takes no vote to tell a client again of a commit that was acknowledged before the cut.
+                let is_repeat = |change, commit| {
+                    let fate = &history.fates[change];
+                    fate.commit == Some(commit)
+                        && fate.acknowledged_us.is_some_and(|at_us| at_us <= window.start_us)
+                };
+                let writes = history
+                    .acknowledgements()
+                    .filter(|&(write, commit)| !is_repeat(&write.change, commit))
+                    .map(|(write, _)| &write.call);
+                let answered = history.served().map(|(read, _)| &read.call).chain(writes);
                 for call in
                     answered.filter(|call| window.struck.contains(&call.node) && is_within(window, call))
                 {

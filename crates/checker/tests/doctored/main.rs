@@ -527,6 +527,31 @@ fn an_answer_that_needs_a_replaced_process_is_caught() {
 }
 
 #[test]
+fn the_side_of_a_replaced_process_may_repeat_only_what_was_acknowledged_before_the_cut() {
+    let resend = |before: Option<Result<(), Failure>>, meanwhile: bool, commits_later: u64| {
+        broken(|store| {
+            let change = store.apply(LANE);
+            if let Some(reply) = before {
+                store.reply(change, reply.map(|()| store.commit));
+            }
+            store.during(Due::Replaced, |store| {
+                if meanwhile {
+                    store.reply(change, Ok(store.commit));
+                }
+                store.commit += commits_later;
+                let call = Call { node: 2, ..store.call() };
+                store.events.push(Event::Write(Write { call, change, reply: Ok(store.commit) }));
+            })
+        })
+    };
+    let caught = Promise::ReplacedCountsForNothing;
+    assert_eq!(resend(Some(Ok(())), false, 0), []);
+    assert!(resend(Some(Ok(())), false, 1).contains(&caught), "it was committed again");
+    assert_eq!(resend(Some(Err(status(504, ""))), false, 0), [caught], "it was only sent before");
+    assert_eq!(resend(None, true, 0), [caught], "the other side acknowledged it after the cut");
+}
+
+#[test]
 fn two_sides_of_a_partition_that_both_commit_are_caught() {
     let fork = |store: &mut Store| {
         store.step(LANE);
