@@ -14,3 +14,5 @@ Tests: `stalled_uploads_and_calls_leave_memory_for_other_clients` and `an_upload
 
 **Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held. Then 200 calls of a write token stalled before their bodies, on each of three paths, with announced lengths from one byte to 4 MB.
 Every write and query beside them was served. An administrator's calls have no quota: 200 that stalled on `/load/log` got others a 429. Each such call ends with its timeout, after 5 to 15 s.
+
+That is [fixed](bug-stalled-calls-of-an-administrator.md).

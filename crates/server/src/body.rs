@@ -36,7 +36,7 @@ const INFLATER_BYTES: u64 = 96 << 10;
 /// A body holds up to half a megabyte during its turn, if it inflates well.
 const BUDGET_BYTES_PER_TURN: usize = 16 << 20;
 /// This much of a body is gathered before it goes into a spool.
-const TAIL_BYTES_MAX: usize = SMALL_BYTES / 2;
+pub const TAIL_BYTES_MAX: usize = SMALL_BYTES / 2;
 const DISCARD_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// The permits for [`take_turn`].

@@ -65,6 +65,23 @@ fn stalled_uploads_and_calls_leave_memory_for_other_clients() {
 }
 
 #[test]
+fn an_administrators_stalled_calls_leave_memory_for_other_clients() {
+    let (cluster, admin, writer) = start("10min");
+    // A call ends after five seconds, and one that has is made again.
+    let lengths = [100_000, 3_000, 30].map(|length| [length; 120]).concat();
+    let call = |&length: &usize| begin(&cluster, &admin, "POST /load/log", length);
+    let mut crowd: Vec<_> = lengths.iter().map(call).collect();
+    for _ in 0..10 {
+        for (socket, length) in crowd.iter_mut().zip(&lengths).filter(|(socket, _)| has_ended(socket)) {
+            *socket = call(length);
+        }
+        // Neither may wait for the calls to end.
+        with(&writer, cluster.update_request(1, INSERT)).parameter("timeout", "3").send().ok();
+        with(&writer, cluster.query_request(1, ANYTHING)).parameter("timeout", "3").send().ok();
+    }
+}
+
+#[test]
 fn an_upload_that_trickles_is_ended() {
     let (cluster, _, writer) = start("3s");
     let mut upload = begin_upload(&cluster, &writer, open_load(&cluster, &writer));

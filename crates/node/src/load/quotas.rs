@@ -30,6 +30,7 @@ pub(crate) struct Quotas {
     /// Of the confined clients that have requests under way.
     by_owner: Mutex<BTreeMap<String, Weak<Share>>>,
     admin_uploads: Arc<Share>,
+    admin_call_bodies: Arc<Share>,
     pub(super) id_checks: Semaphore,
 }
 
@@ -91,6 +92,7 @@ impl Quotas {
             all_confined: Share::new(memory, 50, 75, 3 * waiters_per_client(memory)),
             by_owner: Mutex::default(),
             admin_uploads: Share::new(memory, 75, 0, 4 * waiters_per_client(memory)),
+            admin_call_bodies: Share::new(memory, 15, 34, 4 * waiters_per_client(memory)),
             id_checks: Semaphore::new(memory.budget().div_ceil(BUDGET_BYTES_PER_ID_CHECK)),
         }
     }
@@ -141,6 +143,13 @@ impl Quotas {
 }
 
 impl Node {
+    /// Waits for the memory for the body of an administrator's call. Its answer needs more, once the body has come.
+    pub async fn reserve_for_admin_call_body(&self, bytes: usize) -> Result<Grant> {
+        let is_small = bytes <= self.env().memory.limit(Pool::Client) / 8;
+        let (quotas, pool) = (&self.load_quotas, if is_small { Pool::Client } else { Pool::Query });
+        quotas.grant(std::slice::from_ref(&quotas.admin_call_bodies), pool, bytes).await
+    }
+
     /// Waits for the memory for one call of the confined client `owner`, behind its other requests.
     pub async fn reserve_for_confined_call(&self, owner: &str, bytes: usize) -> Result<Grant> {
         let is_small = bytes <= self.env().memory.limit(Pool::Client) / 4;

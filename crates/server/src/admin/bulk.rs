@@ -9,21 +9,22 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::routing::{post, put};
 use axum::{Extension, Router};
-use futures::future::Either;
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
-    IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, Upload, WriteQuads, addressee, knows_introducer,
+    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, Grant, History,
+    INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, Upload, WriteQuads, addressee,
+    knows_introducer,
 };
-use hexad_runtime::Pool;
+use hexad_runtime::{Pool, Reservation};
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
 use crate::arrival::SentAfter;
+use crate::body::TAIL_BYTES_MAX;
 use crate::connections::{BYTES_PER_SECOND_MIN, Connection};
 use crate::{Problem, Server};
 
@@ -177,13 +178,17 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
     let size_bytes = declared_bytes(&body)? as usize;
     let answer = async {
         let needed_bytes = size_bytes.saturating_mul(C::BYTES_PER_CALL_BYTE).saturating_add(C::WORKING_BYTES);
-        let memory = &server.node.env().memory;
-        let pool = if needed_bytes <= memory.limit(Pool::Client) / 2 { Pool::Client } else { Pool::Query };
-        let _room = match confined_owner {
-            Some(owner) => Either::Left(server.node.reserve_for_confined_call(owner, needed_bytes).await?),
-            None => Either::Right(memory.reserve(pool, needed_bytes).await?),
+        let (request, _room) = match confined_owner {
+            Some(owner) => {
+                let room = server.node.reserve_for_confined_call(owner, needed_bytes).await?;
+                (read_call(body, size_bytes).await?, (Some(room), None))
+            }
+            None => {
+                let (request, body_room, answer_room) =
+                    read_admin_call(server, body, size_bytes, needed_bytes).await?;
+                (request, (body_room, Some(answer_room)))
+            }
         };
-        let request = axum::body::to_bytes(body, size_bytes).await.map_err(broke_off)?;
         let strange = |_| Problem::bad_request("the call does not decode; is the client another version?");
         let (call, nonce) = postcard::take_from_bytes::<C>(&request).map_err(strange)?;
         let nonce = <[u8; 16]>::try_from(nonce).ok();
@@ -198,6 +203,40 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
         Ok(server.spools.respond_with(connection, reply).await?)
     };
     timeout(C::TIMEOUT, answer).await.map_err(|_| Error::Timeout(C::PATH.into()))?
+}
+
+/// Gives the call, the memory for its body, and the rest of `needed_bytes`. That rest is taken only once the body has
+/// come, so that calls which stall keep it from nobody.
+async fn read_admin_call(
+    server: &Server,
+    body: Body,
+    size_bytes: usize,
+    needed_bytes: usize,
+) -> Result<(Vec<u8>, Option<Grant>, Reservation), Problem> {
+    let memory = &server.node.env().memory;
+    let pool = if needed_bytes <= memory.limit(Pool::Client) / 2 { Pool::Client } else { Pool::Query };
+    if needed_bytes > memory.limit(pool) {
+        let most = memory.limit(pool);
+        let reason =
+            format!("this call needs {needed_bytes} bytes of memory, and this node has {most} for it");
+        return Err(Error::OverBudget(reason).into());
+    }
+    // A short body is part of its connection, as that of a query is. So no heartbeat waits behind other calls' bodies.
+    let (body_room, held_bytes) = match size_bytes < TAIL_BYTES_MAX {
+        true => (None, 0),
+        false => (Some(server.node.reserve_for_admin_call_body(size_bytes).await?), size_bytes),
+    };
+    let request = read_call(body, size_bytes).await?;
+    Ok((request, body_room, memory.reserve(pool, needed_bytes - held_bytes).await?))
+}
+
+/// The pieces are copied as they come. Kept as they are, those of one byte each would take many times their length.
+async fn read_call(mut body: Body, size_bytes: usize) -> Result<Vec<u8>, Problem> {
+    let mut call = Vec::with_capacity(size_bytes);
+    while let Some(frame) = body.frame().await {
+        call.extend_from_slice(&frame.map_err(broke_off)?.into_data().unwrap_or_default());
+    }
+    Ok(call)
 }
 
 async fn receive_file(
