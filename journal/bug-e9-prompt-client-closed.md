@@ -17,6 +17,12 @@ and 600 connections that said nothing. Large heads that waited for their tokens 
 
 So among connections with the same whole seconds of lag, one that has begun its body now goes last. That holds only while such connections have at most half of what is short, or
 a crowd of them would keep new clients out. And while the connections that can be closed hold at most half of the buffers, none is closed for them until it lags by a second, so buffers can pass their limit by that half.
-The prompt client was then served in every round. Within its first second, a crowd that begins smaller bodies of its own cannot be told from it.
+The prompt client was then served in every round.
 The tests are `a_client_in_the_middle_of_its_body_outlasts_a_burst_of_silent_ones_and_of_smaller_heads` and `a_prompt_client_is_not_closed_for_heads_that_are_still_being_checked`, which fail without the change,
 and `a_crowd_that_has_begun_its_bodies_does_not_keep_a_new_client_out`, which fails without its limit.
+
+A crowd of 450 that began smaller bodies of its own still closed the prompt client, in five rounds of five: once the senders held over half, none was spared. Now those that began first are spared, up to that half,
+and the client was served in every round (`a_client_in_the_middle_of_its_body_outlasts_a_later_burst_of_smaller_bodies`). This fails by the old rule, which closes the largest holder.
+
+One choice is left, and is no bug. If the buffers fill within one second with bodies that have all kept pace, nobody is slow yet, and somebody must go. It is the largest of the later half, and that may be a client who would have gone on:
+up to that moment it has sent just what a staller sends. It gets no wrong answer, and can ask again.

@@ -224,3 +224,8 @@ Their set-up can now also remove the lists. The test with 30 aborted loads does 
 `a_lost_run_is_written_again_although_other_runs_fill_its_gaps` and `a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps` remove the lists too, so that they still need the guesses that they test.
 Somebody who did not change them has checked these, by reading: the first is stricter, and the other three are as strict, since they keep their assertions and get no help from the lists.
 A second such check agrees. The expected failure lives on as `a_run_with_many_gaps_is_written_again_although_its_list_of_ids_is_lost_too`, and the fix for cut notes only added tests.
+
+## Which of a crowd of senders is closed
+
+`a_crowd_that_has_begun_its_bodies_does_not_keep_a_new_client_out` (server) demanded that the first of three senders is closed for a new client. [The first are now spared](bug-e9-prompt-client-closed.md), so it demands that the third is.
+Its case is the same, and the new client must still stay.

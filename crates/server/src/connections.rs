@@ -4,7 +4,7 @@
 //! So slow clients are left alone while there is plenty, and make way when a [`Resource`] passes its limit. Only a
 //! connection that is waiting for its client is ever closed: one that is idle, in the middle of sending a request,
 //! or not reading its answer. The address with the most connections gives way first. Of its connections, the one goes
-//! that has fallen behind by the most whole seconds. Among those, one that has begun to send a body goes last, and
+//! that has fallen behind by the most whole seconds. Among those, the first to have begun their bodies go last, and
 //! otherwise the one goes that holds most. A request that the node is working on is never interrupted.
 
 use std::collections::HashMap;
@@ -110,8 +110,8 @@ struct State {
     kept_pace_until: Instant,
     /// Whether nothing has come since the connection opened, or since its last request was answered.
     is_between_requests: bool,
-    /// Whether some of the body has come, of a request that has yet to be answered.
-    has_begun_body: bool,
+    /// When the first of the body came, of a request that has yet to be answered.
+    body_began_at: Option<Instant>,
     is_closed: bool,
 }
 
@@ -159,7 +159,7 @@ impl Connections {
             is_write_blocked: false,
             kept_pace_until: Instant::now(),
             is_between_requests: true,
-            has_begun_body: false,
+            body_began_at: None,
             is_closed: false,
         };
         let shared =
@@ -209,16 +209,17 @@ impl Connections {
     /// Closes one connection that holds some of the resource. Returns false if none can be closed.
     pub fn close_slowest(&self, resource: Resource) -> bool {
         let (open, now) = (self.open.lock(), Instant::now());
-        let (mut held_by_waiting, mut held_by_senders) = (0, 0);
+        let (mut held_by_waiting, mut senders) = (0, Vec::new());
         for connection in open.by_address.values().flat_map(HashMap::values) {
             let state = connection.0.state.lock();
             let held = state.held[resource as usize];
             held_by_waiting += if state.is_working() { 0 } else { held };
-            held_by_senders += if state.has_begun_body { held } else { 0 };
+            senders.extend(state.body_began_at.map(|began_at| (began_at, held)));
         }
         let half = self.limits[resource as usize] / 2;
-        // Stallers can begin their bodies too. If they were spared when they hold much, no new client would get to speak.
-        let spares_senders = held_by_senders <= half;
+        // Stallers can begin their bodies too. If all were spared when they hold much, no new client would get to speak.
+        let spared_before = first_beyond(senders, half);
+        let is_spared = |began_at| spared_before.is_none_or(|limit| began_at < limit);
         let grace = match resource {
             // The buffers are mostly those of requests that the node is working on. Closing prompt clients would not help.
             Resource::BufferBytes if held_by_waiting <= half => Duration::from_secs(1),
@@ -232,7 +233,7 @@ impl Connections {
             may_close.then_some(ClosingRank {
                 connections_of_address,
                 lag_seconds: lag.as_secs(),
-                is_not_spared: !(spares_senders && state.has_begun_body),
+                is_not_spared: !state.body_began_at.is_some_and(is_spared),
                 held,
                 lag,
             })
@@ -244,6 +245,16 @@ impl Connections {
         slowest.close_unless_working();
         true
     }
+}
+
+/// Of bodies that each began at some time and hold some amount, when the first began that took them past `held_max`.
+fn first_beyond(mut senders: Vec<(Instant, u64)>, held_max: u64) -> Option<Instant> {
+    senders.sort_unstable();
+    let mut total = 0;
+    senders.into_iter().find_map(|(began_at, held)| {
+        total += held;
+        (total > held_max).then_some(began_at)
+    })
 }
 
 impl Connection {
@@ -302,7 +313,9 @@ impl Connection {
 
     /// Notes that some of a request's body has come. That of a request which has been refused does not count.
     pub fn note_body(&self) {
-        self.change(|state| state.has_begun_body = state.busy > 0);
+        self.change(|state| {
+            state.body_began_at = (state.busy > 0).then(|| state.body_began_at.unwrap_or_else(Instant::now));
+        });
     }
 
     /// Notes whether an answer waits for the client to read.
@@ -390,7 +403,7 @@ impl Drop for Busy {
             state.busy -= 1;
             state.kept_pace_until = Instant::now();
             state.is_between_requests = state.busy == 0;
-            state.has_begun_body = false;
+            state.body_began_at = None;
         });
     }
 }
@@ -511,6 +524,19 @@ pub(crate) mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_client_in_the_middle_of_its_body_outlasts_a_later_burst_of_smaller_bodies() {
+        let all = Connections::new(Capacity { sockets: 100, ..CAPACITY }, &Memory::new(128 << 20));
+        let (prompt, _busy, _blocked) = sender(&all).await;
+        let _half = prompt.connection.hold(Resource::BufferBytes, 100_000);
+        let mut crowd = Vec::new();
+        for _ in 0..40 {
+            let staller = sender(&all).await;
+            crowd.push((staller.0.connection.hold(Resource::BufferBytes, 50_000), staller));
+        }
+        assert!(!is_closed(&prompt) && crowd.iter().any(|(_, (staller, ..))| is_closed(staller)));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_prompt_client_is_not_closed_for_heads_that_are_still_being_checked() {
         let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
         let (prompt, _busy, _blocked) = sender(&all).await;
@@ -530,7 +556,7 @@ pub(crate) mod tests {
         advance(Duration::from_millis(10)).await;
         let new = all.register([10, 0, 0, 1].into());
         let _next = sender(&all).await;
-        assert!(is_closed(&crowd[0].0) && !is_closed(&new));
+        assert!(is_closed(&crowd[2].0) && !is_closed(&new));
     }
 
     #[tokio::test(start_paused = true)]
