@@ -12,4 +12,8 @@ Status: fixed
 
 **Test.** repair: `a_node_answers_while_its_log_file_blocks`, which fails without the fix.
 
-**Attempts to break it.** By reading: the line that counts the dropped ones was not JSON, and now is. A node that exits while its log is blocked loses the lines that were waiting.
+**Attempts to break it.** By reading: the line that counts the dropped ones was not JSON, and now is.
+
+A node that stopped while its log was blocked lost the lines that were waiting. One that stopped with an error never ended: it printed the error itself, behind the blocked thread, and kept its folder locked.
+The last words now go through the same thread, and the process waits up to 3 s for it. A log that stays blocked for longer still loses them, since the only other choice is not to end.
+The tests are in repair: `a_node_that_stops_writes_its_waiting_lines_and_counts_those_that_it_dropped`, which also reads the count of dropped lines as JSON, and `a_node_that_fails_ends_although_it_cannot_say_why`. Both fail without the change.

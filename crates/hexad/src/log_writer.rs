@@ -10,6 +10,8 @@ use parking_lot::{Condvar, Mutex};
 
 /// Waiting at all keeps the last lines before a crash. This is well below the time after which voters elect a new leader.
 const WAIT_MAX: Duration = Duration::from_millis(250);
+/// A node that has stopped must end, so that it can be started again. This is below the time that `cluster down` allows.
+const EXIT_WAIT_MAX: Duration = Duration::from_secs(3);
 const PENDING_BYTES_MAX: usize = 256 << 10;
 
 static QUEUE: Mutex<Queue> = Mutex::new(Queue {
@@ -18,6 +20,7 @@ static QUEUE: Mutex<Queue> = Mutex::new(Queue {
     written_lines: 0,
     dropped_lines: 0,
     is_blocked: false,
+    is_started: false,
 });
 static QUEUED: Condvar = Condvar::new();
 static WRITTEN: Condvar = Condvar::new();
@@ -30,6 +33,16 @@ struct Queue {
     dropped_lines: u64,
     /// Whether somebody has waited in vain since the log last caught up. Nobody waits then.
     is_blocked: bool,
+    /// Only a node has the thread.
+    is_started: bool,
+}
+
+impl Queue {
+    fn push(&mut self, line: &[u8]) {
+        self.pending.extend_from_slice(line);
+        self.queued_lines += 1;
+        QUEUED.notify_one();
+    }
 }
 
 /// Each write must be a whole line.
@@ -38,7 +51,23 @@ pub struct LogWriter;
 impl LogWriter {
     /// Starts the thread, which runs until the process ends.
     pub fn start() -> io::Result<()> {
-        std::thread::Builder::new().name("hexad-log".into()).spawn(keep_writing).map(drop)
+        std::thread::Builder::new().name("hexad-log".into()).spawn(keep_writing)?;
+        QUEUE.lock().is_started = true;
+        Ok(())
+    }
+
+    /// Writes the process's last words behind the lines that are waiting, and gives a blocked log a while to take them.
+    /// Printing them directly would wait for that log for ever.
+    pub fn finish(last_words: &str) {
+        let mut queue = QUEUE.lock();
+        if !queue.is_started {
+            let _ = io::stderr().write_all(last_words.as_bytes());
+            return;
+        }
+        if !last_words.is_empty() {
+            queue.push(last_words.as_bytes());
+        }
+        WRITTEN.wait_while_for(&mut queue, |queue| queue.written_lines < queue.queued_lines, EXIT_WAIT_MAX);
     }
 }
 
@@ -49,9 +78,7 @@ impl Write for LogWriter {
             queue.dropped_lines += 1;
             return Ok(line.len());
         }
-        queue.pending.extend_from_slice(line);
-        queue.queued_lines += 1;
-        QUEUED.notify_one();
+        queue.push(line);
         let number = queue.queued_lines;
         let must_wait = |queue: &mut Queue| !queue.is_blocked && queue.written_lines < number;
         WRITTEN.wait_while_for(&mut queue, must_wait, WAIT_MAX);

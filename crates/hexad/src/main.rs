@@ -70,14 +70,15 @@ fn main() -> ExitCode {
         Ok(command) => command,
         Err(usage) => return ExitCode::from(u8::from(usage.print().is_err() || usage.use_stderr())),
     };
-    run(command).unwrap_or_else(|error| {
-        let is_closed_pipe = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::BrokenPipe;
+    let is_closed_pipe = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::BrokenPipe;
+    let (status, last_words) = match run(command) {
+        Ok(status) => (status, String::new()),
         // Its reader may have died, so this is a failure. But it may be `head`, so there is no message.
-        if !error.downcast_ref().is_some_and(is_closed_pipe) {
-            eprintln!("error: {error:#}");
-        }
-        ExitCode::FAILURE
-    })
+        Err(error) if error.downcast_ref().is_some_and(is_closed_pipe) => (ExitCode::FAILURE, String::new()),
+        Err(error) => (ExitCode::FAILURE, format!("error: {error:#}\n")),
+    };
+    log_writer::LogWriter::finish(&last_words);
+    status
 }
 
 fn run(command: Command) -> Result<ExitCode> {

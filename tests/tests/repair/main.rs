@@ -1,6 +1,7 @@
 //! Real processes that are killed, emptied, rolled back, corrupted, added and retired, under load.
 
 mod absent;
+mod blocked_log;
 mod further_copies;
 mod ledger;
 mod stalled_disk;
