@@ -20,3 +20,7 @@ So a node that restarts with such a load on a full disk serves reads, but is not
 Nothing else was found. Random histories now adopt in memory after a full disk or a failed sync, with and without `--replace`, among merges, copies, splits, kills and power cuts
 (store: `loads_that_are_adopted_in_memory_are_exact_through_crashes_merges_and_splits`; 150 seeds were run). On a real cluster a `--replace` committed on full disks, and its graph was exact then,
 after all nodes were killed while full, once there was room, and after another kill. The staged files stayed until there was room. `hexad recover` in that state was read, and not run.
+
+Plain loads, loads that made a hub and `--replace` then met `ENOSPC`, `EROFS` and failing syncs on all of a shard's replicas, at random moments, on one, three and six real nodes. Every query was answered, and was exact.
+So it was on three file systems that were really full, also after every node had been killed. One more way to lose reads was found: a node that restarted could not make its folder `spool` again, and exited. It now starts, and makes the folder when it can
+(repair: `a_node_starts_on_a_disk_that_has_no_room_for_a_folder`, which fails without that). A replica that restarts on a disk whose *syncs* fail gives a 503 until they work, since it cannot tell what is durable.

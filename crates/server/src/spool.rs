@@ -50,7 +50,10 @@ pub struct Spools {
 impl Spools {
     pub fn new(env: &Env, disk_bytes_max: u64) -> Result<Arc<Self>> {
         env.disk.remove_dir(FOLDER)?;
-        env.disk.create_dir(FOLDER)?;
+        // A node on a full disk still serves reads, and most of them need no file.
+        if let Err(error) = env.disk.create_dir(FOLDER) {
+            tracing::warn!(%error, "nothing can be spooled until the disk has room");
+        }
         Ok(Arc::new(Self {
             env: env.clone(),
             memory_bytes: AtomicUsize::new(0),
@@ -102,8 +105,12 @@ impl Spools {
 
     fn nameless_file(&self) -> Result<File> {
         let path = format!("{FOLDER}/{:016x}", self.env.random.u64());
-        let file = self.env.disk.create(&path)?;
-        self.env.disk.remove(&path)?;
+        let disk = &self.env.disk;
+        let file = match disk.create(&path) {
+            Err(_) if !disk.exists(FOLDER)? => disk.create_dir(FOLDER).and_then(|()| disk.create(&path))?,
+            created => created?,
+        };
+        disk.remove(&path)?;
         Ok(file)
     }
 }

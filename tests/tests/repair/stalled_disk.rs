@@ -214,6 +214,37 @@ fn a_body_that_cannot_be_spooled_to_a_stalled_disk_ends_at_its_timeout() {
     });
 }
 
+/// No folder can be made while the file `FULL_MARKER` exists.
+const FULL_FOR_FOLDERS: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int mkdir(const char *path, mode_t mode) {
+    if (access(path, F_OK) != 0 && access(getenv("FULL_MARKER"), F_OK) == 0) return errno = ENOSPC, -1;
+    return syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}"#;
+
+#[test]
+fn a_node_starts_on_a_disk_that_has_no_room_for_a_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let (library, marker) = (preloadable(folder.path(), FULL_FOR_FOLDERS), folder.path().join("full"));
+    let builder = Cluster::builder().nodes(1).memory("128MiB");
+    let cluster = builder.env("LD_PRELOAD", library).env("FULL_MARKER", &marker).start();
+    let triples: String = (0..2_000).map(|it| format!("<urn:s{it}> <urn:p> <urn:o> .\n")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    cluster.kill(1);
+    fs::write(&marker, "").unwrap();
+    cluster.up();
+    assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 2_000);
+
+    fs::remove_file(marker).unwrap();
+    let wide = format!("SELECT * {{ ?s ?p ?o BIND (CONCAT(STR(?s), '{}') AS ?y) }}", "x".repeat(5_000));
+    assert_eq!(cluster.select(1, &wide).len(), 2_000);
+}
+
 #[test]
 fn the_launcher_starts_the_other_nodes_beside_a_folder_that_blocks() {
     while_calls_block(3, "read", "/node-1/identity", |cluster| {
