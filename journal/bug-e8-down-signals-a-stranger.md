@@ -13,3 +13,7 @@ Test: `down_stops_the_node_and_not_the_process_whose_number_is_in_its_file` in `
 
 **Attempts to break it.** Another process's number was written into the pid files of a running and of a stopped node. `down`
 stopped the node, and left that process alone.
+
+From a pid namespace with 300 other processes, `status`, `down` and `retire` signalled nobody, and the last two said where to stop the nodes. But `down` in a copy of the folder that was made of links, by `cp -al` or `cp -as`, stopped the
+original's nodes, since the copy shared their locks. `run/ID.owner` is now an empty folder, which no such copy shares, and `down` refuses there
+(`down_in_a_copy_that_is_made_of_hard_links_leaves_the_original_running`, which fails without that). A folder on a network file system was not tried; the kernel names no process for another machine's lock.

@@ -10,3 +10,6 @@ Test: `a_node_whose_number_was_never_written_counts_as_running` in `tests/tests/
 
 **Attempts to break it.** The pid file of a running node was emptied. `down` still stopped it.
 Fourteen launchers got `SIGKILL`, `SIGINT` or `SIGTERM` as their first, second or third node appeared. `up` and `down` worked afterwards, and left no process. A launcher did hang [beside a stalled disk](bug-launcher-beside-a-stalled-disk.md).
+
+`down` also exited with 0 and left a node running if that node had been taken out of `cluster.toml`. It now goes by the files in `run/`, and does not read the settings
+(`down_stops_a_node_that_has_been_taken_out_of_the_clusters_file`, which fails without that). If `run/` itself is deleted, the launcher knows of no node.

@@ -40,6 +40,30 @@ fn a_node_whose_number_was_never_written_counts_as_running() {
 }
 
 #[test]
+fn down_in_a_copy_that_is_made_of_hard_links_leaves_the_original_running() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let copy = Command::new("cp")
+        .arg("-al")
+        .args(["cluster.toml", "run"].map(|name| cluster.dir().join(name)))
+        .arg(folder.path())
+        .status();
+    assert!(copy.unwrap().success());
+    let down = hexad().args(["cluster", "down", "--dir"]).arg(folder.path()).output().unwrap();
+    assert!(is_alive(&cluster), "{down:?}");
+}
+
+#[test]
+fn down_stops_a_node_that_has_been_taken_out_of_the_clusters_file() {
+    let cluster = Cluster::start(2);
+    let path = cluster.dir().join("cluster.toml");
+    let whole = fs::read_to_string(&path).unwrap();
+    fs::write(&path, &whole[..whole.rfind("[[machines]]").unwrap()]).unwrap();
+    cluster.down();
+    fs::write(&path, whole).unwrap();
+    assert!(cluster.status().iter().all(|node| node.pid.is_none()));
+}
+
+#[test]
 fn no_machines_name_overwrites_the_authority() {
     let folder = tempfile::tempdir().unwrap();
     let issue = |hosts: &[&str]| {

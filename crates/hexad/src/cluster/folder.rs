@@ -54,12 +54,17 @@ impl Folder {
         self.config_path().try_exists().unwrap_or(true)
     }
 
-    pub fn config(&self) -> Result<Config> {
+    pub fn require_cluster(&self) -> Result<()> {
         ensure!(
             self.has_cluster(),
             "there is no cluster in {}; `hexad cluster up` makes one",
             self.0.display()
         );
+        Ok(())
+    }
+
+    pub fn config(&self) -> Result<Config> {
+        self.require_cluster()?;
         Config::read(&self.config_path())
     }
 
@@ -167,6 +172,18 @@ impl Folder {
 
     pub fn data_dir(&self, id: NodeId) -> PathBuf {
         self.0.join(format!("node-{id}"))
+    }
+
+    /// Every node that a launcher has ever started in this folder.
+    pub fn started_nodes(&self) -> Result<Vec<NodeId>> {
+        let path = self.0.join("run");
+        let entries: Vec<_> = fs::read_dir(&path)
+            .and_then(Iterator::collect)
+            .with_context(|| format!("cannot list {}", path.display()))?;
+        let node_of = |entry: &fs::DirEntry| entry.file_name().to_str()?.strip_suffix(".pid")?.parse().ok();
+        let mut nodes: Vec<NodeId> = entries.iter().filter_map(node_of).collect();
+        nodes.sort_unstable();
+        Ok(nodes)
     }
 
     /// Whether the node runs, here or anywhere else that has this folder.

@@ -86,10 +86,10 @@ impl Command {
 
 /// There is nobody left to hand anything over to, so the nodes are not drained.
 pub async fn down(folder: &Folder) -> Result<usize> {
-    let config = folder.config()?;
+    folder.require_cluster()?;
     let _launcher = folder.lock()?;
-    stop(folder, config.entries().iter().map(|entry| entry.member.id).chain(config.retired.clone()).collect())
-        .await
+    // The cluster's file may have been changed or spoilt since the nodes were started.
+    stop(folder, folder.started_nodes()?).await
 }
 
 /// Gives how many were running.
@@ -113,8 +113,8 @@ async fn stop(folder: &Folder, mut running: Vec<NodeId>) -> Result<usize> {
         }
         ensure!(
             running.is_empty() || running.iter().any(|&id| folder.pid(id).is_some()),
-            "nodes {running:?} run on another machine, in another container or under an older version of hexad. \
-             Stop them there, with the program that started them"
+            "nodes {running:?} run on another machine, in another container, under an older version of hexad, or in a \
+             folder that shares its files with this one. Stop them there, with the program that started them"
         );
     }
     ensure!(running.is_empty(), "nodes {running:?} do not stop");

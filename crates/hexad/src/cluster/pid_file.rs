@@ -6,7 +6,8 @@
 //! - `3.pid` is locked before the node is started, and the node inherits the lock. So no node runs without it, whenever
 //!   its launcher is interrupted. The number in the file is only for people and scripts.
 //! - `3.owner` has a POSIX record lock, which the node takes itself. The kernel names the holder of such a lock by the
-//!   number that it has for whoever asks, and names none if it has no number there.
+//!   number that it has for whoever asks, and names none if it has no number there. It is an empty folder, because a
+//!   file would share its lock with every copy that is made of links, as by `cp -al`.
 
 use std::fs::{self, File, TryLockError};
 use std::path::PathBuf;
@@ -67,8 +68,12 @@ impl PidFile {
         let _ = fs::write(&self.path, format!("{}\n", std::process::id()));
         let path = self.owner_path();
         let lock = || -> std::io::Result<File> {
-            let file = File::create(&path)?;
-            fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive)?;
+            if !path.try_exists()? {
+                fs::create_dir(&path)?;
+            }
+            // A folder cannot be opened for writing, which an exclusive lock needs. The other lock keeps twins out.
+            let file = File::open(&path)?;
+            fcntl_lock(&file, FlockOperation::NonBlockingLockShared)?;
             Ok(file)
         };
         lock().with_context(|| format!("cannot lock {}", path.display()))
