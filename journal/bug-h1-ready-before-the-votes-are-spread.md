@@ -19,3 +19,6 @@ of the votes of three zones, its last voter says so too, `retire` goes on waitin
 in which no vote was due. The leader now tells a node that is due a vote to fetch the layout, at each review. The test then passed for the seeds 0 to 11.
 
 **Attempts to break it.** A zone was killed as soon as `cluster up` had returned, at four, five and seven nodes, and as soon as each of three retirements had. Every write and load went through.
+
+When four nodes in two zones grew by a third zone, `up` returned two seconds before the last vote had moved. It asked each node only until it had been ready once, and the votes went to old nodes.
+`/ready` now says when a node `waits_for_votes`, and `up` ends only after a round in which none does (membership: `up_waits_for_the_votes_that_a_third_zone_brings_to_the_other_two`, which finds five voters without that). It costs one more round of questions.

@@ -14,3 +14,5 @@ Status: fixed
 
 **Attempts to break it.** Twelve nodes with six shards went through 2, 1, 3, 1, 2 and 1 copies, with a node paused during each join. Every `hexad cluster copies` returned within 20 s, the data was whole, and no shard listed a node twice
 at the end. The only other place that adds a replica, the repair, passes over a shard that any staying node of the copy holds.
+
+The [random orders](bug-h2-retire-never-ends.md) of 100,000 model clusters included changes of the copies, among joins, retirements and deaths. No review listed a node twice, and each cluster ended with the copies that it wanted.

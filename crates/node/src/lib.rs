@@ -34,7 +34,7 @@ pub use config::{NodeConfig, Settings};
 pub use hexad_exec::{AnswerSink, Explain, Federation};
 pub use membership::{Bootstrap, Founding, Identity, Recovery};
 pub use node::Node;
-pub use placement::{PlacementOrder, choose_voters, initial_placement};
+pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_stuck};
 pub use query::{Answer, QueryRequest};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};

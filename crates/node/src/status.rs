@@ -169,6 +169,14 @@ impl Node {
         }
     }
 
+    /// Whether it is unready because a vote is about to change hands, or has only just come to it.
+    pub fn waits_for_votes(&self) -> bool {
+        let (me, placement) = (self.env().node, &self.log().layout().placement);
+        let is_voter = placement.member(me).is_some_and(|member| member.voter);
+        self.pending_votes.hold_back(me, placement, self.settings().voters_max)
+            || (is_voter && (self.log().status().is_abstaining || !self.log().standing().is_recorded))
+    }
+
     pub fn is_ready(&self) -> bool {
         self.status().state == NodeState::Ready
     }

@@ -117,6 +117,7 @@ async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
         commit: 0,
         outage: None,
         missing_commits: None,
+        waits_for_votes: false,
     };
     probes::not_ready(&readiness, &waiting.bootstrap.obstacle().await)
 }

@@ -92,3 +92,21 @@ fn a_cluster_of_one_grows_into_more_zones_and_shrinks_only_when_told_to() {
     let url = cluster.status().remove(0).http;
     assert_eq!(said(cluster.hexad(&["query", COUNT, "--endpoint", &url])).unwrap(), "?n\n1\n");
 }
+
+/// The last vote goes to one of the old nodes, which were ready before the new ones had joined.
+#[test]
+fn up_waits_for_the_votes_that_a_third_zone_brings_to_the_other_two() {
+    let cluster = Cluster::builder().nodes(4).flag("--zones=2").start();
+    cluster.up_with(&["--nodes=6", "--zones=3"]);
+    assert_eq!(cluster.status().iter().filter(|node| node.voter).count(), 6);
+}
+
+/// The order is taken while three zones vote. The dead node then loses its vote first, and leaves one in each of two zones.
+#[test]
+fn retire_ends_and_says_why_when_a_vote_can_no_longer_change_hands() {
+    let cluster = Cluster::builder().nodes(4).start();
+    cluster.kill(3);
+    let refusal = manage(&cluster, &["retire", "--fewer-zones", "1", "3"]).unwrap_err();
+    assert!(refusal.contains("node 1 cannot give up its vote"), "{refusal}");
+    cluster.update(2, INSERT).ok();
+}

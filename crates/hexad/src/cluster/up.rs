@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use hexad_model::{Epoch, Member, NodeId};
 use hexad_node::NodeState;
+use hexad_server::Readiness;
 
 use super::folder::Contents;
 use super::status::Prober;
@@ -340,7 +341,7 @@ async fn wait(
     let deadline = Instant::now() + if is_brief { EXIT_TIME_MAX } else { Duration::from_secs(args.wait) };
     ensure!(is_brief || !awaited.is_empty(), "the nodes are running, but none answers; are they paused?");
     let mut join_deadline = join_time_max.map(|time| Instant::now() + time);
-    let mut missing_since = None;
+    let (mut missing_since, members) = (None, awaited.clone());
     loop {
         let answers = prober.ask(awaited.iter().copied()).await;
         if answers.iter().flatten().any(|answer| answer.epoch.is_some()) {
@@ -361,6 +362,13 @@ async fn wait(
         let mut answers = answers.into_iter();
         awaited
             .retain(|_| !answers.next().flatten().is_some_and(|it| is_brief || it.state == NodeState::Ready));
+        // Nodes that join can change the votes of those that were ready before they came.
+        if awaited.is_empty() && !is_brief {
+            let answers = prober.ask(members.iter().copied()).await;
+            let waits = |answer: &Option<Readiness>| answer.as_ref().is_some_and(|it| it.waits_for_votes);
+            awaited
+                .extend(members.iter().zip(&answers).filter(|(_, it)| waits(it)).map(|(&member, _)| member));
+        }
         for (&id, child) in &mut children {
             if let Some(status) = child.try_wait()? {
                 bail!("node {id} stopped ({status}). {}", folder.last_words(id));

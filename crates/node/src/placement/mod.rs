@@ -15,5 +15,5 @@ mod review;
 pub(crate) use self::controller::control;
 pub use self::initial::{choose_voters, initial_placement};
 pub(crate) use self::lease::{Lease, keep_lease};
-pub use self::orders::PlacementOrder;
+pub use self::orders::{PlacementOrder, is_vote_stuck};
 pub(crate) use self::pending_votes::PendingVotes;

@@ -100,7 +100,7 @@ impl PlacementOrder {
             .then(|| format!("shard {id} is still being moved"))
     }
 
-    fn applied_to(&self, placement: &Placement) -> Result<Placement> {
+    pub(super) fn applied_to(&self, placement: &Placement) -> Result<Placement> {
         let mut draft = Draft::of(placement);
         match self {
             Self::Add(member) => add(&mut draft, member),
@@ -168,6 +168,27 @@ fn drain(draft: &mut Draft, nodes: &[NodeId], allows_fewer_zones: bool) -> Resul
         }
     }
     Ok(())
+}
+
+/// Whether `node` is retiring, and has a vote that no review can take from it until more nodes are added.
+///
+/// [`drain`] refuses an order that would lead here. But a third zone may die before the order has been carried out, and
+/// a node may join a zone that was to leave.
+pub fn is_vote_stuck(placement: &Placement, node: NodeId) -> bool {
+    let draft = Draft::of(placement);
+    let Some(leaving) = draft.members.get(&node).filter(|it| it.voter && draft.draining.contains(&node))
+    else {
+        return false;
+    };
+    let voting_zones: BTreeSet<String> = placement.voters().map(|voter| voter.zone.clone()).collect();
+    let others = || draft.members.values().filter(|it| it.zone == leaving.zone && it.id != node);
+    // With two votes in its zone, one at a time can go to another node there.
+    let can_swap =
+        others().any(|it| it.voter) && others().any(|it| !it.voter && !draft.draining.contains(&it.id));
+    voting_zones.len() == 2
+        && voting_zones == draft.staying_zones()
+        && placement.ruling_zone().is_none()
+        && !can_swap
 }
 
 fn set_copies(draft: &mut Draft, count: CopyCount) -> Result<(), String> {

@@ -11,7 +11,7 @@ use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures::future::join_all;
 use hexad_model::{Error, Member, NodeId, Placement};
-use hexad_node::{NodeStatus, PlacementOrder};
+use hexad_node::{NodeStatus, PlacementOrder, is_vote_stuck};
 use hexad_runtime::{Message, Pool, TrafficClass};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -151,6 +151,13 @@ async fn retire(
     let order = PlacementOrder::DrainAll { nodes: nodes.clone(), allows_fewer_zones };
     server.node.order(&order, server.deadline(Instant::now(), None)).await?;
     let placement = &server.confirmed_layout().await?.placement;
+    if let Some(node) = nodes.iter().find(|&&node| is_vote_stuck(placement, node)) {
+        let detail = format!(
+            "node {node} cannot give up its vote, since only two zones are left, and one of them could then acknowledge \
+             writes alone. The order stands, and is carried out once a node is added in a third zone"
+        );
+        return Err(Problem::new(StatusCode::CONFLICT, detail));
+    }
     let mut waits: Vec<String> = nodes.iter().filter_map(|&node| what_keeps(placement, node)).collect();
     waits.extend(placement.indispensable_zone().map(|zone| format!("zone {zone} has half of the votes\n")));
     Ok((if waits.is_empty() { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED }, waits.concat()))
@@ -160,7 +167,7 @@ async fn retire(
 fn what_keeps(placement: &Placement, node: NodeId) -> Option<String> {
     let reason = match (placement.shards_of(node).count(), placement.member(node)?) {
         (0, member) if member.voter => {
-            "has a vote, which moves only while most other voters are ready".to_owned()
+            "has a vote, which moves only while most other voters are ready, and may need a third zone to be up".to_owned()
         }
         (0, _) => {
             "is kept until the rest of its zone, or two other zones, have synced all that it held".to_owned()

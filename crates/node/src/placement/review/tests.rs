@@ -1,4 +1,5 @@
 mod copies;
+mod orders;
 
 use hexad_model::Member;
 use proptest::prelude::*;
