@@ -20,3 +20,5 @@ Tests: `a_node_whose_file_would_let_others_in_does_not_run` and `a_node_that_mis
 to it meanwhile. Doubled slashes, `..`, escapes and the prefix `/confined` reached no administrator's path.
 
 Later, the first token was set, and then replaced while another node was frozen, each time through one restarted node. All three nodes then refused anonymous clients and the old token.
+
+Tokens were turned on after the founding, and the cluster was then recovered from one folder with the file from before. The launcher and the node refused that file, and with the right one the tokens held.

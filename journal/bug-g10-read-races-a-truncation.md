@@ -14,3 +14,5 @@ Status: fixed
 
 **Attempts to break it.** By reading only, since the race cannot be provoked from outside the process. If the file is cut and grows again between measuring and reading, only bytes behind the wanted
 frames change, and those are not decoded. No fault was found.
+
+The other readers were read too: the feed, the scrub, the advance of the Raft snapshot and the files of keys. Each asks only for entries that are applied, and so synced, or takes a removed file for trimmed.

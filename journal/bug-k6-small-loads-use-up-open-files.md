@@ -27,3 +27,5 @@ of its limit, and both pass on twelve seeds.
 Under `ulimit -n 1024`, one node with 64 shards took three loads with at most 868 files open. With 32 shards, four loaders ran beside 33 that were killed or stopped at random moments, and it had at most 568. No query or update was refused.
 A turn belongs to a call at the node, so no loader can keep one.
 The cost there is high: on three busy cores, a small load that had to wait for the merges of all 32 shards took 20 to 30 seconds instead of 4. Giving those merges the usual priority made no difference. A higher limit avoids the wait.
+
+Two loaders were still waiting when that run was ended, which is no hang. Run to its end, on three busy cores, all five loads committed, one about every 28 s, with at most 564 files open.
