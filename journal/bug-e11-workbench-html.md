@@ -11,3 +11,5 @@ since it needs a browser. The bug has no reproduction script.
 
 **Attempts to break it.** Markup was stored in subjects, predicates, classes, datatypes, and in plain, tagged, escaped and very long literals. In Chromium it was shown by `SELECT`, `CONSTRUCT` and `DESCRIBE`, sorted, searched,
 in the compact and the raw view, in error messages and in a plan, and after a reload. None became an element or an attribute, and nothing was fetched.
+
+Markup was also put into a link's query and tab title, a syntax error's tooltip, the completions, the examples, a prefix, and a running request on the Cluster page. None became an element. Answers that are opened in the browser are downloaded, and refusals are JSON.
