@@ -34,4 +34,4 @@ A voter that gets entry 9 and commit 8 in one batch, and loses power before it n
 a commit, it builds the log of a voter that only lost power, and demands that all their files are equal, byte for byte. Both fail without the fix.
 
 **Attempts to break it.** The power was cut at every write of 180 random logs, with changes of leader, Raft snapshots and new segments: 12,390 cuts. In 32, the second sign raised a needless doubt, [which is fixed](bug-power-cut-after-a-raft-snapshot.md).
-Two narrow cases of a needless doubt were found by reading only, and were neither run nor changed. Both need a power cut while overruled entries are removed: just as the note's file is begun again, if they lie in two segments, or if they directly follow a trim that is ahead of the noted commit.
+Two narrow cases of a needless doubt were found by reading, and [are fixed too](bug-power-cut-while-overruled-entries-go.md). Both need a power cut while overruled entries are removed: just as the note's file is begun again, if they lie in two segments, or if they directly follow a trim that is ahead of the noted commit.

@@ -89,6 +89,8 @@ pub(crate) struct Store {
     note: Mutex<SyncedNote>,
     /// Held while the Raft snapshot is being replaced.
     snapshot_file: Mutex<()>,
+    /// Where this process has last trimmed the log on the disk. The note may not have that commit yet.
+    trimmed: Mutex<Position>,
     /// The first damage that a read has met. The voter then starts again, and repairs itself from a peer.
     damage: Mutex<Option<Error>>,
 }
@@ -289,6 +291,7 @@ impl Store {
                 snapshot.position = Position { term: entry.term, index: entry.index };
             }
         }
+        *self.trimmed.lock() = snapshot.position;
         self.write_snapshot(&snapshot)
     }
 

@@ -199,6 +199,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         segments: Mutex::new(segments),
         note: Mutex::new(note),
         snapshot_file: Mutex::new(()),
+        trimmed: Mutex::default(),
         damage: Mutex::new(None),
     };
     Ok(Opened { store: Arc::new(store), hard_state, state, applied, set_aside })

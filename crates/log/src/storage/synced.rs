@@ -114,6 +114,8 @@ pub(super) struct SyncedNote {
     is_owed: bool,
     /// Whether the log lacks the entry that the note ends with. Its last entries may then be others than the committed ones.
     is_ahead_of_log: bool,
+    /// The highest position that it has held. Entries up to that may still be on the disk after it has been lowered.
+    highest: Position,
 }
 
 impl SyncedNote {
@@ -121,7 +123,14 @@ impl SyncedNote {
     /// Otherwise it stays as it is until it is [settled](Self::settle), since the folder may be another history's.
     pub fn open(disk: &Disk, current: Synced, end: Position, is_shared: bool) -> Result<Self> {
         let is_ahead_of_log = current.last > end;
-        let mut note = Self { disk: disk.clone(), current, open: None, is_owed: true, is_ahead_of_log };
+        let mut note = Self {
+            disk: disk.clone(),
+            current,
+            open: None,
+            is_owed: true,
+            is_ahead_of_log,
+            highest: current.last,
+        };
         if !is_shared && disk.exists(FILE)? {
             // A part of a write at its end would put all the later ones out of step.
             note.open = Some(note.open_file()?).filter(|(_, len)| len.is_multiple_of(WRITE_BYTES as u64));
@@ -170,11 +179,14 @@ impl SyncedNote {
                 (file, len + records.len() as u64)
             }
             _ => {
-                self.disk.write_atomically(FILE, &records)?;
+                // Otherwise the entries that are about to be removed would look as if their records had been cut off.
+                let highest = (self.highest > synced.last).then_some(Synced { last: self.highest, ..synced });
+                let highest = highest.map(|record| record.encode().repeat(COPIES)).unwrap_or_default();
+                self.disk.write_atomically(FILE, &[highest, records].concat())?;
                 self.open_file()?
             }
         });
-        (self.current, self.is_owed) = (synced, false);
+        (self.current, self.is_owed, self.highest) = (synced, false, self.highest.max(synced.last));
         Ok(())
     }
 

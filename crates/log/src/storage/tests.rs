@@ -27,12 +27,17 @@ fn job(term: u64, index: Commit, committed: Commit) -> Job {
 
 /// A leader has written the entries up to 9, each while the three before it were under way. So 5 is its last commit.
 fn deposed_leader(world: &World, segment_bytes: u64) -> Writer {
+    open_deposed_leader(world, segment_bytes).1
+}
+
+fn open_deposed_leader(world: &World, segment_bytes: u64) -> (Arc<Store>, Writer) {
     let disk = world.start(1).disk;
     disk.create_dir(FOLDER).unwrap();
     snapshot_at(Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT }).write(&disk).unwrap();
-    let mut writer = Writer::new(open(&disk, OnDamage::Refuse).unwrap().store, segment_bytes);
+    let store = open(&disk, OnDamage::Refuse).unwrap().store;
+    let mut writer = Writer::new(store.clone(), segment_bytes);
     (2..=9).for_each(|index| writer.run(&job(2, index, index.max(5) - 4)).unwrap());
-    writer
+    (store, writer)
 }
 
 /// Cuts the power at each write of `removal`, and checks the report on what is left.
@@ -70,6 +75,50 @@ fn a_log_that_a_raft_snapshot_was_about_to_replace_still_knows_its_last_commit()
         },
         |report| assert!(report.known_committed >= 5 && report.doubted == 0, "{report:?}"),
     );
+}
+
+/// Cuts the power at each write of `removal`, in a log with a segment for each entry, and finds no doubt.
+fn assert_no_doubt_after(prepare: impl Fn(&Store), removal: impl Fn() -> Job) {
+    let is_cut_after = |&writes: &u64| {
+        sim::run(0, async |world| {
+            let (store, mut writer) = open_deposed_leader(&world, 1);
+            prepare(&store);
+            world.disk(1).stop_process_after(writes);
+            let is_cut = writer.run(&removal()).is_err();
+            world.crash(1);
+            let disk = world.start(1).disk;
+            if is_synced_note_intact(&disk).unwrap() {
+                assert_eq!(inspect(&disk).unwrap().doubted, 0, "after {writes} writes");
+            }
+            is_cut
+        })
+    };
+    assert!((0..).take_while(is_cut_after).count() > 0);
+}
+
+#[test]
+fn overruled_entries_are_no_doubt_although_the_note_begins_again_as_they_are_removed() {
+    let fill_note = |store: &Store| {
+        let writes = store.disk.read(NOTE).unwrap().unwrap().len() / WRITE_BYTES;
+        (writes..4096).for_each(|_| store.note.lock().vote(0, 0).unwrap());
+    };
+    assert_no_doubt_after(fill_note, || job(3, 6, 5));
+}
+
+/// The voter has applied commit 7 and trimmed its log, but its writer has noted only commit 5.
+#[test]
+fn overruled_entries_are_no_doubt_although_they_follow_a_trim() {
+    let trim = |store: &Store| {
+        store.advance_snapshot(7).unwrap();
+        (2..=9).for_each(|index| store.append(&job(2, index, 0).entries));
+        store.forget_through(7);
+    };
+    assert_no_doubt_after(trim, || job(3, 8, 7));
+    assert_no_doubt_after(trim, || Job {
+        snapshot: Some(snapshot_at(Position { term: 3, index: 20 })),
+        committed: 20,
+        ..Job::default()
+    });
 }
 
 #[test]

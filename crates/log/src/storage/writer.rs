@@ -136,7 +136,14 @@ impl Writer {
             let before = index.saturating_sub(1);
             let kept = self.store.read(before, before)?.unwrap_or_default();
             let end = kept.first().map(|entry| Position { term: entry.term, index: entry.index });
-            self.store.note.lock().lower(end.unwrap_or_default())?;
+            // A note that knows nothing of the Raft snapshot before its log's entries looks as if it had been cut.
+            let trimmed = *self.store.trimmed.lock();
+            let mut note = self.store.note.lock();
+            let end = end.or((trimmed.index == before).then_some(trimmed));
+            if end.is_none() {
+                note.raise(Position::default(), trimmed.index)?;
+            }
+            note.lower(end.unwrap_or_default())?;
         }
         while let Some(last) = self.last_segment().filter(is_cut) {
             self.file = None;
