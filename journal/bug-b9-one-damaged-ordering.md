@@ -22,4 +22,4 @@ of random histories with clears, loads and merges; `a_large_ordering_is_sorted_i
 
 **Attempts to break it.** With the real binary: an ordering's file deleted, emptied, cut in half, and with a changed footer. Each zone was recovered whole, without `--roll-back`.
 
-With real processes, four of a load's six orderings were changed, deleted or overwritten with another's file, in five combinations. Four recoveries gave every ordering back, and one was refused.
+With real processes, four of a load's six orderings were changed, deleted or overwritten with another's file, in five combinations. Four recoveries gave every ordering back, and one was refused. It had lost a whole side, which is [now built again too](bug-recovery-and-a-lost-side.md).

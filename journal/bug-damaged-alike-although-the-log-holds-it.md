@@ -21,4 +21,4 @@ An old log beside a newer, damaged store is still a doubt (`a_damaged_store_that
 
 With real processes, every run was zeroed after a load, a load and a split, a restore, a load that was mostly terms, and a recovery that began a new log. None of those was replayed, and `hexad recover`, tried on three, demanded `--roll-back` or refused.
 After writes with a hub, a split or a load small enough for the log, the shards came back exact. So did all that came back in 320 random histories (`shards_that_are_built_again_from_the_log_are_exact`).
-Old logs beside newer, damaged stores gave no answer, on one node or three (`a_damaged_store_that_has_come_further_than_the_log_is_not_built_again_from_it`). After a split, the parent's damaged folder still makes a recovery ask for `--roll-back`.
+Old logs beside newer, damaged stores gave no answer, on one node or three (`a_damaged_store_that_has_come_further_than_the_log_is_not_built_again_from_it`). After a split, the parent's damaged folder still made a recovery ask for `--roll-back`, [which is fixed](bug-damaged-store-that-nobody-needs.md).

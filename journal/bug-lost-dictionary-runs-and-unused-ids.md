@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The inventory no longer lists ids, as it does here. A run is now [known by its commits](bug-lost-dictionary-run-and-its-list.md), which also ends the cost in large manifests.
+
 **How it showed.** A load reserved ids and was aborted. Later the only surviving replica lost two runs of its dictionary. Every term was in the log or in another damaged replica, yet `hexad recover` did not use that replica. It changed nothing, and `--roll-back` lost writes.
 
 **Cause.** The manifest had a checksum for each run, but nothing recorded which term was in which. And an id that never had a term looked like one whose term was lost.
@@ -17,7 +19,7 @@ So it does not matter how the run was made, how the other replicas have merged t
 
 The inventory is a page of its own in the run. In the root, it would have made the one part larger whose damage costs the whole run.
 
-**What is still refused.** A run some of whose terms are nowhere, as it must be. A run with [too many gaps in its ids](bug-lost-dictionary-runs-with-many-gaps.md) was refused too, and now has a list of them.
+**What is still refused.** A run some of whose terms are nowhere, as it must be. A run with [too many gaps in its ids](bug-lost-dictionary-runs-with-many-gaps.md) was refused too.
 
 **Cost.**
 

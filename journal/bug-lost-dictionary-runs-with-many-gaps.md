@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The lists that are described here are gone. A run is now [known by its commits](bug-lost-dictionary-run-and-its-list.md), and gaps no longer matter.
+
 **How it showed.** A load reserved ids and stayed open while 31 later ones were aborted. A replica stopped, and another went on, got the load's terms and merged them with the rest. The first then lost that run of its dictionary, and the second lost
 some other part, so that neither was whole. `hexad recover` did not use the first replica, although every term was at hand. It was seen only in tests that were made for it.
 
@@ -16,7 +18,7 @@ A recovery leaves out the ids that it does not list. The inventory's digest stil
 
 The file is no part of the store's state. It is not copied, and a failure to write it is only logged. One that is missing or damaged is written again from its run when the store is opened for writing, and by the scrub.
 
-**What is still refused.** A run that is [lost together with its list](bug-lost-dictionary-run-and-its-list.md).
+**What was still refused.** A run that was [lost together with its list](bug-lost-dictionary-run-and-its-list.md).
 
 **Cost.** No format changes, and most runs have no list. For one that has, the terms are read once more and a file is synced, which delays that flush, merge, adoption or first opening. That takes 512 KiB of the background pool. The time has not been measured.
 

@@ -10,7 +10,7 @@ Running nodes [mend each other](bug-b10-damaged-on-every-replica.md), but only w
 **Fix.** A run lists each id twice, with its text and under the hash of that (`crates/store/src/repair/patch.rs`). Lost hashes follow from the terms. Lost terms are named by the hashes, and are taken from any other replica,
 however far behind, or from a committed entry of any log. Each must fit its hash, and both tables must come to the counts in the run's root. Running nodes do this too, without the logs.
 
-If the root is lost, or a patch would take over 4 MiB, a recovery takes whole buckets from a replica that has synced at least as much, as running nodes do. It then cannot roll back to before that replica's last commit.
+If the root is lost, or a patch would take over 4 MiB, a recovery takes whole buckets from a replica that has synced at least as much, as running nodes do.
 It looks in all folders of its machine, and in those named with `--log-from` (`crates/node/src/recovery/mending.rs`).
 
 **What is still refused.** Runs for which none of this is enough are [written again](bug-recovery-and-whole-files.md) from their terms, [if those can be proven to be all](bug-lost-dictionary-runs-and-unused-ids.md).

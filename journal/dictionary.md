@@ -36,7 +36,7 @@ different buckets, so each of those calls visited every block again. Now it make
 ## Two ids for one term
 
 A bulk load builds its dictionary while writers go on numbering terms, so both can number the same one. The id
-that the store had first must stay the term's id for ever. Terms carry no version, so the rule lives in the
+that the store had first must stay the term's id for ever. Look-ups read no commits, so the rule lives in the
 order of things: runs are searched oldest first, and a merge keeps equal hashes in order of age. That is why a
 merge merges the hash tables, rather than hashing the terms again. Reversing that one comparison fails
 `tests/store/histories.rs`.

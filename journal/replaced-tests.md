@@ -229,3 +229,15 @@ A second such check agrees. The expected failure lives on as `a_run_with_many_ga
 
 `a_crowd_that_has_begun_its_bodies_does_not_keep_a_new_client_out` (server) demanded that the first of three senders is closed for a new client. [The first are now spared](bug-e9-prompt-client-closed.md), so it demands that the third is.
 Its case is the same, and the new client must still stay.
+
+## Dictionary runs that are known by their commits
+
+The lists of ids [are deleted](bug-lost-dictionary-run-and-its-list.md), and with them `a_scrub_writes_a_missing_or_damaged_list_of_ids_again` (store). The store's tests in `lost_runs.rs` now give logged terms their commits, and stage a load in several files.
+
+- The expected failure `a_run_with_many_gaps_is_written_again_although_its_list_of_ids_is_lost_too` and the test with 30 aborted loads are now cases of `the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted`. Every file but the manifest is lost.
+- `a_wrong_list_of_ids_or_a_missing_term_is_not_accepted` became `the_terms_of_other_loads_do_not_make_up_for_a_missing_one`, which offers another load's terms in place of its list.
+- `any_number_of_unused_ids_leaves_the_inventory_small_and_the_proof_sound` lost its check of the size, which is now fixed, and that half of its name.
+- The inventory is no longer a page of its own. So `lost_hashes_are_not_guessed_if_a_term_has_two_ids` demands a refusal for every byte, where it excepted that page.
+
+In `a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other` (replicas), node 2 lost one side, so that it could not be recovered alone. It [now can](bug-recovery-and-a-lost-side.md), so it loses both.
+That case also demanded a doubt, [which was needless](bug-damaged-store-that-nobody-needs.md). It now demands that there is none, and the same graph as before.

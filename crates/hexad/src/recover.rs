@@ -134,8 +134,10 @@ pub fn run(args: Args) -> Result<()> {
         plan.check_logs(report.identity.node, &env.disk, &at_hand).context("nothing was changed")?;
     }
 
-    for damage in &plan.replayed_damage {
-        eprintln!("On {damage}. The commit log holds all of that shard, which is built again from it.");
+    for damage in &plan.harmless_damage {
+        eprintln!(
+            "On {damage}. The commit log or other stores hold all that this one did, so nothing is lost."
+        );
     }
     for Survivor { path, env, report } in &survivors {
         for damage in report.repairable_damage() {

@@ -40,6 +40,17 @@ impl Hubs {
         }
     }
 
+    /// The newest commit up to `latest` at which no hub spreads, so that each entry has one place.
+    pub fn last_commit_without_spreading(&self, latest: Commit) -> Commit {
+        let mut at = latest;
+        while let Some((_, hub)) =
+            self.iter().find(|&(object, _)| self.state(object, at) == HubState::Spreading)
+        {
+            at = hub.spreading_from - 1;
+        }
+        at
+    }
+
     pub fn insert(&mut self, object: Id, hub: Hub) {
         self.0.insert(object, hub);
     }

@@ -7,7 +7,7 @@ use hexad_model::{Bucket, Commit, Error, Id, Order, Quad, Result, ShardId, Side}
 use hexad_runtime::{Disk, File};
 
 use crate::compaction::{DictionaryMerge, for_each_id};
-use crate::file::{RunWriter, Sink};
+use crate::file::{DictionaryWriter, RunWriter, Sink};
 use crate::manifest::{MANIFEST_FILE, Manifest};
 use crate::run::{Run, Runs, run_name};
 use crate::{Cache, Matches, ShardStore};
@@ -75,7 +75,7 @@ impl ShardStore {
     }
 
     /// Writes a durable store for `child` in `dir`, replacing anything there. It holds the quads visible at
-    /// `at` that `keep` accepts, the terms of its buckets, and no history. This store goes on working.
+    /// `at` that `keep` accepts, the terms that its buckets had then, and no history. This store goes on working.
     pub fn derive(
         &self,
         dir: &str,
@@ -103,9 +103,8 @@ impl ShardStore {
             writer.finish()?.finish()?;
         }
         let dictionary = Order::ALL.len() as u64;
-        let mut merge = DictionaryMerge::new(&self.layers().runs.dictionaries, child, create(dictionary)?)?;
-        merge.step(usize::MAX)?;
-        merge.finish()?;
+        let writer = DictionaryWriter::new(create(dictionary)?);
+        DictionaryMerge::append(writer, &self.layers().runs.dictionaries, child, at)?.finish()?.finish()?;
 
         let lineage = self.state.lock().lineage.through(at);
         let mut manifest = Manifest {
@@ -116,7 +115,9 @@ impl ShardStore {
             ..Manifest::empty(child)
         };
         for number in 0..=dictionary {
-            let run = Run::open(&self.disk, dir, number, at, None, &self.cache)?;
+            // The quads have lost their commits, and the terms keep theirs.
+            let adopted_at = if number == dictionary { 0 } else { at };
+            let run = Run::open(&self.disk, dir, number, adopted_at, None, &self.cache)?;
             manifest.runs.extend((!run.is_empty()).then(|| run.file().name.clone()));
         }
         manifest.write(&self.disk, dir)

@@ -68,12 +68,7 @@ impl ShardStore {
 
     fn remove_runs(&self, numbers: impl IntoIterator<Item = u64>) {
         for number in numbers {
-            let list = self.id_list_path(number);
-            let removed = self
-                .disk
-                .remove(self.run_path(number))
-                .and_then(|()| if self.disk.exists(&list)? { self.disk.remove(&list) } else { Ok(()) });
-            if let Err(error) = removed {
+            if let Err(error) = self.disk.remove(self.run_path(number)) {
                 tracing::warn!(%error, "an unused run stays on disk until the shard is next opened");
             }
         }
@@ -204,7 +199,7 @@ impl ShardStore {
             let entries = sorted_entries(commit, changes, order);
             self.write_index(order, vec![&entries], || self.create_run(), &mut finish)
         });
-        let terms = changes.term_ids.iter().copied().zip(changes.terms.iter());
+        let terms = changes.term_ids.iter().zip(changes.terms.iter()).map(|(&id, term)| (commit, id, term));
         result
             .and_then(|()| write_dictionary(terms.collect(), || self.create_run(), finish))
             .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)))?;
@@ -268,11 +263,7 @@ impl ShardStore {
             listed.chain(change.added.into_iter().map(|run| (run, change.adopted_at))).collect();
         let numbers: Vec<u64> = added.iter().map(|(run, _)| run.number).collect();
         let open = |(run, adopted_at): (NewRun, Commit)| {
-            let run = Run::open(&self.disk, &self.dir, run.number, adopted_at, run.filter, &self.cache)?;
-            if let Run::Dictionary(run) = &run {
-                self.mend_id_list(run);
-            }
-            Ok(run)
+            Run::open(&self.disk, &self.dir, run.number, adopted_at, run.filter, &self.cache)
         };
         let added = added.into_iter().map(open).collect::<Result<Vec<_>>>();
         let added = added.inspect_err(|_| self.remove_runs(numbers.iter().copied()))?;
@@ -334,17 +325,17 @@ impl ShardStore {
 
 /// Writes `terms` as one run, unless there are none.
 fn write_dictionary<W: Write>(
-    mut terms: Vec<(Id, TermRef<'_>)>,
+    mut terms: Vec<(Commit, Id, TermRef<'_>)>,
     create: impl FnOnce() -> Result<(u64, W)>,
     finish: impl FnOnce(u64, W, Option<RunFilter>) -> Result<()>,
 ) -> Result<()> {
     if terms.is_empty() {
         return Ok(());
     }
-    terms.sort_by_key(|(id, _)| term_key(*id));
-    terms.dedup_by_key(|(id, _)| *id);
+    terms.sort_by_key(|(_, id, _)| term_key(*id));
+    terms.dedup_by_key(|(_, id, _)| *id);
     let (number, sink) = create()?;
     let mut writer = DictionaryWriter::new(sink);
-    terms.into_iter().try_for_each(|(id, term)| writer.push(id, term))?;
+    terms.into_iter().try_for_each(|(commit, id, term)| writer.push_committed(commit, id, term))?;
     finish(number, writer.finish()?, None)
 }

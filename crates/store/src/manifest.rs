@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use crate::Cache;
 use crate::clears::ClearLog;
 use crate::file::{body_before, footer_ends, seal, unseal_before, with_footer};
-use crate::id_list::{ID_LIST_EXTENSION, id_list_name};
 use crate::run::{RUN_EXTENSION, Run, RunName, Runs, run_name};
 
 /// The manifest's name within a store's folder. A copy of a store is whole once this is written.
@@ -42,7 +41,7 @@ impl Lineage {
     }
 
     /// The lineage of the commits up to `last`.
-    pub(crate) fn through(&self, last: Commit) -> Self {
+    pub fn through(&self, last: Commit) -> Self {
         Self { terms: self.terms.slice(0, last), layout_version: self.layout_version.min(last) }
     }
 }
@@ -133,11 +132,9 @@ impl Manifest {
     }
 
     pub fn remove_unlisted_runs(&self, disk: &Disk, dir: &str) -> Result<()> {
-        let listed: Vec<String> =
-            self.runs.iter().flat_map(|name| [run_name(name.number), id_list_name(name.number)]).collect();
-        let is_of_a_run = |name: &String| name.ends_with(RUN_EXTENSION) || name.ends_with(ID_LIST_EXTENSION);
+        let listed: Vec<String> = self.runs.iter().map(|name| run_name(name.number)).collect();
         let names = disk.list(dir)?.into_iter();
-        let mut unlisted = names.filter(|name| is_of_a_run(name) && !listed.contains(name));
+        let mut unlisted = names.filter(|name| name.ends_with(RUN_EXTENSION) && !listed.contains(name));
         unlisted.try_for_each(|name| disk.remove(format!("{dir}/{name}")))
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct MemtableTerms {
     /// In the order of their arrival, which is the order of `ids`.
     terms: TermList,
     ids: Vec<Id>,
+    /// The commit that added each.
+    commits: Vec<Commit>,
     /// Term keys and hash keys, sorted, each with a position in `ids`.
     by_id: Vec<(u64, u32)>,
     by_hash: Vec<(u64, u32)>,
@@ -36,7 +38,7 @@ impl Memtable {
     pub fn bytes_for(changes: &ShardChanges) -> usize {
         (changes.deletes.len() + changes.inserts.len()) * 3 * (size_of::<Entry>() + FILTER_BYTES_PER_ENTRY)
             + changes.terms.size_bytes()
-            + changes.term_ids.len() * (size_of::<Id>() + 2 * size_of::<(u64, u32)>())
+            + changes.term_ids.len() * (size_of::<(Id, Commit)>() + 2 * size_of::<(u64, u32)>())
             + size_of::<Self>()
     }
 
@@ -68,7 +70,7 @@ impl Memtable {
             first_commit: commit,
             filters: Order::ALL.map(|order| Filter::of(order, &indexes[order as usize])),
             indexes,
-            terms: MemtableTerms::new(&changes.term_ids, &changes.terms),
+            terms: MemtableTerms::new(commit, &changes.term_ids, &changes.terms),
             charge,
         }
     }
@@ -136,12 +138,12 @@ fn merge<T: Copy>(mut older: &[T], newer: &[T], is_before: impl Fn(&T, &T) -> bo
 }
 
 impl MemtableTerms {
-    fn new(ids: &[Id], terms: &TermList) -> Self {
+    fn new(commit: Commit, ids: &[Id], terms: &TermList) -> Self {
         let mut by_id: Vec<_> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
         let mut by_hash: Vec<_> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
         by_id.sort_unstable();
         by_hash.sort_unstable();
-        Self { terms: terms.clone(), ids: ids.to_vec(), by_id, by_hash }
+        Self { terms: terms.clone(), ids: ids.to_vec(), commits: vec![commit; ids.len()], by_id, by_hash }
     }
 
     fn merge(older: &Self, newer: &Self) -> Self {
@@ -154,6 +156,7 @@ impl MemtableTerms {
         Self {
             terms: TermList::concat(&older.terms, &newer.terms),
             ids: [older.ids.as_slice(), &newer.ids].concat(),
+            commits: [older.commits.as_slice(), &newer.commits].concat(),
             by_id: index(&older.by_id, &newer.by_id),
             by_hash: index(&older.by_hash, &newer.by_hash),
         }
@@ -163,10 +166,9 @@ impl MemtableTerms {
         self.ids.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Id, TermRef<'_>)> {
-        self.by_id
-            .iter()
-            .map(|&(_, position)| (self.ids[position as usize], self.terms.get(position as usize)))
+    pub fn iter(&self) -> impl Iterator<Item = (Commit, Id, TermRef<'_>)> {
+        let positions = self.by_id.iter().map(|&(_, position)| position as usize);
+        positions.map(|position| (self.commits[position], self.ids[position], self.terms.get(position)))
     }
 
     pub fn term(&self, term_key: u64) -> Option<TermRef<'_>> {

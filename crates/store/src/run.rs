@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Cache;
 use crate::cache::FilterCharge;
 use crate::codec::{IndexBlock, TermBlock};
-use crate::file::{Directory, Extent, Inventory, Root, Summary, Table, unseal};
+use crate::file::{Arrival, Directory, Inventory, Root, Summary, Table, unseal};
 use crate::filter::Filter;
 
 pub(crate) const RUN_EXTENSION: &str = ".run";
@@ -89,9 +89,21 @@ pub(crate) struct DictionaryRun {
     pub file: RunFile,
     pub terms: Table<TermBlock>,
     pub hashes: Table<IndexBlock>,
-    inventory_page: Extent,
-    /// For its inventory.
-    _charge: Reservation,
+}
+
+impl DictionaryRun {
+    pub fn inventory(&self) -> Inventory {
+        self.file.name.inventory.expect("a run of the dictionary has an inventory")
+    }
+
+    /// When the term at `index` in one of its blocks reached the shard.
+    pub fn arrival(&self, block: &TermBlock, index: usize) -> Arrival {
+        let commit = match self.file.name.adopted_at {
+            0 => block.commit(index),
+            adopted_at => adopted_at,
+        };
+        Arrival { commit, key: block.key(index) }
+    }
 }
 
 #[derive(Clone)]
@@ -120,27 +132,14 @@ impl Run {
         filter: Option<RunFilter>,
         cache: &Cache,
     ) -> Result<Self> {
-        Self::with_inventory(file, number, adopted_at, filter, None, cache)
-    }
-
-    /// If the inventory is not `listed`, it is read from the file.
-    fn with_inventory(
-        file: File,
-        number: u64,
-        adopted_at: Commit,
-        filter: Option<RunFilter>,
-        listed: Option<Inventory>,
-        cache: &Cache,
-    ) -> Result<Self> {
         let file = Arc::new(file);
         file.expect_random_reads();
         let (root, checksum) = unseal(&file)?;
         let (order, inventory) = match &root {
             Root::Index { order, .. } => (Some(*order), None),
-            Root::Dictionary { .. } if listed.is_some() => (None, listed),
-            Root::Dictionary { inventory, .. } => (None, Some(Inventory::read(&file, *inventory)?)),
+            Root::Dictionary { inventory, .. } if adopted_at == 0 => (None, Some(*inventory)),
+            Root::Dictionary { inventory, .. } => (None, Some(inventory.adopted_at(adopted_at))),
         };
-        let inventory_bytes = inventory.as_ref().map_or(0, Inventory::size_bytes);
         let run_file = RunFile {
             name: RunName { number, checksum, adopted_at, order, inventory },
             bytes: file.len()?,
@@ -156,20 +155,17 @@ impl Run {
                 let table = Table::new(file, entries, cache);
                 Self::Index(Arc::new(IndexRun { file: run_file, order, summary, table, filter, _charge }))
             }
-            Root::Dictionary { terms, hashes, inventory } => Self::Dictionary(Arc::new(DictionaryRun {
+            Root::Dictionary { terms, hashes, .. } => Self::Dictionary(Arc::new(DictionaryRun {
                 file: run_file,
                 terms: Table::new(file.clone(), terms, cache),
                 hashes: Table::new(file, hashes, cache),
-                inventory_page: inventory,
-                _charge: cache.charge(inventory_bytes),
             })),
         })
     }
 
     /// Opens a run, which must be the one that a manifest lists as `name`.
     pub fn open_listed(disk: &Disk, dir: &str, name: &RunName, cache: &Cache) -> Result<Self> {
-        let (file, inventory) = (open_file(disk, dir, name.number)?, name.inventory.clone());
-        let run = Self::with_inventory(file, name.number, name.adopted_at, None, inventory, cache)?;
+        let run = Self::open(disk, dir, name.number, name.adopted_at, None, cache)?;
         if run.file().name != *name {
             let name = run_name(name.number);
             return Err(Error::Corrupt(format!("{dir}/{name} is not the file that the manifest lists")));
@@ -184,14 +180,7 @@ impl Run {
                 directory.verify_index_page(&self.file().file, index_page, usize::MAX)?;
             }
         }
-        self.verify_inventory()
-    }
-
-    pub fn verify_inventory(&self) -> Result<()> {
-        match self {
-            Self::Index(_) => Ok(()),
-            Self::Dictionary(run) => Inventory::read(&run.file.file, run.inventory_page).map(drop),
-        }
+        Ok(())
     }
 
     pub fn file(&self) -> &RunFile {

@@ -14,8 +14,6 @@ pub struct Scrub {
     /// `None` until the manifest is checked.
     runs_left: Option<Vec<u64>>,
     index_page: usize,
-    /// Whether a run's [list of ids](crate::id_list) is left as it is, even if it is missing or damaged.
-    is_read_only: bool,
 }
 
 impl ShardStore {
@@ -42,19 +40,15 @@ impl ShardStore {
                 scrub.index_page += 1;
                 return bytes.map(Some);
             }
-            run.as_ref().map_or(Ok(()), Run::verify_inventory)?;
-            if let Some(Run::Dictionary(run)) = run.filter(|_| !scrub.is_read_only) {
-                self.mend_id_list(&run);
-            }
             runs_left.pop();
             scrub.index_page = 0;
         }
         Ok(None)
     }
 
-    /// A whole pass at once, which writes nothing.
+    /// A whole pass at once.
     pub fn verify(&self) -> Result<()> {
-        let mut scrub = Scrub { is_read_only: true, ..Scrub::default() };
+        let mut scrub = Scrub::default();
         while self.scrub_step(&mut scrub)?.is_some() {}
         Ok(())
     }

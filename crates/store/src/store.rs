@@ -112,22 +112,23 @@ impl ShardStore {
         Ok(store)
     }
 
-    /// Removes the runs that a crash left unlisted, and writes the lists of ids that the others lack. It must come before the
-    /// first change to the store.
+    /// Removes the runs that a crash left unlisted. It must come before the first change to the store.
     pub fn remove_leftovers(&self) -> Result<()> {
         // A process that was killed may have left a manifest that is visible but not yet durable.
         self.disk.sync_dir(&self.dir)?;
-        let on_disk = self.on_disk.lock();
-        on_disk.manifest.remove_unlisted_runs(&self.disk, &self.dir)?;
-        on_disk.runs.dictionaries.iter().for_each(|run| self.mend_id_list(run));
-        Ok(())
+        self.on_disk.lock().manifest.remove_unlisted_runs(&self.disk, &self.dir)
     }
 
     /// Opens the store in `dir` without writing anything. If there is none, that is [`Error::Corrupt`].
     pub fn open_existing(env: &Env, dir: &str, shard: ShardId, cache: &Cache) -> Result<Self> {
-        let disk = env.disk.clone();
-        let manifest = Manifest::expect_of_shard(Manifest::read(&disk, dir)?, dir, shard)?;
-        let runs = Arc::new(manifest.open_runs(&disk, dir, cache)?);
+        let manifest = Manifest::expect_of_shard(Manifest::read(&env.disk, dir)?, dir, shard)?;
+        let runs = manifest.open_runs(&env.disk, dir, cache)?;
+        Ok(Self::with_runs(env, dir, manifest, runs, cache))
+    }
+
+    /// If `runs` are only some of the manifest's, it is fit only to read the lists that are whole.
+    pub(crate) fn with_runs(env: &Env, dir: &str, manifest: Manifest, runs: Runs, cache: &Cache) -> Self {
+        let runs = Arc::new(runs);
         let mut clears_charge = env.memory.overhead(Pool::Memtable);
         clears_charge.force_grow(manifest.clears.charged_bytes());
         let state = State {
@@ -145,10 +146,10 @@ impl ShardStore {
             flushing: 0,
             lineage: manifest.lineage.clone(),
         };
-        Ok(Self {
-            shard,
+        Self {
+            shard: manifest.shard,
             dir: dir.to_owned(),
-            disk,
+            disk: env.disk.clone(),
             memory: env.memory.clone(),
             cache: cache.clone(),
             next_run_number: manifest.next_run_number.into(),
@@ -159,7 +160,7 @@ impl ShardStore {
             on_disk: DiskMutex::new(Durable { manifest, runs, maybe_listed: Vec::new() }),
             arranging: Mutex::default(),
             state: Mutex::new(state),
-        })
+        }
     }
 
     /// Has `hook` called before any further commits become durable, with their lineage. If it fails, they do not.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use hexad_model::{Commit, Error, History, Hubs, Id, RaftTerms, Result, ShardId, TermRef};
+use hexad_model::{Commit, Error, History, Hubs, Id, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
@@ -126,40 +126,23 @@ impl Frames {
         })
     }
 
-    /// Visits the terms that the intact entries of `history` add to a shard's dictionary. This blocks.
-    pub fn for_each_term(
+    /// Visits what the intact entries of `history` do to a shard, or to one that overlaps it, in no order. This blocks.
+    pub fn for_each_event(
         &self,
         shard: ShardId,
         history: &History,
-        visit: impl FnMut(Id, TermRef<'_>),
+        mut visit: impl FnMut(Commit, ShardId, ShardEvent) -> Result<()>,
     ) -> Result<()> {
-        // A deposed leader may have given the same ids to other terms.
-        let is_committed =
-            |it: &Entry| it.index <= history.through() && history.terms().term_at(it.index) == Some(it.term);
-        self.for_each_term_of(shard, is_committed, visit)
-    }
-
-    /// As [`Self::for_each_term`], for all intact entries. Some may never have been committed, so those of later leaders come first.
-    pub fn for_each_proposed_term(&self, shard: ShardId, visit: impl FnMut(Id, TermRef<'_>)) -> Result<()> {
-        self.for_each_term_of(shard, |_| true, visit)
-    }
-
-    fn for_each_term_of(
-        &self,
-        shard: ShardId,
-        is_wanted: impl Fn(&Entry) -> bool,
-        mut visit: impl FnMut(Id, TermRef<'_>),
-    ) -> Result<()> {
+        // A deposed leader may have given the same ids to other terms. If the history no longer says, the latest leader comes first.
+        let may_be_committed = |it: &&Entry| {
+            it.index <= history.through()
+                && history.terms().term_at(it.index).is_none_or(|term| term == it.term)
+        };
         for stretch in self.stretches.iter().rev() {
-            for entry in stretch.parse(&stretch.read(&self.disk)?)?.entries.iter().filter(|it| is_wanted(it))
-            {
+            for entry in stretch.parse(&stretch.read(&self.disk)?)?.entries.iter().filter(may_be_committed) {
                 effect_of(entry)?;
-                for slice in slices_of(entry, shard) {
-                    if let ShardEvent::Changes(changes) = slice.decode()? {
-                        let terms = changes.term_ids.iter().zip(changes.terms.iter());
-                        terms.for_each(|(&id, term)| visit(id, term));
-                    }
-                }
+                slices_of(entry, shard)
+                    .try_for_each(|slice| visit(entry.index, slice.shard, slice.decode()?))?;
             }
         }
         Ok(())

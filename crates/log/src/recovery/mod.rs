@@ -246,9 +246,8 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
     let effect =
         Effect { new_ids, layout: Some(change), load: Some(abort_loads), trimmable, ..Effect::default() };
 
-    // A store that is rolled back keeps its later terms, so replaying the log no longer gives the same dictionary.
-    // Like a bulk load, that is data which did not come through the log. So it is recorded as the adoption of a
-    // file that no node has, and a replica that gets to it by replaying is copied from a peer instead.
+    // The other replicas are to copy a store that is rolled back. So that is recorded as the adoption of a file that no node
+    // has, and a replica that gets to it by replaying is copied from a peer instead.
     let adoption =
         ShardEvent::Adopt { load: layout.version, files: vec!["rolledback".into()], cleared_graph: None };
     let events: Vec<_> = rolled_back.iter().map(|&shard| (shard, adoption.clone())).collect();

@@ -22,7 +22,7 @@ pub(crate) const COPY_FILE: &str = "identity.copy";
 /// The version of a cluster's first layout.
 pub(crate) const FOUNDING_VERSION: Commit = 1;
 /// The version of everything in the folder. A node reads only its own.
-const FORMAT: u32 = 10;
+const FORMAT: u32 = 11;
 
 /// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -179,8 +179,13 @@ impl Plan {
         for holder in self.holders.iter().filter(|holder| holder.node == node) {
             if let Some(folder) = holder.folder {
                 if report.needs_repair(folder) {
-                    let Mending { store, donors } = Mending::prepare(env, source, folder, other_folders)?;
-                    store.repair(&format!("{WORK_FOLDER}/{}", folder.path()), &donors)?;
+                    let mending = Mending::prepare(env, source, folder, other_folders)?;
+                    if *mending.commits()?.end() != holder.durable {
+                        return Err(Error::Invalid(
+                            "other folders are at hand than when the report was written".into(),
+                        ));
+                    }
+                    mending.repair(&format!("{WORK_FOLDER}/{}", folder.path()))?;
                 } else {
                     link(&folder.path())?;
                 }

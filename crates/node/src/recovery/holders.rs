@@ -116,8 +116,7 @@ impl Target<'_> {
         if holders.is_empty() {
             return Err(reasons);
         }
-        // A store that is rolled back keeps its later terms. Its dictionary would then differ from any other's, and
-        // a term could get two ids. So it is used only if there is no other, and then alone.
+        // A store that is rolled back is written anew, and the other replicas copy it. So it is used only if there is no other, and then alone.
         if holders.iter().any(|(_, holder)| holder.durable <= self.commit) {
             holders.retain(|(_, holder)| holder.durable <= self.commit);
         } else {

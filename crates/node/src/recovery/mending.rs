@@ -2,58 +2,142 @@
 //!
 //! Running replicas mend each other, but only once a quorum has confirmed the placement. A recovery has none.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use hexad_log::recovery::Frames;
-use hexad_model::{Error, Result};
+use hexad_log::ShardEvent;
+use hexad_log::recovery::{self as log, Frames};
+use hexad_model::{Commit, Error, History, HubState, Hubs, Quad, Result, ShardId, Side};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, DamagedStore, LoggedTerms, Unreadable};
+use hexad_store::{Cache, DamagedStore, LoggedTerms, TermVisitor, Unreadable, for_each_term_in};
 
 use super::apply::original_files;
+use crate::load;
 use crate::replicas::folders::{self, Folder};
 
-/// A damaged store, and the other replicas of its shard that a repair may need.
+/// A damaged store, and the other replicas that a repair may need. Those may be of other shards.
 pub(super) struct Mending {
     pub store: DamagedStore,
     pub donors: Vec<DamagedStore>,
+    shard: ShardId,
+    lost_side: Option<LostSide>,
+}
+
+/// A side of which the store has no ordering left, and which the donors hold as it was at the commit `at`.
+struct LostSide {
+    side: Side,
+    at: Commit,
+    hubs: Arc<Hubs>,
 }
 
 impl Mending {
     /// For a store among the node's files in `source`. It only reads. This blocks.
     pub fn prepare(env: &Env, source: &str, folder: Folder, other_folders: &[Disk]) -> Result<Self> {
         let (path, cache) = (Path::new(source).join(folder.path()), Cache::new(&env.memory));
-        let inspect =
-            |env: &Env, path: &str| DamagedStore::inspect(env, path, folder.shard, &cache, Unreadable::Fails);
-        let (mut store, mut donors) = (inspect(env, &path.to_string_lossy())?, Vec::new());
+        let shard = folder.shard;
+        let mut store =
+            DamagedStore::inspect(env, &path.to_string_lossy(), shard, &cache, Unreadable::Fails)?;
         if store.check_repairable(&[]).is_ok() {
-            return Ok(Self { store, donors });
+            return Ok(Self { store, donors: Vec::new(), shard, lost_side: None });
         }
 
         let mut disks = vec![env.disk.within(source).read_only()];
         for other in other_folders {
             disks.push(other.within(original_files(other)?.unwrap_or_default()).read_only());
         }
-        for disk in &disks {
-            for donor in folders::list(disk)?.into_iter().filter(|it| it.shard == folder.shard) {
-                match inspect(&Env { disk: disk.clone(), ..env.clone() }, &donor.path()) {
-                    Err(Error::Corrupt(_)) => {}
-                    donor => donors.push(donor?),
-                }
-            }
-        }
+        let mut donors = inspect_all(env, &disks, &cache, |other| other.overlaps(shard))?;
         let history = store.history();
         donors.iter().try_for_each(|donor| store.borrow_identical_runs(donor))?;
         let logs = disks.iter().map(Frames::find).collect::<Result<Vec<_>>>()?;
-        store.patch_dictionary(&donors, |visit| {
-            logs.iter().try_for_each(|log| log.for_each_term(folder.shard, &history, &mut *visit))
-        })?;
-        // A store that a split or a roll-back has made also has terms of commits beyond its history. A wrong guess at those is noticed.
-        let logged: LoggedTerms = Arc::new(move |visit| {
-            logs.iter().try_for_each(|log| log.for_each_term(folder.shard, &history, &mut *visit))?;
-            logs.iter().try_for_each(|log| log.for_each_proposed_term(folder.shard, &mut *visit))
-        });
+        let logged: LoggedTerms = {
+            let (disks, cache) = (disks.clone(), cache.clone());
+            Arc::new(move |visit| {
+                logs.iter().try_for_each(|log| {
+                    for_each_logged_term(log, &disks, shard, &history, &cache, &mut *visit)
+                })
+            })
+        };
+        store.patch_dictionary(&donors, &*logged)?;
         store.rebuild_dictionary_runs(&donors, logged)?;
-        Ok(Self { store, donors })
+
+        let Some(side) = store.lost_side(&donors) else {
+            return Ok(Self { store, donors, shard, lost_side: None });
+        };
+        donors.extend(inspect_all(env, &disks, &cache, |other| !other.overlaps(shard))?);
+        // Only such a layout knows all hubs of the store's commits.
+        let layouts = log::inspect(&disks[0])?.layouts;
+        let layout = layouts.iter().find(|layout| layout.version >= store.lineage().layout_version);
+        let lost_side = layout.and_then(|layout| {
+            let at = store
+                .last_commit_to_rebuild(side, &donors, |it| layout.hubs.last_commit_without_spreading(it))?;
+            Some(LostSide { side, at, hubs: layout.hubs.clone() })
+        });
+        Ok(Self { store, donors, shard, lost_side })
     }
+
+    /// The commits that the repaired store can be read at. It fails, and names a damaged file, if there can be no repair. This blocks.
+    pub fn commits(&self) -> Result<RangeInclusive<Commit>> {
+        match self.lost_side {
+            Some(LostSide { at, .. }) => Ok(at..=at),
+            None => self
+                .store
+                .check_repairable(&self.donors)
+                .map(|()| self.store.horizon()..=self.store.durable()),
+        }
+    }
+
+    /// Writes the repaired store into `dir`. This blocks.
+    pub fn repair(&self, dir: &str) -> Result<()> {
+        let Some(LostSide { side, at, ref hubs }) = self.lost_side else {
+            return self.store.repair(dir, &self.donors);
+        };
+        self.store.repair_side(dir, &self.donors, side, at, |quad: Quad| {
+            let is_with_object = side == Side::Object && hubs.state(quad.object, at) == HubState::Plain;
+            self.shard.contains(if is_with_object { quad.object } else { quad.subject }.bucket())
+        })
+    }
+}
+
+/// The stores of the wanted shards on `disks`, unless they have lost their manifests.
+fn inspect_all(
+    env: &Env,
+    disks: &[Disk],
+    cache: &Cache,
+    is_wanted: impl Fn(ShardId) -> bool,
+) -> Result<Vec<DamagedStore>> {
+    let mut stores = Vec::new();
+    for disk in disks {
+        let env = Env { disk: disk.clone(), ..env.clone() };
+        for folder in folders::list(disk)?.into_iter().filter(|it| is_wanted(it.shard)) {
+            match DamagedStore::inspect(&env, &folder.path(), folder.shard, cache, Unreadable::Fails) {
+                Err(Error::Corrupt(_)) => {}
+                store => stores.push(store?),
+            }
+        }
+    }
+    Ok(stores)
+}
+
+/// Visits the terms of the writes in `log`, and those of its bulk loads whose files are still staged on one of `disks`.
+fn for_each_logged_term(
+    log: &Frames,
+    disks: &[Disk],
+    shard: ShardId,
+    history: &History,
+    cache: &Cache,
+    visit: TermVisitor<'_>,
+) -> Result<()> {
+    log.for_each_event(shard, history, |commit, shard, event| match event {
+        ShardEvent::Changes(changes) => {
+            changes.term_ids.iter().zip(changes.terms.iter()).for_each(|(&id, term)| visit(commit, id, term));
+            Ok(())
+        }
+        ShardEvent::Adopt { load, files, .. } => {
+            let open =
+                |name| disks.iter().filter_map(move |disk| load::open_staged(disk, load, shard, name).ok());
+            let mut staged = files.iter().map(String::as_str).flat_map(open);
+            staged.try_for_each(|file| for_each_term_in(file, commit, cache, &mut *visit))
+        }
+    })
 }

@@ -33,8 +33,8 @@ pub struct Plan {
     pub newest_seen: Commit,
     /// Other reasons why the survivors may hold writes that the plan drops, such as damaged files.
     pub doubts: Vec<String>,
-    /// What is damaged in the stores of shards that are built again from the log. That loses nothing.
-    pub replayed_damage: Vec<String>,
+    /// What is damaged in the stores that hold nothing beyond `commit`, and that the plan does without.
+    pub harmless_damage: Vec<String>,
     /// The epoch that the recovery begins.
     pub epoch: Epoch,
     /// What every folder notes of the recovery.
@@ -104,19 +104,16 @@ impl Plan {
         let best = cuts.iter().take_while(|cut| (cut.term, cut.commit) == (cuts[0].term, cuts[0].commit));
         let best_end = best.map(Cut::end_of_source).max();
         let newest = cuts.first().map(|&cut| (cut, survivors.outcome_of(cut)));
-        let newest_holders = newest.iter().flat_map(|(_, outcome)| outcome).flat_map(|(_, holders)| holders);
-        let replayed: BTreeSet<ShardId> =
-            newest_holders.filter(|holder| holder.folder.is_none()).map(|holder| holder.shard).collect();
-        // The log holds all of such a store's shard, and its manifest says how far it had come, as a sound one's would.
+        let reached = newest.iter().find(|(_, outcome)| outcome.is_ok()).map(|(cut, _)| cut.commit);
         let is_made_up_for =
-            |store: &DamagedStoreReport| replayed.contains(&store.shard) && store.lineage.is_some();
-        let mut replayed_damage = Vec::new();
+            |store: &DamagedStoreReport| reached.is_some_and(|commit| survivors.ends_by(store, commit));
+        let mut harmless_damage = Vec::new();
         for (node, report) in &reports {
             // Damage to a log hides no write, if the best log holds or overrules all that it can have acknowledged.
             let may_hide_writes = report.log.acknowledged_at_most.is_none_or(|last| Some(last) > best_end);
             let (harmless, harmful): (Vec<_>, Vec<_>) =
                 report.damaged_stores.iter().partition(|store| is_made_up_for(store));
-            replayed_damage.extend(harmless.iter().map(|store| format!("node {node}: {}", store.damage)));
+            harmless_damage.extend(harmless.iter().map(|store| format!("node {node}: {}", store.damage)));
             let of_log = report.log.damage.iter().filter(|_| may_hide_writes);
             let damage = of_log.chain(harmful.iter().map(|store| &store.damage)).chain(&report.damage);
             doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
@@ -205,7 +202,7 @@ impl Plan {
             commit,
             newest_seen,
             doubts,
-            replayed_damage,
+            harmless_damage,
             epoch,
             recovery,
             reports,
@@ -316,6 +313,17 @@ impl<'a> Survivors<'a> {
         let mut cuts: Vec<_> = of_logs.chain(of_salvaged).chain(of_stores).collect();
         cuts.sort_by_key(|cut| Reverse((cut.term, cut.commit)));
         cuts
+    }
+
+    /// Whether a damaged store is known to have had no commit beyond `commit`.
+    fn ends_by(&self, store: &DamagedStoreReport, commit: Commit) -> bool {
+        if let Some((_, durable)) = store.lineage {
+            return durable <= commit;
+        }
+        // Without its manifest, only the parent of a split is: it takes no commits once its halves serve.
+        let layout = self.committed_layouts()[0];
+        let is_half = |shard: &Shard| shard.id != store.shard && store.shard.covers(shard.id);
+        layout.version <= commit && layout.placement.shards().iter().any(is_half)
     }
 
     /// The last commit of the source of `cut` that is known to have been made.

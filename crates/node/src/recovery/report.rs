@@ -24,7 +24,7 @@ pub struct Report {
     pub(super) log: LogReport,
     /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
-    /// The others.
+    /// The others, and those that a repair takes back to an earlier commit.
     pub(super) damaged_stores: Vec<DamagedStoreReport>,
     /// Any other reason to doubt the folder.
     pub(super) damage: Vec<String>,
@@ -105,17 +105,22 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
     let (mut stores, mut damaged_stores, mut damage) = (Vec::new(), Vec::new(), Vec::new());
     damage.extend(is_from_copy.then(|| "identity.json is damaged, so its copy is used".to_owned()));
     for folder in folders::list(&env.disk)? {
-        match inspect_store(env, folder, other_folders) {
-            Err(error @ Error::Corrupt(_)) => {
-                let lineage = match Lineage::read(&env.disk, &folder.path()) {
-                    Err(Error::Corrupt(_)) => None,
-                    lineage => lineage?,
-                };
-                let (shard, damage) = (folder.shard, error.to_string());
-                damaged_stores.push(DamagedStoreReport { shard, lineage, damage });
+        let (store, harm) = match inspect_store(env, folder, other_folders) {
+            Err(error @ Error::Corrupt(_)) => (None, Some(error.to_string())),
+            Err(error) => return Err(error),
+            Ok(store) => (Some(store.clone()), store.repairable_damage),
+        };
+        if let Some(damage) = harm {
+            let lineage = match Lineage::read(&env.disk, &folder.path()) {
+                Err(Error::Corrupt(_)) => None,
+                lineage => lineage?,
+            };
+            // A repair may take a store back to an earlier commit. Its manifest is still a witness of the later ones.
+            if store.as_ref().is_none_or(|store| lineage.as_ref().is_some_and(|it| it.1 > store.durable)) {
+                damaged_stores.push(DamagedStoreReport { shard: folder.shard, lineage, damage });
             }
-            store => stores.push(store?),
         }
+        stores.extend(store);
     }
     let later = identity.superseded_by(&env.disk)?;
     damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
@@ -154,12 +159,11 @@ fn inspect_store(env: &Env, folder: Folder, other_folders: &[Disk]) -> Result<St
         Err(damage @ Error::Corrupt(_)) => Some(damage.to_string()),
         Err(error) => return Err(error),
     };
-    let Mending { store, donors } = Mending::prepare(env, "", folder, other_folders)?;
-    store.check_repairable(&donors)?;
-    let (durable, lineage) = (store.durable(), store.lineage());
-    // Terms cannot be taken out again. If their commits were dropped, other replicas would give them other ids.
-    let horizon = Some(store.terms_through(&donors)).filter(|&it| it > durable).unwrap_or(store.horizon());
-    let (Folder { shard, generation }, highest_ids) = (folder, store.highest_ids(&donors));
+    let mending = Mending::prepare(env, "", folder, other_folders)?;
+    let (horizon, durable) = mending.commits()?.into_inner();
+    let (lineage, highest_ids) =
+        (mending.store.lineage().through(durable), mending.store.highest_ids(&mending.donors));
+    let Folder { shard, generation } = folder;
     Ok(StoreReport { shard, generation, durable, horizon, lineage, highest_ids, repairable_damage })
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, HubState, Hubs, NodeId, Result, ShardId};
+use hexad_model::{Commit, NodeId, Result, ShardId};
 use hexad_store::ShardStore;
 use tokio::time::timeout;
 
@@ -43,7 +43,7 @@ pub(super) async fn derive_again(
     let (point, layout) = confirmed_layout(&shared.log).await;
     let cut_for = |parent: &ReplicaStatus| {
         // The layout says nothing of the hubs of later commits.
-        let at = last_commit_without_spreading(&layout.hubs, parent.applied.min(point.newest));
+        let at = layout.hubs.last_commit_without_spreading(parent.applied.min(point.newest));
         let is_fit = parent.shard != half && parent.shard.covers(half) && at >= at_least.max(parent.horizon);
         is_fit.then_some((at, parent.shard))
     };
@@ -65,16 +65,6 @@ pub(super) async fn derive_again(
         }
     }
     outcome
-}
-
-/// The newest commit up to `latest` at which a shard can be cut.
-fn last_commit_without_spreading(hubs: &Hubs, latest: Commit) -> Commit {
-    let mut at = latest;
-    while let Some((_, hub)) = hubs.iter().find(|&(object, _)| hubs.state(object, at) == HubState::Spreading)
-    {
-        at = hub.spreading_from - 1;
-    }
-    at
 }
 
 /// The statuses of those of `nodes`, other than this one, that answer promptly.

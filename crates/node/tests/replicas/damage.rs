@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use hexad_model::{NodeId, Order};
 use hexad_node::PlacementOrder;
-use hexad_node::recovery::{Plan, inspect, inspect_beside};
+use hexad_node::recovery::{Plan, inspect};
 use hexad_node::testing::{TestCluster, TestConfig, try_count_rows};
 use hexad_runtime::sim::{ReadFaults, World};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::{Triple, read_graph};
 use crate::for_each_seed;
-use crate::lagging_zone::{recover, reports, start_and_read, write, written};
+use crate::lagging_zone::{recover, reports, start_and_read, try_recover_beside, write, written};
 use crate::recovery::triples;
 use crate::two_zones::load_on;
 
@@ -127,7 +127,7 @@ fn lose_terms(cluster: &TestCluster, node: NodeId, run: &str, percents: [usize; 
 /// Two voters of three that have restarted are no quorum, so their replicas cannot mend each other.
 #[test]
 fn a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other() {
-    // Each loses a page, and node 2 may have stopped earlier. Or node 1 loses a whole run, and node 2 a whole side.
+    // Each loses a page, and node 2 may have stopped earlier. Or node 1 loses a whole run, and node 2 all orderings.
     for (is_run_lost, is_behind) in [(false, false), (false, true), (true, false)] {
         for_each_seed(async |world| {
             let (cluster, mut written) = cluster_at_rest(world).await;
@@ -141,22 +141,15 @@ fn a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other() {
             let runs = [1, 2].map(|node| largest_dictionary_run(world, node));
             if is_run_lost {
                 world.disk(1).edit(&runs[0], |bytes| bytes.fill(0));
-                let side = Order::Spo.side().orders().map(|order| runs_of(world, 2, Some(order)));
-                side.iter().flatten().for_each(|run| flip(world, 2, run, 0));
+                let orderings = Order::ALL.map(|order| runs_of(world, 2, Some(order)));
+                orderings.iter().flatten().for_each(|run| flip(world, 2, run, 0));
             } else {
                 lose_terms(&cluster, 1, &runs[0], [35, 40, 45]);
                 lose_terms(&cluster, 2, &runs[1], [75, 70, 65]);
             }
             assert!(Plan::new(&reports(&cluster, &[1, 2]).unwrap()).is_err());
 
-            let envs = [1, 2].map(|node| world.start(node));
-            let at_hand = envs.each_ref().map(|env| env.disk.read_only());
-            let reports = envs.each_ref().map(|env| inspect_beside(env, &at_hand).unwrap().unwrap());
-            let plan = Plan::new(&reports).unwrap();
-            assert_eq!(plan.keeps_everything(), !is_run_lost, "{:?}", plan.doubts);
-            for (env, report) in envs.iter().zip(&reports) {
-                plan.apply_with_logs(env, report, &at_hand).unwrap();
-            }
+            assert!(try_recover_beside(&cluster, &[1, 2]));
             assert!(start_and_read(&cluster, &[1, 2]).await == written);
         });
     }
@@ -202,14 +195,7 @@ fn replicas_that_have_each_lost_another_run_of_the_dictionary_are_recovered() {
         assert_ne!(runs[1], largest_dictionary_run(world, 2));
         (1..).zip(runs).for_each(|(node, run)| _ = world.disk(node).edit(run, Vec::clear));
 
-        let envs = [1, 2].map(|node| world.start(node));
-        let at_hand = envs.each_ref().map(|env| env.disk.read_only());
-        let reports = envs.each_ref().map(|env| inspect_beside(env, &at_hand).unwrap().unwrap());
-        let plan = Plan::new(&reports).unwrap();
-        assert!(plan.keeps_everything(), "{:?}", plan.doubts);
-        for (env, report) in envs.iter().zip(&reports) {
-            plan.apply_with_logs(env, report, &at_hand).unwrap();
-        }
+        assert!(try_recover_beside(&cluster, &[1, 2]));
         assert!(start_and_read(&cluster, &[1, 2]).await == written);
     });
 }
@@ -454,6 +440,18 @@ fn a_recovery_that_builds_a_damaged_shard_again_from_the_log_has_no_doubt_unless
             });
         }
     }
+}
+
+#[test]
+fn a_replica_beyond_repair_is_no_doubt_if_a_sound_one_reaches_its_last_commit() {
+    for_each_seed(async |world| {
+        let (cluster, graph) = cluster_at_rest(world).await;
+        (1..=3).for_each(|node| world.crash(node));
+        let runs = world.disk(2).files().into_iter().filter(|file| file.ends_with(".run"));
+        runs.for_each(|run| _ = world.disk(2).edit(run, Vec::clear));
+        assert!(recover(&cluster, &[1, 2]).keeps_everything());
+        assert!(start_and_read(&cluster, &[1, 2]).await == graph);
+    });
 }
 
 #[test]

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use hexad_log::LoadRecord;
 use hexad_model::{Error, NodeId, Result};
 use hexad_node::load::Call;
-use hexad_node::recovery::{Plan, Report, inspect};
+use hexad_node::recovery::{Plan, Report, inspect, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_node::{PlacementOrder, ReplicaState};
 use tokio::time::{Instant, sleep};
@@ -60,6 +60,18 @@ pub fn recover(cluster: &TestCluster, survivors: &[NodeId]) -> Plan {
         plan.apply_with_logs(&env, report, &logs).unwrap();
     }
     plan
+}
+
+/// Recovers from `survivors`, which are stopped, each with the others' folders at hand. False if that is refused or needs `--roll-back`.
+pub fn try_recover_beside(cluster: &TestCluster, survivors: &[NodeId]) -> bool {
+    let envs = Vec::from_iter(survivors.iter().map(|&node| cluster.world.start(node)));
+    let at_hand = Vec::from_iter(envs.iter().map(|env| env.disk.read_only()));
+    let reports = Vec::from_iter(envs.iter().map(|env| inspect_beside(env, &at_hand).unwrap().unwrap()));
+    let Some(plan) = Plan::new(&reports).ok().filter(Plan::keeps_everything) else { return false };
+    envs.iter()
+        .zip(&reports)
+        .for_each(|(env, report)| _ = plan.apply_with_logs(env, report, &at_hand).unwrap());
+    true
 }
 
 pub async fn start_and_read(cluster: &TestCluster, survivors: &[NodeId]) -> BTreeSet<Triple> {

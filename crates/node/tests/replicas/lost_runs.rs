@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use hexad_log::{LoadOutcome, LoadRecord, LoadStep, ShardCounters};
-use hexad_model::NodeId;
-use hexad_node::load::Call;
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
+use hexad_model::{Id, NodeId, Term, TermKind};
+use hexad_node::load::{Call, Upload};
 use hexad_node::recovery::{Plan, inspect_beside};
 use hexad_node::testing::TestCluster;
 use hexad_runtime::sim::World;
+use hexad_store::DictionaryWriter;
 
 use crate::audit::Triple;
 use crate::damage::{cluster_at_rest, cluster_with_a_long_log, runs_of};
@@ -148,5 +149,38 @@ fn lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_
         leave_node_1_behind(&cluster).await;
         destroy(world, 1, &runs_of(world, 1, None));
         recovered(&cluster, &[2]).await.expect("the replica is not used");
+    });
+}
+
+/// The load is still open, so its file is still staged. The lost run is not that file, but a merge of it.
+#[test]
+fn a_lost_run_is_written_again_from_the_staged_file_of_its_load() {
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_long_log(world).await;
+        let (node, shard, term) =
+            (cluster.node(1), cluster.layout().placement.shards()[0].id, Term::iri("urn:loaded"));
+        let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
+        let step = async |step| LoadRecord::Step(load, step).answer(&node).await.unwrap();
+        step(LoadStep::StartTerms(shard)).await;
+        step(LoadStep::ReserveIds(ShardCounters::new(shard, |_, _| 1))).await;
+        let mut writer = DictionaryWriter::new(Vec::new());
+        writer.push(Id::stored(TermKind::Iri, term.as_ref().bucket(), 0), term.as_ref()).unwrap();
+        let file = writer.finish().unwrap();
+        for holder in cluster.running() {
+            let mut upload = Upload::begin(&holder, load, shard, "terms", 0).await.unwrap();
+            upload.append(file.clone().into()).await.unwrap();
+            upload.finish().await.unwrap();
+        }
+        let staged =
+            Staged { shard, files: vec!["terms".into()], holders: vec![1, 2, 3], offered_after: load };
+        assert!(matches!(step(LoadStep::AdoptTerms(staged)).await, LoadOutcome::Adopted { .. }));
+        let mut rounds = 0;
+        while rounds == 0 || runs_of(world, 1, None).iter().any(|run| world.disk(1).contents()[run] == file) {
+            write(&cluster, rounds..rounds + 1).await;
+            rounds += 1;
+        }
+        (1..=3).for_each(|node| world.crash(node));
+        destroy(world, 1, &runs_of(world, 1, None));
+        assert!(recovered(&cluster, &[]).await == Some(written(0..rounds)));
     });
 }

@@ -18,6 +18,7 @@ mod histories;
 mod lagging_zone;
 mod leftovers;
 mod lost_runs;
+mod lost_sides;
 mod membership;
 mod missed_loads;
 mod moves;

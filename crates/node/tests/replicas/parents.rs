@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use hexad_model::{NodeId, Shard, TermRef};
+use hexad_model::{NodeId, Shard, ShardId, TermRef};
 use hexad_node::PlacementOrder;
 use hexad_node::testing::{TestCluster, TestConfig, try_count_rows};
 use hexad_runtime::sim::DiskImage;
 use tokio::time::{Instant, sleep};
 
 use crate::audit::read_graph;
+use crate::damage::runs_of;
 use crate::for_each_seed;
+use crate::lagging_zone::{recover, start_and_read};
 use crate::recovery::triples;
 
 const EARLY_ROUNDS: usize = 100;
@@ -104,4 +106,56 @@ async fn count_all(cluster: &TestCluster) -> usize {
         snapshots.push(holder.replicas().snapshot(shard.id, at).await.unwrap());
     }
     read_graph(&layout, at, &snapshots).unwrap().len()
+}
+
+/// Splits the only shard, and cuts the power while the parent is still kept. Gives the start of the paths of the parent's files.
+async fn stop_after_a_split(cluster: &TestCluster) -> String {
+    image_and_split(cluster).await;
+    write(cluster, "late", 2).await;
+    sleep(Duration::from_secs(3)).await;
+    (1..=3).for_each(|node| cluster.world.crash(node));
+    format!("shards/{}.", ShardId::ALL)
+}
+
+async fn assert_recovered_whole(cluster: &TestCluster) {
+    let plan = recover(cluster, &[1]);
+    assert!(plan.keeps_everything(), "{:?}", plan.doubts);
+    assert_eq!(start_and_read(cluster, &[1]).await.len(), 20 * (EARLY_ROUNDS + 2));
+}
+
+#[test]
+fn a_damaged_parent_is_no_reason_to_roll_back() {
+    for is_manifest_lost in [false, true] {
+        for_each_seed(async |world| {
+            let cluster =
+                TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(3) }).await;
+            let parent = stop_after_a_split(&cluster).await;
+            let is_lost =
+                |file: &String| file.starts_with(&parent) && (is_manifest_lost || file.ends_with(".run"));
+            let lost = Vec::from_iter(world.disk(1).files().into_iter().filter(is_lost));
+            assert!(!lost.is_empty());
+            lost.iter().for_each(|file| _ = world.disk(1).edit(file, |bytes| bytes.fill(0)));
+            assert_recovered_whole(&cluster).await;
+        });
+    }
+}
+
+/// The parent has lost all its orderings, so the halves cannot be cut from it again.
+#[test]
+fn the_lost_terms_of_halves_are_taken_from_their_parent() {
+    for_each_seed(async |world| {
+        let cluster =
+            TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(3) }).await;
+        let (parent, dictionaries) = (stop_after_a_split(&cluster).await, runs_of(world, 1, None));
+        let is_lost = |file: &String| {
+            file.ends_with(".run") && file.starts_with(&parent) != dictionaries.contains(file)
+        };
+        world
+            .disk(1)
+            .files()
+            .into_iter()
+            .filter(is_lost)
+            .for_each(|file| _ = world.disk(1).edit(file, Vec::clear));
+        assert_recovered_whole(&cluster).await;
+    });
 }

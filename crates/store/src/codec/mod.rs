@@ -113,6 +113,7 @@ pub fn exercise_decoders(bytes: &[u8]) {
         for index in 0..block.len() {
             block.prefetch(0, block.key(index));
             block.position(block.key(index));
+            block.commit(index);
             block.read(block.locate(index), &symbols, &mut text).ok();
             text.clear();
         }

@@ -4,13 +4,15 @@
 //! and Leis, 2020): each byte of output stands for up to eight bytes of text, from a table of 255 symbols
 //! that an index page's blocks share.
 //!
+//! Each term has the commit that added it, which only merges and repairs read. It is in the same block, so no damage parts the two.
+//!
 //! A long term has a block to itself, and so is all prefix. Nobody reads it by the way, or makes room for its
 //! codes to grow eightfold.
 
 use std::ops::Range;
 
 use fsst::{Compressor, ESCAPE_CODE};
-use hexad_model::Result;
+use hexad_model::{Commit, Result};
 use hexad_runtime::prefetch;
 
 use super::column::Column;
@@ -34,6 +36,7 @@ pub(crate) struct TermBlock {
     text_offset: u32,
     keys: Column,
     starts: Column,
+    commits: Column,
 }
 
 pub(crate) struct Symbols {
@@ -52,6 +55,7 @@ impl Block for TermBlock {
             count: count as u32,
             keys: Column::decode(reader, count)?,
             starts: Column::decode(reader, count + 1)?,
+            commits: Column::decode(reader, count)?,
             prefix_offset: reader.skip(prefix_len)?,
             text_offset: reader.skip(0)?,
             bytes: bytes.into(),
@@ -81,6 +85,11 @@ impl TermBlock {
     #[inline]
     pub fn key(&self, index: usize) -> u64 {
         self.keys.get(&self.bytes, index)
+    }
+
+    /// It is 0 in the file of a bulk load.
+    pub fn commit(&self, index: usize) -> Commit {
+        self.commits.get(&self.bytes, index)
     }
 
     #[inline]
@@ -166,6 +175,7 @@ impl Text {
 #[derive(Default)]
 pub(crate) struct TermEncoder {
     keys: Vec<u64>,
+    commits: Vec<Commit>,
     text: Vec<u8>,
     ends: Vec<usize>,
     /// The index of each block's first term.
@@ -204,11 +214,12 @@ impl TermEncoder {
                 && key != self.keys[first] + terms as u64)
     }
 
-    pub fn push(&mut self, key: u64, term: &str) {
+    pub fn push(&mut self, key: u64, commit: Commit, term: &str) {
         if self.starts_block(key, term) {
             self.block_starts.push(self.keys.len());
         }
         self.keys.push(key);
+        self.commits.push(commit);
         self.text.extend(term.as_bytes());
         self.ends.push(self.text.len());
     }
@@ -255,6 +266,7 @@ impl TermEncoder {
             put_varint(&mut bytes, prefix.len() as u64);
             encoder.encode(&self.keys[terms.clone()], &mut bytes);
             encoder.encode(&starts, &mut bytes);
+            encoder.encode(&self.commits[terms.clone()], &mut bytes);
             bytes.extend(prefix);
             bytes.extend(&codes[ends[0]..ends[terms.len()]]);
             bytes.extend(PADDING);

@@ -1,21 +1,21 @@
 //! Merging dictionary runs: first the terms, then the hashes. Terms are never removed.
+//!
+//! A merge can also cut a dictionary back to an earlier commit. The hashes do not say which of them are of later terms, so it then
+//! goes a bucket at a time, and remembers the ids that it has left out.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use hexad_model::{Id, Result, ShardId};
+use hexad_model::{Bucket, Commit, Id, Result, ShardId};
 
 use super::index_merge::EntryReader;
 use crate::codec::{TermBlock, Text};
 use crate::entry::Key;
 use crate::file::{
-    DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_term_key, keys_of_buckets,
+    DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_hash_entry, id_of_term_key,
+    keys_of_buckets, term_key,
 };
 use crate::run::DictionaryRun;
-
-/// An entry that two runs hold is written once, if it is among this many first ones of its hash. A repeat only wastes
-/// a few bytes, whereas a client can make any number of terms share a hash, and comparing them all would take hours.
-const SAME_HASH_MAX: usize = 16;
 
 struct Input {
     run: Arc<DictionaryRun>,
@@ -60,13 +60,39 @@ pub(crate) struct DictionaryMerge {
     inputs: Vec<Input>,
     /// Terms of other buckets are left out, which is how a shard's dictionary is split. Their pages are not read.
     shard: ShardId,
+    /// Terms of later commits are left out too.
+    through: Commit,
+    /// The hashes up to this bucket are merged before any term beyond it.
+    bucket: Bucket,
+    /// The keys of its terms that are of later commits, in order.
+    later_keys: Vec<u64>,
     writer: DictionaryWriter<Sink>,
     text: Text,
-    same_hash: Vec<Key>,
 }
 
 impl DictionaryMerge {
     pub fn new(runs: &[Arc<DictionaryRun>], shard: ShardId, sink: Sink) -> Result<Self> {
+        Self::onto(DictionaryWriter::new(sink), runs, shard, Commit::MAX)
+    }
+
+    /// Adds the terms that `shard` had at the commit `through` to `writer`, which has only those of earlier buckets.
+    pub fn append(
+        writer: DictionaryWriter<Sink>,
+        runs: &[Arc<DictionaryRun>],
+        shard: ShardId,
+        through: Commit,
+    ) -> Result<DictionaryWriter<Sink>> {
+        let mut merge = Self::onto(writer, runs, shard, through)?;
+        merge.step(usize::MAX)?;
+        Ok(merge.writer)
+    }
+
+    fn onto(
+        writer: DictionaryWriter<Sink>,
+        runs: &[Arc<DictionaryRun>],
+        shard: ShardId,
+        through: Commit,
+    ) -> Result<Self> {
         let open = |run: &Arc<DictionaryRun>| {
             let [term_keys, hash_keys] = keys_of_buckets(shard);
             let mut input = Input {
@@ -79,35 +105,41 @@ impl DictionaryMerge {
             input.next_term().map(|()| input)
         };
         let inputs = runs.iter().map(open).collect::<Result<_>>()?;
-        Ok(Self {
-            inputs,
-            shard,
-            writer: DictionaryWriter::new(sink),
-            text: Text::default(),
-            same_hash: Vec::new(),
-        })
+        let has_later_terms = runs.iter().any(|run| run.inventory().last_commit() > through);
+        let bucket = if has_later_terms { shard.start } else { shard.end - 1 };
+        Ok(Self { inputs, shard, through, bucket, later_keys: Vec::new(), writer, text: Text::default() })
     }
 
     /// True when done.
     pub fn step(&mut self, terms: usize) -> Result<bool> {
         for _ in 0..terms {
             if !self.merge_term()? && !self.merge_hash()? {
-                return Ok(true);
+                if self.bucket + 1 == self.shard.end {
+                    return Ok(true);
+                }
+                self.bucket += 1;
+                self.later_keys.clear();
             }
         }
         Ok(false)
     }
 
     fn merge_term(&mut self) -> Result<bool> {
-        let Some(key) = self.inputs.iter().filter_map(|input| input.key).min() else { return Ok(false) };
+        let least = self.inputs.iter().filter_map(|input| input.key).min();
+        let Some(key) = least.filter(|&key| bucket_of_term_key(key) <= self.bucket) else { return Ok(false) };
         let mut is_wanted = self.shard.contains(bucket_of_term_key(key));
         for input in self.inputs.iter_mut().filter(|input| input.key == Some(key)) {
             if std::mem::take(&mut is_wanted)
                 && let Some((block, symbols)) = input.terms.block(&input.run.terms)?
             {
-                self.text.clear();
-                block.read(block.locate(input.left.start), symbols, &mut self.text)?;
-                self.writer.push_term(key, self.text.as_str()?)?;
+                let arrival = input.run.arrival(block, input.left.start);
+                if arrival.commit > self.through {
+                    self.later_keys.push(key);
+                } else {
+                    self.text.clear();
+                    block.read(block.locate(input.left.start), symbols, &mut self.text)?;
+                    self.writer.push_term(arrival, self.text.as_str()?)?;
+                }
             }
             input.next_term()?;
         }
@@ -124,12 +156,13 @@ impl DictionaryMerge {
                 least = Some((head.key(), index));
             }
         }
-        let Some((entry, index)) = least else { return Ok(false) };
+        let Some((entry, index)) = least.filter(|(entry, _)| bucket_of_hash_key(entry[0]) <= self.bucket)
+        else {
+            return Ok(false);
+        };
         self.inputs[index].hashes.taken += 1;
-        self.same_hash.retain(|earlier| earlier[0] == entry[0]);
-        self.same_hash.truncate(SAME_HASH_MAX);
-        if self.shard.contains(bucket_of_hash_key(entry[0])) && !self.same_hash.contains(&entry) {
-            self.same_hash.push(entry);
+        let is_later = self.later_keys.binary_search(&term_key(id_of_hash_entry(&entry))).is_ok();
+        if self.shard.contains(bucket_of_hash_key(entry[0])) && !is_later {
             self.writer.push_hash(entry)?;
         }
         Ok(true)

@@ -2,18 +2,18 @@
 
 use std::io::Write;
 
-use hexad_model::{Error, Id, Result, TermRef};
+use hexad_model::{Commit, Error, Id, Result, TermRef};
 
 use super::table::Rank;
 use super::table_writer::{EntryWriter, INDEX_PAGE_BLOCKS_MAX, Output, TableWriter};
-use super::{InventoryBuilder, Root, bucket_of_hash_key, hash_entry, hash_key, term_key};
+use super::{Arrival, Inventory, Root, bucket_of_hash_key, hash_entry, hash_key, term_key};
 use crate::codec::TermEncoder;
 use crate::entry::{Entry, Key};
 
 const INDEX_PAGE_TEXT_BYTES: usize = 1 << 20;
 
-/// Streams a dictionary file to `sink`. Its memory is an index page's text, 24 bytes for each term of one
-/// bucket, and the run's inventory.
+/// Streams a dictionary file to `sink`. Its memory is an index page's text, and 24 bytes for each term of one
+/// bucket.
 pub struct DictionaryWriter<W> {
     output: Output<W>,
     terms: TableWriter,
@@ -21,7 +21,7 @@ pub struct DictionaryWriter<W> {
     previous_key: Option<u64>,
     hashes: EntryWriter,
     bucket_hashes: Vec<Key>,
-    inventory: InventoryBuilder,
+    inventory: Inventory,
 }
 
 impl<W: Write> DictionaryWriter<W> {
@@ -33,12 +33,17 @@ impl<W: Write> DictionaryWriter<W> {
             previous_key: None,
             hashes: EntryWriter::default(),
             bucket_hashes: Vec::new(),
-            inventory: InventoryBuilder::new(),
+            inventory: Inventory::EMPTY,
         }
     }
 
-    /// Adds a term. Ids must rise by bucket, then kind, then counter.
+    /// Adds a term of a bulk load, whose commit is not known yet. Ids must rise by bucket, then kind, then counter.
     pub fn push(&mut self, id: Id, term: TermRef<'_>) -> Result<()> {
+        self.push_committed(0, id, term)
+    }
+
+    /// As [`Self::push`], for a term that `commit` has added.
+    pub(crate) fn push_committed(&mut self, commit: Commit, id: Id, term: TermRef<'_>) -> Result<()> {
         let hash = hash_key(term.stable_hash());
         if !id.is_stored() || id.bucket() != bucket_of_hash_key(hash) {
             return Err(Error::Internal(format!("{id:?} cannot be the id of {}", term.encoded())));
@@ -47,11 +52,12 @@ impl<W: Write> DictionaryWriter<W> {
             self.end_bucket()?;
         }
         self.bucket_hashes.push(hash_entry(hash, id));
-        self.push_term(term_key(id), term.encoded())
+        self.push_term(Arrival { commit, key: term_key(id) }, term.encoded())
     }
 
     /// Adds to the terms alone. A merge gives the hashes separately, to keep their order.
-    pub(crate) fn push_term(&mut self, key: u64, term: &str) -> Result<()> {
+    pub(crate) fn push_term(&mut self, arrival: Arrival, term: &str) -> Result<()> {
+        let Arrival { commit, key } = arrival;
         if self.previous_key.replace(key) >= Some(key) {
             return Err(Error::Internal("the ids of a dictionary are not sorted and distinct".into()));
         }
@@ -60,13 +66,12 @@ impl<W: Write> DictionaryWriter<W> {
         if is_full && self.index_page.starts_block(key, term) {
             self.end_index_page()?;
         }
-        self.index_page.push(key, term);
-        self.inventory.add_term(key, term);
+        self.index_page.push(key, commit, term);
+        self.inventory.add(arrival, term);
         Ok(())
     }
 
     pub(crate) fn push_hash(&mut self, [hash, zero, id]: Key) -> Result<()> {
-        self.inventory.add_hash([hash, zero, id]);
         self.hashes.pending.push(Entry::new([hash, zero, id, 0], 0, true));
         if self.hashes.is_block_full() { self.hashes.end_block(&mut self.output) } else { Ok(()) }
     }
@@ -92,7 +97,7 @@ impl<W: Write> DictionaryWriter<W> {
         self.end_bucket()?;
         self.end_index_page()?;
         let hashes = self.hashes.finish(&mut self.output)?;
-        let inventory = self.output.write_page(&self.inventory.finish().encode())?;
+        let inventory = self.inventory;
         self.output.finish(&Root::Dictionary { terms: self.terms.index_pages, hashes, inventory })
     }
 }

@@ -9,7 +9,7 @@
 //! memory, at about one byte for every 1,500 entries. Everything else is read through the cache, and checked
 //! against its parent's checksum on the way in; so damaged bytes, and good bytes in the wrong place, are both
 //! refused. An index file holds one table. A dictionary file holds two: terms by id, and ids by hash.
-//! It also has one page with its [inventory].
+//! Its root also has its [inventory].
 
 mod dictionary_writer;
 mod inventory;
@@ -27,7 +27,7 @@ use hexad_runtime::{Disk, File};
 use serde::{Deserialize, Serialize};
 
 pub use dictionary_writer::DictionaryWriter;
-pub(crate) use inventory::{Inventory, InventoryBuilder};
+pub(crate) use inventory::{Arrival, Inventory};
 pub use run_writer::RunWriter;
 pub(crate) use sink::Sink;
 pub(crate) use sweep::{GROUP_BLOCKS, Sweep, Visit};
@@ -36,7 +36,7 @@ pub(crate) use table::{Directory, Rank, Stream, Table};
 use crate::entry::Key;
 
 /// The version of the layout of run files and of the manifest.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const MAGIC: [u8; 8] = *b"hexadsto";
 /// The body's length and checksum, the format, a checksum of those three, and the magic.
 const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
@@ -81,7 +81,7 @@ impl Extent {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Root {
     Index { order: Order, summary: Summary, entries: Directory },
-    Dictionary { terms: Directory, hashes: Directory, inventory: Extent },
+    Dictionary { terms: Directory, hashes: Directory, inventory: Inventory },
 }
 
 /// What is known of an index file without reading it.
@@ -181,10 +181,7 @@ pub fn verify_file(disk: &Disk, path: impl AsRef<Path>, term_bytes_max: usize) -
     let file = disk.open(path)?;
     let directories = match unseal(&file)?.0 {
         Root::Index { entries, .. } => vec![entries],
-        Root::Dictionary { terms, hashes, inventory } => {
-            Inventory::read(&file, inventory)?;
-            vec![terms, hashes]
-        }
+        Root::Dictionary { terms, hashes, .. } => vec![terms, hashes],
     };
     for directory in directories {
         for index_page in 0..directory.len() {

@@ -4,12 +4,13 @@
 //! of buckets, and terms are never removed. So a replica that has synced at least as much has all of a bucket's terms,
 //! if none of its pages for that bucket is damaged.
 
-use hexad_model::{BUCKETS, Result, ShardId};
+use hexad_model::{BUCKETS, Bucket, Result, ShardId};
 use hexad_runtime::Disk;
 
 use super::{DamagedStore, Inspected};
+use crate::Cache;
 use crate::compaction::DictionaryMerge;
-use crate::file::{Sink, bucket_of_hash_key, bucket_of_term_key};
+use crate::file::{DictionaryWriter, Sink, bucket_of_hash_key, bucket_of_term_key};
 use crate::manifest::Manifest;
 use crate::run::{Run, run_name};
 
@@ -26,7 +27,7 @@ pub(super) fn sources<'a>(
     let stores: Vec<_> = stores.map(|store| (store, intact_buckets(store))).collect();
     let (mut sources, ShardId { mut start, end }) = (Vec::new(), own.manifest.shard);
     while start < end {
-        // The longest stretch, so that there are few runs.
+        // The longest stretch, so that few pages are read twice.
         let reach =
             |intact: &[bool]| (start..end).find(|&bucket| !intact[usize::from(bucket)]).unwrap_or(end);
         let reaches = stores.iter().map(|(store, intact)| (reach(intact), *store));
@@ -39,7 +40,8 @@ pub(super) fn sources<'a>(
 
 /// For each bucket, whether every page that may hold some of its terms can be read.
 fn intact_buckets(store: &DamagedStore) -> Vec<bool> {
-    let mut intact = vec![true; BUCKETS];
+    let mut intact =
+        Vec::from_iter((0..BUCKETS).map(|bucket| store.manifest.shard.contains(bucket as Bucket)));
     for Inspected { run, .. } in store.runs.iter().filter(|it| it.name.order.is_none() && it.damage.is_some())
     {
         let Some(Run::Dictionary(run)) = run else { return vec![false; BUCKETS] };
@@ -57,22 +59,23 @@ fn intact_buckets(store: &DamagedStore) -> Vec<bool> {
     intact
 }
 
-/// Writes a run for each range of buckets into `dir`, and lists it in `manifest`.
+/// Writes one run into `dir`, and lists it in `manifest`. It leaves out the terms of commits that the manifest lacks.
 pub(super) fn write(
     sources: &[(ShardId, &DamagedStore)],
     disk: &Disk,
+    cache: &Cache,
     dir: &str,
     manifest: &mut Manifest,
 ) -> Result<()> {
+    let number = manifest.next_run_number;
+    let mut writer = DictionaryWriter::new(Sink::create(disk, &format!("{dir}/{}", run_name(number)))?);
     for &(buckets, store) in sources {
-        let number = manifest.next_run_number;
-        let sink = Sink::create(disk, &format!("{dir}/{}", run_name(number)))?;
-        let mut merge = DictionaryMerge::new(&store.opened_runs().dictionaries, buckets, sink)?;
-        merge.step(usize::MAX)?;
-        merge.finish()?;
-        let run = Run::open(disk, dir, number, 0, None, &store.cache)?;
-        manifest.runs.extend((!run.is_empty()).then(|| run.file().name.clone()));
-        manifest.next_run_number += 1;
+        writer =
+            DictionaryMerge::append(writer, &store.opened_runs().dictionaries, buckets, manifest.durable)?;
     }
+    writer.finish()?.finish()?;
+    let run = Run::open(disk, dir, number, 0, None, cache)?;
+    manifest.runs.extend((!run.is_empty()).then(|| run.file().name.clone()));
+    manifest.next_run_number += 1;
     Ok(())
 }

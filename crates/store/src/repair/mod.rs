@@ -4,10 +4,10 @@
 //! by [sorting](sort) a sound one, and every snapshot from the horizon on reads as it did. The manifest holds two
 //! copies of itself.
 //!
-//! Only the dictionary has no second copy within the store. For that there are *donors*: other replicas of the shard,
+//! Only the dictionary has no second copy within the store. For that there are *donors*: other replicas of its buckets,
 //! which may be damaged too. One may have the very same run, or two may have copies of it that [outvote](majority)
 //! the damage. If not, a few lost pages are [patched](patch) term by term, and otherwise the [dictionary] is put together
-//! by buckets. A recovery can also [rebuild] whole runs from wherever their terms are.
+//! by buckets. A recovery can also [rebuild] whole runs from wherever their terms are, and a whole [side] from the other side of all shards.
 //!
 //! No damaged folder is ever changed. The new one shares their sound runs, by hard links.
 
@@ -15,22 +15,22 @@ mod dictionary;
 mod majority;
 mod patch;
 mod rebuild;
+mod side;
 mod sort;
 
 use std::io::Write;
 
-use hexad_model::{Commit, Error, History, Id, Order, Result, ShardId};
+use hexad_model::{Commit, Error, History, Id, Order, Result, ShardId, Side};
 use hexad_runtime::Env;
 
 use self::patch::Patch;
-pub use self::patch::TermVisitor;
+pub use self::patch::{TermVisitor, for_each_term_in};
 pub use self::rebuild::LoggedTerms;
 use self::rebuild::Rebuild;
 use self::sort::Sorter;
 use crate::Cache;
 use crate::copy::HighestIds;
-use crate::file::{Inventory, Sink, id_of_term_key};
-use crate::id_list::IdList;
+use crate::file::{Sink, id_of_term_key};
 use crate::manifest::{Lineage, Manifest};
 use crate::run::{Run, RunFile, RunName, Runs, run_name};
 
@@ -49,7 +49,6 @@ pub enum Unreadable {
 pub struct DamagedStore {
     env: Env,
     cache: Cache,
-    dir: String,
     manifest: Manifest,
     /// In the manifest's order.
     runs: Vec<Inspected>,
@@ -108,7 +107,7 @@ impl DamagedStore {
                 is_borrowed: false,
             });
         }
-        Ok(Self { env: env.clone(), cache: cache.clone(), dir: dir.to_owned(), manifest, runs })
+        Ok(Self { env: env.clone(), cache: cache.clone(), manifest, runs })
     }
 
     /// The last commit that the store has synced.
@@ -131,18 +130,17 @@ impl DamagedStore {
         History::new(&self.manifest.lineage.terms, self.durable())
     }
 
-    /// The last commit whose terms it may have after a repair. That is later than [`Self::durable`] if whole buckets are
-    /// taken from a donor that is ahead.
-    pub fn terms_through(&self, donors: &[Self]) -> Commit {
-        self.dictionary_sources(donors).into_iter().map(Self::durable).fold(0, Commit::max)
-    }
-
     /// No lower than [`ShardStore::highest_ids`](crate::ShardStore::highest_ids) after a repair. This blocks.
     pub fn highest_ids(&self, donors: &[Self]) -> Vec<Id> {
-        let runs = self.dictionary_sources(donors).into_iter().flat_map(|store| &store.runs);
         let mut highest = HighestIds::default();
-        for keys in runs.filter_map(|run| run.name.inventory.as_ref()).flat_map(Inventory::ranges) {
-            highest.note(id_of_term_key(*keys.end()));
+        for run in self.dictionary_sources(donors).into_iter().flat_map(|it| it.opened_runs().dictionaries) {
+            for (block, _) in run.terms.readable_blocks() {
+                (0..block.len()).for_each(|index| highest.note(id_of_term_key(block.key(index))));
+            }
+        }
+        for Inspected { patch, rebuild, .. } in &self.runs {
+            let rebuilt = rebuild.iter().flat_map(|rebuild| rebuild.highest_ids.iter().copied());
+            patch.iter().flat_map(Patch::ids).chain(rebuilt).for_each(|id| highest.note(id));
         }
         highest.into_vec()
     }
@@ -166,8 +164,8 @@ impl DamagedStore {
         let lent = Vec::from_iter(donors.flat_map(|donor| donor.opened_runs().dictionaries));
         let offer_all = |visit: TermVisitor<'_>| {
             for run in &lent {
-                patch::for_each_readable_term(run, |id, term| {
-                    visit(id, term);
+                patch::for_each_readable_term(run, |commit, id, term| {
+                    visit(commit, id, term);
                     Ok(())
                 })?;
             }
@@ -188,15 +186,11 @@ impl DamagedStore {
     pub fn rebuild_dictionary_runs(&mut self, donors: &[Self], logged: LoggedTerms) -> Result<()> {
         let history = self.history();
         let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
-        let replicas =
-            Vec::from_iter([&*self].into_iter().chain(donors).map(|it| it.opened_runs().dictionaries));
+        let sources =
+            Vec::from_iter([&*self].into_iter().chain(donors).flat_map(|it| it.opened_runs().dictionaries));
         for own in self.runs.iter_mut().filter(|own| own.loss().is_some()) {
-            if let Some(inventory) = &own.name.inventory {
-                let id_list = IdList::open(&self.env.disk, &self.dir, own.name.number, &self.cache);
-                let mut other_runs = replicas[0].clone();
-                other_runs.retain(|run| run.file.name.checksum != own.name.checksum);
-                own.rebuild =
-                    Rebuild::find(inventory, id_list, replicas.clone(), other_runs, logged.clone())?;
+            if let Some(inventory) = own.name.inventory {
+                own.rebuild = Rebuild::find(self.manifest.shard, inventory, &sources, logged.clone())?;
             }
         }
         Ok(())
@@ -251,9 +245,15 @@ impl DamagedStore {
 
     /// Fails, and names a damaged file, if some of its contents are intact neither here nor in `donors`. This blocks.
     pub fn check_repairable(&self, donors: &[Self]) -> Result<()> {
+        self.check_repairable_without(None, donors)
+    }
+
+    fn check_repairable_without(&self, left_out: Option<Side>, donors: &[Self]) -> Result<()> {
         for Inspected { name, damage, .. } in &self.runs {
-            if let Some((order, damage)) = name.order.zip(damage.as_ref()) {
-                self.source_for(order).ok_or_else(|| damage.clone())?;
+            if let Some((order, damage)) = name.order.zip(damage.as_ref())
+                && Some(order.side()) != left_out
+            {
+                self.sound_order_of(order.side()).ok_or_else(|| damage.clone())?;
             }
         }
         self.damage_to(None)
@@ -262,7 +262,12 @@ impl DamagedStore {
 
     /// Writes a sound store with the same history into `dir`, in place of anything there. This blocks.
     pub fn repair(&self, dir: &str, donors: &[Self]) -> Result<()> {
-        self.check_repairable(donors)?;
+        self.repair_without(None, dir, donors)
+    }
+
+    /// The side that is `left_out` has no sound ordering, and stays empty.
+    fn repair_without(&self, left_out: Option<Side>, dir: &str, donors: &[Self]) -> Result<()> {
+        self.check_repairable_without(left_out, donors)?;
         let disk = &self.env.disk;
         disk.remove_dir(dir)?;
         disk.create_dir(dir)?;
@@ -287,13 +292,14 @@ impl DamagedStore {
         let (mut sorter, runs) =
             (Sorter::new(&self.env, &self.cache, dir, manifest.next_run_number), self.opened_runs());
         for order in Order::ALL.into_iter().filter(|&order| self.damage_to(Some(order)).is_some()) {
-            let source = self.source_for(order).expect("the store is repairable");
-            manifest.runs.extend(sorter.sort(runs.index(source), order)?);
+            if let Some(source) = self.sound_order_of(order.side()) {
+                manifest.runs.extend(sorter.sort(runs.index(source), order)?);
+            }
         }
         manifest.next_run_number = sorter.next_run_number();
         if let Some(damage) = self.damage_to(None) {
             let sources = dictionary::sources(self, donors).ok_or_else(|| damage.clone())?;
-            dictionary::write(&sources, disk, dir, &mut manifest)?;
+            dictionary::write(&sources, disk, &self.cache, dir, &mut manifest)?;
         }
         manifest.write(disk, dir)
     }
@@ -306,8 +312,9 @@ impl DamagedStore {
             (None, Some(patch), Some(Run::Dictionary(run))) => patch.write(run, sink)?,
             _ => unreachable!("a damaged run is kept only with a patch or a rebuild"),
         }
-        let run = Run::open(&self.env.disk, dir, number, damaged.name.adopted_at, None, &self.cache)?;
-        if damaged.rebuild.is_some() && run.file().name.inventory != damaged.name.inventory {
+        // Its terms have their commits now, even if it was the file of a load.
+        let run = Run::open(&self.env.disk, dir, number, 0, None, &self.cache)?;
+        if run.file().name.inventory != damaged.name.inventory {
             return Err(Error::Disk(format!("the terms of {} have changed during its repair", damaged.path)));
         }
         Ok(run.file().name.clone())
@@ -325,9 +332,9 @@ impl DamagedStore {
         self.runs.iter().filter(|run| run.name.order == order).find_map(Inspected::loss)
     }
 
-    /// A sound ordering that holds the same entries as `order`.
-    fn source_for(&self, order: Order) -> Option<Order> {
-        order.side().orders().into_iter().find(|&other| self.damage_to(Some(other)).is_none())
+    /// All orderings of a side hold the same entries.
+    fn sound_order_of(&self, side: Side) -> Option<Order> {
+        side.orders().into_iter().find(|&order| self.damage_to(Some(order)).is_none())
     }
 }
 

@@ -7,25 +7,29 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use hexad_model::{Error, Id, Result, TermRef};
+use hexad_model::{Commit, Error, Id, Result, TermRef};
+use hexad_runtime::File;
 
+use crate::Cache;
 use crate::codec::Text;
 use crate::entry::Key;
-use crate::file::{DictionaryWriter, Sink, hash_entry, hash_key, id_of_hash_entry, id_of_term_key, term_key};
-use crate::run::DictionaryRun;
+use crate::file::{
+    Arrival, DictionaryWriter, Sink, hash_entry, hash_key, id_of_hash_entry, id_of_term_key, term_key,
+};
+use crate::run::{DictionaryRun, Run};
 
 /// The memory for the patches of one store. It is enough for some hundred pages.
 pub(super) const BYTES_MAX: usize = 4 << 20;
 /// What an entry takes besides its text, in the maps that a patch is made with.
 const ENTRY_BYTES: usize = 96;
 
-/// Is given terms with their ids, in any order.
-pub type TermVisitor<'a> = &'a mut dyn FnMut(Id, TermRef<'_>);
+/// Is given terms with their ids and the commits that added them, in any order.
+pub type TermVisitor<'a> = &'a mut dyn FnMut(Commit, Id, TermRef<'_>);
 
 /// All the entries that a run has lost.
 pub(super) struct Patch {
     /// By term key.
-    terms: BTreeMap<u64, String>,
+    terms: BTreeMap<u64, (Commit, String)>,
     hashes: BTreeSet<Key>,
 }
 
@@ -53,7 +57,7 @@ impl Patch {
             hash_count += 1;
         }
         let (mut unlisted, mut term_count) = (Vec::new(), 0);
-        for_each_readable_term(run, |id, term| {
+        for_each_readable_term(run, |_, id, term| {
             wanted.remove(&term_key(id));
             let hash = term.stable_hash();
             unlisted.extend((is_within(&lost_hashes, hash_key(hash)) && has_room(0)).then_some((hash, id)));
@@ -66,11 +70,11 @@ impl Patch {
 
         let mut terms = BTreeMap::new();
         if !wanted.is_empty() {
-            offer_terms(&mut |id, term| {
+            offer_terms(&mut |commit, id, term| {
                 let (key, hash) = (term_key(id), term.stable_hash());
                 if wanted.get(&key) == Some(&hash_key(hash)) && has_room(term.encoded().len()) {
                     wanted.remove(&key);
-                    terms.insert(key, term.encoded().to_owned());
+                    terms.insert(key, (commit, term.encoded().to_owned()));
                     unlisted.extend(is_within(&lost_hashes, hash_key(hash)).then_some((hash, id)));
                 }
             })?;
@@ -84,10 +88,15 @@ impl Patch {
         Ok((is_whole && !has_twins && has_room(0)).then_some(Self { terms, hashes }))
     }
 
+    /// The ids of the terms that the run has lost.
+    pub fn ids(&self) -> impl Iterator<Item = Id> {
+        self.terms.keys().copied().map(id_of_term_key)
+    }
+
     /// Writes a sound run with the same entries as `run` had.
     pub fn write(&self, run: &DictionaryRun, sink: Sink) -> Result<()> {
         let mut writer = DictionaryWriter::new(sink);
-        self.for_each_term(run, |key, term| writer.push_term(key, term))?;
+        self.for_each_term(run, |arrival, term| writer.push_term(arrival, term))?;
         let (mut lost, mut count) = (self.hashes.iter().peekable(), self.hashes.len() as u64);
         for entry in readable_hashes(run) {
             std::iter::from_fn(|| lost.next_if(|it| it[0] < entry[0]))
@@ -104,17 +113,18 @@ impl Patch {
     fn for_each_term(
         &self,
         run: &DictionaryRun,
-        mut visit: impl FnMut(u64, &str) -> Result<()>,
+        mut visit: impl FnMut(Arrival, &str) -> Result<()>,
     ) -> Result<()> {
-        let (mut lost, mut count) = (self.terms.iter().peekable(), self.terms.len() as u64);
-        for_each_readable_term(run, |id, term| {
+        let lost = self.terms.iter().map(|(&key, &(commit, ref text))| (Arrival { commit, key }, text));
+        let (mut lost, mut count) = (lost.peekable(), self.terms.len() as u64);
+        for_each_readable_term(run, |commit, id, term| {
             let key = term_key(id);
-            std::iter::from_fn(|| lost.next_if(|it| *it.0 < key))
-                .try_for_each(|(key, text)| visit(*key, text))?;
+            std::iter::from_fn(|| lost.next_if(|it| it.0.key < key))
+                .try_for_each(|(arrival, text)| visit(arrival, text))?;
             count += 1;
-            visit(key, term.encoded())
+            visit(Arrival { commit, key }, term.encoded())
         })?;
-        lost.try_for_each(|(key, text)| visit(*key, text))?;
+        lost.try_for_each(|(arrival, text)| visit(arrival, text))?;
         check_count(run, count, run.terms.end().entries)
     }
 }
@@ -128,21 +138,34 @@ fn check_count(run: &DictionaryRun, found: u64, listed: u64) -> Result<()> {
 }
 
 /// `ranges` are in order.
-pub(super) fn is_within(ranges: &[RangeInclusive<u64>], value: u64) -> bool {
+fn is_within(ranges: &[RangeInclusive<u64>], value: u64) -> bool {
     ranges.get(ranges.partition_point(|it| *it.end() < value)).is_some_and(|it| it.contains(&value))
+}
+
+/// Visits the terms that can be read in a file of a bulk load, which the commit `adopted_at` has adopted. This blocks.
+pub fn for_each_term_in(file: File, adopted_at: Commit, cache: &Cache, visit: TermVisitor<'_>) -> Result<()> {
+    match Run::of_file(file, 0, adopted_at, None, cache) {
+        Ok(Run::Dictionary(run)) => for_each_readable_term(&run, |commit, id, term| {
+            visit(commit, id, term);
+            Ok(())
+        }),
+        Ok(Run::Index(_)) | Err(Error::Corrupt(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 /// Visits the terms of the pages that can be read, in the order of their keys.
 pub(super) fn for_each_readable_term(
     run: &DictionaryRun,
-    mut visit: impl FnMut(Id, TermRef<'_>) -> Result<()>,
+    mut visit: impl FnMut(Commit, Id, TermRef<'_>) -> Result<()>,
 ) -> Result<()> {
     let mut text = Text::default();
     for (block, symbols) in run.terms.readable_blocks() {
         for index in 0..block.len() {
             text.clear();
             block.read(block.locate(index), &symbols, &mut text)?;
-            visit(id_of_term_key(block.key(index)), TermRef::from_encoded(text.as_str()?))?;
+            let Arrival { commit, key } = run.arrival(&block, index);
+            visit(commit, id_of_term_key(key), TermRef::from_encoded(text.as_str()?))?;
         }
     }
     Ok(())

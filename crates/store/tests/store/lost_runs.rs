@@ -3,16 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hexad_model::{Id, ShardChanges, Term, TermList};
+use hexad_model::{Commit, Id, ShardChanges, Term, TermList};
 use hexad_runtime::Env;
-use hexad_runtime::sim::{self, World};
-use hexad_store::{Cache, DamagedStore, LoggedTerms, Scrub, ShardStore, Unreadable};
+use hexad_runtime::sim;
+use hexad_store::{
+    Cache, DamagedStore, LoggedTerms, MANIFEST_FILE, ShardStore, Unreadable, for_each_term_in,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::model::{Quads, WHOLE, check_terms, id_for, stage};
 
 type Terms = Vec<(Id, Term)>;
+type Logged = Vec<(Commit, Id, Term)>;
 
 /// What a commit adds to the dictionary.
 enum Added {
@@ -71,7 +74,7 @@ fn replica(env: &Env, dir: &str, history: &[Added], mut chance: impl FnMut() -> 
                 }
                 store.apply(commit, &changes).unwrap();
             }
-            Added::Loaded(terms) => store.adopt(commit, &stage(env, &Quads::default(), terms), None).unwrap(),
+            Added::Loaded(terms) => store.adopt(commit, &stage_in_parts(env, terms), None).unwrap(),
         }
         if chance() {
             store.flush().unwrap();
@@ -81,17 +84,28 @@ fn replica(env: &Env, dir: &str, history: &[Added], mut chance: impl FnMut() -> 
     store.flush().unwrap();
 }
 
+/// A loader with several threads writes a file for each range of buckets.
+fn stage_in_parts(env: &Env, terms: &Terms) -> Vec<String> {
+    let stage_part = |part| {
+        let terms = Vec::from_iter(terms.iter().filter(|(id, _)| id.bucket() / 1024 == part).cloned());
+        let (path, staged) = (format!("staged-terms{part}"), stage(env, &Quads::default(), &terms));
+        env.disk.rename(staged.last().unwrap(), &path).map(|()| path).unwrap()
+    };
+    (0..4).map(stage_part).collect()
+}
+
+/// Only the manifest is spared.
 fn lose_runs(env: &Env, dir: &str, mut is_lost: impl FnMut() -> bool) {
-    let runs = env.disk.list(dir).unwrap().into_iter().filter(|name| name.ends_with(".run"));
+    let runs = env.disk.list(dir).unwrap().into_iter().filter(|name| name != MANIFEST_FILE);
     runs.filter(|_| is_lost()).for_each(|name| env.disk.remove(format!("{dir}/{name}")).unwrap());
 }
 
 /// Repairs the store in `own`, which has applied `history`, and checks it. False if the repair is refused.
-fn is_repaired(env: &Env, history: &[Added], donors: &[&str], logged: Terms) -> bool {
+fn is_repaired(env: &Env, history: &[Added], donors: &[&str], logged: Logged) -> bool {
     let cache = Cache::new(&env.memory);
     let inspect = |dir: &&str| DamagedStore::inspect(env, dir, WHOLE, &cache, Unreadable::Fails).unwrap();
     let logged: LoggedTerms = Arc::new(move |visit| {
-        logged.iter().for_each(|(id, term)| visit(*id, term.as_ref()));
+        logged.iter().for_each(|(commit, id, term)| visit(*commit, *id, term.as_ref()));
         Ok(())
     });
     let mut own = inspect(&"own");
@@ -114,12 +128,10 @@ fn is_repaired(env: &Env, history: &[Added], donors: &[&str], logged: Terms) -> 
     true
 }
 
-fn written(history: &[Added]) -> Terms {
-    history
-        .iter()
-        .filter(|added| matches!(added, Added::Written(_)))
-        .flat_map(Added::terms)
-        .cloned()
+fn written(history: &[Added]) -> Logged {
+    let writes = (1..).zip(history).filter(|(_, added)| matches!(added, Added::Written(_)));
+    writes
+        .flat_map(|(commit, added)| added.terms().iter().map(move |(id, term)| (commit, *id, term.clone())))
         .collect()
 }
 
@@ -142,7 +154,7 @@ fn lost_runs_are_written_again_from_a_replica_that_is_ahead_whatever_loads_have_
         replica(env, "ahead", history, || random.random());
         for _ in 0..2 {
             lose_runs(env, "own", || random.random_bool(0.7));
-            assert!(is_repaired(env, own, &["ahead"], Terms::new()));
+            assert!(is_repaired(env, own, &["ahead"], Logged::new()));
             env.disk.remove_dir("own").unwrap();
             env.disk.rename("repaired", "own").unwrap();
         }
@@ -175,14 +187,14 @@ fn no_missing_term_wrong_term_or_wrong_id_is_accepted() {
         ["own", "ahead", "reversed"].into_iter().for_each(|dir| lose_runs(env, dir, || random.random()));
         let mut logged = written(history);
         logged.retain(|_| random.random_bool(0.9));
-        logged.iter_mut().filter(|_| random.random_bool(0.1)).for_each(|it| it.1 = Term::iri("urn:other"));
+        logged.iter_mut().filter(|_| random.random_bool(0.1)).for_each(|it| it.2 = Term::iri("urn:other"));
         outcomes.borrow_mut().insert(is_repaired(env, &history[..12], &["ahead", "reversed"], logged));
     });
     assert_eq!(outcomes.into_inner().len(), 2, "some repairs succeed, and some are refused");
 }
 
 /// One load stays open while `aborted` others reserve ids between writes. Only the donor has lived to get its terms.
-fn is_repaired_beside_an_open_load(aborted: u64, is_list_lost: bool) -> bool {
+fn is_repaired_beside_an_open_load(aborted: u64) -> bool {
     sim::run(0, async |world| {
         let (env, vocabulary) = (world.start(1), terms_of_a_bucket(aborted as usize + 3));
         let mut terms = vocabulary.into_iter();
@@ -199,29 +211,15 @@ fn is_repaired_beside_an_open_load(aborted: u64, is_list_lost: bool) -> bool {
         while store.compact_step().unwrap() {}
         assert_eq!(store.stats().runs, 1, "the donor has all its terms in one run");
         lose_runs(&env, "own", || true);
-        if is_list_lost {
-            id_lists(&env, "own").iter().for_each(|list| env.disk.remove(list).unwrap());
-        }
-        is_repaired(&env, own, &["ahead"], Terms::new())
+        is_repaired(&env, own, &["ahead"], Logged::new())
     })
 }
 
 #[test]
-fn the_terms_of_a_load_that_was_open_are_left_out_although_many_later_ones_were_aborted() {
-    assert!(is_repaired_beside_an_open_load(30, true));
-}
-
-/// The inventory no longer lists the open load's gap.
-#[test]
 fn the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted() {
-    assert!(is_repaired_beside_an_open_load(31, false), "the repair is refused");
-}
-
-/// Nothing in the store tells any longer that the lost run lacked the open load's term.
-#[test]
-#[should_panic(expected = "the repair is refused")]
-fn a_run_with_many_gaps_is_written_again_although_its_list_of_ids_is_lost_too() {
-    assert!(is_repaired_beside_an_open_load(31, true), "the repair is refused");
+    for aborted in [30, 31, 90] {
+        assert!(is_repaired_beside_an_open_load(aborted), "the repair is refused");
+    }
 }
 
 /// Two writes and six loads take turns at the counters, id by id. One load is aborted, and two end after the first five commits.
@@ -236,79 +234,105 @@ fn interleaved_history(random: &mut StdRng, vocabulary: &[Term]) -> Vec<Added> {
     parts.into_iter().take(7).enumerate().map(added).collect()
 }
 
-fn for_each_interleaving(check: impl Fn(&World, &Env, &[Added], &mut StdRng)) {
-    // The first has too many gaps for one counter, and the second for the bytes of a run's inventory.
+fn for_each_interleaving(mut check: impl FnMut(&Env, &[Added], &mut StdRng)) {
     let of_all_buckets = Vec::from_iter((0..300_000).map(|number| Term::iri(&format!("urn:{number}"))));
     for (vocabulary, seeds) in [(terms_of_a_bucket(600), 0..20), (of_all_buckets, 0..1)] {
         for seed in seeds {
             sim::run(seed, async |world| {
                 let random = &mut StdRng::seed_from_u64(seed);
-                check(&world, &world.start(1), &interleaved_history(random, &vocabulary), random);
+                check(&world.start(1), &interleaved_history(random, &vocabulary), random);
             });
         }
     }
 }
 
-fn id_lists(env: &Env, dir: &str) -> Vec<String> {
-    let names = env.disk.list(dir).unwrap().into_iter().filter(|name| name.ends_with(".ids"));
-    names.map(|name| format!("{dir}/{name}")).collect()
-}
-
-/// The second repair is of runs that the first has written, and that got their lists when the store was opened.
+/// The second repair is of runs that the first has written.
 #[test]
 fn lost_runs_are_written_again_however_the_ids_of_loads_are_interleaved() {
-    for_each_interleaving(|_, env, history, random| {
+    for_each_interleaving(|env, history, random| {
         replica(env, "own", &history[..5], || random.random());
         replica(env, "ahead", history, || random.random());
         for _ in 0..2 {
-            let has_run = |list: &String| env.disk.exists(list.replace(".ids", ".run")).unwrap();
-            assert!(id_lists(env, "own").iter().all(has_run), "a list goes with its run");
             lose_runs(env, "own", || true);
-            assert!(is_repaired(env, &history[..5], &["ahead"], Terms::new()));
+            assert!(is_repaired(env, &history[..5], &["ahead"], Logged::new()));
             env.disk.remove_dir("own").unwrap();
             env.disk.rename("repaired", "own").unwrap();
-            ShardStore::open(env, "own", WHOLE, &Cache::new(&env.memory)).unwrap();
         }
     });
 }
 
+/// Every replica loses runs, and the log loses terms. Two of the replicas are ahead of the one that is repaired, or behind it.
 #[test]
-fn a_scrub_writes_a_missing_or_damaged_list_of_ids_again() {
-    for_each_interleaving(|world, env, history, random| {
-        replica(env, "own", &history[..5], || random.random());
-        let store = ShardStore::open(env, "own", WHOLE, &Cache::new(&env.memory)).unwrap();
-        let (sound, lists) = (world.disk(1).contents(), id_lists(env, "own"));
-        assert!(!lists.is_empty());
-        for list in lists {
-            if random.random() {
-                env.disk.remove(list).unwrap()
-            } else {
-                assert!(world.disk(1).corrupt(list))
-            }
-        }
-        let damaged = world.disk(1).contents();
-        store.verify().unwrap();
-        assert!(world.disk(1).contents() == damaged, "a mere check writes nothing");
-        let mut scrub = Scrub::default();
-        while store.scrub_step(&mut scrub).unwrap().is_some() {}
-        assert!(world.disk(1).contents() == sound);
-    });
+fn a_repair_is_refused_only_if_some_term_is_nowhere() {
+    let (vocabulary, mut outcomes) = (terms_of_a_bucket(600), BTreeSet::new());
+    for seed in 0..150 {
+        outcomes.insert(sim::run(seed, async |world| {
+            let (env, random) = (&world.start(1), &mut StdRng::seed_from_u64(seed));
+            let history = match seed % 2 {
+                0 => interleaved_history(random, &vocabulary),
+                _ => random_history(random, &vocabulary),
+            };
+            let mut logged = written(&history);
+            logged.retain(|_| random.random_bool(0.98));
+            let mut at_hand = BTreeSet::from_iter(logged.iter().map(|(_, id, _)| *id));
+            let ends = ["own", "second", "third"].map(|dir| {
+                let end = random.random_range(4..=history.len());
+                replica(env, dir, &history[..end], || random.random());
+                lose_runs(env, dir, || random.random());
+                for name in env.disk.list(dir).unwrap().into_iter().filter(|name| name != MANIFEST_FILE) {
+                    let (file, cache) =
+                        (env.disk.open(format!("{dir}/{name}")).unwrap(), Cache::new(&env.memory));
+                    for_each_term_in(file, 0, &cache, &mut |_, id, _| _ = at_hand.insert(id)).unwrap();
+                }
+                end
+            });
+            let own = &history[..ends[0]];
+            let is_all_at_hand = own.iter().flat_map(Added::terms).all(|(id, _)| at_hand.contains(id));
+            assert_eq!(is_repaired(env, own, &["second", "third"], logged), is_all_at_hand, "seed {seed}");
+            is_all_at_hand
+        }));
+    }
+    assert_eq!(outcomes.len(), 2, "some repairs succeed, and some are refused");
 }
 
-/// The wrong list is that of a replica with another load's terms.
 #[test]
-fn a_wrong_list_of_ids_or_a_missing_term_is_not_accepted() {
+fn the_terms_of_other_loads_do_not_make_up_for_a_missing_one() {
     sim::run(0, async |world| {
         let history = interleaved_history(&mut StdRng::seed_from_u64(0), &terms_of_a_bucket(600));
         let (env, own) = (&world.start(1), &history[..1]);
         replica(env, "own", own, || false);
-        replica(env, "other", &history[2..3], || false);
-        replica(env, "ahead", &history, || false);
+        replica(env, "other", &history[2..], || false);
         lose_runs(env, "own", || true);
-        assert!(!is_repaired(env, own, &[], own[0].terms()[1..].to_vec()));
-        assert!(is_repaired(env, own, &[], own[0].terms().clone()));
-        env.disk.rename(&id_lists(env, "other")[0], &id_lists(env, "own")[0]).unwrap();
-        assert!(!is_repaired(env, own, &["ahead"], Terms::new()));
+        let logged = Vec::from_iter(own[0].terms().iter().map(|(id, term)| (1, *id, term.clone())));
+        assert!(!is_repaired(env, own, &[], logged[1..].to_vec()));
+        assert!(!is_repaired(env, own, &["other"], logged[1..].to_vec()));
+        assert!(is_repaired(env, own, &[], logged));
+    });
+}
+
+/// A store that is cut back, or that takes its buckets from a replica that is ahead, then applies the later commits itself.
+#[test]
+fn lost_runs_are_written_again_after_a_store_was_made_from_one_that_is_ahead() {
+    let mut is_cut_back = false;
+    for_each_interleaving(|env, history, random| {
+        let cache = Cache::new(&env.memory);
+        replica(env, "ahead", history, || random.random());
+        is_cut_back = !is_cut_back;
+        if is_cut_back {
+            ShardStore::open(env, "ahead", WHOLE, &cache)
+                .unwrap()
+                .derive("own", WHOLE, 3, |_, _| true)
+                .unwrap();
+        } else {
+            replica(env, "damaged", &history[..3], || random.random());
+            lose_runs(env, "damaged", || true);
+            let inspect = |dir| DamagedStore::inspect(env, dir, WHOLE, &cache, Unreadable::Fails).unwrap();
+            inspect("damaged").repair("own", &[inspect("ahead")]).unwrap();
+        }
+        assert!(is_repaired(env, &history[..3], &[], Logged::new()), "it has no later term");
+        replica(env, "own", &history[..5], || random.random());
+        lose_runs(env, "own", || true);
+        assert!(is_repaired(env, &history[..5], &["ahead"], Logged::new()));
     });
 }
 
@@ -330,7 +354,6 @@ fn history_of_overlapping_loads(loads: usize, terms_each: usize) -> Vec<Added> {
     [Added::Written(written)].into_iter().chain(loaded).collect()
 }
 
-/// The gaps that the loads leave in the written run are too many to be listed.
 #[test]
 fn a_lost_run_is_written_again_although_other_runs_fill_its_gaps() {
     sim::run(0, async |world| {
@@ -338,8 +361,7 @@ fn a_lost_run_is_written_again_although_other_runs_fill_its_gaps() {
         ["own", "donor"].into_iter().for_each(|dir| replica(&env, dir, &history, || false));
         let mut is_first = true;
         lose_runs(&env, "own", || std::mem::take(&mut is_first));
-        id_lists(&env, "own").iter().for_each(|list| env.disk.remove(list).unwrap());
-        assert!(is_repaired(&env, &history, &["donor"], Terms::new()));
+        assert!(is_repaired(&env, &history, &["donor"], Logged::new()));
     });
 }
 
@@ -350,7 +372,6 @@ fn a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_f
         replica(&env, "own", &history[..1], || false);
         replica(&env, "ahead", &history, || false);
         lose_runs(&env, "own", || true);
-        id_lists(&env, "own").iter().for_each(|list| env.disk.remove(list).unwrap());
         assert!(is_repaired(&env, &history[..1], &["ahead"], written(&history)));
     });
 }

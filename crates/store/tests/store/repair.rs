@@ -1,7 +1,6 @@
 //! Which damage a store can repair from its own files.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use hexad_model::{Error, Id, Order, Quad, Result, Side, Term};
 use hexad_runtime::Env;
@@ -108,12 +107,10 @@ fn replica(env: &Env, dir: &str, commits: u64, commits_per_run: u64) {
     }
 }
 
-/// Where the file of a dictionary run has its inventory, which follows its tables. The manifest has a copy of that page.
-fn inventory_page(file: &[u8]) -> Range<usize> {
-    // The root ends with the page's offset and length, as varints, and with its checksum. Then comes the footer.
-    let mut varints = file[..file.len() - 8 - 28].split_inclusive(|byte| *byte < 0x80).rev();
-    let [len, offset] = [(); 2].map(|()| postcard::from_bytes::<usize>(varints.next().unwrap()).unwrap());
-    offset..offset + len
+/// Where the tables of a run end, and its root begins. The footer starts with the root's length.
+fn end_of_tables(file: &[u8]) -> usize {
+    let footer = file.len() - 28;
+    footer - u32::from_le_bytes(*file[footer..].first_chunk().unwrap()) as usize
 }
 
 #[test]
@@ -131,7 +128,7 @@ fn a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common() {
             {
                 replica(&env, dir, commits, per_run);
                 disk.edit(format!("{dir}/00000006.run"), |bytes| {
-                    let at = inventory_page(bytes).start * percent / 100;
+                    let at = end_of_tables(bytes) * percent / 100;
                     bytes[at] ^= u8::from(percent > 0);
                 });
             }
@@ -170,7 +167,7 @@ fn lost_pages_of_a_dictionary_are_patched_exactly_or_not_at_all() {
             let inspect = |dir| DamagedStore::inspect(&env, dir, WHOLE, &cache, Unreadable::Fails).unwrap();
             let (mut own, donors) = (inspect("own"), [inspect("behind")]);
             let offer_impostors = |visit: TermVisitor<'_>| {
-                terms.values().for_each(|&id| visit(id, Term::iri("urn:impostor").as_ref()));
+                terms.values().for_each(|&id| visit(1, id, Term::iri("urn:impostor").as_ref()));
                 Ok(())
             };
             own.patch_dictionary(&[], offer_impostors).unwrap();
@@ -179,7 +176,7 @@ fn lost_pages_of_a_dictionary_are_patched_exactly_or_not_at_all() {
             } else {
                 let later = numbered_commit(2, 8000);
                 let offer_later = |visit: TermVisitor<'_>| {
-                    later.term_ids.iter().zip(later.terms.iter()).for_each(|(&id, term)| visit(id, term));
+                    later.term_ids.iter().zip(later.terms.iter()).for_each(|(&id, term)| visit(2, id, term));
                     Ok(())
                 };
                 own.patch_dictionary(&donors, offer_later).unwrap();
@@ -208,7 +205,7 @@ fn lost_hashes_are_not_guessed_if_a_term_has_two_ids() {
             world.disk(1).edit(file, |bytes| bytes[at] ^= 1);
             let mut own = DamagedStore::inspect(&env, "own", WHOLE, &cache, Unreadable::Fails).unwrap();
             own.patch_dictionary(&[], |_| Ok(())).unwrap();
-            assert_eq!(own.check_repairable(&[]).is_ok(), inventory_page(bytes).contains(&at), "{at}");
+            assert!(own.check_repairable(&[]).is_err(), "{at}");
             world.disk(1).edit(file, |bytes| bytes[at] ^= 1);
         }
     });

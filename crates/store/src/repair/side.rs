@@ -1,0 +1,134 @@
+//! Making up for the loss of all three orderings of a side.
+//!
+//! Each quad is on the subject side of one shard and on the object side of one. So what a store has lost is on the other side of
+//! all shards together. Those have merged their versions away at different times, so only the state at one commit can be had, and
+//! the repaired store replays the rest.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use hexad_model::{BUCKETS, Commit, Id, Order, Quad, Result, ShardId, Side};
+
+use super::DamagedStore;
+use super::sort::Sorter;
+use crate::file::{RunWriter, Sink};
+use crate::manifest::Manifest;
+use crate::run::{Run, Runs, run_name};
+use crate::{Matches, ShardStore};
+
+const SCAN_ROWS: usize = 4096;
+
+impl DamagedStore {
+    /// The side of which no ordering is sound, if that is all that stands in the way of a repair. This blocks.
+    pub fn lost_side(&self, donors: &[Self]) -> Option<Side> {
+        let side = Side::BOTH.into_iter().find(|&side| self.sound_order_of(side).is_none())?;
+        self.check_repairable_without(Some(side), donors).is_ok().then_some(side)
+    }
+
+    /// The newest commit at which `donors`, which may be of any shards, hold all that this one has lost of `side`. `fit` gives the last commit, up to the one
+    /// that it is given, at which the caller knows where each quad belongs.
+    pub fn last_commit_to_rebuild(
+        &self,
+        side: Side,
+        donors: &[Self],
+        fit: impl Fn(Commit) -> Commit,
+    ) -> Option<Commit> {
+        let ends = BTreeSet::from_iter(donors.iter().map(|store| fit(store.durable().min(self.durable()))));
+        let readable = ends.into_iter().rev().filter(|&at| at >= self.horizon().max(1));
+        readable.into_iter().find(|&at| self.holders_of_every_quad(side, donors, at).is_some())
+    }
+
+    /// As [`Self::repair`], for a store that has [lost](Self::lost_side) `side`. The new one ends at the commit `at`, and has no
+    /// history. `belongs` says which quads that side had then. This blocks.
+    pub fn repair_side(
+        &self,
+        dir: &str,
+        donors: &[Self],
+        side: Side,
+        at: Commit,
+        belongs: impl Fn(Quad) -> bool,
+    ) -> Result<()> {
+        let (disk, shard, scratch) = (&self.env.disk, self.manifest.shard, &format!("{dir}.scratch"));
+        let holders = self.holders_of_every_quad(side, donors, at).expect("the caller has found this commit");
+        self.repair_without(Some(side), scratch, donors)?;
+        ShardStore::open_existing(&self.env, scratch, shard, &self.cache)?.derive(
+            dir,
+            shard,
+            at,
+            |_, _| true,
+        )?;
+        let mut manifest = Manifest::expect_of_shard(Manifest::read(disk, dir)?, dir, shard)?;
+
+        disk.remove_dir(scratch)?;
+        disk.create_dir(scratch)?;
+        let mut found = Runs::default();
+        for (number, (holder, order)) in (0..).zip(holders) {
+            let sink = Sink::create(disk, &format!("{scratch}/{}", run_name(number)))?;
+            holder.write_quads(order, at, &belongs, sink)?;
+            found.push(Run::open(disk, scratch, number, at, None, &self.cache)?);
+        }
+        // The holders' sound orderings may differ, so the quads are first brought into one.
+        let (mut sorter, mut sorted) =
+            (Sorter::new(&self.env, &self.cache, scratch, donors.len() as u64), Runs::default());
+        let first_order = side.orders()[0];
+        for run in found.indexes.iter().flatten() {
+            for name in sorter.sort(std::slice::from_ref(run), first_order)?.iter() {
+                sorted.push(Run::open_listed(disk, scratch, name, &self.cache)?);
+            }
+        }
+        drop(sorter);
+        let mut sorter = Sorter::new(&self.env, &self.cache, dir, manifest.next_run_number);
+        for order in side.orders() {
+            manifest.runs.extend(sorter.sort(sorted.index(first_order), order)?);
+        }
+        manifest.next_run_number = sorter.next_run_number();
+        manifest.write(disk, dir)?;
+        disk.remove_dir(scratch)
+    }
+
+    /// Stores of the same history whose shards cover each bucket once, each with a sound ordering of the side other than `lost`.
+    fn holders_of_every_quad<'a>(
+        &self,
+        lost: Side,
+        stores: &'a [Self],
+        at: Commit,
+    ) -> Option<Vec<(&'a Self, Order)>> {
+        let side = if lost == Side::Subject { Side::Object } else { Side::Subject };
+        let term_at = |store: &Self| store.manifest.lineage.terms.term_at(at);
+        let is_fit = |store: &&Self| {
+            (store.horizon()..=store.durable()).contains(&at) && term_at(store) == term_at(self)
+        };
+        let mut fit = Vec::from_iter(
+            stores.iter().filter(is_fit).filter_map(|it| Some((it, it.sound_order_of(side)?))),
+        );
+        // Two shards are either disjoint or nested, so taking the widest at each bucket finds a cover if there is one.
+        fit.sort_by_key(|(store, _)| (store.manifest.shard.start, Reverse(store.manifest.shard.end)));
+        let mut covered = 0;
+        fit.retain(|(store, _)| {
+            let ShardId { start, end } = store.manifest.shard;
+            let is_next = start == covered;
+            covered = if is_next { end } else { covered };
+            is_next
+        });
+        (usize::from(covered) == BUCKETS).then_some(fit)
+    }
+
+    /// Writes the quads that the sound ordering `order` has at the commit `at`, and that `belongs` accepts, as a run.
+    fn write_quads(
+        &self,
+        order: Order,
+        at: Commit,
+        belongs: impl Fn(Quad) -> bool,
+        sink: Sink,
+    ) -> Result<()> {
+        let store =
+            ShardStore::with_runs(&self.env, "", self.manifest.clone(), self.opened_runs(), &self.cache);
+        let (snapshot, mut writer) = (store.snapshot(at)?, RunWriter::new(sink, order));
+        let (mut scan, mut matches) = (snapshot.scan(order, 0, vec![[Id(0); 3]]), Matches::default());
+        while scan.next(&mut matches, SCAN_ROWS)? {
+            let rows = (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row]));
+            rows.filter(|row| belongs(order.quad(*row))).try_for_each(|row| writer.push(row))?;
+        }
+        writer.finish()?.finish()
+    }
+}

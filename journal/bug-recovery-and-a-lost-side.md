@@ -1,0 +1,18 @@
+# A recovery gave up a replica that had lost one side, although the other side held its quads
+
+Status: fixed
+
+**How it showed.** Four of a load's six orderings were damaged, in five combinations, and `hexad recover` [refused one](bug-b9-one-damaged-ordering.md). That one had lost OSP, OPS and POS. Of all 15 combinations, bfb194b refuses the six that hold a whole side.
+
+**Cause.** An ordering was built again only from another of its own side, since the two sides of one shard hold different quads. But each quad is on the subject side of one shard and on the object side of one, so the zone still had them all.
+
+**Fix.** A recovery builds a lost side from the other side of all shards (`crates/store/src/repair/side.rs`). They have merged old versions away at different times, so it takes the newest commit that they can all be read at, and at which no hub spreads.
+The repaired store ends at that commit, and replays the rest from the log. Its manifest still counts as a witness of the later commits, so a log that falls short of them needs `--roll-back`.
+
+The other shards' stores must be on the same machine, or in a folder that `--log-from` names. If one shard has lost its subject side and another its object side, some quads are nowhere, and the recovery is refused.
+Running nodes do not do this. If every replica of a shard has lost the same side, the shard waits for a recovery.
+
+**Cost.** Only in that case, the command reads every store at hand once more, and sorts the side four times.
+
+**Tests.** replicas: those in `lost_sides.rs`, on one shard, and on two with a hub. The two that recover fail without the fix.
+On real processes, all 15 combinations now give every ordering back, on one shard and on two.
