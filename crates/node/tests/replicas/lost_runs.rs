@@ -179,7 +179,8 @@ fn a_lost_run_is_written_again_from_the_staged_file_of_its_load() {
             write(&cluster, rounds..rounds + 1).await;
             rounds += 1;
         }
-        (1..=3).for_each(|node| world.crash(node));
+        // A power cut could bring back the store's own name for the file.
+        (1..=3).for_each(|node| world.kill(node));
         destroy(world, 1, &runs_of(world, 1, None));
         assert!(recovered(&cluster, &[]).await == Some(written(0..rounds)));
     });
