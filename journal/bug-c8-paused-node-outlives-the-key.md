@@ -29,3 +29,8 @@ unless its clock shows a pause, and a node that answers clients while it waits k
 node's monotonic clock does not show is not noticed.
 
 Both cases were run again with the fixes, again after the keys had expired. The later write stayed, and every keyed write got a 204 after each of five kinds of restart.
+
+Ten kinds of request then waited for twelve minutes in a paused follower, a paused leader and a node that was cut off: on new and old connections, with half a head or half a body, with `Expect`, as a form, at `/store`, and behind 2,000 others.
+One was applied twice in both paused nodes. It was pipelined behind a query of eight seconds, and so was dated when those had passed. Bytes are now dated when they are first read after their socket was found empty, and all that follows without a gap
+keeps that date (server: `a_request_that_waits_behind_another_keeps_the_date_of_its_arrival`, which uses a type that the fix adds). With that, the same case got a 504 in a paused follower. The cost is that a keyed write which is pipelined behind
+over half a minute of other requests may get a 504.

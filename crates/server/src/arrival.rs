@@ -4,14 +4,24 @@
 //! node counts time only while it runs: it notes the newest commit that it knows at short intervals, and gives each
 //! request the one from some intervals ago. After a pause, all that has waited is read before those have passed.
 //!
+//! That is not so for a request which waits behind another on its connection. So bytes are dated when they are first read
+//! after their socket was found empty, and all that follows them without a gap shares that date.
+//!
 //! A node that is starting may know only a very old commit, which would make the first requests after it is ready look
 //! too old. Until then it goes by the newest commit, for as long as its clock shows no pause.
 
 use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use hexad_model::Commit;
 use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
 /// Three seconds of the listener's sweeps.
@@ -65,16 +75,107 @@ impl KnownCommits {
         notes.commits.push_back(commit);
     }
 
-    /// For a request whose head has just been read, when the `newest` commit is known.
+    /// For bytes that have just arrived, when the `newest` commit is known.
     pub fn sent_after(&self, newest: Commit) -> SentAfter {
         let notes = self.0.lock();
         SentAfter(if notes.is_starting() { newest } else { notes.commits[0] })
     }
 }
 
+/// The date of the bytes that were last read from one connection.
+#[derive(Clone, Default)]
+pub struct Arrival(Arc<AtomicU64>);
+
+impl Arrival {
+    /// For a request whose head has just been parsed.
+    pub fn sent_after(&self) -> SentAfter {
+        SentAfter(self.0.load(Relaxed))
+    }
+
+    /// Every read of the connection must pass through the result. `now` dates bytes that have just arrived.
+    pub fn watch<S, F: Fn() -> SentAfter>(&self, stream: S, now: F) -> Dated<S, F> {
+        Dated { stream, now, arrival: self.clone(), was_empty: true }
+    }
+}
+
+/// A socket that keeps its [`Arrival`] up to date.
+pub struct Dated<S, F> {
+    stream: S,
+    now: F,
+    arrival: Arrival,
+    was_empty: bool,
+}
+
+impl<S: AsyncRead + Unpin, F: Fn() -> SentAfter + Unpin> AsyncRead for Dated<S, F> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let read = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if read.is_pending() {
+            // A task that has used up its turn is told to wait whatever the socket holds.
+            self.was_empty |= tokio::task::coop::has_budget_remaining();
+        } else if std::mem::take(&mut self.was_empty) {
+            self.arrival.0.store((self.now)().0, Relaxed);
+        }
+        read
+    }
+}
+
+impl<S: AsyncWrite + Unpin, F: Unpin> AsyncWrite for Dated<S, F> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_waits_behind_another_keeps_the_date_of_its_arrival() {
+        let (ours, mut theirs) = tokio::io::duplex(100);
+        let (arrival, commit) = (Arrival::default(), AtomicU64::new(5));
+        let mut ours = arrival.watch(ours, || SentAfter(commit.load(Relaxed)));
+        theirs.write_all(b"12").await.unwrap();
+        for _ in 0..2 {
+            ours.read_u8().await.unwrap();
+            assert_eq!(arrival.sent_after(), SentAfter(5));
+            commit.store(900, Relaxed);
+        }
+        assert!(ours.read_u8().now_or_never().is_none());
+        theirs.write_all(b"3").await.unwrap();
+        ours.read_u8().await.unwrap();
+        assert_eq!(arrival.sent_after(), SentAfter(900));
+    }
 
     #[test]
     fn what_is_read_soon_after_a_pause_counts_as_sent_before_it() {

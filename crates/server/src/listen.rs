@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::server::TlsStream;
 
+use crate::arrival::Arrival;
 use crate::connections::{Capacity, Connection, Hold, Resource};
 use crate::patience::{BUFFER_BYTES_MAX, HangUp, Patient, WatchedBody};
 use crate::unparsed::Exchanges;
@@ -204,8 +205,10 @@ impl Session {
     async fn serve(self, stream: Box<dyn Stream>) -> hyper::Result<()> {
         let hang_up = HangUp::default();
         let sent_bytes = self.server.metrics.sent_bytes.clone();
+        let arrival = Arrival::default();
+        let now = || self.server.known_commits.sent_after(self.server.node.log().known_commit());
         let stream = Patient::new(
-            stream,
+            arrival.watch(stream, now),
             self.connection.clone(),
             self.server.settings.patience,
             hang_up.clone(),
@@ -214,8 +217,7 @@ impl Session {
         let exchanges = Exchanges::default();
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(self.address);
-            let newest_commit = self.server.node.log().known_commit();
-            request.extensions_mut().insert(self.server.known_commits.sent_after(newest_commit));
+            request.extensions_mut().insert(arrival.sent_after());
             request.extensions_mut().insert(hang_up.clone());
             request.extensions_mut().insert(self.connection.clone());
             let url_bytes = request.uri().query().map_or(0, str::len) * BYTES_PER_URL_BYTE;
