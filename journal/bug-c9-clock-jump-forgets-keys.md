@@ -14,3 +14,6 @@ runs fast or jumps again and again, each step of ten seconds must also have pass
 **Test.** log: `a_jump_of_the_leaders_clock_expires_no_key`, which fails with the old clock, and `a_leader_whose_clock_runs_fast_is_at_most_a_step_ahead`. The reproduction script showed the bug on 3cbfda1, and now holds.
 
 **Attempts to break it.** By reading only: nothing but ticks advances the log's time. No fault was found.
+
+The leader's clocks were then made to jump by 1 s every millisecond, by 1 s every 20 ms, and by a minute every 5 ms, each for 150 s on three real nodes. The key held. By reading, a leader whose clock ran fast did gain a step of ten seconds each time
+that it was elected, so many elections could have used up a key's life. It now keeps pace with a majority all through its first step, and can gain 0.4 s (log: `a_leader_whose_clock_runs_fast_gains_no_step_by_being_elected`, which fails without that).

@@ -16,20 +16,27 @@ use crate::storage::node_id;
 const STEP_TICKS: u64 = 200;
 /// A follower tells its leader each time that so many of its own ticks have passed.
 const REPORT_TICKS: u64 = 4;
-/// One fewer than fit in a step, so that a follower whose clock agrees never holds the time back. A step then takes at
-/// least 96% of its length, which the life of a key allows for.
-const REPORTS_PER_STEP_MIN: u64 = STEP_TICKS / REPORT_TICKS - 1;
+/// A majority may be this many reports behind, so that a follower whose clock agrees never holds the time back. A step
+/// then takes at least 96% of its length, which the life of a key allows for.
+const REPORTS_BEHIND_MAX: u64 = 1;
 
 pub(super) struct Clock {
     time_ms: u64,
     /// The leader's ticks, and each follower's reports, in the present step.
     ticks: u64,
     reports: BTreeMap<NodeId, u64>,
+    is_first_step: bool,
 }
 
 impl Clock {
-    pub fn starting_at(time_ms: u64) -> Self {
-        Self { time_ms, ticks: 0, reports: BTreeMap::new() }
+    fn starting_at(time_ms: u64) -> Self {
+        Self { time_ms, ticks: 0, reports: BTreeMap::new(), is_first_step: false }
+    }
+
+    /// A new leader keeps pace with a majority all through its first step. Otherwise one whose clock runs fast would gain
+    /// a step each time that it is elected.
+    pub fn taking_over_at(time_ms: u64) -> Self {
+        Self { is_first_step: true, ..Self::starting_at(time_ms) }
     }
 
     pub fn time_ms(&self) -> u64 {
@@ -41,13 +48,16 @@ impl Clock {
     }
 
     fn tick(&mut self, voters: &[NodeId]) {
-        if self.ticks == STEP_TICKS {
-            let agrees = |voter: &&NodeId| self.reports.get(voter) >= Some(&REPORTS_PER_STEP_MIN);
+        let reports_min = (self.ticks / REPORT_TICKS).saturating_sub(REPORTS_BEHIND_MAX);
+        if self.ticks == STEP_TICKS || self.is_first_step && reports_min > 0 {
+            let agrees = |voter: &&NodeId| self.reports.get(voter) >= Some(&reports_min);
             // The leader sends itself no reports.
             if voters.iter().filter(agrees).count() + 1 < majority(voters.len()) {
                 return;
             }
-            self.ticks = 0;
+        }
+        if self.ticks == STEP_TICKS {
+            (self.ticks, self.is_first_step) = (0, false);
             self.reports.clear();
         }
         self.ticks += 1;
@@ -88,5 +98,15 @@ mod tests {
     fn a_leader_whose_clock_runs_fast_is_at_most_a_step_ahead() {
         assert_eq!(time_after_a_minute_ms(1), 60_000);
         assert_eq!(time_after_a_minute_ms(100), 70_000);
+    }
+
+    #[test]
+    fn a_leader_whose_clock_runs_fast_gains_no_step_by_being_elected() {
+        let mut clock = Clock::taking_over_at(0);
+        (0..1000).for_each(|_| clock.tick(&[1, 2, 3]));
+        assert_eq!(clock.time_ms(), 400);
+        clock.note_report(2);
+        (0..1000).for_each(|_| clock.tick(&[1, 2, 3]));
+        assert_eq!(clock.time_ms(), 600);
     }
 }
