@@ -50,10 +50,7 @@ impl DumpMarks {
 
     /// Fails if the text, which has ended after at most so many `statements`, holds only a part of a dump.
     pub fn check_whole(&self, statements: u64) -> Result<(), String> {
-        if self.beginnings == 0 && !self.is_continued {
-            return Ok(());
-        }
-        let is_framed = self.beginnings > 0 && self.endings >= self.beginnings;
+        let is_framed = self.endings >= self.beginnings && (self.beginnings > 0 || !self.is_continued);
         let problem = if is_framed && statements >= self.quads_promised {
             return Ok(());
         } else if self.is_continued {
@@ -198,6 +195,8 @@ mod tests {
             assert!(!is_whole(&[QUAD, cut].concat()), "{cut}");
         }
         assert!(!is_whole(&dump.replacen(QUAD, "", 1)));
+        let tail = [QUAD, &dump_ends(2)].concat();
+        assert!(!is_whole(&tail) && !is_whole_turtle(&tail));
     }
 
     #[test]
