@@ -39,7 +39,10 @@ The first failure came once in 383 restarts, and its cause was never proved, so 
   and keeps the files only for a store that may still need them. It forgets that when it restarts, so they then stay until all its replicas have stores again. The tests are `kept_files_make_way_for_the_copy_of_a_damaged_replica` and
   sick_disks.rs: `files_that_were_kept_for_a_peer_leave_a_full_disk_but_those_of_a_load_in_memory_stay`.
 
-All three tests fail without this change. These attempts found nothing:
+Files that stay after such a restart break no promise, and are kept on purpose: a replica without a store may only be slow to open, and may then need them for a load that it counted for. They take at most a quarter of the space that was free, and go once the replica
+is whole (`kept_files_go_after_a_restart_once_a_damaged_replica_is_whole_again`). If the disk has no room for the copy, the node says so and waits, as with any full disk.
+
+The first three tests fail without this change. These attempts found nothing:
 
 - fetch_faults.rs has loads that each leave a replica out, and of which some replace a graph or are aborted. Fetchers and lenders are stopped before a random write, lose power, freeze and are drained. Every replica must end with exactly
   the committed quads and no staged file, and two zones must each recover the last write. It passed for 100 seeds.

@@ -204,6 +204,26 @@ fn a_replica_that_is_always_some_loads_behind_removes_the_files_that_it_has_adop
     });
 }
 
+/// After a restart, a node cannot tell whether a replica without a store had adopted them.
+#[test]
+fn kept_files_go_after_a_restart_once_a_damaged_replica_is_whole_again() {
+    for_each_seed(async |world| {
+        let cluster = start(world).await;
+        world.disk(SLOW).stall(true);
+        let commit = load(&cluster, 4000, &[1, 2]).await;
+        sleep(30 * SECOND).await;
+        world.crash(1);
+        assert_eq!(staged_loads(world, 1).len(), 1);
+        let files = world.disk(1).files();
+        let mut manifests = files.iter().filter(|it| it.starts_with("shards/") && it.contains("manifest"));
+        assert!(world.disk(1).corrupt(manifests.next().unwrap()));
+        world.disk(SLOW).stall(false);
+        cluster.restart(1).await.unwrap();
+        // This also waits until no node has a staged file.
+        assert_caught_up(&cluster, commit).await;
+    });
+}
+
 #[test]
 fn kept_files_make_way_for_the_copy_of_a_damaged_replica() {
     for_each_seed(async |world| {
