@@ -39,3 +39,9 @@ RO-Crate, FHIR and OBO, and expanded. Nine loaded, with the same number of tripl
 **Independent check of the changed tests.** json_ld.rs had dropped documents that used to be refused or checked and are now read: relative and dotted bases, numbers of 20
 and 21 digits, an `@index` beside a top `@graph`, and a key that is mapped in a part only. They are back, with the triples that they must give. The document that changed
 in bounds.rs nests a property's context as deeply as it did a type's.
+
+**Further attempts to break it.** 993 documents of the W3C's JSON-LD test suite (`toRdf`, `expand`, `compact` and `flatten`) went through `hexad load`. Each of the 183 of `toRdf` that was accepted gave the expected quads, if the suite has any, and none that must fail was accepted.
+Of the others, 244 were accepted in both the given and the expected form, and gave the same quads in both. The rest were refused in one form or both, and those with remote contexts could not be fetched.
+
+One other way lost triples without a word. JSON that comes as `application/json` may have its context in a `Link` header, which `LOAD` and `/store` ignored. They now refuse it
+(`json_whose_context_is_in_a_link_header_is_not_read_without_it` in `published_data`, which fails without that).

@@ -16,3 +16,7 @@ The reproduction script exits with 1 on 3cbfda1, and now with 0.
 **Attempts to break it.** By reading only: no blocking thread waits for a context. The look-up of its server's name did hold one; see [G5](bug-g5-silent-name-server.md).
 
 On a node of 128 MiB, 40 small documents or 40 `LOAD`s that waited held up nothing. With 150, or with 40 documents of 30 kB, they used up their client's share of memory, so that some of that client's other writes waited or got a 429, as behind any of its slow requests. Queries and short updates passed.
+
+That is now fixed too. Documents whose context has taken over a second may together hold half of a client's share, and half of everybody's; one more gets a 429, unless it is the only one. In the same cases the client's other writes took at most a second, where they had
+got a 429 after eight (`documents_that_wait_for_their_contexts_leave_memory_for_their_clients_other_writes`, which fails without that). The cost is those 429s, from about 60 small documents at once at 128 MiB, even if their server would have answered in time.
+The same holds for a `LOAD` whose document itself takes over a second (`loads_that_wait_for_their_documents_leave_memory_for_their_clients_other_writes`, which fails without that).

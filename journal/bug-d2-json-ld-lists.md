@@ -11,3 +11,5 @@ Test: `lists_that_processors_read_differently_are_refused` in `syntaxes`.
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
 
 **Attempts to break it.** Only ordinary lists, empty lists and values were tried, with the documents of [D1](bug-d1-json-ld-subset.md). They load.
+
+The W3C's test suite, with its lists, sets and maps, was run later: see [D1](bug-d1-json-ld-subset.md). Nothing that was accepted was misread.

@@ -49,6 +49,7 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<Stored>, Pr
     };
     if media_type != "multipart/form-data" {
         let format = RdfFormat::from_media_type(media_type).ok_or_else(|| unsupported(media_type))?;
+        refuse_linked_context(headers, format)?;
         return Ok(vec![Stored { format, charset: charset_of(headers, format)?, bytes: body }]);
     }
     let malformed = |error| Problem::bad_request(format!("the form is malformed: {error}"));
@@ -76,6 +77,20 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<Stored>, Pr
         return Err(Problem::bad_request("the form holds no document"));
     }
     Ok(documents)
+}
+
+/// Plain JSON may get its context [from a header](https://www.w3.org/TR/json-ld11/#interpreting-json-as-json-ld). Read
+/// without it, the document would lose the triples of the keys that it maps.
+pub fn refuse_linked_context(headers: &HeaderMap, format: RdfFormat) -> Result<(), Problem> {
+    let content_type = header_text(headers, header::CONTENT_TYPE).unwrap_or_default().to_ascii_lowercase();
+    let is_plain_json = matches!(format, RdfFormat::JsonLd { .. }) && !content_type.contains("/ld+json");
+    let mut links = headers.get_all(header::LINK).iter().map(|link| String::from_utf8_lossy(link.as_bytes()));
+    if is_plain_json && links.any(|link| link.contains("http://www.w3.org/ns/json-ld#context")) {
+        let detail =
+            "hexad does not read JSON whose context is in a Link header; put it in the document's @context";
+        return Err(Problem::bad_request(detail));
+    }
+    Ok(())
 }
 
 /// Forms [no longer use](https://www.rfc-editor.org/rfc/rfc7578#section-4.7) the encodings of mail. Text in
@@ -178,7 +193,8 @@ pub async fn parse(
                 });
             };
             let places = &server.settings.load_from;
-            let context = outbound::fetch_context(places, &url, collector.room.another()).await?;
+            let fetch = outbound::fetch_context(places, &url, collector.room.another());
+            let context = collector.room.wait_for_server(fetch).await?;
             collector.held_bytes += url.len() + context.url.len() + context.text.capacity();
             collector.contexts.insert(url, context);
             collector.reserve(0)?;

@@ -12,6 +12,9 @@
 //! a line, and waits for its own requests before it waits with everybody else.
 
 use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,7 +23,7 @@ use hexad_model::Error;
 use hexad_runtime::{Memory, Pool, Reservation};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::Problem;
@@ -39,6 +42,8 @@ const UPDATE_BYTES_GRANTED: usize = 512 << 10;
 /// A line full of requests that all grow so would take the pool many times over. At this many times, they are refused.
 const OVERFILLED_TIMES_MAX: usize = 2;
 const QUERY_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A request that has waited this long for another server counts as stalled.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// The memory for all of a node's requests.
 pub struct Rooms {
@@ -98,6 +103,32 @@ impl Line {
 struct Quota {
     kibibytes: Arc<Semaphore>,
     waiters: Semaphore,
+    /// What stalled requests hold, and the most that they may.
+    stalled_bytes: AtomicUsize,
+    stalled_bytes_max: usize,
+}
+
+/// Counts a request among the stalled ones of a quota until it is dropped.
+struct Stall<'a> {
+    quota: &'a Quota,
+    bytes: usize,
+}
+
+impl Quota {
+    fn stall(&self, bytes: usize) -> Result<Stall<'_>, Error> {
+        let (before, stall) = (self.stalled_bytes.fetch_add(bytes, Relaxed), Stall { quota: self, bytes });
+        // A single request may always wait, however large it is.
+        if before > 0 && before + bytes > self.stalled_bytes_max {
+            return Err(Error::Overloaded("too many requests are waiting for slow servers".into()));
+        }
+        Ok(stall)
+    }
+}
+
+impl Drop for Stall<'_> {
+    fn drop(&mut self) {
+        self.quota.stalled_bytes.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 /// One for each [`Line`].
@@ -108,6 +139,8 @@ fn quotas(memory: &Memory, connections_max: usize, scale: fn(usize) -> usize) ->
     Arc::new(Line::ALL.map(|line| Quota {
         kibibytes: Arc::new(Semaphore::new(scale(line.client_bytes(memory)) >> 10)),
         waiters: Semaphore::new(scale(line.client_waiters(connections_max))),
+        stalled_bytes: AtomicUsize::new(0),
+        stalled_bytes_max: scale(line.client_bytes(memory)) / 2,
     }))
 }
 
@@ -210,6 +243,22 @@ impl Room {
             permits: [None, None],
             ..*self
         }
+    }
+
+    /// Waits for another server. If that is slow, this fails unless the stalled requests leave half of their line to others.
+    pub async fn wait_for_server<T>(
+        &self,
+        answer: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let mut answer = pin!(answer);
+        if let Ok(answer) = timeout(STALLED_AFTER, &mut answer).await {
+            return answer;
+        }
+        // The room of a `LOAD`'s document begins empty, but its update holds at least this.
+        let bytes = self.permits[0].as_ref().map_or(REQUEST_BYTES, |held| held.num_permits() << 10);
+        let [own, everybodys] = self.quotas.each_ref().map(|quotas| &quotas[self.line as usize]);
+        let _stalls = (own.stall(bytes)?, everybodys.stall(bytes)?);
+        answer.await
     }
 
     async fn wait_for(&mut self, bytes: usize) -> Result<(), Error> {

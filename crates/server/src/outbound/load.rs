@@ -73,8 +73,9 @@ async fn quads_of(
 ) -> Result<Parsed, Problem> {
     let places = &server.settings.load_from;
     let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
+    let waiting_room = room.another();
     let mut document = Document::new(source, room);
-    let declared = document.fetch(&url, ACCEPT, places).await?;
+    let declared = waiting_room.wait_for_server(document.fetch(&url, ACCEPT, places)).await?;
     let Document { moved_to, charset, bytes, room, is_end_marked, .. } = document;
     let unreadable = |error| cannot_load(source, error);
     if declared.is_none() {
@@ -225,10 +226,13 @@ impl<'a> Document<'a> {
         let links = response.headers().get_all(header::LINK).iter().filter_map(|link| link.to_str().ok());
         self.alternate = alternate_context(response.url(), content_type.unwrap_or_default(), links);
         let media_type = content_type.and_then(|text| text.split(';').next()).map(str::to_ascii_lowercase);
-        Ok(media_type
-            .as_deref()
-            .filter(|name| !name.starts_with("text/plain"))
-            .and_then(RdfFormat::from_media_type))
+        let declared = media_type.as_deref().filter(|name| !name.starts_with("text/plain"));
+        let declared = declared.and_then(RdfFormat::from_media_type);
+        // A context's own link is of no account.
+        if let Some(format) = declared.filter(|_| accept == ACCEPT) {
+            documents::refuse_linked_context(response.headers(), format)?;
+        }
+        Ok(declared)
     }
 
     fn append(&mut self, chunk: &[u8]) -> Result<(), Problem> {
