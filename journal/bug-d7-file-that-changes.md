@@ -27,4 +27,10 @@ At first a caller was passed over only if it had the file open both ways. That r
 Callers now never count, nor do programs that have the file under a caller's descriptor number, such as a `tee` after the command. A subshell that has it does count, since it writes with that number
 (`a_script_may_keep_a_finished_file_open_but_not_in_a_subshell`, which fails without that). Four kinds of stalled writer are still refused. A caller that has more to write, or a program that writes with the inherited number, looks like one that has finished, and is seen only by its next write.
 
-What is left is beyond any fix in the command: a writer that has closed the file or has died, or whose open files the kernel does not show to this user, leaves the same bytes and metadata as one that has finished. docs/loading.md says so.
+That let six more stalled writers replace a graph with a part: one that shared the script's standard output; two that had opened the file themselves and got the caller's number, as `tee` does beside Python; a subshell and a forked child,
+when the command did not inherit the file; and a subshell of a shell that had made way for the command. A descriptor now counts as merely inherited only if its position and flags are the caller's too, it is not a standard one, and its process has started
+another program since it was forked (`a_stalled_writer_is_not_taken_for_a_program_that_only_inherited_the_file`, which fails without that). Five ordinary uses still load. The cost is that an idle fork of a script that keeps the file open fails the load, which names it.
+
+A folder that gained a file after it was listed replaced a graph without that file. It is now listed again when all has been read (`a_folder_that_gains_a_file_during_the_load_replaces_nothing`, which fails without that).
+
+What is left has [an entry of its own](bug-writer-that-cannot-be-seen.md).

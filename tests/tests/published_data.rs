@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use hexad_tests::{Cluster, Visit, hexad, wait_until, web_server};
+use hexad_tests::{Cluster, Request, Visit, hexad, wait_until, web_server};
 
 fn write(folder: &Path, name: &str, text: impl AsRef<[u8]>) -> String {
     let path = folder.join(name);
@@ -275,6 +275,77 @@ fn a_script_may_keep_a_finished_file_open_but_not_in_a_subshell() {
     assert_eq!(subjects(&cluster), ["<urn:a>"], "{said}");
 }
 
+/// Each writer stalls until the command has ended.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_stalled_writer_is_not_taken_for_a_program_that_only_inherited_the_file() {
+    let cluster = Cluster::start(1);
+    let line = r#"echo '<urn:a> <urn:p> "1" .'"#;
+    let load = r#""$0" "$@" release.nt"#;
+    let scripts = [
+        // It has the script's own output.
+        format!("exec >release.nt; {line}; cat <&4 & {load} >&2; true"),
+        // It has opened the file itself, and got the number under which the script has it.
+        format!("exec 3>release.nt; {line} >&3; cat <&4 3>>release.nt & {load}; true"),
+        // It is a part of the script, and the command does not inherit the file.
+        format!("exec 3>release.nt; {line} >&3; read more <&4 & ({load} 3>&-); true"),
+        // The shell has made way for the command, and got the file from a caller that is no shell.
+        format!(
+            r#"exec 3>release.nt; {line} >&3; exec timeout 60 sh -c 'read more <&4 & exec {load}' "$0" "$@""#
+        ),
+    ];
+    for script in scripts {
+        let mut shell = Command::new("sh");
+        shell
+            .current_dir(cluster.dir())
+            .args(["-c", &format!("exec 4<&0; {script}")])
+            .arg(hexad().get_program());
+        shell.args(["load", "--endpoint", cluster.url(1), "--graph=urn:g", "--replace"]);
+        let mut shell = shell.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let stall = shell.stdin.take();
+        shell.wait().unwrap();
+        drop(stall);
+        let said = std::io::read_to_string(shell.stderr.unwrap()).unwrap();
+        assert!(said.contains("still has it open for writing"), "{script}: {said}");
+    }
+    assert!(subjects(&cluster).is_empty());
+}
+
+#[test]
+fn a_folder_that_gains_a_file_during_the_load_replaces_nothing() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    write(folder.path(), "a.nt", triples(0..1));
+    let mut command = hexad();
+    command
+        .args(["load", "--endpoint", cluster.url(1), "--graph=urn:g", "--replace"])
+        .arg(folder.path())
+        .arg("-");
+    let mut command = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // This is more than a pipe holds, so the command has listed its inputs and is reading them.
+    command.stdin.as_ref().unwrap().write_all(triples(1..2).repeat(20_000).as_bytes()).unwrap();
+    write(folder.path(), "more/b.nt", triples(2..3));
+    drop(command.stdin.take());
+    let said = String::from_utf8(command.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("b.nt: it has appeared"), "{said}");
+    assert!(subjects(&cluster).is_empty());
+}
+
+/// A known issue. The file and its metadata are those of a finished release of one triple.
+#[test]
+#[should_panic(expected = "a part of a release replaces the graph")]
+fn a_file_whose_writer_has_closed_it_for_a_while_replaces_nothing() {
+    let cluster = Cluster::start(1);
+    let release = write(cluster.dir(), "release.nt", triples(0..1));
+    cluster.hexad(&["load", "--graph=urn:g", "--replace", &release]);
+    std::fs::File::options()
+        .append(true)
+        .open(&release)
+        .unwrap()
+        .write_all(triples(1..2).as_bytes())
+        .unwrap();
+    assert!(subjects(&cluster).is_empty(), "a part of a release replaces the graph");
+}
+
 #[test]
 fn xml_with_nothing_in_the_namespace_of_rdf_replaces_no_graph() {
     let folder = tempfile::tempdir().unwrap();
@@ -350,4 +421,65 @@ fn documents_that_wait_for_their_contexts_hold_no_thread() {
         }
     });
     assert_eq!(subjects(&cluster).len(), 2 * DOCUMENTS);
+}
+
+/// Sends more of `stalling` than fit in a client's share of memory. It is given the URL of a server that does not answer.
+fn assert_a_write_passes_beside(count: usize, stalling: impl Fn(&Cluster, &str) -> Request) {
+    let (visitors, visits) = std::sync::mpsc::channel();
+    let web = web_server(move |visit| _ = visitors.send(visit));
+    let cluster =
+        Cluster::builder().nodes(1).memory("128MiB").set("http.load_from", &format!("['{web}']")).start();
+    std::thread::scope(|scope| {
+        for _ in 0..count {
+            let request = stalling(&cluster, &web);
+            scope.spawn(|| request.send());
+        }
+        // Each may wait for 20 s or more, or until its visit is dropped.
+        let waiting = (visits.recv_timeout(Duration::from_secs(50)).unwrap(), visits);
+        std::thread::sleep(Duration::from_millis(500));
+        cluster
+            .request(1, "PUT", "/store?graph=urn:h&timeout=16")
+            .body("text/turtle", triples(0..1))
+            .send()
+            .ok();
+        drop(waiting);
+    });
+}
+
+#[test]
+fn documents_that_wait_for_their_contexts_leave_memory_for_their_clients_other_writes() {
+    assert_a_write_passes_beside(40, |cluster, web| {
+        let text = format!(r#"{{"@context": "{web}/context", "urn:p": "{}"}}"#, "x".repeat(30_000));
+        cluster.request(1, "POST", "/store?graph=urn:g").body("application/ld+json", text)
+    });
+}
+
+#[test]
+fn loads_that_wait_for_their_documents_leave_memory_for_their_clients_other_writes() {
+    assert_a_write_passes_beside(130, |cluster, web| {
+        cluster.update_request(1, &format!("LOAD <{web}/a.nt>"))
+    });
+}
+
+#[test]
+fn json_whose_context_is_in_a_link_header_is_not_read_without_it() {
+    const TEXT: &str = r#"{"@id": "urn:a", "urn:p": 1, "dose": "5 mg"}"#;
+    const LINK: &str = r#"<context.jsonld>; rel="http://www.w3.org/ns/json-ld#context""#;
+    let web = web_server(|Visit { mut socket, .. }| {
+        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: application/json\r\nLink: {LINK}\r\n\r\n{TEXT}")
+            .unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    let load = format!("LOAD <{web}/a.json> INTO GRAPH <urn:g>");
+    let put = || cluster.request(1, "PUT", "/store?graph=urn:g").header("Link", LINK);
+    let requests = [
+        cluster.request(1, "POST", "/sparql").body("application/sparql-update", load),
+        put().body("application/json", TEXT),
+    ];
+    for request in requests {
+        assert_eq!(request.send().status, 400);
+    }
+    assert!(subjects(&cluster).is_empty());
+    // With this type the header means nothing.
+    put().body("application/ld+json", TEXT).send().ok();
 }

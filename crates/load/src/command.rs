@@ -11,7 +11,7 @@ use oxrdfio::RdfFormat;
 
 use crate::cluster::{Cluster, Connection};
 use crate::input::contexts::parse_place;
-use crate::input::source::{Source, parse_format};
+use crate::input::source::{Folder, Source, parse_format};
 use crate::load::{Failure, Inputs, Report, StagedReport};
 use crate::progress::interrupted;
 use crate::settings::Settings;
@@ -100,8 +100,9 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         0 | 1 => sources.collect::<Result<Vec<_>>>().map(|sources| sources.into_iter().flatten().collect()),
         _ => Err(Error::Invalid("standard input can be read only once".into())),
     };
+    let folders = args.files.iter().filter_map(|path| Folder::at(path, args.format)).collect();
     run(connection, settings, |_| {
-        sources.map(|sources| Inputs { sources, expected_quads: None, empty_at: None })
+        sources.map(|sources| Inputs { sources, folders, expected_quads: None, empty_at: None })
     })
     .await
 }

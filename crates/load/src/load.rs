@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 
 use crate::cluster::Cluster;
 use crate::input::chunk::Parsed;
-use crate::input::source::Source;
+use crate::input::source::{Folder, Source};
 use crate::partitions::Partitions;
 use crate::progress::{Amount, Steps};
 use crate::scratch::ScratchSpace;
@@ -33,6 +33,8 @@ pub(crate) struct Job<'a> {
 /// What is to be loaded.
 pub(crate) struct Inputs {
     pub sources: Vec<Source>,
+    /// Those in which any of the sources were found.
+    pub folders: Vec<Folder>,
     /// How many quads the sources must hold, if a backup's manifest says.
     pub expected_quads: Option<u64>,
     /// For a restore, a commit at which the store was empty. Nothing else may be inserted after it.
@@ -122,6 +124,7 @@ fn parse(
     })?;
     if settings.replaces_graph {
         input::unfinished::refuse(&inputs.sources)?;
+        input::unfinished::refuse_new_files(&inputs.folders, &inputs.sources)?;
     }
     // An interruption also ends the input, which must not be taken for all of it.
     if inputs.sources.iter().any(|source| source.size_bytes.is_none()) {

@@ -9,7 +9,7 @@ use hexad_formats::{FileVersion, decompress_reserving, format_of_name, refuse_by
 use hexad_model::{Error, Result, iri_of_url};
 use indicatif::ProgressBar;
 use oxrdfio::{JsonLdProfileSet, RdfFormat};
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 use super::allowance::Allowance;
 use crate::export::backup::is_part_of_backup;
@@ -22,6 +22,39 @@ const DOWNLOAD_SUFFIXES: [&str; 7] =
     [".part", ".partial", ".tmp", ".download", ".crdownload", ".filepart", ".aria2"];
 
 pub(crate) type Reader = Box<dyn Read + Send>;
+
+/// A folder that is named as an input.
+pub(crate) struct Folder {
+    path: PathBuf,
+    /// Whether its files' names are of no account.
+    has_format: bool,
+}
+
+impl Folder {
+    /// `None` if `path` is no folder.
+    pub fn at(path: &Path, format: Option<RdfFormat>) -> Option<Self> {
+        (path != Path::new("-") && path.is_dir())
+            .then(|| Self { path: path.to_owned(), has_format: format.is_some() })
+    }
+
+    /// All that is in and below it, and is not hidden.
+    pub fn entries(&self) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
+        let is_hidden =
+            |entry: &DirEntry| entry.depth() > 0 && entry.file_name().as_encoded_bytes().starts_with(b".");
+        let all = WalkDir::new(&self.path).follow_links(true).sort_by_file_name();
+        all.into_iter().filter_entry(move |it| !is_hidden(it))
+    }
+
+    /// A file in a format that cannot be read is part of the data too, and so is an error.
+    pub fn is_data(&self, name: &str) -> bool {
+        self.has_format || format_of_name(name).is_some() || refuse_by_name(name).is_err()
+    }
+
+    /// Whether a file of this name is data that is still being downloaded.
+    pub fn is_unfinished(&self, name: &str) -> bool {
+        DOWNLOAD_SUFFIXES.iter().filter_map(|suffix| name.strip_suffix(suffix)).any(|name| self.is_data(name))
+    }
+}
 
 /// One document to load. It is opened when its turn comes, since there may be thousands.
 pub(crate) struct Source {
@@ -47,36 +80,23 @@ impl Source {
         base_iri: Option<&str>,
         replaces_graph: bool,
     ) -> Result<Vec<Self>> {
-        if path == Path::new("-") || !path.is_dir() {
+        let Some(folder) = Folder::at(path, format) else {
             return Ok(vec![Self::from_path(path, format, base_iri)?]);
-        }
-        let is_hidden = |entry: &walkdir::DirEntry| {
-            entry.depth() > 0 && entry.file_name().as_encoded_bytes().starts_with(b".")
         };
         let mut sources = Vec::new();
-        for entry in WalkDir::new(path)
-            .follow_links(true)
-            .sort_by_file_name()
-            .into_iter()
-            .filter_entry(|it| !is_hidden(it))
-        {
+        for entry in folder.entries() {
             let entry = entry.map_err(|error| Error::Invalid(error.to_string()))?;
             let name = entry.path().display().to_string();
-            // A file in a format that cannot be read is an error, since it is part of the data.
-            let is_data =
-                |name| format.is_some() || format_of_name(name).is_some() || refuse_by_name(name).is_err();
-            let is_unfinished =
-                DOWNLOAD_SUFFIXES.iter().filter_map(|suffix| name.strip_suffix(suffix)).any(is_data);
             let is_file = entry.file_type().is_file();
             if entry.file_type().is_dir() {
                 continue;
             }
-            if replaces_graph && (is_unfinished || !is_file && is_data(&name)) {
+            if replaces_graph && (folder.is_unfinished(&name) || !is_file && folder.is_data(&name)) {
                 return Err(Error::Invalid(format!(
                     "{name} is an unfinished download, or no plain file, so the folder is not a whole release"
                 )));
             }
-            if is_file && is_data(&name) {
+            if is_file && folder.is_data(&name) {
                 sources.push(Self::from_path(entry.path(), format, base_iri)?);
             } else {
                 eprintln!("warning: {name} is not loaded, since it is not a file whose name gives a syntax.");

@@ -136,7 +136,7 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
         let Manifest { quads, parts, .. } = cluster.runtime.block_on(read_manifest(&location))?;
         let empty_at = Some(check_empty(cluster)?);
         let sources = parts.into_iter().map(|part| source(cluster, location.clone(), part)).collect();
-        Ok(Inputs { sources, expected_quads: Some(quads), empty_at })
+        Ok(Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at })
     })
     .await
 }
