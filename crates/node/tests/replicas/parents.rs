@@ -5,11 +5,11 @@ use std::time::Duration;
 use hexad_model::{NodeId, Shard, ShardId, TermRef};
 use hexad_node::PlacementOrder;
 use hexad_node::testing::{TestCluster, TestConfig, try_count_rows};
-use hexad_runtime::sim::DiskImage;
+use hexad_runtime::sim::{DiskImage, World};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::read_graph;
-use crate::damage::runs_of;
+use crate::damage::{cluster_at_rest, runs_of};
 use crate::for_each_seed;
 use crate::lagging_zone::{recover, start_and_read};
 use crate::recovery::triples;
@@ -108,13 +108,17 @@ async fn count_all(cluster: &TestCluster) -> usize {
     read_graph(&layout, at, &snapshots).unwrap().len()
 }
 
-/// Splits the only shard, and cuts the power while the parent is still kept. Gives the start of the paths of the parent's files.
-async fn stop_after_a_split(cluster: &TestCluster) -> String {
-    image_and_split(cluster).await;
-    write(cluster, "late", 2).await;
+/// Splits the only shard, whose log is trimmed, and cuts the power while the parent is still kept. Also gives the start of the
+/// paths of the parent's files.
+async fn stopped_after_a_split(world: &World) -> (TestCluster, String) {
+    let (cluster, _) = cluster_at_rest(world).await;
+    let deadline = Instant::now() + Duration::from_secs(30);
+    cluster.node(1).order(&PlacementOrder::Split(ShardId::ALL), deadline).await.unwrap();
+    cluster.wait_until("it has split", || cluster.layout().placement.shard(ShardId::ALL).is_none()).await;
+    write(&cluster, "late", 2).await;
     sleep(Duration::from_secs(3)).await;
-    (1..=3).for_each(|node| cluster.world.crash(node));
-    format!("shards/{}.", ShardId::ALL)
+    (1..=3).for_each(|node| world.crash(node));
+    (cluster, format!("shards/{}.", ShardId::ALL))
 }
 
 async fn assert_recovered_whole(cluster: &TestCluster) {
@@ -127,9 +131,7 @@ async fn assert_recovered_whole(cluster: &TestCluster) {
 fn a_damaged_parent_is_no_reason_to_roll_back() {
     for is_manifest_lost in [false, true] {
         for_each_seed(async |world| {
-            let cluster =
-                TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(3) }).await;
-            let parent = stop_after_a_split(&cluster).await;
+            let (cluster, parent) = stopped_after_a_split(world).await;
             let is_lost =
                 |file: &String| file.starts_with(&parent) && (is_manifest_lost || file.ends_with(".run"));
             let lost = Vec::from_iter(world.disk(1).files().into_iter().filter(is_lost));
@@ -144,9 +146,8 @@ fn a_damaged_parent_is_no_reason_to_roll_back() {
 #[test]
 fn the_lost_terms_of_halves_are_taken_from_their_parent() {
     for_each_seed(async |world| {
-        let cluster =
-            TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(3) }).await;
-        let (parent, dictionaries) = (stop_after_a_split(&cluster).await, runs_of(world, 1, None));
+        let (cluster, parent) = stopped_after_a_split(world).await;
+        let dictionaries = runs_of(world, 1, None);
         let is_lost = |file: &String| {
             file.ends_with(".run") && file.starts_with(&parent) != dictionaries.contains(file)
         };
