@@ -1,51 +1,17 @@
 //! A reader never takes more memory than it has asked for, and its work is bounded, whatever the document.
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
+#[path = "../../../tests/counting_allocator.rs"]
+mod counting_allocator;
 
 use hexad_formats::{BlankNodes, Document, Sink};
 use hexad_model::{Error, Result, TermParts};
 use oxrdfio::RdfFormat;
 
+use self::counting_allocator::ALLOCATED;
+
 const LIMIT_BYTES: usize = 32 << 20;
 /// For small things that no reader counts.
 const SLACK_BYTES: usize = 256 << 10;
-
-thread_local! {
-    /// This thread's allocated bytes now, and at their peak.
-    static ALLOCATED: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
-}
-
-struct Counting;
-
-fn count(change: isize) {
-    let (now, peak) = ALLOCATED.get();
-    ALLOCATED.set((now + change, peak.max(now + change)));
-}
-
-// SAFETY: every call is passed on to the system's allocator unchanged.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(layout.size() as isize);
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        count(size as isize - layout.size() as isize);
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.realloc(pointer, layout, size) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        count(-(layout.size() as isize));
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
 
 /// Throws quads away, as a bulk load in effect does, so that only the reader's own bounds can stop it.
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! An evaluator reserves memory before it takes it, since every thread may be in a costly row at once.
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
+#[path = "../../../tests/counting_allocator.rs"]
+mod counting_allocator;
 
 use hexad_model::{Id, Result, TermRef};
 use hexad_sparql::{Context, Evaluator, Expr, Row, Scope, parse_query};
@@ -9,44 +9,10 @@ use oxrdf::Variable;
 use spargebra::Query;
 use spargebra::algebra::GraphPattern;
 
+use self::counting_allocator::{ALLOCATED, count};
+
 /// What a row may take beyond its reservation, and some more for small things that nobody counts.
 const SLACK_BYTES: isize = 512 << 10;
-
-thread_local! {
-    /// This thread's allocated bytes less its reserved ones: now, and at their peak.
-    static UNRESERVED: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
-}
-
-struct Counting;
-
-fn count(change: isize) {
-    let (now, peak) = UNRESERVED.get();
-    UNRESERVED.set((now + change, peak.max(now + change)));
-}
-
-// SAFETY: every call is passed on to the system's allocator unchanged.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(layout.size() as isize);
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        count(size as isize - layout.size() as isize);
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.realloc(pointer, layout, size) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        count(-(layout.size() as isize));
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
 
 struct NoVariables;
 
@@ -86,9 +52,9 @@ fn unreserved_bytes(text: &str) -> isize {
         count(std::mem::replace(&mut reserved_bytes, bytes as isize) - bytes as isize);
         Ok(())
     });
-    UNRESERVED.set((0, 0));
+    ALLOCATED.set((0, 0));
     assert!(evaluator.value(&NoVariables).unwrap().is_some(), "{text:.40} has no value");
-    UNRESERVED.get().1
+    ALLOCATED.get().1
 }
 
 #[test]
