@@ -19,4 +19,4 @@ not tried again.
 
 A later attempt found the reverse: a node of 128 MiB with 32 shards gave a 422 for 4,000 keys of 20 KB, where it should spill. However short memory was, every task made a piece with 1 MiB of keys, and required twice that.
 Now such pieces together take a sixteenth of the queries' pool (`piece_key_bytes_min` in `crates/exec/src/operator/sort.rs`). That costs more, smaller pieces while memory is short.
-`a_sort_on_long_keys_spills_on_a_small_node_with_many_shards` fails without it. A piece has one row at least, so hundreds of tasks with very long keys can still get a 422.
+`a_sort_on_long_keys_spills_on_a_small_node_with_many_shards` fails without it. A piece has one row at least, so hundreds of tasks with long keys still got a 422. They now [take turns](bug-tasks-crowd-each-other-out.md).

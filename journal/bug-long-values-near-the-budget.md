@@ -22,4 +22,8 @@ A batch that holds one long key or group is still copied on its way to the excha
 `crates/sparql/tests/reservations.rs` counts the allocations of thirteen expressions against their reservations, and fails without the fix.
 In 165 runs on two or three busy cores, the first now took about 57 MiB, and 78 at most but for one run with 95, which was not traced. In 36 runs the second took 92 at most. More cores than three were not tried.
 
-**Attempts to break it.** Only by its author. Texts of 450 KB, which the allocator still keeps, took such a node to 71 MiB. Texts of 3 MB took a node of 512 MiB with 32 threads to 291.
+The first test's query was later sent 1,058 times to one node on very busy cores, which took 52 MiB in the median and 79 at most. The 95 did not come again, and is still not traced.
+Since [tasks take turns](bug-tasks-crowd-each-other-out.md), a refused query is no longer followed at once by the next burst, and 176 such queries took 48 MiB in the median and 63 at most.
+
+**Attempts to break it.** Somebody else broke the budget with [hundreds of aggregates](bug-many-aggregates.md), and with [text that is fetched from many shards](bug-fetched-text-before-its-reservation.md).
+Long flags, language tags, numbers and keys of NULs, and long partial aggregates on their way to other shards, stayed under 92 MiB. Its author had tried two things. Texts of 450 KB, which the allocator still keeps, took such a node to 71 MiB. Texts of 3 MB took a node of 512 MiB with 32 threads to 291.

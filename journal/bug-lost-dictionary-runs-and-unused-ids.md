@@ -40,6 +40,7 @@ On real processes, six overlapping loads raced twice, and two of each six were k
 - Six overlapping loads were enough to have a lost run refused, although the log had all its terms. That is [mended](bug-lost-dictionary-runs-with-many-gaps.md).
 - On real processes with 256 MiB, five clients raced 30 loads beside two writers, and killed some of them. One zone then lost every run of its dictionary, once after a split and once without, and was recovered with another's damaged or whole folder. Both times the dump was the same as before.
 - That run is also the worst cost that was seen. Each load adds a run with an inventory of its own, so the manifest of its one shard reached 1.4 MB, and at least 78 MB of manifests were written in 15 s, for a million triples. On `51750b2` the largest was 6 KB. The writers were no slower, in one run each on shared cores.
+- The manifest is bounded by the number of runs, and loads wait while a list has over 32. Twelve clients ran 203 loads in 75 s on one shard of a node of 128 MiB, and killed 47 of them. The manifest reached 2.1 MB, and the node 42 MiB.
 - A client with a write token cannot lie in an inventory, since it sends lists of terms and the node writes the run. E1, E2, E5 and E12 still hold.
 - Folders of `3cbfda1` and `51750b2` were refused by a start and by `hexad recover`, with both format numbers in the message, and no byte of them changed. Their `hexad load` was refused, and their backups restored exactly.
 - By reading only: the digest also covers the order of *different* terms that share a hash, which no look-up depends on. If no replica lists them all, one guess at that order has to fit the whole run. So a run of millions of terms, from both loads and writes, may be refused needlessly.

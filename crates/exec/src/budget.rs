@@ -7,7 +7,8 @@
 //! It gets that only up to a mark, which is lower for long attempts, and a long one gets no more than a fair
 //! part. The rest is kept for what a task *needs* to run at all. However many tasks an attempt has, they stop
 //! getting what they would like well before they fill the pool, so an attempt never starves itself. A need that
-//! cannot be met is reported as overload only if others are to blame.
+//! cannot be met is reported as overload only if others are to blame. But with long texts, the needs of many tasks
+//! can fill the pool by themselves. The attempt then fails as [`Error::Crowded`], and the next runs them one at a time.
 //!
 //! **Disk** is taken as it is written. A query whose spills are on course to pass the quota is refused as soon
 //! as that is plain, and not after minutes of work. Where its course is only a guess, it is refused early only
@@ -106,6 +107,7 @@ impl Budget {
             spilled_bytes,
             held_bytes,
             request_bytes,
+            tasks_at_work: AtomicUsize::new(0),
             service_requests,
         })
     }
@@ -220,6 +222,8 @@ pub(crate) struct Share {
     held_bytes: AtomicUsize,
     /// What it holds of the pool besides: the state of its tasks, and the changes of its update's earlier operations.
     request_bytes: AtomicUsize,
+    /// Its tasks and slices of tasks that have begun.
+    tasks_at_work: AtomicUsize,
     /// Has [`SERVICE_REQUESTS_MAX`] permits.
     pub service_requests: Semaphore,
 }
@@ -251,8 +255,30 @@ impl Share {
         charge.reservation.try_grow(bytes).then_some(charge)
     }
 
+    /// Counts a task, or a slice of one, until the result is dropped.
+    pub fn start_task(self: &Arc<Self>) -> TaskAtWork {
+        self.tasks_at_work.fetch_add(1, Relaxed);
+        TaskAtWork(self.clone())
+    }
+
+    /// The error for a lack of room, if several tasks of this attempt are at work and hold most of the pool.
+    pub fn crowding(&self, what: &str) -> Option<Error> {
+        let (tasks, held_bytes) = (self.tasks_at_work.load(Relaxed), self.held_bytes.load(Relaxed));
+        let own_bytes = held_bytes + self.request_bytes.load(Relaxed);
+        let limit = self.budget.env.memory.limit(Pool::Query);
+        (tasks > 1 && held_bytes > limit / 4 && own_bytes > limit / 2).then(|| {
+            Error::Crowded(format!(
+                "{tasks} tasks of the query hold {own_bytes} bytes of memory on one node, and there is no room \
+                 for {what} as well"
+            ))
+        })
+    }
+
     /// The error for `more_bytes` that the pool has no room for. A client is told to try again only if that can help.
     pub fn refusal(&self, more_bytes: usize, what: &str) -> Error {
+        if let Some(crowding) = self.crowding(what) {
+            return crowding;
+        }
         let (memory, held_bytes) = (&self.budget.env.memory, self.held_bytes.load(Relaxed));
         let limit = memory.limit(Pool::Query);
         let own_bytes = held_bytes + self.request_bytes.load(Relaxed);
@@ -319,6 +345,14 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.budget.long_shares.fetch_sub(self.is_long().into(), Relaxed);
+    }
+}
+
+pub(crate) struct TaskAtWork(Arc<Share>);
+
+impl Drop for TaskAtWork {
+    fn drop(&mut self) {
+        self.0.tasks_at_work.fetch_sub(1, Relaxed);
     }
 }
 

@@ -55,6 +55,8 @@ pub(crate) struct Header {
     pub context: hexad_sparql::Context,
     /// Whether to measure every message, for `explain=analyze`.
     pub analyze: bool,
+    /// Whether each node runs one task at a time, and cuts none into slices.
+    pub takes_turns: bool,
     pub dataset: Dataset,
 }
 

@@ -59,6 +59,9 @@ pub enum Error {
     /// Our bug.
     #[error("internal error: {0}")]
     Internal(String),
+    /// Several tasks of one query have filled a node's memory between them. It may fit if they run one at a time.
+    #[error("over budget: {0}")]
+    Crowded(String),
 }
 
 impl From<std::io::Error> for Error {

@@ -57,7 +57,9 @@ impl From<Error> for Problem {
             Error::Syntax { .. } | Error::Invalid(_) => StatusCode::BAD_REQUEST,
             Error::Conflict(_) => StatusCode::CONFLICT,
             Error::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
-            Error::OverBudget(_) | Error::KeyReused { .. } => StatusCode::UNPROCESSABLE_ENTITY,
+            Error::OverBudget(_) | Error::Crowded(_) | Error::KeyReused { .. } => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
             Error::Overloaded(_) | Error::Exhausted(_) => StatusCode::TOO_MANY_REQUESTS,
             Error::Unreachable { .. }
             | Error::Unavailable(_)

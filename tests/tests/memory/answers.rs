@@ -5,6 +5,7 @@ use std::net::TcpStream;
 
 use hexad_model::{Quad, ShardId};
 use hexad_node::load::{Call, QuadsAfter, TermsOf};
+use hexad_tests::Cluster;
 
 use crate::{assert_within_budget, load, pieces, small_node};
 
@@ -20,6 +21,31 @@ fn a_row_that_repeats_a_long_literal_is_escaped_piece_by_piece() {
 
     let answer = cluster.query_request(1, "SELECT ?o { ?s ?p ?o }").send().ok().json();
     assert!(answer["results"]["bindings"][0]["o"]["value"] == text);
+}
+
+/// Streams that nobody reads each hold two pieces of their answers.
+#[test]
+fn numbers_are_reserved_before_they_are_spelled_out() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=1").memory("128MiB").start();
+    load(&cluster, &pieces(12_000, |n| format!("<urn:s{n}> <urn:p> 1000000000{n:05}000 .\n")));
+    let query = format!("SELECT {} {{ ?s ?p ?o }}", pieces(40, |n| format!("(?o + {n} AS ?v{n})")));
+    let address = cluster.url(1).trim_start_matches("http://");
+    let ask = |_| {
+        let mut connection = TcpStream::connect(address).unwrap();
+        let request = format!(
+            "POST /sparql?stream=true HTTP/1.1\r\nHost: {address}\r\nContent-Type: application/sparql-query\r\n\
+             Content-Length: {}\r\n\r\n{query}",
+            query.len()
+        );
+        connection.write_all(request.as_bytes()).unwrap();
+        connection.peek(&mut [0]).unwrap();
+        connection
+    };
+    let before_mib = cluster.resident_mib(1);
+    let _connections: Vec<_> = (0..6).map(ask).collect();
+    // The pools for queries and for clients have 40 MiB together.
+    let taken_mib = cluster.resident_mib(1).saturating_sub(before_mib);
+    assert!(taken_mib < 45, "the answers took {taken_mib} MiB");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The task of every shard needs the query's expressions, and holds their values, however long those are.
 
-use hexad_tests::{Cluster, wait_until};
+use hexad_tests::{Cluster, Reply, Request, wait_until};
 
 use crate::{peak_mib_during, pieces, select_patiently};
 
@@ -21,6 +21,13 @@ fn count_with_long_constants() -> String {
     let (long, list) = ("a".repeat(100_000), pieces(40, |n| format!("long:{n},")));
     let filter = format!("STRLEN(CONCAT(STR(?s), ?o)) > 0 || ?o IN ({list} 0)");
     format!("PREFIX long: <urn:{long}> SELECT (COUNT(*) AS ?n) {{ ?s <urn:p> ?o FILTER({filter}) }}")
+}
+
+/// Asks again after a 429. On busy cores, the tasks of a failed attempt may still hold their memory when the next begins.
+fn send_patiently(make: impl Fn() -> Request) -> Reply {
+    let mut reply = None;
+    wait_until("the query is admitted", || reply.insert(make().send()).status != 429);
+    reply.unwrap()
 }
 
 fn node_of_many_shards() -> Cluster {
@@ -120,4 +127,59 @@ fn a_large_node_sends_no_expression_that_a_small_one_could_not_hold() {
         assert_eq!(select_patiently(&cluster, voters[0].id, &count_with_list_of(100_000)), [["4000"]]);
     });
     assert!(peak_mib < 128, "a small node took {peak_mib} MiB");
+}
+
+/// A row of any one task fits, but not a row of each. So the query is run again, with one task at a time.
+#[test]
+fn long_keys_and_values_are_not_refused_for_the_number_of_tasks() {
+    let cluster = node_of_many_shards();
+    // The query is short, so that its size does not limit the number of its tasks.
+    let long = format!("CONCAT(?o, '!', REPLACE(IF(BOUND(?o), 'aaaaaa', ''), 'a', '{}'))", "y".repeat(5_000));
+    let sort = format!("SELECT ?o {{ ?s <urn:p> ?o }} ORDER BY ({long}) OFFSET 3999");
+    let count = format!("SELECT (COUNT(DISTINCT ?long) AS ?n) {{ ?s <urn:p> ?o BIND({long} AS ?long) }}");
+    for (query, expected) in [(sort, r#""x999""#), (count, "4000")] {
+        let reply = send_patiently(|| {
+            let request = cluster.query_request(1, &query).parameter("timeout", "15");
+            request.header("Accept", "text/tab-separated-values")
+        });
+        // A long query gives way to all other work, so on busy cores it may not get to its end.
+        if reply.status != 504 {
+            assert_eq!(reply.ok().rows(), [[expected]]);
+        }
+    }
+}
+
+/// No aggregate takes enough to be worth a reservation of its own.
+#[test]
+fn the_texts_of_many_aggregates_are_reserved_together() {
+    let cluster = node_of_many_shards();
+    let texts = pieces(64, |n| format!("<urn:s{n}> <urn:long> '{n}{}' .", "b".repeat(10_000)));
+    wait_until("the update is taken", || cluster.update(1, &format!("INSERT DATA {{ {texts} }}")).is_ok());
+    let samples = pieces(900, |n| format!("(SAMPLE(CONCAT(?o, ?o, ?o, '{n}')) AS ?v{n})"));
+    let query = format!("SELECT {samples} {{ ?s <urn:long> ?o }}");
+    let peak_mib = peak_mib_during(&cluster, &[1], || {
+        let status = send_patiently(|| cluster.query_request(1, &query)).status;
+        assert!([422, 504].contains(&status), "a group of 27 MB got a {status}");
+    });
+    assert!(peak_mib < 128, "the node took {peak_mib} MiB");
+}
+
+/// Each task asks nearly every shard for a text, and no one reply is long.
+#[test]
+fn the_texts_that_many_tasks_fetch_from_many_shards_are_reserved_first() {
+    let cluster = node_of_many_shards();
+    for part in 0..8 {
+        let texts = pieces(25, |n| format!("<urn:s> <urn:long> '{part}.{n}{}' .", "b".repeat(30_000)));
+        wait_until("the update is taken", || {
+            cluster.update(1, &format!("INSERT DATA {{ {texts} }}")).is_ok()
+        });
+    }
+    let pattern = "<urn:s> <urn:long> ?long . ?s <urn:p> ?o FILTER(STRSTARTS(?long, ?o))";
+    let query = format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}");
+    let peak_mib = peak_mib_during(&cluster, &[1], || {
+        wait_until("the query is not refused", || {
+            [200, 504].contains(&cluster.query_request(1, &query).parameter("timeout", "3").send().status)
+        });
+    });
+    assert!(peak_mib < 128, "the node took {peak_mib} MiB");
 }

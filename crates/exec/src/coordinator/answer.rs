@@ -15,10 +15,14 @@ use rustc_hash::FxHashMap;
 use super::fragment::Start;
 use super::summary::final_ops;
 use super::{AnswerSink, Coordinator, Fragment, stage};
+use crate::budget::{Grant, SMALL_BYTES};
 use crate::operator::{self, Rows};
 use crate::protocol::{ENTRY, Route};
 use crate::rows::{Batch, Buffer};
 use crate::worker::{Context, Terms};
+
+/// The longest number or date that an id can hold, with its datatype and its places in a piece.
+const INLINE_TERM_BYTES: usize = 80;
 
 impl Coordinator<'_> {
     pub(super) async fn answer(&mut self, sink: &mut impl AnswerSink) -> Result<()> {
@@ -61,8 +65,10 @@ fn with_text<'a>(
     mut batches: Rows<'a>,
 ) -> impl Stream<Item = Result<(AnswerRows, Terms)>> {
     try_stream! {
+        let mut inline_grant = context.grant();
         while let Some(batch) = batches.try_next().await? {
             let rows_max = context.batch_rows(if batch.weights.is_some() { 2 * batch.len } else { batch.len });
+            let rows_max = reserve_inline_text(&mut inline_grant, &batch, columns, rows_max);
             for rows in batch.expand(rows_max) {
                 let mut start = 0;
                 while start < rows.len {
@@ -74,6 +80,21 @@ fn with_text<'a>(
             }
         }
     }
+}
+
+/// Numbers and dates are spelled out here, and then take far more room than their ids. Gives the rows that a piece may have.
+fn reserve_inline_text(grant: &mut Grant, batch: &Batch, columns: &[Var], rows_max: usize) -> usize {
+    let has_inline = |var: &&Var| batch.get(**var).is_some_and(|ids| ids.iter().any(|id| id.is_inline()));
+    // One piece is written out while the next is made.
+    let row_bytes = 2 * INLINE_TERM_BYTES * columns.iter().filter(has_inline).count();
+    let mut rows = rows_max;
+    while !grant.try_reserve_spillable(rows.min(batch.len) * row_bytes)
+        && rows > 1
+        && rows * row_bytes > SMALL_BYTES
+    {
+        rows /= 2;
+    }
+    rows
 }
 
 fn answer_rows(batch: &Batch, columns: &[Var], terms: &mut Terms) -> AnswerRows {

@@ -89,6 +89,8 @@ pub struct Attempt<'a> {
     pub request_bytes: usize,
     pub explain: Explain,
     pub now_unix_ms: i64,
+    /// Whether each node runs one of its tasks at a time, since an earlier attempt was [crowded](hexad_model::Error::Crowded).
+    pub takes_turns: bool,
 }
 
 /// What a node remembers from one query to the next: ids, statistics and hints, never results.
@@ -129,6 +131,7 @@ impl Engine {
                 seed: 0,
             },
             analyze: attempt.explain == Explain::Analyze,
+            takes_turns: attempt.takes_turns,
             dataset: Dataset::default(),
         });
         let ending = Ending::new(self.clone(), header.clone());

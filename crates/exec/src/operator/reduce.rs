@@ -11,7 +11,7 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Error, Id, Inline, Result, Term, TermRef};
 use hexad_plan::Var;
-use hexad_sparql::{Accumulator, AggregateKind, Computed, Expr, Row as _};
+use hexad_sparql::{Accumulator, AggregateKind, Computed, Expr, Row as _, STRING_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 
 use super::formula::{Metered, Row, Values, work};
@@ -33,8 +33,10 @@ const SAMPLE_ROWS: f64 = 512.0;
 const PIECE_ROWS_MIN: usize = 256;
 /// Groups spill best between pieces, so a piece should add about this much text to them at most.
 const PIECE_TEXT_BYTES: usize = 1 << 20;
-/// Accumulators may outgrow their reservation by this much before it is raised.
-const UNRESERVED_BYTES_MAX: usize = 64 << 10;
+/// All accumulators together may outgrow their reservation by this much before it is raised.
+const UNRESERVED_BYTES_MAX: usize = 32 << 10;
+/// No number or date that is held in an id has a longer text.
+const INLINE_TEXT_BYTES_MAX: usize = 64;
 /// Groups leave in batches with about this much in their notes, at most.
 const NOTES_BYTES_MAX: usize = 1 << 20;
 
@@ -99,6 +101,18 @@ impl Function {
                 self.kind,
                 AggregateKind::Min | AggregateKind::Max | AggregateKind::GroupConcat { .. }
             )
+    }
+
+    /// About how much it copies when it takes in a value that occurs so many `times`.
+    fn copied_bytes(&self, term: Option<TermRef<'_>>, times: u64) -> usize {
+        let text_bytes = term.map_or(INLINE_TEXT_BYTES_MAX, |term| term.encoded().len());
+        match &self.kind {
+            AggregateKind::Min | AggregateKind::Max | AggregateKind::Sample => text_bytes,
+            AggregateKind::GroupConcat { separator } => {
+                (text_bytes + separator.len()).saturating_mul(times as usize).min(STRING_BYTES_MAX)
+            }
+            AggregateKind::Count | AggregateKind::Sum | AggregateKind::Avg => 0,
+        }
     }
 }
 
@@ -210,6 +224,8 @@ struct Groups<'a> {
     heap_bytes: usize,
     /// The part of that which a group has from the start, such as a separator.
     first_heap_bytes: usize,
+    /// What `heap_bytes` was when the groups were last reserved.
+    reserved_heap_bytes: usize,
 }
 
 impl<'a> Groups<'a> {
@@ -218,7 +234,16 @@ impl<'a> Groups<'a> {
         let first_heap_bytes =
             spec.fold.functions().iter().map(|function| Accumulator::new(&function.kind).heap_bytes()).sum();
         let table = Table::new(&spec.keys);
-        Self { spec, table, weights, notes, accumulators, heap_bytes: 0, first_heap_bytes }
+        Self {
+            spec,
+            table,
+            weights,
+            notes,
+            accumulators,
+            heap_bytes: 0,
+            first_heap_bytes,
+            reserved_heap_bytes: 0,
+        }
     }
 
     fn functions(&self) -> &'a [Function] {
@@ -323,6 +348,7 @@ impl<'a> Groups<'a> {
             }
             Fold::Aggregates(functions) => {
                 let may_stop = may_stop && self.table.len() > 1;
+                self.reserved_heap_bytes = self.heap_bytes;
                 for function in (start.function..functions.len()).filter(|&function| functions[function].fed)
                 {
                     let first =
@@ -372,17 +398,16 @@ impl<'a> Groups<'a> {
             _ => argument.columns_needing_terms(),
         };
         let mut metered = Metered::new(context, argument)?;
-        let (mut reserved_bytes, mut copy_grant) = (self.heap_bytes, context.grant());
-        let keeps_text = function.keeps_text();
+        let mut copy_grant = context.grant();
         while start < batch.len {
             let terms = context.terms(batch, &vars, start).await?;
             for row in terms.rows.clone() {
                 let fields = Row { batch, terms: &terms, row };
                 let mut add = |(id, term): (Id, Option<TermRef<'_>>)| {
                     // The aggregate copies the text, and the groups' grant follows only afterwards.
-                    let text_bytes = term.map_or(0, |term| term.encoded().len());
-                    if keeps_text && text_bytes > UNRESERVED_BYTES_MAX {
-                        copy_grant.reserve_required(text_bytes, "grouping")?;
+                    let copied_bytes = function.copied_bytes(term, batch.weight(row));
+                    if copied_bytes > UNRESERVED_BYTES_MAX {
+                        copy_grant.reserve_required(copied_bytes, "grouping")?;
                     }
                     self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))
                 };
@@ -392,7 +417,7 @@ impl<'a> Groups<'a> {
                     _ => add(fields.spell(&metered.evaluator.value(&fields)?))?,
                 }
                 // A batch's size says nothing of how long its texts are, or how often each occurs.
-                if self.heap_bytes > reserved_bytes + UNRESERVED_BYTES_MAX {
+                if self.heap_bytes > self.reserved_heap_bytes + UNRESERVED_BYTES_MAX {
                     let bytes = self.bytes_with(&Batch::default());
                     copy_grant.release();
                     let has_room = grant.try_reserve_spillable(bytes);
@@ -400,7 +425,7 @@ impl<'a> Groups<'a> {
                     if may_stop && !has_room {
                         return Ok(Some(row + 1));
                     }
-                    reserved_bytes = self.heap_bytes;
+                    self.reserved_heap_bytes = self.heap_bytes;
                 }
                 metered.pay(context).await?;
             }

@@ -197,7 +197,9 @@ async fn request_in_turn(
         request(context, call, rows, terms, numbers).await
     };
     match with_permits(1).await {
-        Err(Error::OverBudget(_) | Error::Overloaded(_)) => with_permits(SERVICE_REQUESTS_MAX).await,
+        Err(Error::OverBudget(_) | Error::Overloaded(_) | Error::Crowded(_)) => {
+            with_permits(SERVICE_REQUESTS_MAX).await
+        }
         outcome => outcome,
     }
 }

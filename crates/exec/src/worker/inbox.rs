@@ -37,6 +37,8 @@ pub(crate) struct AttemptState {
     /// Held from reading the dictionary to giving out ids. Otherwise a call that read it before a term was
     /// written could make up an id after a later call had given out the stored one.
     pub interning: tokio::sync::Mutex<()>,
+    /// Held by the task that is at work, if the attempt [takes turns](Header::takes_turns).
+    pub turn: tokio::sync::Mutex<()>,
     pub graphs: GraphState,
     /// In the state of an overlay: a snapshot with each slice that this node has fetched.
     pub overlaid: Mutex<FxHashMap<SliceId, Arc<OnceCell<Snapshot>>>>,
@@ -75,6 +77,7 @@ impl AttemptState {
             temporary_terms: DiskMutex::new(TemporaryTerms::new(&share)),
             share,
             interning: tokio::sync::Mutex::default(),
+            turn: tokio::sync::Mutex::default(),
             graphs: GraphState::default(),
             overlaid: Mutex::default(),
             inboxes: Mutex::default(),

@@ -252,11 +252,12 @@ impl Engine {
         let bytes = size_of_val(&*work) + calls::CALL_BYTES + message_bytes;
         // Not in the future, since any number of further messages can be decoded before that is first polled.
         let share = self.attempts.lock().share(attempt, &self.budget);
-        let admitted = share.try_charge_task(bytes).map(|charge| (charge, work));
+        let admitted = share.clone().try_charge_task(bytes).map(|charge| (charge, work)).ok_or_else(|| {
+            let overload = || Error::Overloaded("other requests hold the memory for a task".into());
+            share.crowding("a task").unwrap_or_else(overload)
+        });
         async move {
-            let Some((_charge, work)) = admitted else {
-                return Err(Error::Overloaded("other requests hold the memory for a task".into()));
-            };
+            let (_charge, work) = admitted?;
             let mut report = self.scheduler.run_movable(job.clone(), work).await?;
             report.usage.expense.add_serial(job.expense());
             Ok(report)

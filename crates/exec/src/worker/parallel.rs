@@ -64,7 +64,7 @@ pub(super) fn split<'a>(
     };
     // A `LIMIT` stops a single job early, and would leave the other slices' work unused.
     let stops_early = ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_)));
-    if (rows as f64) < rows_min || stops_early || idle_cores(context) == 0 {
+    if (rows as f64) < rows_min || stops_early || context.header.takes_turns || idle_cores(context) == 0 {
         return Ok(None);
     }
     let (first, rest) = ops.split_at(ops.iter().take_while(|op| takes_any_part(context, op)).count());
@@ -186,6 +186,7 @@ fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: boo
     let context = task.fork(job.clone(), operator::ids_per_row(&slice.ops, width))?;
     let (sender, output) = mpsc::channel(if has_room { QUEUED_BATCHES } else { 1 });
     let work = async move {
+        let _at_work = context.state.share.start_task();
         let rows = operator::once(&context, slice.rows);
         let mut batches = operator::pipeline(&context, &slice.ops, rows, QUEUED_BATCH_ROWS);
         while let Some(batch) = batches.try_next().await? {

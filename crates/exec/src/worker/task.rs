@@ -66,6 +66,10 @@ async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Ro
     let snapshot = engine.catch_up(header.id, engine.host.snapshot(target.shard, target.commit)).await?;
     let layout = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?;
 
+    // No task waits for another of its stage, so whoever has the turn gets to its end.
+    let state = engine.state(header.id)?;
+    let _turn = if header.takes_turns { Some(state.turn.lock().await) } else { None };
+    let _at_work = state.share.start_task();
     let ids_per_row = operator::ids_per_row(&pipeline.ops, pipeline.width);
     let mut context = Context::new(engine, job, header, shard, task.number, ids_per_row)?;
     context.snapshot = Some(match task.overlay.take() {

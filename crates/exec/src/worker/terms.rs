@@ -16,6 +16,9 @@ use crate::rows::{Batch, sorted_rows};
 /// The least room that a term is given before the rows are fetched in smaller groups.
 const TERM_BYTES_EXPECTED: usize = 96;
 const FETCH_BYTES_MIN: usize = 32 << 10;
+/// Terms differ in length, so each shard may send more than its part of a fetch. If there is memory, the shards have at
+/// least this much of such slack between them.
+const SLACK_BYTES_WANTED: usize = 512 << 10;
 /// The most text that is fetched, and that is sent to be numbered, at once. However much memory this node has, the text
 /// must fit in a message, and in a node that has less.
 const TEXT_BYTES_MAX: usize = 16 << 20;
@@ -74,13 +77,16 @@ impl Context {
         }
         loop {
             let range = start..start + rows;
-            if let Some((list, columns)) = self.fetch(batch, &vars, range.clone(), max_bytes).await? {
+            let slack_bytes = self.reserve_slack(&mut grant, max_bytes, rows * vars.len());
+            if let Some((list, columns)) =
+                self.fetch(batch, &vars, range.clone(), max_bytes, slack_bytes).await?
+            {
                 grant.reserve_required(list.size_bytes(), "reading terms")?;
                 *self.last_term_bytes.lock() = list.size_bytes() / (rows * vars.len());
                 return Ok(Terms { rows: range, list, columns, _grant: grant });
             }
             if rows == 1 {
-                return self.terms_one_by_one(batch, &vars, start, grant).await;
+                return self.terms_one_by_one(batch, &vars, start, 2 * max_bytes, grant).await;
             } else if 4 * max_bytes <= TEXT_BYTES_MAX && grant.try_reserve_spillable(8 * max_bytes) {
                 max_bytes *= 4;
             } else {
@@ -89,32 +95,52 @@ impl Context {
         }
     }
 
-    /// For a row with long texts. It may have hundreds, so each is reserved before the next is fetched.
+    /// How much the shards may send between them beyond `max_bytes`, when they are asked for so many `terms`.
+    /// Hundreds of tasks may each be waiting for hundreds of shards, so it is reserved unless it is little.
+    fn reserve_slack(&self, grant: &mut Grant, max_bytes: usize, terms: usize) -> usize {
+        let useful_bytes = terms.min(self.shards() * REQUESTS_PER_SHARD_MAX) * FETCH_BYTES_MIN;
+        let mut slack_bytes = useful_bytes.min(SLACK_BYTES_WANTED.max(2 * max_bytes));
+        while slack_bytes > max_bytes && !grant.try_reserve_spillable(max_bytes + slack_bytes) {
+            slack_bytes /= 2;
+        }
+        slack_bytes.max(max_bytes)
+    }
+
+    /// For a row with long texts. It may have hundreds, and so may every task. So each gets its room before it is
+    /// fetched: `max_bytes` at first, and twice as much until that is enough.
     async fn terms_one_by_one(
         &self,
         batch: &Batch,
         vars: &[Var],
         row: usize,
+        mut max_bytes: usize,
         mut grant: Grant,
     ) -> Result<Terms> {
         let (mut list, mut columns) = (TermList::default(), Vec::new());
         for &var in vars.iter().filter(|&&var| batch.get(var).is_some_and(|ids| has_text(ids[row]))) {
-            let fetched = self.fetch(batch, &[var], row..row + 1, usize::MAX).await?;
-            let (term, _) = fetched.ok_or_else(|| Error::Internal("a shard withheld a term".into()))?;
-            grant.reserve_required(list.size_bytes() + term.size_bytes(), "reading terms")?;
+            let term = loop {
+                grant.reserve_required(list.size_bytes() + max_bytes, "reading terms")?;
+                match self.fetch(batch, &[var], row..row + 1, max_bytes, 0).await? {
+                    Some((term, _)) => break term,
+                    None => max_bytes *= 2,
+                }
+            };
             columns.push((var, vec![list.len() as u32]));
             list.append(term);
         }
+        grant.reserve_required(list.size_bytes(), "reading terms")?;
+        *self.last_term_bytes.lock() = list.size_bytes() / vars.len();
         Ok(Terms { rows: row..row + 1, list, columns, _grant: grant })
     }
 
-    /// `None` if the terms take more than `max_bytes`.
+    /// `None` if the terms of some shard take more than its part of `max_bytes`, and more than its part of `slack_bytes`.
     async fn fetch(
         &self,
         batch: &Batch,
         vars: &[Var],
         rows: Range<usize>,
         max_bytes: usize,
+        slack_bytes: usize,
     ) -> Result<Option<(TermList, Vec<(Var, Vec<u32>)>)>> {
         let request_terms = self.engine.tuned(REQUEST_TERMS).ceil() as usize;
         let turns = (rows.len() * vars.len()).div_ceil(self.shards() * request_terms);
@@ -146,8 +172,10 @@ impl Context {
             None => self.job.priority_by_own_size(COST_PER_TERM * total as u32),
             Some(_) => self.job.priority(),
         };
+        let requests = wanted.iter().filter(|ids| !ids.is_empty()).count();
+        let request_bytes_min = (slack_bytes / requests.max(1)).min(FETCH_BYTES_MIN);
         let ask = |(shard, ids): (ShardIndex, &mut Vec<Id>)| {
-            let max_bytes = (max_bytes / total).saturating_mul(ids.len()).max(FETCH_BYTES_MIN.min(max_bytes));
+            let max_bytes = (max_bytes / total).saturating_mul(ids.len()).max(request_bytes_min);
             let ids = Batch::blank(ids.len()).bind([(0, std::mem::take(ids))]);
             (shard, TermsOf { target: self.header.target(shard, priority), ids, max_bytes })
         };

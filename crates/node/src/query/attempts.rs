@@ -3,6 +3,8 @@
 //! An attempt that stalls on a node is not cancelled, because the node may only be slow. It is *hedged*: another
 //! attempt starts beside it, without that node, and the first to finish counts. Each attempt starts from nothing
 //! and has a sink of its own. No rows of two attempts ever meet, which is why retries cannot change an answer.
+//!
+//! If an attempt's own tasks fill a node's memory, the next one has each node run them one at a time.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -103,13 +105,19 @@ impl Query<'_> {
         let (mut attempts, mut renewals) = (FuturesUnordered::new(), FuturesUnordered::new());
         // The newest is last. All the others have stalled.
         let (mut running, mut started): (Vec<Running>, usize) = (Vec::new(), 0);
-        let mut next = Some(first);
+        let (mut next, mut takes_turns) = (Some(first), false);
         loop {
             if let Some(plan) = next.take() {
                 let (number, winner) =
                     (started, Some(&streaming_attempt).filter(|_| !self.request.restartable));
                 let sink = Exclusive { sink: new_sink()?, number, winner };
-                attempts.push(self.attempt(plan.clone(), sink, now_unix_ms, stall_sender.clone()));
+                attempts.push(self.attempt(
+                    plan.clone(),
+                    sink,
+                    now_unix_ms,
+                    takes_turns,
+                    stall_sender.clone(),
+                ));
                 running.push(Running { number, plan, began: Instant::now(), stalled_on: None });
                 started += 1;
             }
@@ -135,9 +143,20 @@ impl Query<'_> {
                         _ if !can_restart && !is_streaming => continue,
                         Error::Unreachable { node, reason } => (node, reason),
                         // A hedge may lack only the memory or disk that its rival holds. But no rival can take over a stream.
-                        Error::Overloaded(_) | Error::OverBudget(_) if can_restart && !running.is_empty() => {
+                        Error::Overloaded(_) | Error::OverBudget(_) | Error::Crowded(_)
+                            if can_restart && !running.is_empty() =>
+                        {
                             continue;
                         }
+                        Error::Crowded(_) if can_restart && !takes_turns => {
+                            takes_turns = true;
+                            // It waits a little, while the nodes free what the failed attempt held.
+                            if renewals.is_empty() {
+                                renewals.push(self.renew(plan, Some(Duration::ZERO)));
+                            }
+                            continue;
+                        }
+                        Error::Crowded(reason) => return Err(Error::OverBudget(reason)),
                         error => return Err(error),
                     };
                     self.blame(&plan, node, &reason);
@@ -164,6 +183,7 @@ impl Query<'_> {
         plan: Plan,
         mut sink: Exclusive<'_, S>,
         now_unix_ms: i64,
+        takes_turns: bool,
         stalls: mpsc::Sender<(usize, Stall)>,
     ) -> (usize, Result<Answer<S>>) {
         let (number, commit) = (sink.number, plan.point.commit);
@@ -180,6 +200,7 @@ impl Query<'_> {
             request_bytes: self.request.held_bytes,
             explain: self.request.explain,
             now_unix_ms,
+            takes_turns,
         };
         let outcome = self.node.queries.engine.run(attempt, &mut sink).await;
         if outcome.is_ok() {
@@ -234,7 +255,7 @@ impl Query<'_> {
     }
 
     /// Gives the snapshot and the layout for the attempt after `failed`. `failing_for` is set if the
-    /// node that ended it had failed this query before.
+    /// node that ended it had failed this query before, or if it must wait for another reason.
     async fn renew(&self, failed: Plan, failing_for: Option<Duration>) -> Result<(ReadPoint, Arc<Layout>)> {
         let log = self.node.log();
         if let Some(failing_for) = failing_for {
