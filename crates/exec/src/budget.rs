@@ -47,7 +47,7 @@ pub(crate) const SMALL_BYTES: usize = 32 << 10;
 
 /// Spills leave this much of the disk to the commit log and to flushes, or as much as they take themselves.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
-/// With less than this spilled, a full disk is not the queries' doing.
+/// With less than this spilled, the disk's free space is not looked at.
 const DISK_BLAME_BYTES: u64 = 16 << 20;
 /// The disk's free space is looked at whenever the spills pass a multiple of this.
 const DISK_LOOK_BYTES: u64 = 1 << 20;
@@ -129,9 +129,7 @@ impl Budget {
         if before > DISK_BLAME_BYTES && (before + bytes) / DISK_LOOK_BYTES > before / DISK_LOOK_BYTES {
             let free_bytes = self.disk().free_bytes().map_err(|error| self.cannot_spill(error))?;
             if free_bytes < before.min(DISK_RESERVE_BYTES) {
-                return Err(Error::OverBudget(
-                    "queries have spilled all that a node's disk has room for".into(),
-                ));
+                return Err(self.cannot_spill(Error::Disk("the disk is nearly full".into())));
             }
         }
         let taken = self
@@ -142,7 +140,7 @@ impl Budget {
             .map_err(|_| Error::OverBudget(format!("queries may spill at most {quota} bytes on a node")))
     }
 
-    /// A disk that fails is this node's fault and not the query's, so another replica may be tried.
+    /// A disk that fails or fills up is this node's fault and not the query's, so another replica may be tried.
     pub fn cannot_spill(&self, error: Error) -> Error {
         Error::Unreachable { node: self.env.node, reason: format!("it cannot spill: {error}") }
     }
@@ -521,6 +519,18 @@ mod tests {
             let mut scans = memory.overhead(Pool::Query);
             scans.force_grow(limit / 5 * 3);
             assert!(matches!(refusal(budget.share()), Error::OverBudget(_)));
+        });
+    }
+
+    #[test]
+    fn a_disk_that_is_nearly_full_sends_the_query_to_another_replica() {
+        sim::run(0, async |world| {
+            let env = world.start(1);
+            let limits = Limits { spill_bytes: u64::MAX, ..budget(&env).limits };
+            let share = Budget::new(&env, limits).unwrap().share();
+            world.disk(1).set_capacity(Some(DISK_BLAME_BYTES));
+            share.take_spill(2 * DISK_BLAME_BYTES).unwrap();
+            assert!(matches!(share.take_spill(DISK_LOOK_BYTES), Err(Error::Unreachable { node: 1, .. })));
         });
     }
 

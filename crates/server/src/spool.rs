@@ -142,7 +142,8 @@ impl Spool {
             if is_last { self.finish_writing().await } else { Ok(()) }
         };
         pushed.await.map_err(|error| match error {
-            Error::Disk(reason) => Error::OverBudget(format!("there is no room to spool it: {reason}")),
+            // It is this node's fault and not the request's, so the client should try another.
+            Error::Disk(reason) => Error::Disk(format!("this node cannot spool it: {reason}")),
             other => other,
         })
     }
@@ -200,7 +201,9 @@ impl Spool {
         self.disk_space.resize(self.file_bytes);
         if spools.disk_bytes.fetch_add(bytes, Relaxed) + bytes > spools.disk_bytes_max {
             let most = spools.disk_bytes_max;
-            return Err(Error::Disk(format!("this node's spools hold {most} bytes; try stream=true")));
+            return Err(Error::OverBudget(format!(
+                "there is no room to spool it: this node's spools hold {most} bytes; try stream=true"
+            )));
         }
         let write = move || {
             if check_disk && spools.env.disk.free_bytes()? < DISK_BYTES_LEFT_MIN {
@@ -316,6 +319,16 @@ mod tests {
             half_read.push(spool);
         }
         assert!(env.memory.used(Pool::Client) < env.memory.limit(Pool::Client) / 2);
+    }
+
+    #[tokio::test]
+    async fn a_disk_that_fails_is_not_held_against_the_request() {
+        let folder = tempfile::tempdir().unwrap();
+        let env = Env::offline(1, folder.path(), 128 << 20).unwrap();
+        let spools = Spools::new(&env, u64::MAX).unwrap();
+        std::fs::remove_dir(folder.path().join(FOLDER)).unwrap();
+        let error = spools.open(&lone_connection()).push(vec![0; 16 << 20], true).await.unwrap_err();
+        assert_eq!(crate::Problem::from(error).status, 503);
     }
 
     #[tokio::test]
