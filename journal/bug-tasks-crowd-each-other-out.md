@@ -19,3 +19,5 @@ An attempt's header has a new field, and there is a new kind of error, so the ha
 
 **Attempts to break it.** Only by its author. Keys, values and aggregates of 5 KB to 3 MB on 256 shards were answered or ran until their timeout, and none got a 422 unless one group was too large.
 Of six at once, one or more went on and the others got a 429. The peak was 84 MiB.
+On four nodes with 256 shards, a sort, a streamed sort, a `COUNT(DISTINCT …)`, a `MAX` and an update each built texts of 300 KB. bfb194b refused all five, and now all were exact. In a first run, beside three test suites on the same cores, two ran out of their 60 s.
+Clusters of more than 12 nodes, whose heads start the tasks, were not tried.
