@@ -1,15 +1,30 @@
-# L5: if the voters' disks fill under large writes, the loss of the leader still stops reads
+# L5: if the voters' disks filled under large writes, the loss of the leader still stopped reads
 
-Status: tried
+Status: fixed
 
-**How it showed.** Something else filled three disks under eight writers of 800 KB each, and the leader's zone was killed. In one run of two, queries got a 503 that named the full disks, until there was room. No write is lost, and no answer is wrong.
+One case remains, which is [a bug of its own](bug-voter-left-behind-on-a-full-disk.md).
 
-**Cause.** A voter [holds 2 to 4 MiB in advance](bug-l5-election-on-full-disks.md). It takes entries from the leader before it knows whether they fit, and what it has taken must be synced before its vote, or a new leader's first entry.
+**How it showed.** Something else filled the disks under eight writers of 800 KB each, and the leader's zone was killed. Queries got a 503 that named the full disks, until there was room. No write was lost, and no answer was wrong.
 
-**What was considered.** None of these was built.
+**Cause.** A voter [holds 2 to 4 MiB in advance](bug-l5-election-on-full-disks.md), but the leader proposed any amount, and a new leader's first entry comes after all of that. Two smaller paths led to the same end.
+A full segment gave its reserve up before the next had one. And a file of idempotency keys that could not be written held up every later entry, and the voter's next start.
 
-- A voter could drop entries for which it has no room. But one that did take them must win the election, and needs the others to take them too before it can commit an entry of its own.
-- A larger reserve only moves the limit. While two voters have room they go on committing, so the third can lack any number of entries when the second disk fills.
-- A new leader could answer reads at the last commit that a majority has noted, before it has committed an entry of its own. That departs from Raft's rule for reads, on which every snapshot rests.
+**Fix.** The leader proposes a write only if the voters hold the room for it (`log/src/voter/room.rs`). Raft's rules are as they were: this only decides whether, and when, an entry is proposed.
 
-**Test.** log: `voters_whose_disks_fill_under_large_writes_elect_another_leader`, which is expected to fail.
+- Each voter says with every answer how much room it holds. A write must fit into that, behind what the voter has yet to sync, and leave 1 MiB for elections. Its size is taken at the most that it can be.
+- Otherwise it waits, and the leader asks the voters to hold more. If no majority can, it gets a 503 that names their disks, and has changed nothing. If only the leader cannot, it hands over.
+- A minority without room is waited for, for 2 s at most, so that disks which fill at about the same time end with the same log. One that is silent, slow, long full or already behind is not.
+- A segment is closed only once the next holds as much room. On a full disk, keys stay in memory until their file can be written; the entries hold them too.
+
+Having a voter drop the entries that it has no room for does not help: one that took them wins the election, and needs the others to take them too.
+
+**Cost.** A field in `log.raft-signal`, two new messages, and so a new version of the handshake. No file changes its format. A write of more than about 1 MiB, or a burst of that much, may wait for one more round trip and a `fallocate`.
+When one disk fills, writes may stop once for 2 s. A large write needs as much free room as its entry can take, which is up to four times its size in memory, and a voter keeps that room until later entries use it.
+
+**Tests.** log: `voters_whose_disks_fill_under_large_writes_elect_another_leader`, which was expected to fail, `disks_that_fill_one_after_another_under_large_writes_outlast_the_leaders_zone`,
+`a_write_that_is_too_large_for_the_disks_is_refused_and_smaller_ones_go_on` and `idempotency_keys_that_cannot_be_filed_stop_no_election_and_are_remembered`. All four fail without the fix.
+`one_disk_that_is_full_or_stalls_holds_large_writes_up_only_once` bounds the cost.
+
+**On real processes.** The first case, on file systems of 100 MiB, three times on three nodes and three times on six: reads stopped in four runs of the six on bfb194b, and in none with the fix.
+Five more runs, with writes of 200 KB to 2 MB, filled the disks in a random order, up to 0.4 s apart, and killed the leader's zone while the writers went on. Each then read every acknowledged write, and took writes once there was room.
+With one full disk of three, the writers stopped once, for 2.07 s.

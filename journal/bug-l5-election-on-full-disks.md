@@ -8,12 +8,12 @@ Status: fixed
 
 **Fix.** The voter owns the room, by `fallocate`, so no other program can take it.
 
-- The last segment holds 2 to 4 MiB beyond its end. On a full disk it is not closed for a new one. Writes that were under way may use that room, but the leader then hears at once that the disk is full, and takes no more.
+- The last segment holds 2 to 4 MiB beyond its end. On a full disk it is not closed for a new one. The leader [proposes no write](bug-disks-fill-under-large-writes.md) that this room does not hold.
 - The note of [A10](bug-a10-last-entry-after-a-power-cut.md) holds 640 KiB. If the ballot cannot be written, the term and the vote go there. That lasts for over a thousand elections.
 - A voter whose note shows that its whole log was synced no longer writes its last segment again when it starts.
 - The 503 names each voter that cannot write its log, and why.
 
-On a file system that cannot allocate in advance, or that copies on write, an election still needs free room. So it does if more than 2 MiB of writes were under way when the disks filled.
+On a file system that cannot allocate in advance, or that copies on write, an election still needs free room.
 
 **Cost.** About 4 MiB on each voter, and a field in the answer to a probe.
 
@@ -22,5 +22,5 @@ On a file system that cannot allocate in advance, or that copies on write, an el
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** With real processes on full disks: three leaders killed in turn and each started again, and then a start of all three nodes. Reads were answered each time, and writes once there was room.
-So they were with the leader's zone frozen or cut off, and with no inodes left. Eight writers of 800 KB each, with the disks filled under them, met the limit above in one run of two: reads stopped with the leader's zone, and the 503 named the full disks.
-A voter cannot write an election's entry behind writes that it has taken and has no room for, so that would take a reserve as large as all that may be under way. It is [an open bug](bug-disks-fill-under-large-writes.md).
+So they were with the leader's zone frozen or cut off, and with no inodes left. Eight writers of 800 KB each, with the disks filled under them, used the reserve up in one run of two: reads stopped with the leader's zone, and the 503 named the full disks.
+That is [fixed](bug-disks-fill-under-large-writes.md), except for [a voter that has been left behind](bug-voter-left-behind-on-a-full-disk.md).

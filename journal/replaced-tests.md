@@ -241,3 +241,7 @@ The lists of ids [are deleted](bug-lost-dictionary-run-and-its-list.md), and wit
 
 In `a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other` (replicas), node 2 lost one side, so that it could not be recovered alone. It [now can](bug-recovery-and-a-lost-side.md), so it loses both.
 That case also demanded a doubt, [which was needless](bug-damaged-store-that-nobody-needs.md). It now demands that there is none, and the same graph as before.
+
+## Disks that fill under large writes
+
+`voters_whose_disks_fill_under_large_writes_elect_another_leader` (log) was expected to fail, and [now passes](bug-disks-fill-under-large-writes.md) with the same case and assertion.

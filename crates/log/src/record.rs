@@ -94,6 +94,26 @@ impl Record {
                 Self::SetPlacement { .. } => 0,
             }
     }
+
+    /// The most that its entry can take among this many `shards`. `None` if it holds no quads or terms, and so is small.
+    pub(crate) fn bulk_bytes_max(&self, shards: usize) -> Option<u64> {
+        const FIXED_BYTES: usize = 512;
+        const SLICE_BYTES: usize = 16;
+        const ID_BYTES: usize = 10;
+        // An entry holds a quad up to three times, each with its side.
+        const QUAD_BYTES: usize = 3 * (1 + 4 * ID_BYTES);
+        let bytes = match self {
+            Self::Write(Write { terms, clears, deletes, inserts, .. }) => {
+                // A new term's id is there twice, beside its length.
+                let terms_bytes = terms.size_bytes() + terms.len() * 3 * ID_BYTES;
+                let clears_bytes = clears.len() * shards * (1 + ID_BYTES);
+                terms_bytes + clears_bytes + (deletes.len() + inserts.len()) * QUAD_BYTES
+            }
+            Self::MoveHubEntries { quads, .. } => quads.len() * QUAD_BYTES,
+            _ => return None,
+        };
+        Some((FIXED_BYTES + shards * SLICE_BYTES + bytes) as u64)
+    }
 }
 
 /// Changes to quads. Clears apply first, then deletes, then inserts.

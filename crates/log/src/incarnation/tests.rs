@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::storage::raft_id;
+use crate::storage::{Room, raft_id};
 use crate::voter::messages::{
     Canvass, DiskHealth, News, Probe, ProbeReply, RaftSignal, Seen, Survey, SurveyReply,
 };
@@ -87,6 +87,7 @@ impl Script {
         let signal = RaftSignal {
             message,
             disk: DiskHealth::Prompt,
+            room: Room::default(),
             trimmed_through: 0,
             noted_commit: 0,
             layout_version: 0,

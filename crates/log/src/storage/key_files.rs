@@ -15,7 +15,7 @@ use hexad_model::{Commit, Error, Result};
 use hexad_runtime::Disk;
 use parking_lot::Mutex;
 
-use super::{FOLDER, read_checked, write_checked};
+use super::{FOLDER, RESERVE_BYTES, read_checked, write_checked};
 use crate::state::{Generation, IdempotencyKeys, Key};
 
 pub(crate) const FILTER_BITS_PER_KEY: usize = 20;
@@ -33,7 +33,7 @@ pub(crate) struct KeyFiles {
 struct Index {
     /// Of the files that have not expired.
     filters: BTreeMap<Commit, BloomFilter>,
-    /// The next job writes them, and no later entry is applied before that.
+    /// The next job writes them, and no later entry is applied before that unless the disk is full.
     unwritten: BTreeMap<Commit, Arc<Generation>>,
     filed_through: Commit,
     removed_through: Commit,
@@ -116,6 +116,17 @@ impl KeyFiles {
             self.index.lock().unwritten.remove(&generation.last);
         }
         Ok(())
+    }
+
+    /// As [`KeyFiles::write`], but on a full disk the keys stay in memory, or they would stand in the way of an election.
+    /// The entries hold them too, and the room that is left for entries bounds them.
+    pub fn write_unless_full(&self) -> Result<()> {
+        match self.write() {
+            Err(Error::Disk(_)) if self.disk.free_bytes().is_ok_and(|free| free < RESERVE_BYTES / 2) => {
+                Ok(())
+            }
+            written => written,
+        }
     }
 
     /// Removes the files that had expired by the Raft snapshot, whose `keys` these are. This blocks.

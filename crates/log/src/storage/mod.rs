@@ -46,7 +46,7 @@ pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
 use self::synced::SyncedNote;
 pub(crate) use self::synced::{is_last_record_cut, is_synced_note_intact};
-pub(crate) use self::writer::{Job, Writer};
+pub(crate) use self::writer::{Job, RESERVE_BYTES, Room, Writer};
 use crate::entry::{effect_of, size_bytes};
 use crate::state::{FOUNDING_COMMIT, Generation, voters};
 

@@ -129,7 +129,7 @@ fn scan_and_file_keys(disk: &Disk, options: ScanOptions) -> Result<Scan> {
     Scan::run(disk, options, |scanned| match scanned {
         Scanned::Applied { state, key_files, sealed } => {
             key_files.follow(&state.keys, sealed);
-            key_files.write()
+            key_files.write_unless_full()
         }
         Scanned::Snapshot(_) | Scanned::Entry(_) => Ok(()),
     })

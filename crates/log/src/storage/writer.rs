@@ -1,19 +1,28 @@
 //! Putting what Raft asks for on the disk, in order, with one sync for all that has queued up.
 //!
 //! Reads need a leader, and an election needs to write. So the last segment has its room in advance, as does the
-//! [note](super::synced), where no other program can take it. Writes are refused before they have used that room up.
+//! [note](super::synced), where no other program can take it. The leader proposes no write that this [`Room`] does not hold.
 
 use std::sync::Arc;
 
 use hexad_model::{Commit, Result};
 use hexad_runtime::File;
 use raft::prelude::Entry;
+use serde::{Deserialize, Serialize};
 
 use super::segment::{Segment, write_frame};
 use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
 
 /// The room that the last segment holds beyond its end. It is taken again once half of it has been used.
-pub(super) const RESERVE_BYTES: u64 = 4 << 20;
+pub(crate) const RESERVE_BYTES: u64 = 4 << 20;
+
+/// The room that a log holds beyond its last entry. Only entries use it up, unless some are removed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Room {
+    pub held_bytes: u64,
+    /// How much it last tried to hold, if the disk did not give that.
+    pub refused_bytes: Option<u64>,
+}
 
 /// Doing it again does no harm, so a failed job is retried whole.
 #[derive(Default)]
@@ -29,6 +38,8 @@ pub(crate) struct Job {
     pub committed: Commit,
     /// Removes the segments that lie before the Raft snapshot, which is at this commit.
     pub trimmed_through: Commit,
+    /// How much room it should try to hold afterwards.
+    pub room_bytes: u64,
 }
 
 impl Job {
@@ -39,6 +50,7 @@ impl Job {
             && self.snapshot.is_none()
             && self.entries.is_empty()
             && self.trimmed_through == 0
+            && self.room_bytes == 0
     }
 
     /// Makes this the job that has the effect of both.
@@ -56,6 +68,7 @@ impl Job {
         self.entries.extend(later.entries);
         self.committed = self.committed.max(later.committed);
         self.trimmed_through = self.trimmed_through.max(later.trimmed_through);
+        self.room_bytes = self.room_bytes.max(later.room_bytes);
     }
 }
 
@@ -66,13 +79,27 @@ pub(crate) struct Writer {
     file: Option<File>,
     /// The length for which the last segment's file is known to have its room.
     allocated_bytes: u64,
+    /// See [`Room::refused_bytes`].
+    refused_bytes: Option<u64>,
     /// Whether the last entries were written into the reserve, since the disk had no other room.
     pub is_using_reserve: bool,
 }
 
 impl Writer {
     pub fn new(store: Arc<Store>, segment_bytes: u64) -> Self {
-        Self { store, segment_bytes, file: None, allocated_bytes: 0, is_using_reserve: false }
+        Self {
+            store,
+            segment_bytes,
+            file: None,
+            allocated_bytes: 0,
+            refused_bytes: None,
+            is_using_reserve: false,
+        }
+    }
+
+    pub fn room(&self) -> Room {
+        let end = self.store.segments.lock().back().map_or(0, |last| last.bytes);
+        Room { held_bytes: self.allocated_bytes.saturating_sub(end), refused_bytes: self.refused_bytes }
     }
 
     /// Returns once all of the job is durable. This blocks.
@@ -99,12 +126,29 @@ impl Writer {
             }
         }
         if let Some(first) = job.entries.first() {
-            store.key_files.write()?;
+            store.key_files.write_unless_full()?;
             self.remove_from(first.index).map_err(|error| store.note_damage(error))?;
             self.append(job)?;
         }
         let last = job.entries.last().map(|entry| Position { term: entry.term, index: entry.index });
-        store.note.lock().raise(last.unwrap_or_default(), job.committed)
+        store.note.lock().raise(last.unwrap_or_default(), job.committed)?;
+        if job.room_bytes > 0 {
+            self.refused_bytes = (!self.try_hold(job.room_bytes).unwrap_or(false)).then_some(job.room_bytes);
+        }
+        Ok(())
+    }
+
+    /// Whether the last segment now holds `bytes` beyond its end.
+    fn try_hold(&mut self, bytes: u64) -> Result<bool> {
+        let (disk, lacking_bytes) = (&self.store.disk, bytes.saturating_sub(self.room().held_bytes));
+        let Some(last) = self.last_segment() else { return Ok(false) };
+        // An allocation that fails keeps what it got, and so would fill the disk.
+        if lacking_bytes > disk.free_bytes()? {
+            return Ok(false);
+        }
+        disk.open(last.path())?.allocate(last.bytes + bytes)?;
+        self.allocated_bytes = self.allocated_bytes.max(last.bytes + bytes);
+        Ok(true)
     }
 
     fn write_hard_state(&self, hard_state: &HardState) -> Result<()> {
@@ -146,7 +190,7 @@ impl Writer {
             note.lower(end.unwrap_or_default())?;
         }
         while let Some(last) = self.last_segment().filter(is_cut) {
-            self.file = None;
+            (self.file, self.allocated_bytes) = (None, 0);
             if last.first >= index {
                 disk.remove(last.path())?;
                 disk.sync_dir(FOLDER)?;
@@ -172,7 +216,10 @@ impl Writer {
         }
         if self.allocated_bytes < segment.bytes + RESERVE_BYTES / 2 {
             self.is_using_reserve = file.allocate(segment.bytes + RESERVE_BYTES).is_err();
-            self.allocated_bytes = if self.is_using_reserve { 0 } else { segment.bytes + RESERVE_BYTES };
+            self.refused_bytes = self.is_using_reserve.then_some(RESERVE_BYTES);
+            if !self.is_using_reserve {
+                self.allocated_bytes = segment.bytes + RESERVE_BYTES;
+            }
         }
         file.append(&bytes)?;
         file.sync()?;
@@ -182,36 +229,52 @@ impl Writer {
     }
 
     fn take_open_segment(&mut self, next: Commit) -> Result<(Segment, File)> {
-        let disk = &self.store.disk;
-        if let Some(last) = self.last_segment() {
-            assert_eq!(last.last + 1, next, "the log has no gaps");
-            let file = match self.file.take() {
-                Some(file) => file,
-                None => {
-                    let file = disk.open(last.path())?;
-                    // Only if need be, since it gives up the reserve for a moment.
-                    if file.len()? != last.bytes {
-                        file.truncate(last.bytes)?;
-                    }
-                    file.sync()?;
+        let disk = self.store.disk.clone();
+        let Some(last) = self.last_segment() else {
+            let segment = Segment::new(next);
+            let file = disk.create(segment.path())?;
+            return self.begin_segment(segment, file, 0);
+        };
+        assert_eq!(last.last + 1, next, "the log has no gaps");
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => {
+                let file = disk.open(last.path())?;
+                // Only if need be, since it gives up the reserve for a moment.
+                if file.len()? != last.bytes {
                     self.allocated_bytes = 0;
-                    file
+                    file.truncate(last.bytes)?;
                 }
-            };
-            // On a full disk, the only room is in the segment that has the reserve.
-            if last.bytes < self.segment_bytes || disk.free_bytes().is_ok_and(|free| free < RESERVE_BYTES) {
-                return Ok((last, file));
+                file.sync()?;
+                file
             }
-            // This changes no byte. It gives the reserve back.
-            file.truncate(last.bytes)?;
+        };
+        // The leader counts on the room. So a segment is closed only once the next holds as much, and on a full disk it is not.
+        let room_bytes = self.room().held_bytes.max(RESERVE_BYTES);
+        if last.bytes < self.segment_bytes || disk.free_bytes().is_ok_and(|free| free < room_bytes) {
+            return Ok((last, file));
         }
-        self.allocated_bytes = 0;
         let segment = Segment::new(next);
-        let file = disk.create(segment.path())?;
+        let next_file = disk.create(segment.path())?;
+        if next_file.allocate(room_bytes).is_err() {
+            disk.remove(segment.path())?;
+            disk.sync_dir(FOLDER)?;
+            return Ok((last, file));
+        }
+        let begun = self.begin_segment(segment, next_file, room_bytes)?;
+        // This changes no byte. It gives the room back.
+        file.truncate(last.bytes)?;
+        Ok(begun)
+    }
+
+    /// Makes an empty file, which holds `room_bytes`, the last segment.
+    fn begin_segment(&mut self, segment: Segment, file: File, room_bytes: u64) -> Result<(Segment, File)> {
+        let disk = &self.store.disk;
         if let Err(error) = disk.sync_dir(FOLDER) {
             disk.remove(segment.path())?;
             return Err(error);
         }
+        (self.allocated_bytes, self.refused_bytes) = (room_bytes, None);
         self.store.segments.lock().push_back(segment.clone());
         Ok((segment, file))
     }

@@ -23,12 +23,12 @@ use super::messages::AppendReply;
 use crate::loads::LoadRecord;
 use crate::record::Record;
 use crate::state::{State, majority, zones_needed};
-use crate::storage::raft_id;
+use crate::storage::{Room, raft_id};
 
 /// How long writes are held for want of a second zone, before they are refused at once.
 const SHORTAGE_PATIENCE: Duration = Duration::from_secs(20);
 /// A voter that has not been heard from for this long is not expected to sync a new write.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// What a voter said of its log in its latest message.
 #[derive(Clone, Copy)]
@@ -38,6 +38,7 @@ pub(super) struct Heard {
     pub trimmed_through: Commit,
     /// Its disk says that its entries up to this one are committed.
     pub noted_commit: Commit,
+    pub room: Room,
     pub at: Instant,
 }
 
@@ -62,7 +63,7 @@ impl Voter {
         }
         let process_id = self.shared.incarnations.own().process_id;
         let (trimmed_through, noted_commit) = (self.store.trimmed_through(), self.syncs.noted_commit());
-        Some(Heard { process_id, trimmed_through, noted_commit, at: Instant::now() })
+        Some(Heard { process_id, trimmed_through, noted_commit, room: self.syncs.room(), at: Instant::now() })
     }
 
     /// The last commit that `voter` has synced, and noted as committed.

@@ -13,6 +13,7 @@ use super::acknowledgement::needs_two_zones;
 use super::bases::Bases;
 use super::clock::Clock;
 use super::messages::{Append, AppendReply, DiskHealth};
+use super::room::{RoomLedger, RoomVerdict};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
 use crate::record::{Outcome, Record};
@@ -41,6 +42,8 @@ pub(super) struct Request {
 
 enum Answer {
     Now(AppendReply),
+    /// Nothing is decided until the voters hold the room for it.
+    AwaitsRoom,
     /// The outcome holds once this commit is readable.
     After(Commit, Outcome),
     /// The outcome may be given once two zones could each recover this commit.
@@ -66,6 +69,7 @@ pub(super) struct Leader {
     pub awaiting_zones: Waiting,
     pub bases: Bases,
     pub durability: Durability,
+    pub room: RoomLedger,
     /// By Raft id: how each follower's disk is, since when, and when it last said so.
     disks: BTreeMap<u64, (DiskHealth, Instant, Instant)>,
     /// The Raft ids of the followers whose last word was that their disk is failing.
@@ -98,7 +102,7 @@ impl Leader {
     }
 
     /// What the follower has lately said of its disk, and for how long that has been so.
-    fn disk_of(&self, follower: u64) -> Option<(DiskHealth, Duration)> {
+    pub fn disk_of(&self, follower: u64) -> Option<(DiskHealth, Duration)> {
         let &(health, since, said) = self.disks.get(&follower)?;
         (said.elapsed() < TICK * FRESH_TICKS as u32).then(|| (health, since.elapsed()))
     }
@@ -137,6 +141,7 @@ impl Voter {
                 awaiting_zones: BTreeMap::new(),
                 bases: Bases::default(),
                 durability: Durability::default(),
+                room: RoomLedger::new(self.applied),
                 disks: BTreeMap::new(),
                 failing: BTreeSet::new(),
                 failed_ticks: 0,
@@ -186,8 +191,10 @@ impl Voter {
         self.can_propose() && !self.is_changing_voters() && self.syncs.failure().is_none()
     }
 
-    pub(super) fn append(&mut self, Request { append, filed, reply }: Request) {
-        match self.decide(&append, filed) {
+    /// `since` is when the record was first looked at.
+    pub(super) fn append(&mut self, Request { append, filed, reply }: Request, since: Instant) {
+        match self.decide(&append, filed, since.elapsed()) {
+            Ok(Answer::AwaitsRoom) => self.awaiting_room.push((Request { append, filed, reply }, since)),
             Ok(Answer::After(commit, outcome)) => {
                 let leader = self.leader.as_mut().expect("only a leader decides");
                 leader.waiting.entry(commit).or_default().push((outcome, reply));
@@ -203,7 +210,7 @@ impl Voter {
         }
     }
 
-    fn decide(&mut self, append: &Append, filed: Option<Filed>) -> Result<Answer> {
+    fn decide(&mut self, append: &Append, filed: Option<Filed>, waited: Duration) -> Result<Answer> {
         let Append { term, request, sent_after, record } = append;
         if !self.can_propose() || *term != self.raw.raft.term {
             return Ok(Answer::Now(AppendReply::NotTaken));
@@ -251,6 +258,11 @@ impl Voter {
         }
         if needs_zones && let Some(held) = self.hold_for_zones()? {
             return Ok(Answer::Now(held));
+        }
+        match self.secure_room(record, waited)? {
+            RoomVerdict::Go => {}
+            RoomVerdict::Wait => return Ok(Answer::AwaitsRoom),
+            RoomVerdict::HandedOver => return Ok(Answer::Now(AppendReply::NotTaken)),
         }
 
         let leader = self.leader.as_mut().expect("it can propose");
@@ -328,6 +340,7 @@ impl Voter {
 
     /// Only after [`Voter::can_propose`], and for a change of voters, while no other is pending.
     pub(super) fn propose(&mut self, Proposal { commit, payload, voter_change }: Proposal) {
+        self.leader.iter_mut().for_each(|leader| leader.room.note_proposal(commit, payload.len()));
         let proposed = match voter_change {
             None => self.raw.propose(Vec::new(), payload),
             Some(change) => {
@@ -387,12 +400,17 @@ impl Voter {
 
     /// Starts to pass the lead to a follower that is up to date, if there is one.
     fn hand_over(&mut self, writable_ticks: usize) -> bool {
+        self.hand_over_among(&self.raft_voters(), writable_ticks)
+    }
+
+    pub(super) fn hand_over_among(&mut self, voters: &[NodeId], writable_ticks: usize) -> bool {
         let Some(leader) = &self.leader else { return false };
         let raft = &self.raw.raft;
-        let is_fit = |&(&follower, progress): &(&u64, &raft::Progress)| {
-            leader.is_writable(follower, writable_ticks) && progress.matched >= raft.raft_log.committed
+        let is_fit = |&follower: &u64| {
+            leader.is_writable(follower, writable_ticks)
+                && raft.prs().get(follower).is_some_and(|it| it.matched >= raft.raft_log.committed)
         };
-        let successor = raft.prs().iter().filter(is_fit).map(|(&follower, _)| follower).min();
+        let successor = voters.iter().copied().map(raft_id).filter(is_fit).min();
         successor.map(|successor| self.raw.transfer_leader(successor)).is_some()
     }
 }

@@ -20,8 +20,8 @@ use tokio::time::{sleep, timeout};
 use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
-    Append, AppendReply, Canvass, DiskProblem, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable,
-    Seen, Survey, SurveyReply, Surveying, TimePassed,
+    Append, AppendReply, Canvass, DiskProblem, HoldRoom, Pin, Probe, ProbeReply, RaftData, RaftSignal,
+    ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
 };
 use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, mending, scrub, survey};
 use crate::client::Shared;
@@ -167,8 +167,8 @@ async fn run(shared: &Arc<Shared>, opened: Option<Opened>, failed_starts: &mut u
     let stop = voter.run(&mut inputs).await;
 
     *shared.voter.lock() = None;
-    let Voter { syncs, trimming, leader, view, .. } = voter;
-    drop((helpers, inputs, leader, view));
+    let Voter { syncs, trimming, leader, awaiting_room, view, .. } = voter;
+    drop((helpers, inputs, leader, awaiting_room, view));
     syncs.stop().await;
     if let Some(trimming) = trimming {
         trimming.await;
@@ -193,6 +193,10 @@ fn serve(shared: &Arc<Shared>) {
     net.handle(move |from, signal: RaftSignal| std::future::ready(take_signal(&node, from, signal)));
     let node = shared.clone();
     net.handle(move |from, DiskProblem| std::future::ready(pass(&node, Input::DiskProblem(from))));
+    let node = shared.clone();
+    net.handle(move |_, HoldRoom(bytes)| std::future::ready(pass(&node, Input::HoldRoom(bytes))));
+    let node = shared.clone();
+    net.handle(move |from, RoomHeld(room)| std::future::ready(pass(&node, Input::RoomHeld(from, room))));
     let node = shared.clone();
     net.handle(move |from, TimePassed| std::future::ready(pass(&node, Input::TimePassed(from))));
     let (node, receiver) = (shared.clone(), keys.clone());
@@ -280,8 +284,8 @@ fn take_signal(shared: &Shared, from: NodeId, signal: RaftSignal) -> Result<()> 
     let Some(&incarnation) = signal.incarnations.get(&from) else {
         return Err(Error::Corrupt("a Raft message does not name its sender's incarnation".into()));
     };
-    let RaftSignal { disk, trimmed_through, noted_commit, .. } = signal;
-    let sender = Sender { incarnation, disk, trimmed_through, noted_commit };
+    let RaftSignal { disk, room, trimmed_through, noted_commit, .. } = signal;
+    let sender = Sender { incarnation, disk, room, trimmed_through, noted_commit };
     pass_to_raft(shared, parse(&signal.message)?, Some(sender))
 }
 

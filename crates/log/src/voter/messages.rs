@@ -10,13 +10,14 @@ use serde::{Deserialize, Serialize};
 use crate::incarnation::{CrashVector, Incarnation};
 use crate::record::{Outcome, Record};
 use crate::state::Key;
-use crate::storage::Position;
+use crate::storage::{Position, Room};
 
 /// A message of raft-rs, other than entries.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RaftSignal {
     pub message: Bytes,
     pub disk: DiskHealth,
+    pub room: Room,
     /// The sender's log has the entries after this one.
     pub trimmed_through: Commit,
     /// The sender's disk says that its entries up to this one are committed.
@@ -47,6 +48,26 @@ pub(crate) struct DiskProblem;
 
 impl Message for DiskProblem {
     const NAME: &'static str = "log.disk-problem";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Reply = ();
+}
+
+/// Asks a voter to hold this many bytes of its disk for the entries that are to come.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HoldRoom(pub u64);
+
+impl Message for HoldRoom {
+    const NAME: &'static str = "log.hold-room";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Reply = ();
+}
+
+/// Tells the leader what has come of a [`HoldRoom`]. It keeps its place among the sender's [`RaftSignal`]s.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RoomHeld(pub Room);
+
+impl Message for RoomHeld {
+    const NAME: &'static str = "log.room-held";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
 }

@@ -5,6 +5,7 @@
 //! - `replication` carries out what Raft asks for: send, sync, apply.
 //! - `election` says when it stands.
 //! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
+//! - `room` holds a write back until the voters' disks have the room for it.
 //! - `pacing` says how long it gathers them.
 //! - `clock` keeps the time by which those keys expire.
 //! - `acknowledgement` answers a write only when two zones could each recover it, and `bases` tracks which could.
@@ -31,6 +32,7 @@ mod pacing;
 mod quorum;
 mod removal;
 mod replication;
+mod room;
 mod scrub;
 mod survey;
 mod trimming;
@@ -64,7 +66,7 @@ use crate::client::standing::{Report, Standing};
 use crate::incarnation::Incarnation;
 use crate::state::{State, voters};
 use crate::storage::{
-    HardState, Job, Opened, Position, READ_BYTES, RaftStorage, Store, conf_state, node_id, raft_id,
+    HardState, Job, Opened, Position, READ_BYTES, RaftStorage, Room, Store, conf_state, node_id, raft_id,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -124,6 +126,7 @@ pub(crate) struct View {
 struct Sender {
     incarnation: Incarnation,
     disk: DiskHealth,
+    room: Room,
     trimmed_through: Commit,
     noted_commit: Commit,
 }
@@ -140,8 +143,10 @@ enum Input {
     Report(NodeId, Report, oneshot::Sender<Option<Standing>>),
     Survey(oneshot::Sender<SurveyReply>),
     Surveyed(Finding),
-    /// The job that the writer was given last is done, or has failed and is being retried.
-    Synced(Result<()>),
+    /// The job that the writer was given last is done, or has failed and is being retried. The log then held this room.
+    Synced(Result<()>, Room),
+    HoldRoom(u64),
+    RoomHeld(NodeId, Room),
     HardStateDamaged,
     Mend(Mending),
     FreeBytes(u64),
@@ -173,6 +178,8 @@ struct Voter {
     hard_state: HardState,
     abstention: Abstention,
     leader: Option<Leader>,
+    /// Records that wait for [room](room), each since when. They count as pending, which bounds them.
+    awaiting_room: Vec<(Request, Instant)>,
     /// By Raft id. It is kept out of office too, so that a new leader need not wait to hear it again.
     heard: BTreeMap<u64, Heard>,
     removal: Removal,
@@ -231,6 +238,7 @@ impl Voter {
             applied,
             hard_state,
             leader: None,
+            awaiting_room: Vec::new(),
             heard: BTreeMap::new(),
             is_short_of_room: false,
             trimming: None,
@@ -259,11 +267,14 @@ impl Voter {
                 }
                 () = sleep_until(next_round), if !held.is_empty() => Ok(()),
             };
+            if stepped.is_ok() {
+                self.retry_awaiting_room();
+            }
             if stepped.is_ok()
                 && !held.is_empty()
                 && (Instant::now() >= next_round || held.len() >= INPUTS_MAX)
             {
-                held.drain(..).for_each(|request| self.append(request));
+                held.drain(..).for_each(|request| self.append(request, Instant::now()));
                 next_round = Instant::now() + self.round_gap();
             }
             if let Err(stop) = stepped.and_then(|()| self.advance().map_err(Stop::Failed)) {
@@ -293,7 +304,9 @@ impl Voter {
                 self.accept_floor(floor, term, is_vouched_for)
             }
             Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),
-            Input::Synced(result) => self.synced(result),
+            Input::Synced(result, room) => self.synced(result, room),
+            Input::HoldRoom(bytes) => self.hold_room(bytes),
+            Input::RoomHeld(node, room) => self.note_room(node, room),
             Input::HardStateDamaged => {
                 self.syncs.push(Job { hard_state: Some(self.hard_state), ..Job::default() })
             }
@@ -330,7 +343,7 @@ impl Voter {
     }
 
     fn step(&mut self, mut message: Message, sender: Option<Sender>) {
-        if let Some(Sender { incarnation, disk, trimmed_through, noted_commit }) = sender {
+        if let Some(Sender { incarnation, disk, room, trimmed_through, noted_commit }) = sender {
             if !self.counts(message.from, incarnation) {
                 return;
             }
@@ -338,6 +351,7 @@ impl Voter {
                 process_id: incarnation.process_id,
                 trimmed_through,
                 noted_commit,
+                room,
                 at: Instant::now(),
             };
             self.heard.insert(message.from, heard);

@@ -23,7 +23,7 @@ use crate::client::Shared;
 use crate::entry::{decode, effect_of, size_bytes};
 use crate::sequencer::VoterChange;
 use crate::state::voters;
-use crate::storage::{HardState, Job, READ_BYTES, RaftSnapshot, Store, Writer, node_id, raft_id};
+use crate::storage::{HardState, Job, READ_BYTES, RaftSnapshot, Room, Store, Writer, node_id, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The most messages that wait for one job. Raft sends again whatever is lost.
@@ -38,6 +38,8 @@ pub(super) struct Syncs {
     next_job: Job,
     /// The commit index of the last job that is durable.
     noted_commit: Commit,
+    /// As of the last job.
+    room: Room,
     busy_ticks: usize,
     failure: Option<Error>,
 }
@@ -50,6 +52,8 @@ struct Batch {
     messages: Vec<Message>,
     bytes: usize,
     committed: Commit,
+    /// Whether the leader has asked for room.
+    is_room_wanted: bool,
 }
 
 impl Syncs {
@@ -57,8 +61,18 @@ impl Syncs {
         let (jobs, queue) = mpsc::channel(1);
         let writer = Writer::new(store, shared.config.segment_bytes);
         let writer = shared.env.tasks.spawn(write_jobs(shared.clone(), writer, queue, inputs));
-        let (next, next_job) = Default::default();
-        Self { jobs, writer, running: None, next, next_job, noted_commit: 0, busy_ticks: 0, failure: None }
+        let (next, next_job, room) = Default::default();
+        Self {
+            jobs,
+            writer,
+            running: None,
+            next,
+            next_job,
+            noted_commit: 0,
+            room,
+            busy_ticks: 0,
+            failure: None,
+        }
     }
 
     /// Waits until nothing more can reach the disk. The inputs must have been closed.
@@ -70,7 +84,12 @@ impl Syncs {
     pub fn push(&mut self, job: Job) {
         self.next.bytes += job.entries.iter().map(size_bytes).sum::<usize>();
         self.next.committed = self.next.committed.max(job.committed);
+        self.next.is_room_wanted |= job.room_bytes > 0;
         self.next_job.merge(job);
+    }
+
+    pub fn room(&self) -> Room {
+        self.room
     }
 
     pub fn noted_commit(&self) -> Commit {
@@ -120,7 +139,7 @@ async fn write_jobs(
             // At once, so that the leader takes no more writes.
             let _ = inputs.send(Input::FreeBytes(0)).await;
         }
-        let _ = inputs.send(Input::Synced(result)).await;
+        let _ = inputs.send(Input::Synced(result, writer.room())).await;
     }
 }
 
@@ -268,17 +287,21 @@ impl Voter {
         }
     }
 
-    pub(super) fn synced(&mut self, result: Result<()>) {
+    pub(super) fn synced(&mut self, result: Result<()>, room: Room) {
         if let (Err(error), None) = (&result, &self.syncs.failure) {
             tracing::error!("the commit log cannot be written, and will try again: {error}");
         }
-        self.syncs.failure = result.err();
+        (self.syncs.failure, self.syncs.room) = (result.err(), room);
         self.report_disk_problem();
         if self.syncs.failure.is_none() {
             let batch = self.syncs.running.take().expect("a job was running");
             self.syncs.busy_ticks = 0;
             self.syncs.noted_commit = self.syncs.noted_commit.max(batch.committed);
+            let is_room_wanted = batch.is_room_wanted;
             self.release(batch);
+            if is_room_wanted {
+                self.report_room();
+            }
         }
     }
 
@@ -326,6 +349,7 @@ impl Voter {
                     RaftSignal {
                         message: bytes,
                         disk,
+                        room: self.syncs.room,
                         trimmed_through,
                         noted_commit,
                         layout_version,

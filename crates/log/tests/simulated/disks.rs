@@ -1,8 +1,10 @@
 //! Disks that are damaged, failing, slow or full.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
-use hexad_log::{IdempotencyKey, LogConfig, Record, Write};
-use hexad_model::{Error, NodeId};
+use hexad_log::{IdempotencyKey, LogConfig, Outcome, Record, Write};
+use hexad_model::{Commit, Error, Member, NodeId, Placement};
 use hexad_runtime::sim;
 use tokio::time::{Instant, sleep};
 
@@ -225,25 +227,151 @@ fn voters_whose_disks_are_full_elect_one_leader_after_another() {
     }
 }
 
-/// A known issue. The voters have taken more entries than their reserves hold, and an election's entry comes after those.
-#[test]
-#[should_panic(expected = "reads stop with the leader")]
-fn voters_whose_disks_fill_under_large_writes_elect_another_leader() {
-    sim::run(1, async |world| {
-        let cluster = Cluster::start_with(world, LogConfig::new(placement(3, 3)), 4 << 30).await;
-        cluster.write(0, insert(0)).await;
-        let old = cluster.leader();
-        (0..3).for_each(|node| cluster.world.disk(node).set_capacity(Some(0)));
-        let large = |part: u64| {
-            let inserts = (1..=25_000).map(|number| quad(part * 25_000 + number)).collect();
-            cluster.append(old, Record::Write(Write { inserts, ..Write::default() }))
-        };
-        join_all((0..8).map(large)).await;
-        cluster.world.kill(old);
-        sleep(20 * SECOND).await;
-        if let Err(error) = cluster.log((old + 1) % 3).read_commit().await {
+/// Several of these are more than a voter holds in advance.
+fn large_write(part: u64) -> Record {
+    let inserts = (1..=25_000).map(|number| quad(part * 25_000 + number)).collect();
+    Record::Write(Write { inserts, ..Write::default() })
+}
+
+async fn with_large_memory(world: sim::World, voters: u32) -> Cluster {
+    let cluster = Cluster::start_with(world, LogConfig::new(placement(voters, voters)), 4 << 30).await;
+    cluster.write(0, insert(0)).await;
+    cluster
+}
+
+/// Kills the leader's zone, and gives the commit that the others then read.
+async fn read_without_the_leaders_zone(cluster: &Cluster) -> Commit {
+    let old = cluster.leader();
+    cluster.ids().into_iter().filter(|node| node % 3 == old % 3).for_each(|node| cluster.world.kill(node));
+    sleep(20 * SECOND).await;
+    match cluster.log((old + 1) % 3).read_commit().await {
+        Ok(point) => point.commit,
+        Err(error) => {
             assert!(error.to_string().contains("full"), "the error does not name the disks: {error}");
             panic!("reads stop with the leader: {error}");
         }
+    }
+}
+
+#[test]
+fn voters_whose_disks_fill_under_large_writes_elect_another_leader() {
+    sim::run(1, async |world| {
+        let cluster = with_large_memory(world, 3).await;
+        let old = cluster.leader();
+        (0..3).for_each(|node| cluster.world.disk(node).set_capacity(Some(0)));
+        join_all((0..8).map(|part| cluster.append(old, large_write(part)))).await;
+        read_without_the_leaders_zone(&cluster).await;
+    });
+}
+
+#[test]
+fn disks_that_fill_one_after_another_under_large_writes_outlast_the_leaders_zone() {
+    for (seed, voters) in (0..6).zip([3, 6].into_iter().cycle()) {
+        sim::run(seed, async |world| {
+            let cluster = with_large_memory(world, voters).await;
+            let (old, acknowledged) = (cluster.leader(), Cell::new(0));
+            let writers = join_all((0..4).map(async |writer| {
+                for round in 0..4 {
+                    match cluster.append(old, large_write(round * 4 + writer)).await {
+                        Ok(Outcome::Committed { commit, .. }) => acknowledged.update(|it| it.max(commit)),
+                        Err(Error::Unavailable(why)) if why.contains("full") => {}
+                        other => panic!("neither committed nor refused: {other:?}"),
+                    }
+                }
+            }));
+            let fill = async {
+                while acknowledged.get() == 0 {
+                    sleep(SECOND / 1000).await;
+                }
+                for turn in 0..voters {
+                    cluster.world.disk((old + seed as u32 + turn) % voters).set_capacity(Some(0));
+                    sleep(SECOND / 4).await;
+                }
+            };
+            tokio::join!(writers, fill);
+            assert!(read_without_the_leaders_zone(&cluster).await >= acknowledged.get());
+        });
+    }
+}
+
+#[test]
+fn one_disk_that_is_full_or_stalls_holds_large_writes_up_only_once() {
+    for (is_leader, is_full) in [(false, true), (true, true), (false, false)] {
+        sim::run(1, async |world| {
+            let cluster = with_large_memory(world, 3).await;
+            let [sick, well] =
+                if is_leader { [cluster.leader(), followers(&cluster)[0]] } else { followers(&cluster) };
+            match is_full {
+                true => cluster.world.disk(sick).set_capacity(Some(0)),
+                false => cluster.world.disk(sick).slow_down(Some(60 * SECOND)),
+            }
+            let began = Instant::now();
+            for part in 0..6 {
+                cluster.commit(well, large_write(part)).await;
+            }
+            assert!(began.elapsed() < 4 * SECOND, "{:?}", began.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_write_that_is_too_large_for_the_disks_is_refused_and_smaller_ones_go_on() {
+    sim::run(1, async |world| {
+        let mut founding = placement(3, 3);
+        let members = founding.members().iter().map(|it| Member { memory_bytes: 4 << 30, ..it.clone() });
+        founding = Placement::new(members.collect(), founding.shards().to_vec());
+        let cluster = Cluster::start_with(world, LogConfig::new(founding), 4 << 30).await;
+        let disks = || (0..3).map(|node| cluster.world.disk(node));
+        disks().for_each(|disk| disk.set_capacity(Some(disk.used_bytes() + (20 << 20))));
+        let huge = Record::Write(Write { inserts: (1..=250_000).map(quad).collect(), ..Write::default() });
+        let refusal = cluster.append(0, huge.clone()).await;
+        assert!(matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("full")), "{refusal:?}");
+        cluster.commit(0, large_write(0)).await;
+
+        // The leader's disk is now the only one that is too small.
+        followers(&cluster).into_iter().for_each(|node| cluster.world.disk(node).set_capacity(None));
+        let old = cluster.leader();
+        cluster.commit(0, huge).await;
+        assert_ne!(cluster.leader(), old);
+    });
+}
+
+/// The last write seals a generation of keys, whose file then cannot be written.
+#[test]
+fn idempotency_keys_that_cannot_be_filed_stop_no_election_and_are_remembered() {
+    sim::run(1, async |world| {
+        let mut cluster = with_large_memory(world, 3).await;
+        let old = cluster.leader();
+        let keyed =
+            |number: u64| Write { key: Some(IdempotencyKey::new(&number.to_string(), 0)), ..insert(number) };
+        let first = cluster.write(old, keyed(1)).await;
+        join_all((2..=4096).map(|number| cluster.write(old, keyed(number)))).await;
+        (0..3).for_each(|node| cluster.world.disk(node).set_capacity(Some(0)));
+        let last = cluster.write(old, keyed(4097)).await;
+        assert!(read_without_the_leaders_zone(&cluster).await > last);
+
+        (0..3).for_each(|node| cluster.world.kill(node));
+        for node in 0..3 {
+            cluster.restart(node).await;
+        }
+        cluster.settle().await;
+        (0..3).for_each(|node| cluster.world.disk(node).set_capacity(None));
+        assert_eq!(cluster.write(old, keyed(1)).await, first);
+        cluster.write(old, keyed(4098)).await;
+        assert!(cluster.world.disk(old).files().iter().any(|file| file.ends_with(".keys")));
+    });
+}
+
+/// A known issue. Of the voters that are left, only one has room for the committed entries.
+#[test]
+#[should_panic(expected = "reads stop with the leader")]
+fn a_voter_that_was_left_behind_on_a_full_disk_helps_to_replace_the_leader() {
+    sim::run(1, async |world| {
+        let cluster = with_large_memory(world, 3).await;
+        cluster.world.disk(followers(&cluster)[0]).set_capacity(Some(0));
+        for part in 0..8 {
+            cluster.commit(cluster.leader(), large_write(part)).await;
+        }
+        read_without_the_leaders_zone(&cluster).await;
     });
 }
