@@ -113,6 +113,7 @@ impl Disaster<'_> {
         let survivors = cluster.zone_of(if random.chance(0.7) { leader } else { cluster.any_id() });
         let copy_bytes_per_second = cluster.running()[0].settings().copy_bytes_per_second;
         let name = cluster.running()[0].identity().cluster.clone();
+        let placement = cluster.running()[0].log().layout().placement.clone();
         let is_deposed = random.chance(0.6);
         self.write_until_the_end(leader, is_deposed).await;
         cluster.ids().into_iter().for_each(|id| world.crash(id));
@@ -196,10 +197,12 @@ impl Disaster<'_> {
         // Some seeds copy only a few kilobytes a second, and two zones need all of the data.
         let files = survivors.iter().flat_map(|&id| world.disk(id).contents());
         let bytes: u64 = files.filter(|(name, _)| name.starts_with(STORES)).map(|it| it.1.len() as u64).sum();
-        let copied_by = Instant::now() + Duration::from_secs(2 * bytes / copy_bytes_per_second);
-        while !cluster.is_whole() && Instant::now() < copied_by {
-            sleep(Duration::from_millis(100)).await;
-        }
+        self.wait_for_copying(2 * bytes / copy_bytes_per_second).await;
+        // A recovery keeps one replica of each shard, and a node lends to two at a time. So each round triples the
+        // replicas, and a shard with more than three takes further rounds.
+        let replicas = placement.shards().iter().map(|shard| shard.serving().count()).max().unwrap_or(0);
+        let further_rounds = u64::from(replicas.saturating_sub(1).checked_ilog(3).unwrap_or(0));
+        self.wait_for_copying(further_rounds * 2 * self.largest_node_bytes() / copy_bytes_per_second).await;
         eventually(cluster, "become whole after the recovery", async || cluster.is_whole()).await?;
         let kept = self.whole_writes().await?;
         let writes = self.writes.borrow().clone();
@@ -218,6 +221,19 @@ impl Disaster<'_> {
             count if count == writes.len() => Ok(()),
             count => Err(format!("{count} of {} writes are there after all were sent again", writes.len())),
         }
+    }
+
+    /// Returns early if the cluster is whole.
+    async fn wait_for_copying(&self, seconds: u64) {
+        let copied_by = Instant::now() + Duration::from_secs(seconds);
+        while !self.cluster.is_whole() && Instant::now() < copied_by {
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    fn largest_node_bytes(&self) -> u64 {
+        let bytes = |node: &Arc<Node>| node.status().replicas.iter().map(|it| it.disk_bytes).sum();
+        self.cluster.running().iter().map(bytes).max().unwrap_or(0)
     }
 
     /// Fails unless the disks show that no commit can be had whole, and that only damage to a store is to blame.
