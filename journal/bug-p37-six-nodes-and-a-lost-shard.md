@@ -2,7 +2,7 @@
 
 Status: beyond any fix
 
-That is shown only for writes on six nodes, as long as one log orders all commits, and is enough to break the promise. It is not shown for reads, nor for larger clusters: those parts are open, and no fix was attempted.
+That is shown only for writes on six nodes, as long as one log orders all commits, and is enough to break the promise. It is not shown for reads, nor for larger clusters. Those are fixed as they are founded, and the rest is open.
 
 **How it showed.** With nodes 1, 2 and 3 down, every request gets a 503 that names them, even if it needs only the shard of nodes 4, 5 and 6 ([H9](bug-h9-a-shard-takes-the-log-with-it.md)). No answer is wrong, and nothing is lost.
 
@@ -13,7 +13,10 @@ and gives up riding out a restart while another voter is down. A log for each sh
 **Reads.** Any three of six voters include one that has noted each acknowledged write, so in principle a half could find a snapshot without a leader. It would have to prove that its voters are still the voters, that none
 of them is an old copy or a replaced process, and that no recovery has happened, all of which a majority's leader proves today. A mistake there gives a stale answer, in place of an explicit error. That was not attempted, and would leave the promise broken for writes.
 
-**What avoids it.** More nodes do not, by themselves. A cluster that is founded with nine has its six votes on nodes 1 to 6, which hold two of its three shards, and losing either of those stops the log in the same way. Only a shard
-whose replicas are fewer than half of the voters can be lost alone, and the checker's `lose-shard` picks the one with the fewest. From nine nodes on, votes could be spread so that this holds for every shard. That would tie each move of a replica to the votes.
+**What avoids it.** Only a shard whose replicas are fewer than half of the voters can be lost alone. A cluster that is founded with three nodes or more in each zone [now has that for every shard](bug-p37-nine-nodes-and-a-lost-shard.md).
+
+**What is open in larger clusters.** Votes do not follow replicas. So a cluster that has grown from six nodes, or whose replicas or votes have since moved, can have a shard whose three nodes all vote. So has one of fewer than 18 nodes with `voters_max = 3`,
+and one whose shards have more than three replicas. A better choice of a vote's heir would not do: in a zone of three nodes there is only one, and a cluster that grows hands no vote over. The review would have to move votes away from nodes that are well,
+after any move of a replica, and during each such swap the cluster cannot lose a zone. That was not built.
 
 **Test.** replicas: `on_six_nodes_a_lost_shard_leaves_the_other_in_service`, which is expected to fail. It asks for reads, which is the part that a fix might reach. Its checks pass with three voters that all hold the shard that is left.

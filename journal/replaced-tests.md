@@ -245,3 +245,14 @@ That case also demanded a doubt, [which was needless](bug-damaged-store-that-nob
 ## Disks that fill under large writes
 
 `voters_whose_disks_fill_under_large_writes_elect_another_leader` (log) was expected to fail, and [now passes](bug-disks-fill-under-large-writes.md) with the same case and assertion.
+
+## Voters on nine nodes
+
+The founders that vote [have changed](bug-p37-nine-nodes-and-a-lost-shard.md) on nine to seventeen nodes. The tests that use `with_a_shard_off_the_voters` (replicas) need nodes 7 to 9 without a vote, so they now name nodes 1 to 6 as voters, and run on the same cluster as before.
+`on_six_nodes_a_lost_shard_leaves_the_other_in_service` shares its body with the test on nine nodes, and is otherwise unchanged.
+
+## The time for copying after a recovery
+
+Seed 22 of `a_zone_with_several_copies_recovers_whole_writes_or_refuses` (simulation) was redrawn, and failed with nothing wrong: every copy ran at the 2 KiB a second that the seed sets. The test allowed for one round of copying.
+But a recovery keeps one replica, and a node lends a shard to two at a time, so that seed's twelve replicas take three rounds of 63 s, and it gave up after 128 s.
+It now allows, for each further round, the time in which the largest node can be copied twice. Where no shard has more than three replicas there is no further round, and the limit is as before.

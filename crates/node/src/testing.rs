@@ -42,6 +42,8 @@ pub struct TestConfig {
     pub nodes: u32,
     pub zones: u32,
     pub shards: Option<usize>,
+    /// The founders that vote, in place of the usual choice.
+    pub voters: Option<Vec<NodeId>>,
     pub copies: CopyCount,
     pub memory_bytes: usize,
     pub settings: Settings,
@@ -63,6 +65,7 @@ impl TestConfig {
             nodes,
             zones: nodes.min(3),
             shards: None,
+            voters: None,
             copies: CopyCount::default(),
             memory_bytes: 256 << 20,
             settings,
@@ -90,6 +93,9 @@ impl TestConfig {
     pub fn node(&self, id: NodeId) -> NodeConfig {
         let mut founders: Vec<Member> = (1..=self.nodes).map(|id| self.member(id)).collect();
         choose_voters(&mut founders, self.settings.voters_max);
+        if let Some(voters) = &self.voters {
+            founders.iter_mut().for_each(|founder| founder.voter = voters.contains(&founder.id));
+        }
         NodeConfig {
             seeds: (1..=self.nodes.max(id)).map(|id| self.member(id)).collect(),
             cluster: World::CLUSTER.into(),

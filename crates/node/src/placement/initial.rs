@@ -64,8 +64,10 @@ fn check_voters(placement: &Placement) -> Result<()> {
     }
 }
 
-/// A zone of this many nodes has a shard for each of six voters. In a smaller one the first nodes vote.
+/// A zone of this many nodes has a shard for each of six voters. In a smaller one, some of the first nodes vote.
 const SPACED_ZONE_NODES_MIN: usize = 6;
+/// Six votes on this many shards leave a majority when any one shard is lost.
+const STAGGERED_SHARDS: usize = 3;
 
 /// Picks the voters of a new cluster: the zones take turns, and none gets a majority.
 pub fn choose_voters(members: &mut [Member], voters_max: usize) {
@@ -74,16 +76,27 @@ pub fn choose_voters(members: &mut [Member], voters_max: usize) {
         zones.entry(member.zone.clone()).or_default().push(index);
     }
     let votes = votes_by_zone(&zones.values().map(Vec::len).collect::<Vec<_>>(), voters_max);
+    let smallest_zone = zones.values().map(Vec::len).min().unwrap_or(0);
+    let is_staggered = votes.iter().sum::<usize>() > STAGGERED_SHARDS
+        && (STAGGERED_SHARDS..SPACED_ZONE_NODES_MIN).contains(&smallest_zone);
+    let mut dealt = 0;
     members.iter_mut().for_each(|member| member.voter = false);
     for (zone, (nodes, votes)) in zones.values().zip(votes).enumerate() {
         // The n-th nodes of all zones hold the same shard, and neighbours in a zone often share a machine. So where
         // there is room the voters are spaced out. Queries can then leave a busy voter for another replica, and
-        // losing a shard or a machine takes one vote.
+        // losing a shard or a machine takes one vote. With less room, the first shards take the votes in turn.
         let slots = votes * zones.len();
         let has_room = nodes.len() >= slots.max(SPACED_ZONE_NODES_MIN);
         for turn in 0..votes {
-            let position = if has_room { (turn * zones.len() + zone) * nodes.len() / slots } else { turn };
+            let position = if is_staggered {
+                dealt % STAGGERED_SHARDS
+            } else if has_room {
+                (turn * zones.len() + zone) * nodes.len() / slots
+            } else {
+                turn
+            };
             members[nodes[position]].voter = true;
+            dealt += 1;
         }
     }
 }
@@ -145,6 +158,17 @@ pub(super) mod tests {
         let is_voter = |&node: &NodeId| placement.member(node).unwrap().voter;
         assert_eq!(placement.voters().count(), 6);
         assert!(placement.shards().iter().all(|shard| shard.serving().filter(is_voter).count() <= 1));
+    }
+
+    #[test]
+    fn from_nine_nodes_on_the_voters_outside_any_shard_are_a_majority() {
+        let even = (9..200).map(|nodes| [(nodes + 2) / 3, (nodes + 1) / 3, nodes / 3]);
+        for sizes in even.chain([[3, 3, 4], [3, 6, 3], [5, 4, 3], [4, 20, 9]]) {
+            let placement = initial_placement(&members(&sizes), None, Default::default()).unwrap();
+            let is_voter = |&node: &NodeId| placement.member(node).unwrap().voter;
+            let votes = placement.shards().iter().map(|shard| shard.serving().filter(is_voter).count());
+            assert!(placement.voters().count() == 6 && votes.max() <= Some(2), "{sizes:?}");
+        }
     }
 
     #[test]

@@ -45,7 +45,8 @@ use hexad_runtime::sim::{self, World};
 /// vote. All three can therefore fail while the log goes on. The test is given their ids.
 fn with_a_shard_off_the_voters(test: impl AsyncFn(&World, TestConfig, [NodeId; 3])) {
     for_each_seed(async |world| test(world, TestConfig::with_three_voters(6), [4, 5, 6]).await);
-    for_each_seed(async |world| test(world, TestConfig::new(9), [7, 8, 9]).await);
+    let six_voters = TestConfig { voters: Some((1..=6).collect()), ..TestConfig::new(9) };
+    for_each_seed(async |world| test(world, six_voters.clone(), [7, 8, 9]).await);
 }
 
 fn for_each_seed(test: impl AsyncFn(&World)) {

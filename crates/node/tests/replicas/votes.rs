@@ -133,23 +133,30 @@ fn a_dead_voter_is_replaced_while_two_zones_have_one_vote_each() {
 #[test]
 #[should_panic(expected = "the other shard stops too")]
 fn on_six_nodes_a_lost_shard_leaves_the_other_in_service() {
-    for lost in [[1, 2, 3], [4, 5, 6]] {
-        for_each_seed(async |world| {
-            let cluster = TestCluster::start(world, 6).await;
-            let triples: Vec<_> =
-                (0..8).map(|it| [format!("<x:/{it}"), format!("<x:/{it}"), format!("<x:/{it}")]).collect();
-            cluster.insert(1, &triples).await.unwrap();
-            lost.into_iter().for_each(|id| world.kill(id));
-            sleep(Duration::from_secs(10)).await;
-            // Each of these needs one shard, and about half of them the one that is left.
-            let mut answered = 0;
-            for it in 0..8 {
-                let rows = try_count_rows(&cluster.running()[0], &format!("<{it}> <{it}> ?o")).await;
-                answered += usize::from(rows.is_ok_and(|rows| rows == 1));
-            }
-            assert!(answered > 0, "the other shard stops too");
-        });
-    }
+    [[1, 2, 3], [4, 5, 6]].into_iter().for_each(|lost| assert_other_shards_serve(6, lost));
+}
+
+#[test]
+fn on_nine_nodes_any_lost_shard_leaves_the_others_in_service() {
+    [[1, 2, 3], [4, 5, 6], [7, 8, 9]].into_iter().for_each(|lost| assert_other_shards_serve(9, lost));
+}
+
+fn assert_other_shards_serve(nodes: u32, lost: [NodeId; 3]) {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, nodes).await;
+        let triples: Vec<_> =
+            (0..8).map(|it| [format!("<x:/{it}"), format!("<x:/{it}"), format!("<x:/{it}")]).collect();
+        cluster.insert(1, &triples).await.unwrap();
+        lost.into_iter().for_each(|id| world.kill(id));
+        sleep(Duration::from_secs(10)).await;
+        // Each of these needs one shard, and half of them or more one that is left.
+        let mut answered = 0;
+        for it in 0..8 {
+            let rows = try_count_rows(&cluster.running()[0], &format!("<{it}> <{it}> ?o")).await;
+            answered += usize::from(rows.is_ok_and(|rows| rows == 1));
+        }
+        assert!(answered > 0, "the other shard stops too");
+    });
 }
 
 /// In the middle of the swap the other zone has two votes of three. It is then cut off, and has to elect a leader again.

@@ -1,0 +1,14 @@
+# P37: on nine to seventeen nodes, the loss of one shard could stop all the others
+
+Status: fixed
+
+**How it showed.** A new cluster of nine nodes had its six votes on nodes 1 to 6, which hold two of its three shards. With either of those down, every request got a 503, as [on six nodes](bug-p37-six-nodes-and-a-lost-shard.md).
+
+**Cause.** Voters were spaced out only in zones of six nodes or more. In smaller ones the first two nodes voted, and the n-th nodes of all zones hold the same shard.
+
+**Fix.** If every zone has three nodes or more, the first three shards take the votes in turn. Each then has two, and four are left without it. On nine nodes, 1, 2, 4, 6, 8 and 9 vote.
+This is about founding. [Later moves, and `voters_max = 3`](bug-p37-six-nodes-and-a-lost-shard.md), are as they were. Three votes could be spread in the same way, but that setting is how a test, or an operator, has just the first node of each zone vote.
+
+**Cost.** On nine nodes no shard is free of voters, so the loss of any shard leaves no vote to spare. `voter_memory` goes to other nodes than before, so a cluster of that size that an older version founded gives it to some that do not vote.
+
+**Tests.** replicas: `on_nine_nodes_any_lost_shard_leaves_the_others_in_service`; node: `from_nine_nodes_on_the_voters_outside_any_shard_are_a_majority`. Both fail without the fix.
