@@ -343,7 +343,7 @@ fn idempotency_keys_that_cannot_be_filed_stop_no_election_and_are_remembered() {
         let mut cluster = with_large_memory(world, 3).await;
         let old = cluster.leader();
         let keyed =
-            |number: u64| Write { key: Some(IdempotencyKey::new(&number.to_string(), 0)), ..insert(number) };
+            |number: u64| Write { key: Some(IdempotencyKey::new(number.to_string(), 0)), ..insert(number) };
         let first = cluster.write(old, keyed(1)).await;
         join_all((2..=4096).map(|number| cluster.write(old, keyed(number)))).await;
         (0..3).for_each(|node| cluster.world.disk(node).set_capacity(Some(0)));
