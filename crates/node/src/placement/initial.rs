@@ -162,7 +162,7 @@ pub(super) mod tests {
 
     #[test]
     fn from_nine_nodes_on_the_voters_outside_any_shard_are_a_majority() {
-        let even = (9..200).map(|nodes| [(nodes + 2) / 3, (nodes + 1) / 3, nodes / 3]);
+        let even = (9..200).map(|nodes| [2, 1, 0].map(|later_zones| (nodes + later_zones) / 3));
         for sizes in even.chain([[3, 3, 4], [3, 6, 3], [5, 4, 3], [4, 20, 9]]) {
             let placement = initial_placement(&members(&sizes), None, Default::default()).unwrap();
             let is_voter = |&node: &NodeId| placement.member(node).unwrap().voter;
