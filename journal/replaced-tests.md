@@ -256,3 +256,9 @@ The founders that vote [have changed](bug-p37-nine-nodes-and-a-lost-shard.md) on
 Seed 22 of `a_zone_with_several_copies_recovers_whole_writes_or_refuses` (simulation) was redrawn, and failed with nothing wrong: every copy ran at the 2 KiB a second that the seed sets. The test allowed for one round of copying.
 But a recovery keeps one replica, and a node lends a shard to two at a time, so that seed's twelve replicas take three rounds of 63 s, and it gave up after 128 s.
 It now allows, for each further round, the time in which the largest node can be copied twice. Where no shard has more than three replicas there is no further round, and the limit is as before.
+
+## A salvaged log that was taken for a deposed leader's
+
+Seed 182 of `a_recovery_from_one_zone_gives_whole_writes_or_refuses` (simulation) failed once the store's new format had redrawn it. A fault had flipped a bit in entry 47 of node 1's log, which the stores had synced.
+Its plan salvaged the entries behind that, and reached the acknowledged commit 90 in the same Raft term as the sound zone, with no doubt. But `two_zones::check` looked only at the entries before the damage, and took their older term for a deposed leader's.
+It now excuses a plan whose last commit has the term that the newest log gives it, since two logs that agree on one entry agree on all before it. Every other plan is judged as before, and no seed, limit or workload has changed.

@@ -33,9 +33,11 @@ pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<V
     }
     // A deposed leader may hold another entry under that number. The newest log holds the one that was committed.
     let newest = logs.values().max_by_key(|log| (log.terms.term_at(log.last), log.last));
-    let is_deposed = |voter| {
-        let (Some(own), Some(newest)) = (logs.get(&voter), newest) else { return false };
-        own.committed < acknowledged
+    let is_deposed = |plan: &Plan| {
+        let (Some(own), Some(newest)) = (logs.get(&plan.voter()), newest) else { return false };
+        // The voter's own entries may break off at a flipped bit, and the plan go on with those behind it.
+        newest.terms.term_at(plan.commit) != Some(plan.term())
+            && own.committed < acknowledged
             && own.terms.term_at(acknowledged)
                 != newest.terms.term_at(acknowledged.max(newest.trimmed_through))
     };
@@ -52,7 +54,7 @@ pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<V
         let reports = disaster::reports(&cluster.world, &zone).map_err(unreadable)?;
         let reason = match Plan::new(&reports) {
             Ok(plan) if plan.commit < acknowledged => format!("commit {}, {:?}", plan.commit, plan.doubts),
-            Ok(plan) if plan.replays_log() && is_deposed(plan.voter()) => "a deposed leader's entries".into(),
+            Ok(plan) if plan.replays_log() && is_deposed(&plan) => "a deposed leader's entries".into(),
             Ok(_) => {
                 able.push(zone);
                 continue;

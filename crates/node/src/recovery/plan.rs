@@ -243,6 +243,11 @@ impl Plan {
         layout.awaits_second_zone = awaits_second_zone;
     }
 
+    /// The Raft term of the last commit that is kept.
+    pub fn term(&self) -> u64 {
+        self.recovery.term
+    }
+
     /// The nodes whose folders take part.
     pub fn survivors(&self) -> &[NodeId] {
         &self.recovery.survivors
