@@ -121,15 +121,20 @@ fn overruled_entries_are_no_doubt_although_they_follow_a_trim() {
     });
 }
 
+/// A later leader replaces the entries from 6 on, and commits 7. The note then loses its last `writes`.
+fn cut_note_after_a_removal(world: &World, writes: usize) {
+    let mut writer = deposed_leader(world, u64::MAX);
+    writer.run(&job(3, 6, 5)).unwrap();
+    writer.run(&Job { previous_term: 3, ..job(3, 7, 6) }).unwrap();
+    writer.run(&Job { committed: 7, ..Job::default() }).unwrap();
+    world.crash(1);
+    world.disk(1).edit(NOTE, |note| note.truncate(note.len() - writes * WRITE_BYTES));
+}
+
 #[test]
 fn a_note_that_is_cut_back_to_a_removal_does_not_hide_later_commits() {
     sim::run(0, async |world| {
-        let mut writer = deposed_leader(&world, u64::MAX);
-        writer.run(&job(3, 6, 5)).unwrap();
-        writer.run(&Job { previous_term: 3, ..job(3, 7, 6) }).unwrap();
-        writer.run(&Job { committed: 7, ..Job::default() }).unwrap();
-        world.crash(1);
-        world.disk(1).edit("log/voter/synced", |note| note.truncate(note.len() - 3 * 112));
+        cut_note_after_a_removal(&world, 3);
         assert_eq!(inspect(&world.start(1).disk).unwrap().doubted, 7);
     });
 }
@@ -278,12 +283,7 @@ fn a_cut_note_hides_a_commit_only_if_a_power_cut_leaves_the_very_same_files() {
 #[test]
 fn a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits() {
     sim::run(0, async |world| {
-        let mut writer = deposed_leader(&world, u64::MAX);
-        writer.run(&job(3, 6, 5)).unwrap();
-        writer.run(&Job { previous_term: 3, ..job(3, 7, 6) }).unwrap();
-        writer.run(&Job { committed: 7, ..Job::default() }).unwrap();
-        world.crash(1);
-        world.disk(1).edit(NOTE, |note| note.truncate(note.len() - 4 * WRITE_BYTES));
+        cut_note_after_a_removal(&world, 4);
         let disk = world.start(1).disk;
         assert_eq!(inspect(&disk).unwrap().doubted, 7);
         Writer::new(open(&disk, OnDamage::Refuse).unwrap().store, u64::MAX).run(&Job::default()).unwrap();
