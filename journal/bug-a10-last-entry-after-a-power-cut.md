@@ -20,4 +20,5 @@ Status: fixed
 
 **Attempts to break it.** One succeeded. With a changed bit in the note's last record as well as in the last frame, on both holders, the cluster answered 200 without the write. Each record is now written twice, which doubles
 the note's size (log: `damage_to_the_end_of_the_note_does_not_hide_damage_to_the_last_acknowledged_entry`). With real processes, that case now gets errors. Segments that were cut short or deleted on every voter were always reported.
-If both the frame and both copies of its record are destroyed on every holder, and no node has seen the commit, the disks are the same as after a torn write, and nothing can tell.
+Damage to the frame and to the last few records together [succeeded too](bug-note-and-log-end-in-damage.md).
+If the frame is damaged and its records are gone without a trace on every holder, and no node has seen the commit, the disks are the same as after a torn write, and nothing can tell.

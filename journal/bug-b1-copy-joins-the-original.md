@@ -23,3 +23,6 @@ replicas: `a_machine_that_moves_or_joins_needs_a_file_that_is_right_about_only_o
 **Attempts to break it.** A copy with new addresses was recovered from one zone and grown back beside the running original. In another, one node was killed, and then came a load, a retirement, a split and a backup.
 The original noticed neither. One fault was found: in a stopped copy whose file still had the original's addresses, `hexad cluster retire` retired the original's node. It now passes over a node that answers while its folder
 here is in no process's use (membership: `retiring_a_node_of_a_copy_that_has_the_same_addresses_leaves_the_original_alone`). Nodes on other machines are still taken to be those that the file names.
+
+Later, six running nodes that had grown from three were imaged, and the copy's nodes started one by one, each getting a `DELETE WHERE` and a load at once. In one run a founder of the copy was empty, in one the twin of a later member was down,
+and in one the copy was recovered from a zone. The original kept its processes and its data.

@@ -44,3 +44,6 @@ left, the empty one. It now does, with `--roll-back`.
 
 **Attempts to break it.** On six nodes with slow copies, one node in each zone in turn was killed amid loads and writes and started again, and then all were killed. Each zone was recovered from a copy of its folders: two had all 442
 acknowledged writes and 11 loads. For ordinary use, writes, reads and loads ran through growth from three nodes to six, a restart of each node, two outages of a zone, a retirement and a third outage. None of about 490 writes and 24 loads failed.
+
+Later, twelve runs on six real processes had two to four faults each, under writes, conditional `PUT`s and loads: kills, pauses, cuts, empty and old disks, and folders without `shards` or `loads`. A zone was then cut off, all were killed,
+and each zone was recovered alone. Every write and load was in two zones, or in one if a disk had been destroyed since, and no write that had got a 4xx or a 503 was in any.

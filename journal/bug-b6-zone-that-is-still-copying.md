@@ -25,3 +25,5 @@ These tests also found that a slow `copy_bytes_per_second` could make one chunk 
 
 **Attempts to break it.** In the run described under [B5](bug-b5-zone-that-missed-a-load.md), one node came back empty while another zone was still copying after a missed load. From two seconds after its return, while only one zone was whole,
 no write or load was acknowledged.
+
+Twelve later runs, some with emptied and old disks, are described there too. They found nothing.

@@ -40,3 +40,5 @@ the first promise and the snapshots. The simulation's judges of a recovery excus
 - Every user of a snapshot was read for whether it needs the newest commit. Those that do ask for it, or append a record first, whose answer waits until it is readable.
 - The scripts of the A, B and L bugs hold, and so does the checker with `--faults short --also rivals,graphs`.
 - A folder of 3cbfda1 is refused by `cluster up` and by every form of `recover`, with no byte changed, and runs again under 3cbfda1. Its backup and its dump load exactly.
+
+In [twelve later runs](bug-b5-zone-that-missed-a-load.md) with real processes, some 4,000 writes were refused, and none was in any recovered zone. An old copy of a single segment [could bring one back](bug-hint-vouches-for-overruled-entries.md).

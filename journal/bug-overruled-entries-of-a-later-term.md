@@ -13,4 +13,4 @@ Before the voter had any entry of that leader's own term, it crashed, and its se
 
 **Test.** log: `overruled_entries_that_have_come_back_are_not_taken_for_committed_although_their_term_is_later`. Without the fix, it applies the overruled entry.
 
-**Attempts to break it.** Only by its author. The test starts the log twice, and also has a note that reaches beyond the log.
+**Attempts to break it.** The test starts the log twice, and also has a note that reaches beyond the log. Somebody else then found [other witnesses that still vouched for those entries](bug-hint-vouches-for-overruled-entries.md).

@@ -12,3 +12,5 @@ Status: fixed
 **Cost.** One more sync of the note in such a batch.
 
 **Test.** log: `a_power_cut_that_leaves_the_note_intact_is_no_doubt` cuts the power at every write of 48 random logs. It fails without the fix.
+
+**Attempts to break it.** By reading, for a crash or a failed write between any two steps of such a batch, and for a batch that is tried again. Nothing was found.

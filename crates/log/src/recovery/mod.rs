@@ -42,6 +42,8 @@ pub struct LogReport {
     pub term: u64,
     /// The last commit that the folder shows to have been made, even if it no longer holds it.
     pub known_committed: Commit,
+    /// Its own entries up to this one are shown to be committed.
+    pub confirmed: Commit,
     /// The entries up to this one may have been noted as committed, in a record that was lost to damage.
     pub doubted: Commit,
     /// Layouts that are known to be committed.
@@ -149,6 +151,7 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     let has_log_files = disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
     // A voter saves its incarnation before it counts towards any quorum.
     let has_voter_files = has_log_files || disk.exists(incarnation::FILE)?;
+    let synced_max = scan.synced_max();
     Ok(LogReport {
         has_never_voted: saved_history.is_some() && !has_voter_files,
         has_discarded_log: disk.exists(storage::DISCARDED_FOLDER)? && !has_log_files,
@@ -156,12 +159,13 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
         entries: scan.state.is_some().then_some(entries),
         term: intact.pieces.iter().map(|piece| piece.term).fold(scan.hard_state.term, u64::max),
         known_committed: scan.known_committed.max(scan.hard_state.lost_through),
+        confirmed: scan.confirmed,
         doubted,
         layouts,
         saved_history: saved_history.unwrap_or_default(),
         damage: scan.damage,
         intact,
-        acknowledged_at_most: is_noted.then_some((scan.synced.term, scan.synced.index)),
+        acknowledged_at_most: is_noted.then_some((synced_max.term, synced_max.index)),
     })
 }
 

@@ -79,7 +79,7 @@ pub(crate) fn largest_segment_bytes(disk: &Disk) -> u64 {
 pub(crate) struct Store {
     disk: Disk,
     pub key_files: KeyFiles,
-    /// The last entry that had been synced when the store was opened. If the log ends before it, it was damaged.
+    /// The last entry that may have been synced when the store was opened. If the log ends before it, it was damaged.
     pub synced_at_start: Position,
     /// The last entry that the voter may have helped to acknowledge before the store was opened.
     pub acknowledged_at_start: Commit,

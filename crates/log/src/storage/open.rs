@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::files::{COMMIT_INDEX_FILE, SNAPSHOT_FILE};
 use super::scan::{Scan, ScanOptions, Scanned};
 use super::segment::Segment;
-use super::synced::{Synced, SyncedNote};
+use super::synced::{Synced, SyncedNote, is_last_record_cut};
 use super::writer::RESERVE_BYTES;
 use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
 use crate::state::State;
@@ -106,6 +106,14 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
     if !scan.damaged_files.is_empty() || scan.known_committed > last {
         scan.hard_state.write(disk)?;
     }
+    // That record may have said that the last entries are committed, and the new note will not show the cut.
+    if is_last_record_cut(disk).unwrap_or(true) {
+        scan.doubted = scan.doubted.max(last);
+    }
+    // The note is about to be made to fit the log. Nothing would then keep the hint from vouching for overruled entries.
+    if scan.has_rival_of_synced_entry() {
+        disk.remove(COMMIT_INDEX_FILE)?;
+    }
     Ok(scan)
 }
 
@@ -153,7 +161,7 @@ pub(super) fn name_before_set_aside(name: &str) -> Option<&str> {
 /// Removes whatever is not part of the log that `scan` found. `has_shared_files` says that some of its files have
 /// second names, under which they must stay as they are.
 fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
-    let acknowledged_at_start = scan.acknowledged_max();
+    let (synced_at_start, acknowledged_at_start) = (scan.synced_max(), scan.acknowledged_max());
     let Scan {
         mut hard_state, state, applied, tail, key_files, segments, synced, noted_commit, doubted, ..
     } = scan;
@@ -193,7 +201,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     let store = Store {
         disk: disk.clone(),
         key_files,
-        synced_at_start: synced,
+        synced_at_start,
         acknowledged_at_start,
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),

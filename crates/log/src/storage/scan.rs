@@ -13,9 +13,10 @@ use hexad_runtime::Disk;
 use raft::prelude::Entry;
 
 use super::files::HARD_STATE_FILE;
+use super::open::name_before_set_aside;
 use super::salvage::list_stretches;
-use super::segment::{Frame, Segment, is_unfinished_frame, read_frame};
-use super::synced::{Synced, highest_noted, is_intact_before_last_write};
+use super::segment::{Frame, Segment, damaged_frames_max, is_unfinished_frame, read_frame};
+use super::synced::{Synced, highest_noted, is_intact_before_last_write, is_synced_note_intact};
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
 use crate::entry::effect_of;
 use crate::state::{FOUNDING_COMMIT, Generation, State};
@@ -29,6 +30,8 @@ pub(crate) struct Scan {
     pub applied: Commit,
     /// The last commit that the files show to have been committed, whether or not its entry can still be read.
     pub known_committed: Commit,
+    /// The entries of this log are known to be committed up to this one.
+    pub confirmed: Commit,
     /// The last entry that is known to have been synced, whether or not it can still be read.
     pub synced: Position,
     /// The entries up to this one may have been noted as committed, in a record that was lost to damage.
@@ -49,6 +52,10 @@ pub(crate) struct Scan {
     last_frame: Commit,
     /// The last intact frame, or if other bytes follow that, the earliest entry that they can have been.
     written: Position,
+    /// The last entry that the damaged end of a segment can have held.
+    unreadable_through: Commit,
+    /// Whether an earlier start has set files aside.
+    has_set_aside: bool,
     /// Whether the note has lost more than any crash can take from it.
     is_note_lost: bool,
     /// The commit index of the first job whose entries the note lacks.
@@ -95,6 +102,7 @@ impl Scan {
             state: None,
             applied: 0,
             known_committed: 0,
+            confirmed: 0,
             synced: Position::default(),
             doubted: 0,
             damage: Vec::new(),
@@ -106,6 +114,8 @@ impl Scan {
             has_ended: true,
             last_frame: 0,
             written: Position::default(),
+            unreadable_through: 0,
+            has_set_aside: false,
             is_note_lost: false,
             unnoted_job: None,
             highest_noted: Position::default(),
@@ -114,6 +124,7 @@ impl Scan {
             options,
         };
         let names = disk.list(FOLDER)?;
+        scan.has_set_aside = names.iter().any(|name| name_before_set_aside(name).is_some());
         scan.hard_state = scan.unless_damaged(HardState::read(disk))?.unwrap_or_default();
         if !scan.damage.is_empty() {
             scan.damaged_files.push(HARD_STATE_FILE.into());
@@ -142,6 +153,10 @@ impl Scan {
             }
             scan.segments.push(segment);
         }
+        // The note and the log are each synced before the other is written, so no crash tears both.
+        if note != Synced::LOST && scan.written.index > scan.tail.last {
+            scan.is_note_lost |= scan.unless_damaged(is_synced_note_intact(disk).map(Some))? != Some(true);
+        }
         // Then nothing shows that a damaged end of the log was never acknowledged.
         if scan.is_note_lost || note == Synced::LOST {
             (scan.synced, scan.doubted) = (scan.synced.max(scan.written), Commit::MAX);
@@ -153,11 +168,16 @@ impl Scan {
         // A doubt reaches beyond the log, into the files that an earlier start has set aside.
         if scan.doubted == Commit::MAX {
             let set_aside = list_stretches(disk, 0, false)?.into_iter().map(|stretch| stretch.end().index);
-            scan.doubted = set_aside.fold(scan.last_frame.max(scan.synced.index), Commit::max);
+            let ends = [scan.last_frame, scan.synced.index, scan.unreadable_through];
+            scan.doubted = set_aside.chain(ends).fold(0, Commit::max);
         }
         // Unless the log has the entry that the note ends with, the two may not be about the same entries.
+        scan.confirmed = scan.known_committed.min(scan.tail.last);
+        if scan.has_rival_of_synced_entry() || scan.may_be_older_than_note() {
+            (scan.doubted, scan.confirmed) = (scan.doubted.max(scan.known_committed), scan.applied);
+        }
         if scan.has_rival_of_synced_entry() {
-            (scan.doubted, scan.noted_commit) = (scan.doubted.max(scan.known_committed), scan.applied);
+            scan.noted_commit = scan.applied;
             // Beyond the log, it vouches for no entry, and shows that some are lost.
             if scan.known_committed <= scan.tail.last {
                 scan.known_committed = scan.applied;
@@ -177,8 +197,26 @@ impl Scan {
         self.synced > Position { term: self.tail.term(self.tail.last), index: self.tail.last }
     }
 
+    /// The last entry that the voter can have acknowledged. If damage has taken the ends of both the note and the log, that is
+    /// only a bound. It holds for as long as the damaged files are kept, which is until the voter has caught up.
+    pub fn synced_max(&self) -> Position {
+        if self.has_damaged_files() && self.doubted > self.synced.index.max(self.tail.last) {
+            return Position { term: self.synced.term.max(self.hard_state.term), index: self.doubted };
+        }
+        self.synced
+    }
+
+    fn has_damaged_files(&self) -> bool {
+        self.has_set_aside || !self.damaged_files.is_empty()
+    }
+
+    /// Whether the log is sound, but ends in an earlier term than the note. It may be from before its end was overruled.
+    fn may_be_older_than_note(&self) -> bool {
+        self.state.is_some() && self.synced.term > self.tail.term(self.tail.last) && !self.has_damaged_files()
+    }
+
     /// Whether the log lacks the entry that the note ends with, but does not look short, since it ends in a later term.
-    fn has_rival_of_synced_entry(&self) -> bool {
+    pub(super) fn has_rival_of_synced_entry(&self) -> bool {
         let Position { term, index } = self.synced;
         !self.has_lost_synced_entries()
             && index > self.applied
@@ -203,7 +241,7 @@ impl Scan {
     pub fn history(&self) -> History {
         let Some(state) = &self.state else { return History::default() };
         let mut history = state.history.clone();
-        let noted = self.uncommitted().take_while(|entry| entry.index <= self.known_committed);
+        let noted = self.uncommitted().take_while(|entry| entry.index <= self.confirmed);
         noted.for_each(|entry| history.push(entry.index, entry.term));
         history
     }
@@ -246,7 +284,7 @@ impl Scan {
             error => error,
         };
         self.has_ended |= segment.first != self.tail.last + 1;
-        let (mut offset, mut frames_left_out) = (0, 0);
+        let (mut offset, mut intact_end, mut frames_left_out) = (0, 0, 0);
         let mut next =
             Position { term: self.written.term.max(self.tail.snapshot.term), index: segment.first };
         while offset < bytes.len() {
@@ -268,7 +306,10 @@ impl Scan {
                 segment.push(end - offset);
                 self.push(frame, observe)?;
             }
-            offset = end;
+            (offset, intact_end) = (end, end);
+        }
+        if intact_end < bytes.len() {
+            self.unreadable_through = next.index - 1 + damaged_frames_max(&bytes, intact_end);
         }
         let kept = segment.bytes as usize;
         if kept < bytes.len() {

@@ -20,6 +20,8 @@ use super::{FOLDER, READ_BYTES};
 /// 0xF8 occurs in no text.
 const MAGIC: [u8; 4] = *b"\xF8hxl";
 const HEADER_BYTES: usize = 16;
+/// A header, two numbers, and the term and index of an entry.
+const FRAME_BYTES_MIN: usize = HEADER_BYTES + 16 + 4;
 const SUFFIX: &str = ".segment";
 
 /// The place of one entry in about this many bytes is kept in memory: 2 MiB for a log of 8 GiB.
@@ -181,6 +183,15 @@ pub(super) fn is_unfinished_frame(bytes: &[u8], offset: usize) -> bool {
     let is_short =
         |(length, checksum, rest): (usize, u64, &[u8])| rest.len() < length && xxh3_64(rest) != checksum;
     bytes.len() - offset < HEADER_BYTES || read_header(bytes, offset).is_some_and(is_short)
+}
+
+/// The most frames that the damaged bytes from `offset` on can have been. A header that is left says where its frame ends.
+pub(super) fn damaged_frames_max(bytes: &[u8], mut offset: usize) -> u64 {
+    let mut frames = 0;
+    while let Some((length, ..)) = read_header(bytes, offset) {
+        (frames, offset) = (frames + 1, offset + FRAME_BYTES_MIN.max(HEADER_BYTES + length));
+    }
+    frames + bytes.len().saturating_sub(offset).div_ceil(FRAME_BYTES_MIN) as u64
 }
 
 /// A frame's length and checksum, and all the bytes after them.

@@ -291,6 +291,18 @@ fn a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits() {
     });
 }
 
+#[test]
+fn a_start_keeps_the_doubt_about_a_note_that_is_cut_within_its_last_record() {
+    sim::run(0, async |world| {
+        deposed_leader(&world, u64::MAX).run(&Job { committed: 9, ..Job::default() }).unwrap();
+        world.crash(1);
+        world.disk(1).edit(NOTE, |note| note.truncate(note.len() - 100));
+        let disk = world.start(1).disk;
+        Writer::new(open(&disk, OnDamage::Refuse).unwrap().store, u64::MAX).run(&Job::default()).unwrap();
+        assert_eq!(inspect(&disk).unwrap().doubted, 9);
+    });
+}
+
 /// A later leader's log may have an entry of an earlier term in their place, so such a log does not look short.
 #[test]
 fn overruled_entries_that_have_come_back_are_not_taken_for_committed_although_their_term_is_later() {
@@ -313,6 +325,35 @@ fn overruled_entries_that_have_come_back_are_not_taken_for_committed_although_th
                 assert_eq!(report.known_committed, if last == 10 { 5 } else { last });
                 Writer::new(opened.store, u64::MAX).run(&Job::default()).unwrap();
                 world.crash(1);
+            }
+        });
+    }
+}
+
+/// The hint of the commit index, and a commit beyond the log's end, outlast the start that finds the note not to fit.
+#[test]
+fn no_other_witness_vouches_for_overruled_entries_that_have_come_back() {
+    // The term of entry 10 in the old copy, and the entries that took its place.
+    for (overruled_term, term, last) in [(4, 2, 10), (4, 2, 11), (2, 3, 10), (2, 3, 11)] {
+        sim::run(0, async |world| {
+            let mut writer = deposed_leader(&world, u64::MAX);
+            writer.run(&job(overruled_term, 10, 5)).unwrap();
+            let path = Segment::new(FOUNDING_COMMIT + 1).path();
+            let old_copy = world.disk(1).contents()[&path].clone();
+            (10..=last).for_each(|index| writer.run(&job(term, index, index)).unwrap());
+            world.kill(1);
+            files::write_commit_index(&world.start(1).disk, last).unwrap();
+            world.disk(1).edit(&path, |segment| segment.clone_from(&old_copy));
+
+            for _ in 0..2 {
+                let disk = world.start(1).disk;
+                let options = ScanOptions { is_unreadable_damaged: false, through: Commit::MAX };
+                assert_eq!(Scan::run(&disk, options, |_| Ok(())).unwrap().history().through(), 5);
+                let report = inspect(&disk).unwrap();
+                assert!(report.confirmed < 10 && report.doubted >= 10, "{report:?}");
+                let store = open(&disk, OnDamage::SetAside).unwrap().store;
+                Writer::new(store, u64::MAX).run(&Job::default()).unwrap();
+                world.kill(1);
             }
         });
     }

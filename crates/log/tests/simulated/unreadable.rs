@@ -12,6 +12,7 @@ use crate::cluster::{Cluster, SECOND, assert_only_errors, insert, placement, qua
 
 const WRITES: u64 = 20;
 const SNAPSHOT: &str = "log/voter/base";
+const NOTE: &str = "log/voter/synced";
 
 /// A cluster that has taken some writes, and whose nodes are all stopped.
 async fn stopped_cluster(world: sim::World, voters: u32) -> Cluster {
@@ -196,12 +197,84 @@ fn damage_to_the_end_of_the_note_does_not_hide_damage_to_the_last_acknowledged_e
             let mut cluster = cluster_killed_in_mid_stride(world, 3).await;
             for node in 0..3 {
                 cluster.world.crash(node);
-                for file in [last_segment(&cluster, node), "log/voter/synced".into()] {
+                for file in [last_segment(&cluster, node), NOTE.into()] {
                     cluster.world.disk(node).edit(file, damage);
                 }
             }
             restart_all(&mut cluster).await;
             assert_only_errors(&cluster, &[0]).await;
+        });
+    }
+}
+
+/// Zeroes the end of the note of `node`, and of its log from within the entry that begins at `offset`.
+fn wipe_ends(cluster: &Cluster, node: NodeId, offset: usize) {
+    let disk = cluster.world.disk(node);
+    disk.edit(last_segment(cluster, node), |bytes| bytes[offset + 20..].fill(0));
+    disk.edit(NOTE, |bytes| bytes.iter_mut().rev().take(800).for_each(|byte| *byte = 0));
+    disk.edit("log/voter/committed", Vec::clear);
+}
+
+fn log_bytes(cluster: &Cluster, node: NodeId) -> usize {
+    cluster.world.disk(node).contents()[&last_segment(cluster, node)].len()
+}
+
+/// A crash can tear the note or the log, but never both, since each is synced before the other is written.
+#[test]
+fn a_note_and_a_log_that_both_end_in_damage_are_not_taken_for_a_crash() {
+    for (voters, is_cut) in [(1, false), (1, true), (3, false), (3, true)] {
+        sim::run(1, async |world| {
+            let mut cluster = cluster_killed_in_mid_stride(world, voters).await;
+            for node in 0..voters {
+                let disk = cluster.world.disk(node);
+                disk.edit(last_segment(&cluster, node), DAMAGES[usize::from(is_cut)]);
+                disk.edit(NOTE, |bytes| match is_cut {
+                    true => bytes.truncate(bytes.len() - 200),
+                    false => bytes.iter_mut().rev().take(256).for_each(|byte| *byte = 0),
+                });
+            }
+            if voters == 1 {
+                return assert!(matches!(cluster.try_restart(0).await, Err(Error::Corrupt(_))));
+            }
+            for _ in 0..2 {
+                restart_all(&mut cluster).await;
+                assert_only_errors(&cluster, &[0]).await;
+            }
+        });
+    }
+}
+
+/// Node 2 has the first of the entries that are damaged on the others. It may well lack the rest.
+#[test]
+fn a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries() {
+    for missed in [0, 1] {
+        sim::run(1, async |world| {
+            let mut cluster = cluster_killed_in_mid_stride(world, 3).await;
+            restart_all(&mut cluster).await;
+            cluster.settle().await;
+            let offset = log_bytes(&cluster, 0);
+            cluster.write(0, insert(WRITES)).await;
+            sleep(SECOND).await;
+            let lagging = (cluster.leader() + 1) % 3;
+            let holders = Vec::from_iter((0..3).filter(|&node| node != lagging));
+            cluster.world.crash(lagging);
+            for number in 1..=missed {
+                cluster.write(holders[0], insert(WRITES + number)).await;
+            }
+            holders.iter().for_each(|&node| cluster.world.crash(node));
+            holders.iter().for_each(|&node| wipe_ends(&cluster, node, offset));
+
+            restart_all(&mut cluster).await;
+            if missed == 0 {
+                cluster.settle().await;
+                return assert_eq!(cluster.inserted(0).await, Vec::from_iter((0..=WRITES).map(quad)));
+            }
+            assert_only_errors(&cluster, &[0]).await;
+            restart_all(&mut cluster).await;
+            assert_only_errors(&cluster, &[0]).await;
+            let report = |node| hexad_log::recovery::inspect(&cluster.world.start(node).disk).unwrap();
+            let end = report(lagging).entries.unwrap().end();
+            assert!(report(holders[0]).acknowledged_at_most > Some(end), "a recovery must warn of it");
         });
     }
 }

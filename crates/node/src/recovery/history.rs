@@ -69,7 +69,7 @@ pub(super) fn usable_part(
 ) -> Usable {
     let Usable { confirmed, last } = uncontradicted_part(entries, histories);
     let logs = || reports.values().map(|report| &report.log);
-    let noted = logs().map(|log| confirmed_by(log, entries)).chain(own.map(|own| own.known_committed));
+    let noted = logs().map(|log| confirmed_by(log, entries)).chain(own.map(|own| own.confirmed));
     let confirmed = confirmed.max(noted.fold(0, Commit::max).min(last));
     let doubted = own.map_or_else(|| logs().map(unproven_commit).fold(0, Commit::max), |own| own.doubted);
     Usable { confirmed, last: confirmed.max(doubted.min(last)) }
@@ -85,7 +85,9 @@ fn confirmed_by(log: &LogReport, entries: &Entries) -> Commit {
     // A node may save a layout a moment before its zone's voter notes that commit.
     let saved = &log.saved_history;
     let by_layout = shared((saved.last_term(), saved.through()), saved.through());
-    log.acknowledged_at_most.map_or(0, |end| shared(end, log.known_committed)).max(by_layout)
+    // A commit beyond the note's end is from another witness, and may be about other entries.
+    let end = log.acknowledged_at_most.filter(|&(_, end)| log.known_committed <= end);
+    end.map_or(0, |end| shared(end, log.known_committed)).max(by_layout)
 }
 
 /// The last commit that `log` may have helped to acknowledge, if damage keeps it from showing which entry that was.

@@ -1,0 +1,24 @@
+# The last write vanished without an error if the ends of both the log and its note were damaged
+
+Status: fixed
+
+**How it showed.** With real processes, as in [A10](bug-a10-last-entry-after-a-power-cut.md), but the last 256 or 512 bytes of the segment and of `log/voter/synced` were zeroed on both holders, or the last 200 or 300 cut off.
+The cluster answered 200 without the write. Two more cases were found by reading, and shown in simulations:
+
+- The damage covered two entries, and the third voter had only the first. The cluster went on with that.
+- A note was cut within its last record, and the voter was started. A recovery then no longer doubted the last entries, and would have left them out.
+
+**Cause.** A torn end of the note was put down to a crash, and so was a torn end of the log, each by itself. But each file is synced before the other is written, so no crash tears both. Where the note did count as lost,
+damaged bytes were taken for one entry, however many there were. And only a recovery's report looked for a cut record, which a start writes over.
+
+**Fix.** If the log ends in damage and the note's last write is not whole, the note counts as lost (`crates/log/src/storage/scan.rs`). The damaged bytes then stand for as many entries as they can have held: one for each
+header that is left, and one for each 36 bytes of the rest. The voter claims that bound in surveys and reports for as long as it keeps the damaged file. A start writes the doubt about a cut record into the new note.
+
+**What no fix can do.** If both files are *cut*, nothing says how many entries followed the one that was cut through. If another voter has that one, the files are just as if no later write had been made.
+
+**Cost.** If most voters have such damage over several entries, the log stops even if another voter happens to have them all. `hexad recover --roll-back` then keeps everything. A start reads the note once more.
+
+**Tests.** log: `a_note_and_a_log_that_both_end_in_damage_are_not_taken_for_a_crash`, `a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries` and
+`a_start_keeps_the_doubt_about_a_note_that_is_cut_within_its_last_record`. All fail without the fix. The four cases with real processes now get a 503 that names the entries.
+
+**Attempts to break it.** Only by its author.
