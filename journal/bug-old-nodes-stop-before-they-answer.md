@@ -15,4 +15,4 @@ Status: fixed
 
 **Test.** replicas: `a_recovered_zone_that_has_taken_no_write_gives_way_to_later_ones_and_can_be_undone` failed with seed 0 once another change had redrawn its schedule, and passes with the fix.
 
-**Attempts to break it.** By reading only, and nothing was found. What a recovered node is told can only make it stop, which changes no data. A standing that it hears twice is an old node's, so it does not count towards the majority of recovered voters.
+**Attempts to break it.** A second attempt, with simulations, found [three ways round it](bug-recovered-voters-never-hear.md). The first was by reading only, and found nothing. What a recovered node is told can only make it stop, which changes no data. A standing that it hears twice is an old node's, so it does not count towards the majority of recovered voters.

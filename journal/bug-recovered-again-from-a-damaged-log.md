@@ -16,3 +16,4 @@ A zone that could take writes in between still counts as having taken some, sinc
 **Test.** replicas: `a_zone_that_was_recovered_again_from_a_damaged_log_gives_way_if_it_could_take_no_write`. It fails without the fix.
 
 **Attempts to break it.** Only by its author. The test also loses every entry in place of the snapshot, and shows that a zone which did take a write goes on.
+Later, somebody else broke it with [a third recovery](bug-third-recovery-forgets-the-first.md).

@@ -262,3 +262,8 @@ It now allows, for each further round, the time in which the largest node can be
 Seed 182 of `a_recovery_from_one_zone_gives_whole_writes_or_refuses` (simulation) failed once the store's new format had redrawn it. A fault had flipped a bit in entry 47 of node 1's log, which the stores had synced.
 Its plan salvaged the entries behind that, and reached the acknowledged commit 90 in the same Raft term as the sound zone, with no doubt. But `two_zones::check` looked only at the entries before the damage, and took their older term for a deposed leader's.
 It now excuses a plan whose last commit has the term that the newest log gives it, since two logs that agree on one entry agree on all before it. Every other plan is judged as before, and no seed, limit or workload has changed.
+
+## Shared set-ups for cut notes and second recoveries
+
+`a_note_that_is_cut_back_to_a_removal_does_not_hide_later_commits` and `a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits` (log) now share their set-up, and
+`a_zone_that_was_recovered_again_from_a_damaged_log_gives_way_if_it_could_take_no_write` (replicas) shares its steps with new tests. Their cases and demands are as before.

@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use hexad_log::LastWrite;
-use hexad_model::{Commit, Epoch, Error, NodeId, Result};
+use hexad_model::{Commit, Epoch, Error, Member, NodeId, Result};
 use hexad_runtime::{Disk, Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -27,10 +27,12 @@ use super::{Bootstrap, Identity, notes};
 pub(crate) const SUPERSEDED_FILE: &str = "superseded.json";
 /// In a folder of a recovered cluster, whose node has met later writes of the epoch before.
 pub(crate) const CONTESTED_FILE: &str = "contested.json";
+/// In a folder of a recovered cluster, until every voter has been told of such writes.
+pub(crate) const UNTOLD_FILE: &str = "untold.json";
 /// A node that is still starting has to read its whole log.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long an old node that is stopping tries to tell the recovered ones why.
-const FAREWELL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long one attempt to tell recovered nodes of later writes may take. A node that is stopping waits for it.
+const TELL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Where a recovery left the epoch before it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,16 +43,22 @@ pub struct Recovery {
     pub term: u64,
     /// The nodes whose folders it was made from.
     pub survivors: Vec<NodeId>,
+    /// Whether the cluster had refused every write since the recovery before.
+    pub follows_no_write: bool,
     /// The recoveries that came before, latest first, as far as the log would show any write since them. Their own
     /// lists are empty.
     pub earlier: Vec<Recovery>,
 }
 
 impl Recovery {
-    /// This one and the [earlier](Self::earlier) ones, for the next recovery to note.
-    pub(crate) fn with_earlier(mut self) -> Vec<Self> {
-        let earlier = std::mem::take(&mut self.earlier);
-        std::iter::once(self).chain(earlier).collect()
+    /// Notes `previous`, and the recoveries before that, as the [earlier](Self::earlier) ones.
+    ///
+    /// A log that begins again forgets its last write. So unless it `keeps_log`, the list ends where a write was possible.
+    pub(crate) fn follow(&mut self, mut previous: Self, keeps_log: bool) {
+        let (before_previous, mut is_unwritten) =
+            (std::mem::take(&mut previous.earlier), self.follows_no_write);
+        let is_kept = |it: &Self| std::mem::replace(&mut is_unwritten, it.follows_no_write) || keeps_log;
+        self.earlier = std::iter::once(previous).chain(before_previous).take_while(is_kept).collect();
     }
 
     /// The Raft term and the number of the last commit of `epoch` that has outlasted every recovery since.
@@ -101,6 +109,11 @@ impl Superseded {
     }
 }
 
+fn remove_untold(disk: &Disk) -> Result<()> {
+    disk.remove(UNTOLD_FILE)?;
+    disk.sync_dir("")
+}
+
 fn contested_error(own: Epoch, (first, last): Commits) -> Error {
     Error::Invalid(format!(
         "this folder was recovered into epoch {number}, but nodes from before the recovery have turned up with writes \
@@ -139,6 +152,12 @@ pub(super) struct Standing {
     last_write: Option<LastWrite>,
     /// How many voters its layout has.
     voters: usize,
+}
+
+impl Standing {
+    fn last_commit(&self) -> Option<Commit> {
+        self.last_write.map(|write| write.commit)
+    }
 }
 
 impl Message for Standing {
@@ -183,6 +202,12 @@ impl Meeting {
         self.lacks().is_some() && !self.is_new_final()
     }
 
+    /// The old node that has come furthest, if the new epoch [is contested](Self::is_contested).
+    fn contesting(&self) -> Option<&Standing> {
+        let old = self.standings.iter().filter(|it| it.epoch == self.old);
+        old.max_by_key(|it| it.last_commit()).filter(|_| self.is_contested())
+    }
+
     /// As [`Meeting::lacks`], if the new epoch is the one that stops. It takes a majority of its voters to show that it
     /// has acknowledged nothing.
     fn reason_to_go_back(&self) -> Option<Commits> {
@@ -207,16 +232,19 @@ impl Bootstrap {
     }
 
     /// Answers a node that has met this one's epoch. It may stop on the answer, so this node keeps what it was told.
-    pub(super) async fn answer_standing(&self, theirs: Standing) -> Option<Standing> {
+    pub(super) async fn answer_standing(&self, from: NodeId, theirs: Standing) -> Option<Standing> {
         let own = self.standing().await?;
+        if own.epoch.supersedes(theirs.epoch) {
+            self.0.informed.lock().insert(from);
+        }
         // A caller from a later epoch may be a drill, and so never stops a node that serves, or that lacks later writes.
         let meeting =
             Meeting { old: own.epoch, new: theirs.epoch, standings: vec![own.clone(), theirs.clone()] };
         if own.epoch.supersedes(theirs.epoch) || (meeting.is_contested() && !self.is_serving()) {
-            let progress = |it: &Standing| (it.epoch, it.last_write.map(|write| write.commit));
-            self.0
-                .caller
-                .send_modify(|kept| *kept = kept.take().into_iter().chain([theirs]).max_by_key(progress));
+            self.0.caller.send_modify(|kept| {
+                let earlier = kept.take().filter(|it| it.epoch == theirs.epoch);
+                *kept = earlier.into_iter().chain([theirs]).max_by_key(Standing::last_commit);
+            });
         }
         Some(own)
     }
@@ -236,13 +264,14 @@ impl Bootstrap {
         let mut meeting = Meeting { old, new, standings: caller.into_iter().chain([own.clone()]).collect() };
         let ask = |seed| timeout(ANSWER_TIMEOUT, self.env().net.call(seed, own.clone()));
         let mut peers = BTreeSet::from_iter(self.other_seeds());
-        peers.extend(self.layout().iter().flat_map(|it| it.placement.members()).map(|member| member.id));
+        peers.extend(self.members(|_| true));
         peers.remove(&self.env().node);
         let mut calls: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
-        while !meeting.is_new_final()
-            && meeting.reason_to_go_back().is_none()
-            && let Some(answer) = calls.next().await
-        {
+        while !meeting.is_new_final() && meeting.reason_to_go_back().is_none() {
+            if !is_old {
+                self.note_later_writes(&meeting);
+            }
+            let Some(answer) = calls.next().await else { break };
             meeting.standings.extend(answer.ok().and_then(Result::ok).flatten());
         }
         drop(calls);
@@ -255,11 +284,19 @@ impl Bootstrap {
             (true, _, lacks) if !(may_be_contested && self.is_serving()) => {
                 let note = Superseded { by: new, lacks };
                 let give_way = self.give_way(note.error(old), move |disk| note.write(disk));
-                Err(tokio::join!(biased; give_way, self.tell_of_later_writes(&meeting)).0)
+                // An answer that is on its way is lost when this node stops. The recovered ones might then never hear.
+                let survivors = meeting.recovery().map(|it| it.survivors.clone()).unwrap_or_default();
+                Err(tokio::join!(biased; give_way, self.tell_of_later_writes(meeting.contesting(), survivors)).0)
             }
             (false, Some(lacks), _) => {
-                let write = move |disk: &Disk| notes::write(disk, CONTESTED_FILE, &lacks);
-                Err(self.give_way(contested_error(new, lacks), write).await)
+                // An operator who keeps the recovery deletes only the one file, and the voters must then go on.
+                let write = move |disk: &Disk| {
+                    notes::write(disk, CONTESTED_FILE, &lacks).and_then(|()| remove_untold(disk))
+                };
+                let give_way = self.give_way(contested_error(new, lacks), write);
+                // The old nodes may know nothing of those that have joined since the recovery.
+                let tell = self.tell_of_later_writes(meeting.contesting(), self.members(|_| true));
+                Err(tokio::join!(biased; give_way, tell).0)
             }
             (_, _, Some((first, last))) => {
                 tracing::warn!(
@@ -271,18 +308,57 @@ impl Bootstrap {
         }
     }
 
-    /// An answer that is on its way is lost when this node stops. If every old node did that, the recovered ones would go
-    /// on without ever hearing of the writes that they lack.
-    async fn tell_of_later_writes(&self, meeting: &Meeting) {
-        let old = meeting.standings.iter().filter(|it| it.epoch == meeting.old);
-        let furthest = old.max_by_key(|it| it.last_write.map(|write| write.commit));
-        let Some((furthest, recovery)) = furthest.zip(meeting.recovery()).filter(|_| meeting.is_contested())
-        else {
-            return;
+    /// Calls those of the `recovered` nodes that may not have heard of the later writes, with the standing that shows them.
+    async fn tell_of_later_writes(&self, old: Option<&Standing>, recovered: Vec<NodeId>) {
+        let Some(old) = old else { return };
+        let tell = async |node| {
+            if let Ok(Some(_)) = self.env().net.call(node, old.clone()).await {
+                self.0.informed.lock().insert(node);
+            }
         };
-        let survivors = recovery.survivors.iter().filter(|&&node| node != self.env().node);
-        let calls = survivors.map(|&node| self.env().net.call(node, furthest.clone()));
-        let _ = timeout(FAREWELL_TIMEOUT, join_all(calls)).await;
+        let others = recovered.into_iter().filter(|&node| node != self.env().node);
+        let _ = timeout(TELL_TIMEOUT, join_all(others.map(tell))).await;
+    }
+
+    /// Has a recovered node [pass on](Self::pass_on_later_writes) what it has just learned.
+    fn note_later_writes(&self, meeting: &Meeting) {
+        if let Some(old) = meeting.contesting() {
+            self.0.untold.send_replace(Some(old.clone()));
+        }
+    }
+
+    /// Tells each voter once. The old nodes may have stopped for good while it was down or out of their reach, so a
+    /// restart of this node must not forget it.
+    pub(super) async fn pass_on_later_writes(&self) -> Infallible {
+        let (env, mut untold, mut is_saved) = (self.env(), self.0.untold.subscribe(), false);
+        if self.0.identity.get().is_some_and(|identity| identity.recovery.is_some())
+            && let Ok(Some(saved)) = env.retry_io(|disk| notes::read(disk, UNTOLD_FILE)).await
+        {
+            self.0.untold.send_modify(|untold| _ = untold.get_or_insert(saved));
+        }
+        loop {
+            let old = untold.wait_for(Option::is_some).await.expect("this holds the sender").clone();
+            self.tell_of_later_writes(old.as_ref(), self.uninformed_voters()).await;
+            if self.uninformed_voters().is_empty() {
+                self.0.untold.send_replace(None);
+                is_saved = false;
+                let _ = env.retry_io(remove_untold).await;
+            } else if !is_saved {
+                is_saved = env.retry_io(move |disk| notes::write(disk, UNTOLD_FILE, &old)).await.is_ok();
+            }
+            tokio::time::sleep(self.discovery_pause()).await;
+        }
+    }
+
+    fn uninformed_voters(&self) -> Vec<NodeId> {
+        let informed = self.0.informed.lock().clone();
+        self.members(|member| member.voter && member.id != self.env().node && !informed.contains(&member.id))
+    }
+
+    fn members(&self, is_wanted: impl Fn(&Member) -> bool) -> Vec<NodeId> {
+        let layout = self.layout();
+        let members = layout.iter().flat_map(|layout| layout.placement.members());
+        members.filter(|member| is_wanted(member)).map(|member| member.id).collect()
     }
 
     async fn give_way(

@@ -25,11 +25,12 @@ mod supervision;
 mod survivors;
 mod witnesses;
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::sync::{Arc, OnceLock};
 
 use hexad_log::{LastWrite, Log};
-use hexad_model::{Epoch, Error, Layout, Result};
+use hexad_model::{Epoch, Error, Layout, NodeId, Result};
 use hexad_runtime::{Disk, Env};
 use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
 use tokio::time::{Instant, timeout};
@@ -37,7 +38,7 @@ use tokio::time::{Instant, timeout};
 use self::discovery::{AskFounding, AskPresence, AskTwin, Census};
 pub use self::epochs::Recovery;
 use self::epochs::Standing;
-pub(crate) use self::epochs::{CONTESTED_FILE, SUPERSEDED_FILE};
+pub(crate) use self::epochs::{CONTESTED_FILE, SUPERSEDED_FILE, UNTOLD_FILE};
 use self::founding::{Announce, Found};
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE, FOUNDING_VERSION};
 pub use self::identity::{Founding, Identity};
@@ -63,8 +64,12 @@ struct Shared {
     /// What the folder held at the start. They stand in for the log until the node runs.
     saved_layout: OnceLock<Option<Arc<Layout>>>,
     saved_last_write: OnceCell<Option<LastWrite>>,
-    /// Of the nodes of other epochs that have called on this one, the one that has come furthest.
+    /// Of the nodes of the other epoch that last called on this one, the one that has come furthest.
     caller: watch::Sender<Option<Standing>>,
+    /// An old node with writes that the recovery lacks, while some voter has yet to be told of it.
+    untold: watch::Sender<Option<Standing>>,
+    /// The nodes that have been told of such writes, or have told this one.
+    informed: parking_lot::Mutex<BTreeSet<NodeId>>,
     /// Why the node cannot start yet.
     obstacle: watch::Sender<Option<String>>,
     /// Why the running node has been stopped.
@@ -89,6 +94,8 @@ impl Bootstrap {
             saved_layout: OnceLock::new(),
             saved_last_write: OnceCell::new(),
             caller: watch::Sender::default(),
+            untold: watch::Sender::default(),
+            informed: parking_lot::Mutex::default(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),
         }))
@@ -199,9 +206,9 @@ impl Bootstrap {
         let this = self.clone();
         net.handle(move |_, AskRoster| ready(Ok(this.roster())));
         let this = self.clone();
-        net.handle(move |_, theirs: Standing| {
+        net.handle(move |from, theirs: Standing| {
             let this = this.clone();
-            async move { Ok(this.answer_standing(theirs).await) }
+            async move { Ok(this.answer_standing(from, theirs).await) }
         });
         let this = self.clone();
         net.handle(move |_, AskPresence| ready(Ok(this.presence())));

@@ -53,6 +53,7 @@ impl Bootstrap {
             outcome = self.watch_epochs() => outcome,
             outcome = self.register(&node) => outcome,
             outcome = self.watch_seeds(&node) => outcome,
+            never = self.pass_on_later_writes() => Ok(never),
             never = self.seek_introduction(&node) => Ok(never),
         };
         tracing::error!("{reason}");

@@ -23,7 +23,9 @@ use super::holders::{Bridge, Holder};
 use super::mending::Mending;
 use super::{Plan, Report};
 use crate::load;
-use crate::membership::{CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, notes};
+use crate::membership::{
+    CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, UNTOLD_FILE, notes,
+};
 use crate::replicas::apply_tick;
 use crate::replicas::folders::{self, Folder};
 
@@ -32,8 +34,8 @@ pub(super) const WORK_FOLDER: &str = "recovery.part";
 pub(super) const PROGRESS_FILE: &str = "recovery.json";
 /// The folders that a recovery replaces.
 pub(super) const REPLACED: [&str; 2] = [log::FOLDER, folders::FOLDER];
-/// The files that keep a node stopped. They are about the epoch that the folder leaves.
-pub(super) const STOP_NOTES: [&str; 2] = [SUPERSEDED_FILE, CONTESTED_FILE];
+/// The files that keep a node stopped, or have it stop others. They are about the epoch that the folder leaves.
+pub(super) const STOP_NOTES: [&str; 3] = [SUPERSEDED_FILE, CONTESTED_FILE, UNTOLD_FILE];
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {

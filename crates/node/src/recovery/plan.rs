@@ -183,21 +183,18 @@ impl Plan {
         };
         let kept_loads = reports.iter().map(|(&node, report)| (node, loads_of(report))).collect();
         let former = &reports.values().next().expect("there is a report").identity;
-        // A log that begins again forgets its last write, and so whether there was one since an earlier recovery.
-        let earlier = match former.recovery.clone() {
-            Some(previous) if restart.keeps_entries => previous.with_earlier(),
-            Some(previous) if survivors.has_refused_writes_since(previous.commit, cut) => {
-                vec![Recovery { earlier: Vec::new(), ..previous }]
-            }
-            _ => Vec::new(),
-        };
-        let recovery = Recovery {
+        let previous = former.recovery.clone();
+        let mut recovery = Recovery {
             from: former.epoch,
             commit,
             term: cut.term,
             survivors: reports.keys().copied().collect(),
-            earlier,
+            follows_no_write: previous
+                .as_ref()
+                .is_some_and(|it| survivors.has_refused_writes_since(it.commit, cut)),
+            earlier: Vec::new(),
         };
+        previous.into_iter().for_each(|previous| recovery.follow(previous, restart.keeps_entries));
         Ok(Self {
             commit,
             newest_seen,

@@ -424,19 +424,122 @@ fn a_zone_that_was_recovered_again_from_a_damaged_log_gives_way_if_it_could_take
                 write(&cluster, 1, "new").await.unwrap();
                 sleep(LONG).await;
             }
-            world.crash(1);
-            let files = world.disk(1).files().into_iter().filter(|file| file.starts_with("log/"));
-            files
-                .filter(|file| file.ends_with(lost))
-                .for_each(|file| _ = world.disk(1).edit(file, Vec::clear));
-            recover(world, 1, false);
-            cluster.restart(1).await.unwrap();
-            sleep(LONG).await;
-            world.heal();
-            sleep(LONG).await;
-            assert_eq!([1, 2, 3].map(|id| world.is_running(id)), [has_written, !has_written, !has_written]);
+            recover_again(&cluster, Some(lost)).await;
+            assert_stops_on_meeting(&cluster, if has_written { &[2, 3] } else { &[1] }).await;
         });
     }
+}
+
+/// Recovers node 1 and starts it, after emptying the files of its log whose names end in `lost`.
+async fn recover_again(cluster: &TestCluster, lost: Option<&str>) {
+    let world = &cluster.world;
+    world.crash(1);
+    let is_lost = |file: &String| file.starts_with("log/") && lost.is_some_and(|lost| file.ends_with(lost));
+    let files = world.disk(1).files().into_iter().filter(is_lost);
+    files.for_each(|file| _ = world.disk(1).edit(file, Vec::clear));
+    recover(world, 1, false);
+    cluster.restart(1).await.unwrap();
+    sleep(LONG).await;
+}
+
+/// Heals the cut. Of the first three nodes, just `stopping` must then stop.
+async fn assert_stops_on_meeting(cluster: &TestCluster, stopping: &[NodeId]) {
+    cluster.world.heal();
+    sleep(LONG).await;
+    assert_eq!(Vec::from_iter((1..=3).filter(|&id| !cluster.world.is_running(id))), stopping);
+}
+
+#[test]
+fn a_third_recovery_from_a_damaged_log_remembers_the_first_unless_a_write_came_after_that() {
+    for (lost_before, has_written) in [(None, false), (Some("/base"), false), (None, true)] {
+        for_each_seed(async |world| {
+            let cluster = recovered_behind_a_cut(world, has_written).await;
+            if has_written {
+                write(&cluster, 1, "new").await.unwrap();
+            }
+            recover_again(&cluster, lost_before).await;
+            recover_again(&cluster, Some("/base")).await;
+            assert_stops_on_meeting(&cluster, if has_written { &[2, 3] } else { &[1] }).await;
+        });
+    }
+}
+
+/// Node 5 is left behind by a second recovery, and calls before the nodes from before the first do.
+#[test]
+fn a_caller_from_between_two_recoveries_does_not_hide_those_from_before_both() {
+    for_each_seed(async |world| {
+        let cluster = recovered_behind_a_cut(world, false).await;
+        [2, 3].into_iter().for_each(|id| world.crash(id));
+        world.heal();
+        launch(&cluster, [5]).await;
+        cluster.wait_ready().await;
+        world.crash(5);
+        recover_again(&cluster, None).await;
+        assert!(cluster.launch(5).await.is_err());
+        sleep(LONG).await;
+        assert!(cluster.launch(2).await.is_err());
+        assert_stops_on_meeting(&cluster, &[1, 2, 3]).await;
+    });
+}
+
+/// Node 4 has no vote, so it cannot say whether its zone has written. The old nodes stop for good when they meet it.
+#[test]
+fn a_recovered_voter_that_was_down_hears_of_later_writes_from_its_neighbour() {
+    for_each_seed(async |world| {
+        let cluster = recovered_behind_a_cut(world, false).await;
+        [2, 3].into_iter().for_each(|id| world.crash(id));
+        world.heal();
+        launch(&cluster, [4]).await;
+        cluster.wait_ready().await;
+        world.crash(1);
+        assert!(cluster.launch(2).await.is_err());
+        sleep(LONG).await;
+        world.crash(4);
+        launch(&cluster, [4]).await;
+
+        let node = cluster.restart(1).await.unwrap();
+        let read = tokio::time::timeout(LONG, try_count_rows(&node, "?s <p> ?o")).await;
+        assert!(!matches!(read, Ok(Ok(_))), "it answers without the later write");
+        sleep(LONG).await;
+        assert!(!world.is_running(1));
+
+        // The operator keeps the recovery, and does not stop node 4 for that.
+        world.start(1).disk.remove("contested.json").unwrap();
+        if !world.is_running(4) {
+            world.start(4).disk.remove("contested.json").unwrap();
+            launch(&cluster, [4]).await;
+        }
+        launch(&cluster, [1]).await;
+        sleep(LONG).await;
+        assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 1);
+    });
+}
+
+/// The old nodes cannot reach the machines that have joined since, and stop as soon as they have met the survivor.
+#[test]
+fn nodes_that_have_joined_a_recovered_zone_give_way_with_it() {
+    for_each_seed(async |world| {
+        let cluster = recovered_behind_a_cut(world, false).await;
+        [2, 3].into_iter().for_each(|id| world.crash(id));
+        world.heal();
+        launch(&cluster, [5, 6]).await;
+        cluster.wait_until("three vote", || cluster.layout().placement.voters().count() == 3).await;
+        cluster.wait_ready().await;
+
+        for (old, new) in [(2, 5), (2, 6), (3, 5), (3, 6)] {
+            world.cut(old, new);
+            world.cut(new, old);
+        }
+        for id in [2, 3] {
+            let process = hexad_node::Bootstrap::new(world.start(id), cluster.config.node(id));
+            assert!(cluster.start_node(&process).await.is_err() || id == 3);
+        }
+        sleep(LONG).await;
+        assert!(!world.is_running(1));
+        for node in cluster.running().iter().filter(|node| node.env().node > 3) {
+            assert!(try_count_rows(node, "?s <p> ?o").await.is_err(), "it answers without the later write");
+        }
+    });
 }
 
 #[test]
