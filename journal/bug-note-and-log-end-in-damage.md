@@ -14,9 +14,11 @@ damaged bytes were taken for one entry, however many there were. And only a reco
 **Fix.** If the log ends in damage and the note's last write is not whole, the note counts as lost (`crates/log/src/storage/scan.rs`). The damaged bytes then stand for as many entries as they can have held: one for each
 header that is left, and one for each 36 bytes of the rest. The voter claims that bound in surveys and reports for as long as it keeps the damaged file. A start writes the doubt about a cut record into the new note.
 
+That bound alone stopped the log even if the third voter had every entry. So such a voter now [mends](bug-a9-logs-damaged-in-different-places.md) its log from the others', and drops the bound once their entries fill as many bytes as it has set aside.
+
 **What no fix can do.** If both files are *cut*, nothing says how many entries followed the one that was cut through. If another voter has that one, the files are just as if no later write had been made.
 
-**Cost.** If most voters have such damage over several entries, the log stops even if another voter happens to have them all. `hexad recover --roll-back` then keeps everything. A start reads the note once more.
+**Cost.** If most voters have such damage over several entries, the log stops for some seconds while they mend. If they have voted since their last entry, it needs `hexad recover --roll-back`, even if another voter has everything. A start reads the note once more.
 
 **Tests.** log: `a_note_and_a_log_that_both_end_in_damage_are_not_taken_for_a_crash`, `a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries` and
 `a_start_keeps_the_doubt_about_a_note_that_is_cut_within_its_last_record`. All fail without the fix. The four cases with real processes now get a 503 that names the entries.

@@ -81,6 +81,8 @@ pub(crate) struct Store {
     pub key_files: KeyFiles,
     /// The last entry that may have been synced when the store was opened. If the log ends before it, it was damaged.
     pub synced_at_start: Position,
+    /// Whether that is only a bound, since damage has taken the ends of both the log and its note.
+    pub is_end_unknown: bool,
     /// The last entry that the voter may have helped to acknowledge before the store was opened.
     pub acknowledged_at_start: Commit,
     tail: Mutex<Tail>,

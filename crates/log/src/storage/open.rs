@@ -202,6 +202,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         disk: disk.clone(),
         key_files,
         synced_at_start,
+        is_end_unknown: synced_at_start > synced,
         acknowledged_at_start,
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),

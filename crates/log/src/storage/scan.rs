@@ -56,6 +56,8 @@ pub(crate) struct Scan {
     unreadable_through: Commit,
     /// Whether an earlier start has set files aside.
     has_set_aside: bool,
+    /// Whether the log has been mended so far that it is as long as the segments which were set aside.
+    is_refilled: bool,
     /// Whether the note has lost more than any crash can take from it.
     is_note_lost: bool,
     /// The commit index of the first job whose entries the note lacks.
@@ -116,6 +118,7 @@ impl Scan {
             written: Position::default(),
             unreadable_through: 0,
             has_set_aside: false,
+            is_refilled: false,
             is_note_lost: false,
             unnoted_job: None,
             highest_noted: Position::default(),
@@ -171,6 +174,9 @@ impl Scan {
             let ends = [scan.last_frame, scan.synced.index, scan.unreadable_through];
             scan.doubted = set_aside.chain(ends).fold(0, Commit::max);
         }
+        if scan.synced_max() > scan.synced && scan.damaged_files.is_empty() {
+            scan.is_refilled = scan.is_as_long_as_set_aside(disk, &names) == Ok(true);
+        }
         // Unless the log has the entry that the note ends with, the two may not be about the same entries.
         scan.confirmed = scan.known_committed.min(scan.tail.last);
         if scan.has_rival_of_synced_entry() || scan.may_be_older_than_note() {
@@ -198,12 +204,30 @@ impl Scan {
     }
 
     /// The last entry that the voter can have acknowledged. If damage has taken the ends of both the note and the log, that is
-    /// only a bound. It holds for as long as the damaged files are kept, which is until the voter has caught up.
+    /// only a bound. It holds for as long as the damaged files are kept, unless the log has been refilled.
     pub fn synced_max(&self) -> Position {
-        if self.has_damaged_files() && self.doubted > self.synced.index.max(self.tail.last) {
+        if self.has_damaged_files()
+            && !self.is_refilled
+            && self.doubted > self.synced.index.max(self.tail.last)
+        {
             return Position { term: self.synced.term.max(self.hard_state.term), index: self.doubted };
         }
         self.synced
+    }
+
+    /// An entry's frame has the same length on every voter. So entries of the voter's last term that fill as many bytes as
+    /// were set aside leave no room for a further one. This blocks.
+    fn is_as_long_as_set_aside(&self, disk: &Disk, names: &[String]) -> Result<bool> {
+        for name in names {
+            let Some(damaged) = name_before_set_aside(name).and_then(Segment::named) else { continue };
+            let since = self.segments.iter().filter(|segment| segment.first >= damaged.first);
+            if since.map(|segment| segment.bytes).sum::<u64>()
+                < disk.open(format!("{FOLDER}/{name}"))?.len()?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(self.tail.term(self.tail.last) >= self.hard_state.term)
     }
 
     fn has_damaged_files(&self) -> bool {

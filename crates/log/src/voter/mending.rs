@@ -94,7 +94,9 @@ async fn look(shared: &Shared, voter: &Handle) -> Option<Mending> {
     let question = ListStretches { first: end.index, with_log: false };
     let voters = shared.layouts.voters();
     let set_aside = list(shared, &voters, question).await;
-    if !set_aside.iter().any(|(_, stretch)| stretch.end() > end) || shared.read_commit().await.is_ok() {
+    // Only by taking the others' entries can a voter whose end is unknown find out whether they are all that it had.
+    let may_go_on = voter.store.is_end_unknown || set_aside.iter().any(|(_, stretch)| stretch.end() > end);
+    if !may_go_on || shared.read_commit().await.is_ok() {
         return None;
     }
     let held = list(shared, &voters, ListStretches { with_log: true, ..question }).await;

@@ -244,30 +244,33 @@ fn a_note_and_a_log_that_both_end_in_damage_are_not_taken_for_a_crash() {
     }
 }
 
-/// Node 2 has the first of the entries that are damaged on the others. It may well lack the rest.
+/// One voter has the first few of the entries that are damaged on the others, and either has or lacks the last.
 #[test]
 fn a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries() {
-    for missed in [0, 1] {
+    for (shared, missed) in [(1, 0), (1, 1), (5, 0), (5, 1)] {
         sim::run(1, async |world| {
             let mut cluster = cluster_killed_in_mid_stride(world, 3).await;
             restart_all(&mut cluster).await;
             cluster.settle().await;
             let offset = log_bytes(&cluster, 0);
-            cluster.write(0, insert(WRITES)).await;
+            for number in WRITES..WRITES + shared {
+                cluster.write(0, insert(number)).await;
+            }
             sleep(SECOND).await;
             let lagging = (cluster.leader() + 1) % 3;
             let holders = Vec::from_iter((0..3).filter(|&node| node != lagging));
             cluster.world.crash(lagging);
-            for number in 1..=missed {
-                cluster.write(holders[0], insert(WRITES + number)).await;
+            for number in 0..missed {
+                cluster.write(holders[0], insert(WRITES + shared + number)).await;
             }
             holders.iter().for_each(|&node| cluster.world.crash(node));
             holders.iter().for_each(|&node| wipe_ends(&cluster, node, offset));
 
             restart_all(&mut cluster).await;
             if missed == 0 {
+                sleep(10 * SECOND).await;
                 cluster.settle().await;
-                return assert_eq!(cluster.inserted(0).await, Vec::from_iter((0..=WRITES).map(quad)));
+                return assert_eq!(cluster.inserted(0).await, Vec::from_iter((0..WRITES + shared).map(quad)));
             }
             assert_only_errors(&cluster, &[0]).await;
             restart_all(&mut cluster).await;
