@@ -13,3 +13,6 @@ Fourteen launchers got `SIGKILL`, `SIGINT` or `SIGTERM` as their first, second o
 
 `down` also exited with 0 and left a node running if that node had been taken out of `cluster.toml`. It now goes by the files in `run/`, and does not read the settings
 (`down_stops_a_node_that_has_been_taken_out_of_the_clusters_file`, which fails without that). If `run/` itself is deleted, the launcher knows of no node.
+
+`down` also exited with 0 and left a node running whose pid file had been deleted, or replaced as by `sed -i`. A node now counts as running while either of its two locks is held
+(`a_node_whose_pid_file_was_deleted_or_replaced_counts_as_running`, which fails without that).

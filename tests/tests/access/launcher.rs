@@ -40,6 +40,17 @@ fn a_node_whose_number_was_never_written_counts_as_running() {
 }
 
 #[test]
+fn a_node_whose_pid_file_was_deleted_or_replaced_counts_as_running() {
+    let cluster = Cluster::start(2);
+    for id in cluster.ids() {
+        fs::remove_file(cluster.dir().join(format!("run/{id}.pid"))).unwrap();
+    }
+    overwrite_pid(&cluster, "1");
+    cluster.down();
+    assert!(cluster.status().iter().all(|node| node.pid.is_none()));
+}
+
+#[test]
 fn down_in_a_copy_that_is_made_of_hard_links_leaves_the_original_running() {
     let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let copy = Command::new("cp")

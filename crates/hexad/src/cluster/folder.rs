@@ -10,6 +10,7 @@
 //! run/3.toml      the settings that it was started with
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
@@ -175,15 +176,13 @@ impl Folder {
     }
 
     /// Every node that a launcher has ever started in this folder.
-    pub fn started_nodes(&self) -> Result<Vec<NodeId>> {
+    pub fn started_nodes(&self) -> Result<BTreeSet<NodeId>> {
         let path = self.0.join("run");
         let entries: Vec<_> = fs::read_dir(&path)
             .and_then(Iterator::collect)
             .with_context(|| format!("cannot list {}", path.display()))?;
-        let node_of = |entry: &fs::DirEntry| entry.file_name().to_str()?.strip_suffix(".pid")?.parse().ok();
-        let mut nodes: Vec<NodeId> = entries.iter().filter_map(node_of).collect();
-        nodes.sort_unstable();
-        Ok(nodes)
+        let node_of = |entry: &fs::DirEntry| entry.path().file_stem()?.to_str()?.parse().ok();
+        Ok(entries.iter().filter_map(node_of).collect())
     }
 
     /// Whether the node runs, here or anywhere else that has this folder.

@@ -89,7 +89,7 @@ pub async fn down(folder: &Folder) -> Result<usize> {
     folder.require_cluster()?;
     let _launcher = folder.lock()?;
     // The cluster's file may have been changed or spoilt since the nodes were started.
-    stop(folder, folder.started_nodes()?).await
+    stop(folder, Vec::from_iter(folder.started_nodes()?)).await
 }
 
 /// Gives how many were running.

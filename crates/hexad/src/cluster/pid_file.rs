@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::process::{FlockType, Pid, fcntl_getlk};
+use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
 use super::POLL_INTERVAL;
 
@@ -35,13 +35,18 @@ impl PidFile {
 
     /// Whether the node runs, here or anywhere else that has this folder.
     pub fn is_locked(&self) -> bool {
-        File::open(&self.path)
-            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+        let is_held = |file: File| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+        // Somebody may have deleted or replaced the file, which leaves only the other lock.
+        File::open(&self.path).is_ok_and(is_held) || self.owner().is_some()
     }
 
     /// The node's process. `None` unless it runs where we can see it, and has got as far as [`PidFile::claim`].
     pub fn pid(&self) -> Option<Pid> {
-        fcntl_getlk(File::open(self.owner_path()).ok()?, &FlockType::WriteLock.into()).ok()??.pid
+        self.owner()?.pid
+    }
+
+    fn owner(&self) -> Option<Flock> {
+        fcntl_getlk(File::open(self.owner_path()).ok()?, &FlockType::WriteLock.into()).ok()?
     }
 
     /// Takes the lock that a new node is to inherit. Fails if the node runs.
