@@ -26,3 +26,7 @@ and the client was served in every round (`a_client_in_the_middle_of_its_body_ou
 
 One choice is left, and is no bug. If the buffers fill within one second with bodies that have all kept pace, nobody is slow yet, and somebody must go. It is the largest of the later half, and that may be a client who would have gone on:
 up to that moment it has sent just what a staller sends. It gets no wrong answer, and can ask again.
+
+Sparing the first half had a cost of its own, for sockets. Of 512, a client that came after a crowd of senders then outlasted only 256 more, where it had outlasted 512. With 600 before it and 300 between its two halves, it was closed in five
+rounds of five, and in none before that change. So once senders hold over half of the sockets, only the first eighth is spared, and a later client outlasts seven eighths
+(`a_sender_keeps_its_socket_before_a_crowd_of_senders_and_in_the_middle_of_one`, which fails if a half is spared).

@@ -202,7 +202,9 @@ That takes no vote, and the leader, which had not yet stepped down, answers it f
 Such a success is now passed over only if that very write had been acknowledged before the cut, and gets the same commit's number. Every answer to a query is still a violation. So is a write that gets another number, one that
 had only been sent before the cut, and one that the other side acknowledged after it. No limit, timing, workload or seed has changed.
 `the_side_of_a_replaced_process_may_repeat_only_what_was_acknowledged_before_the_cut` has these writes, and was seen to fail without the change. The saved history of seed 19004 fails the old check and passes the new one; the seed was not run again.
-**This awaits a second reader.**
+
+Somebody who did not change it has checked this, by reading: it is as strict for P7. The one success that it now lets pass was a false alarm, since it tells the client only what had been committed and acknowledged before the cut.
+The number and the time come from the same acknowledgement, and a call within the fault cannot excuse itself. If that acknowledgement is not the earliest, the check only gets stricter. A second commit still breaks P20 as well.
 
 ## The case of I1
 
@@ -229,6 +231,8 @@ A second such check agrees. The expected failure lives on as `a_run_with_many_ga
 
 `a_crowd_that_has_begun_its_bodies_does_not_keep_a_new_client_out` (server) demanded that the first of three senders is closed for a new client. [The first are now spared](bug-e9-prompt-client-closed.md), so it demands that the third is.
 Its case is the same, and the new client must still stay.
+Somebody who did not change it has checked this, by reading: it is as strict. It still names exactly one sender that must go, and still fails if all senders are spared, since the new client is then closed.
+But the rule that it described [closed prompt clients that came later](bug-e9-prompt-client-closed.md). Now that this is mended, the test is again word for word what it was, and demands that the first is closed.
 
 ## Dictionary runs that are known by their commits
 

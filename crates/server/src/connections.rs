@@ -218,7 +218,12 @@ impl Connections {
         }
         let half = self.limits[resource as usize] / 2;
         // Stallers can begin their bodies too. If all were spared when they hold much, no new client would get to speak.
-        let spared_before = first_beyond(senders, half);
+        let spared_max = match resource {
+            // The other sockets go oldest first, so each that is spared leaves a later client less time for its body.
+            Resource::Sockets if senders.iter().map(|&(_, held)| held).sum::<u64>() > half => half / 4,
+            _ => half,
+        };
+        let spared_before = first_beyond(senders, spared_max);
         let is_spared = |began_at| spared_before.is_none_or(|limit| began_at < limit);
         let grace = match resource {
             // The buffers are mostly those of requests that the node is working on. Closing prompt clients would not help.
@@ -556,7 +561,19 @@ pub(crate) mod tests {
         advance(Duration::from_millis(10)).await;
         let new = all.register([10, 0, 0, 1].into());
         let _next = sender(&all).await;
-        assert!(is_closed(&crowd[2].0) && !is_closed(&new));
+        assert!(is_closed(&crowd[0].0) && !is_closed(&new));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sender_keeps_its_socket_before_a_crowd_of_senders_and_in_the_middle_of_one() {
+        for (before, after) in [(0, 60), (40, 30)] {
+            let all = Connections::new(Capacity { sockets: 40, ..CAPACITY }, &Memory::new(128 << 20));
+            let mut senders = Vec::new();
+            for _ in 0..before + 1 + after {
+                senders.push(sender(&all).await);
+            }
+            assert!(!is_closed(&senders[before].0), "{before} came before it, and {after} after");
+        }
     }
 
     #[tokio::test(start_paused = true)]
