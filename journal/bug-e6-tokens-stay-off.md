@@ -14,3 +14,5 @@ Test: `up_applies_a_first_token_to_every_node_or_fails` in `tests/tests/access/p
 
 **Attempts to break it.** `up` on a running cluster with a new `anonymous_role`, and with another `--memory`, failed and left the
 file as it was.
+
+`up` with a token also failed, and changed nothing, while one node was down, while all were paused, and together with `--nodes`. So it did with `--certificates`.

@@ -13,3 +13,5 @@ Tests: replicas: `a_stalled_leader_hands_over_although_the_other_disks_are_busy`
 
 **Attempts to break it.** Every sync of all six disks was made to take 0.45 s for 15 s, and then all their writes blocked for 8 s, under load. No write failed or was lost.
 On three nodes whose syncs all took 0.45 s, the disks of three leaders in a row stalled, the last two within seconds of their election. Each time a write was acknowledged after 7.3 s.
+
+On six such nodes, a leader whose writes failed cost 8 s. One that stalled while another voter was dead, so that all four others were needed, cost 12 to 18 s.

@@ -14,3 +14,6 @@ Tests: replicas: `a_node_whose_disk_is_sick_is_replaced_and_given_nothing_until_
 
 **Attempts to break it.** Its script was run again on a busy machine, and exited with 0. Pauses of 18 s and a stall of all disks for 8 s failed no request, and lost no write.
 A disk that failed every write with `ENOSPC` was never replaced, which is [fixed](bug-a-node-that-cannot-write.md).
+
+On nine nodes, the leader's disk failed while that of a voter in another zone stalled. Both were replaced within 14 s, and writes paused for 0.7 s.
+A voter with only a few megabytes free was not replaced, which is [fixed](bug-votes-for-nearly-full-disks.md).

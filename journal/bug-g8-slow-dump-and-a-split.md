@@ -16,3 +16,5 @@ commits, but it still exits with 1, wrongly: it counts the two comments that now
 input instead of counting, exits with 0. The dump had exactly two comments, its first and last lines, and the load exited with 0.
 
 Beside a paused dump and a split, a backup and a load that made a hub each ended in 13 s, and the dump was whole. A retirement did not end, which is [fixed](bug-paused-dump-holds-up-a-retirement.md).
+
+With two paused dumps, a load took 16 s, and 31 s once the older dump had ended. Another followed a change of leader at once, the cluster grew by three nodes, and both dumps were whole.

@@ -14,3 +14,5 @@ Status: fixed
 
 **Attempts to break it.** Only ordinary use was tried: two splits that were ordered while loads ran without pause both ended, and failed no load.
 A newcomer seemed to have room, but failed every write of 2,000 bytes to a replica. One shard was split, once, and four backups over 40 s each took at most 2 s.
+
+Three such newcomers at once had one shard split, once. But they were given votes, which stopped all writes. That is [fixed](bug-votes-for-nearly-full-disks.md).

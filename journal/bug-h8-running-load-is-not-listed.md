@@ -15,3 +15,5 @@ is still listed only once it is parsed, which waits for nobody. A cancelled writ
 
 **Attempts to break it.** By reading only: the body, the parsing, documents and contexts of a write are all supervised. No fault was found.
 A `PUT` and a `POST` to `/store` whose bodies had stopped were listed, got a 504 when cancelled, and changed nothing. An update whose own text is still arriving is not listed.
+
+A `LOAD SILENT`, alone or between two inserts, was cancelled through another node. It got a 504, closed its source and changed nothing.

@@ -14,6 +14,8 @@ const BUDGET_PARTS_PER_USUAL_SLICE: usize = 512;
 
 /// The default of [`LogConfig::segment_bytes`].
 pub(crate) const SEGMENT_BYTES: u64 = 8 << 20;
+/// The default of [`LogConfig::free_bytes_min`].
+pub const VOTER_FREE_BYTES_MIN: u64 = 16 << 20;
 
 #[derive(Debug, Clone)]
 pub struct LogConfig {
@@ -49,7 +51,7 @@ impl LogConfig {
             retained_bytes: 512 << 20,
             has_replicas: false,
             full_bytes: 8 << 30,
-            free_bytes_min: 16 << 20,
+            free_bytes_min: VOTER_FREE_BYTES_MIN,
             direct_feeds_max: 48,
         }
     }

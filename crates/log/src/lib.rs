@@ -39,7 +39,7 @@ mod voter;
 pub use client::outage::is_unanswered;
 pub use client::standing::{Standing, StoreProgress};
 pub use client::{Log, LogStatus, learn_from_entries, saved_history, saved_layout};
-pub use config::LogConfig;
+pub use config::{LogConfig, VOTER_FREE_BYTES_MIN};
 pub use feed::Feed;
 pub use last_write::LastWrite;
 pub use loads::{

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_log::ClearRoom;
+use hexad_log::{ClearRoom, VOTER_FREE_BYTES_MIN};
 use hexad_model::{Commit, Layout, NodeId, Placement, Replica, Shard, ShardId};
 use hexad_runtime::{DiskSickness, Message, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -40,15 +40,21 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// The room that it has for a new replica, or for a log.
+    /// The room that it has for a new replica.
     pub(crate) fn usable_bytes(&self) -> u64 {
         if self.has_kept_failing { 0 } else { self.free_bytes }
     }
 
-    /// Whether it cannot make durable what it holds already, as on a full disk.
+    /// A voter with less room counts for no write, and only makes the majority larger.
+    pub(crate) fn has_room_to_vote(&self) -> bool {
+        self.usable_bytes() >= VOTER_FREE_BYTES_MIN
+    }
+
+    /// Whether it cannot make durable what it holds already, as on a full disk, or its voter refuses writes.
     pub(crate) fn cannot_write(&self) -> bool {
         let cannot_flush = |it: &ReplicaStatus| it.problem.is_some() && it.durable < it.applied;
-        self.free_bytes == 0 || (self.has_kept_failing && self.replicas.iter().any(cannot_flush))
+        let is_full = self.free_bytes == 0 || (self.voter && self.free_bytes < VOTER_FREE_BYTES_MIN);
+        is_full || (self.has_kept_failing && self.replicas.iter().any(cannot_flush))
     }
 }
 
@@ -175,6 +181,11 @@ impl Node {
         let is_voter = placement.member(me).is_some_and(|member| member.voter);
         self.pending_votes.hold_back(me, placement, self.settings().voters_max)
             || (is_voter && (self.log().status().is_abstaining || !self.log().standing().is_recorded))
+    }
+
+    /// Whether the cluster has let it go. It only passes requests on, and may never be ready.
+    pub fn is_retired(&self) -> bool {
+        self.arrival.get().is_some() && self.log().layout().placement.member(self.env().node).is_none()
     }
 
     pub fn is_ready(&self) -> bool {

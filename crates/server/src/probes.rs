@@ -35,6 +35,9 @@ pub struct Readiness {
     /// Whether it is unready because the votes are changing. That can befall a node which was ready a moment ago.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waits_for_votes: bool,
+    /// Whether the cluster has let it go. A launcher's file may list it all the same.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
 }
 
 pub fn routes() -> Router<Arc<Server>> {
@@ -54,6 +57,7 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
         outage: log.outage,
         missing_commits: log.missing_commits,
         waits_for_votes: status.state != NodeState::Ready && server.node.waits_for_votes(),
+        retired: server.node.is_retired(),
     };
     let sickness =
         status.disk_sickness.map(|sickness| format!("this node is not ready: {}", sickness.reason));

@@ -118,6 +118,7 @@ async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
         outage: None,
         missing_commits: None,
         waits_for_votes: false,
+        retired: false,
     };
     probes::not_ready(&readiness, &waiting.bootstrap.obstacle().await)
 }

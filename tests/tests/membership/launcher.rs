@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hexad_tests::Cluster;
+use hexad_tests::{Cluster, wait_until};
 
 use crate::machines::said;
 
@@ -109,4 +109,16 @@ fn retire_ends_and_says_why_when_a_vote_can_no_longer_change_hands() {
     let refusal = manage(&cluster, &["retire", "--fewer-zones", "1", "3"]).unwrap_err();
     assert!(refusal.contains("node 1 cannot give up its vote"), "{refusal}");
     cluster.update(2, INSERT).ok();
+}
+
+/// The file still lists the node, as it does after an interrupted `retire`. Its zone has gone, so it is never ready.
+#[test]
+fn up_does_not_wait_for_a_node_that_was_retired_over_http() {
+    let cluster = Cluster::builder().nodes(4).flag("--zones=4").start();
+    wait_until("node 4 has left", || cluster.request(1, "DELETE", "/admin/nodes/4").send().status == 204);
+    cluster.down();
+    let report = manage(&cluster, &["up", "--wait=60"]).unwrap();
+    assert!(report.starts_with("3 nodes in 3 zones are ready"), "{report}");
+    manage(&cluster, &["retire", "4"]).unwrap();
+    assert_eq!(zones(&cluster), "abc");
 }

@@ -146,7 +146,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let url = &wanted[0].http;
     match waited? {
-        Waited::Started => report(&args, &entries, url, missing.len()),
+        Waited::Started { retired } => report(&args, &entries, &retired, url, missing.len()),
         Waited::MissingCommits(reason) => bail!(
             "the nodes are running, but answer 503: {reason}. To go on from the folders as they are:\n  \
              hexad cluster down --dir {dir}\n  hexad recover --dir {dir}\n  hexad cluster up --dir {dir}",
@@ -318,7 +318,8 @@ fn check_ports(entry: &Entry<'_>) -> Result<()> {
 }
 
 enum Waited {
-    Started,
+    /// The file still lists the `retired` nodes, as after a `retire` that was interrupted.
+    Started { retired: BTreeSet<NodeId> },
     /// The nodes run, but have found no cluster to join.
     NoCluster,
     /// Every node runs, but for this reason their folders are not enough, so waiting longer would not help.
@@ -341,7 +342,7 @@ async fn wait(
     let deadline = Instant::now() + if is_brief { EXIT_TIME_MAX } else { Duration::from_secs(args.wait) };
     ensure!(is_brief || !awaited.is_empty(), "the nodes are running, but none answers; are they paused?");
     let mut join_deadline = join_time_max.map(|time| Instant::now() + time);
-    let (mut missing_since, members) = (None, awaited.clone());
+    let (mut missing_since, mut retired, members) = (None, BTreeSet::new(), awaited.clone());
     loop {
         let answers = prober.ask(awaited.iter().copied()).await;
         if answers.iter().flatten().any(|answer| answer.epoch.is_some()) {
@@ -359,9 +360,10 @@ async fn wait(
             }
             None => missing_since = None,
         }
+        retired.extend(answers.iter().flatten().filter(|it| it.retired).map(|it| it.id));
         let mut answers = answers.into_iter();
-        awaited
-            .retain(|_| !answers.next().flatten().is_some_and(|it| is_brief || it.state == NodeState::Ready));
+        let is_done = |it: Readiness| is_brief || it.retired || it.state == NodeState::Ready;
+        awaited.retain(|_| !answers.next().flatten().is_some_and(is_done));
         // Nodes that join can change the votes of those that were ready before they came.
         if awaited.is_empty() && !is_brief {
             let answers = prober.ask(members.iter().copied()).await;
@@ -383,18 +385,24 @@ async fn wait(
                 }
             }
         }
-        let Some(first) = awaited.first() else { return Ok(Waited::Started) };
+        let Some(first) = awaited.first() else { return Ok(Waited::Started { retired }) };
         if Instant::now() > deadline {
             ensure!(is_brief, "{} nodes are not ready yet. {}", awaited.len(), folder.last_words(first.id));
-            return Ok(Waited::Started);
+            return Ok(Waited::Started { retired });
         }
         tokio::time::sleep(POLL_INTERVAL + POLL_TIME_PER_NODE * awaited.len() as u32).await;
     }
 }
 
-fn report(args: &Args, entries: &[Entry<'_>], url: &str, started: usize) {
-    let (nodes, zones) =
-        (entries.len(), entries.iter().map(|it| &it.member.zone).collect::<BTreeSet<_>>().len());
+fn report(args: &Args, entries: &[Entry<'_>], retired: &BTreeSet<NodeId>, url: &str, started: usize) {
+    for id in retired {
+        eprintln!(
+            "warning: node {id} has been retired. To stop it for good, run: hexad cluster retire --dir {} {id}",
+            args.dir.display()
+        );
+    }
+    let members = || entries.iter().map(|it| &it.member).filter(|it| !retired.contains(&it.id));
+    let (nodes, zones) = (members().count(), members().map(|it| &it.zone).collect::<BTreeSet<_>>().len());
     if !args.only.is_empty() {
         return println!("Started {started} of the cluster's {nodes} nodes.");
     }

@@ -252,6 +252,43 @@ fn a_node_that_cannot_write_is_replaced_if_its_zone_has_room() {
     }
 }
 
+/// A voter refuses writes with this little room, although it can still sync.
+fn nearly_fill(world: &World, node: NodeId) {
+    world.disk(node).set_capacity(Some(world.disk(node).used_bytes() + (12 << 20)));
+}
+
+#[test]
+fn newcomers_whose_disks_are_nearly_full_get_no_vote_and_stop_no_write() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        for node in 4..=6 {
+            nearly_fill(world, node);
+            cluster.restart(node).await.unwrap();
+        }
+        sleep(60 * SECOND).await;
+        cluster.wait_ready().await;
+        cluster.insert(1, &[["s", "p", "o"]]).await.unwrap();
+        assert_eq!(cluster.layout().placement.voters().count(), 3);
+
+        (4..=6).for_each(|node| world.disk(node).set_capacity(None));
+        cluster.wait_until("they vote", || cluster.layout().placement.voters().count() == 6).await;
+    });
+}
+
+#[test]
+fn a_voter_whose_disk_is_nearly_full_gives_its_vote_to_a_node_with_room() {
+    for_each_seed(async |world| {
+        let cluster = start(world, 9, 4 * SECOND).await;
+        let full = cluster.leader().unwrap();
+        nearly_fill(world, full);
+        let is_replaced = || cluster.layout().placement.voters().filter(|it| it.id != full).count() == 6;
+        cluster.wait_until("it is replaced", is_replaced).await;
+        sleep(30 * SECOND).await;
+        cluster.wait_ready().await;
+        assert!(is_replaced());
+    });
+}
+
 /// A shard's replicas grow alike, so their disks tend to fill together.
 #[test]
 fn a_shard_moves_off_its_nodes_although_all_of_them_are_full() {

@@ -126,7 +126,7 @@ impl Review<'_> {
         let mut heirs: Vec<NodeId> = in_zone.map(|member| member.id).collect();
         heirs.retain(|node| {
             !draft.draining.contains(node)
-                && self.status(*node).is_some_and(|it| it.can_vote && it.usable_bytes() > 0)
+                && self.status(*node).is_some_and(|it| it.can_vote && it.has_room_to_vote())
         });
         heirs.sort_by_key(|&node| !self.is_ready(node));
         heirs.into_iter()
