@@ -285,6 +285,7 @@ pub async fn try_count_rows(node: &Node, pattern: &str) -> Result<usize> {
         at: None,
         overlay: None,
         held_bytes: 0,
+        held_up: Duration::ZERO,
     };
     Ok(node.query(request, || Ok(Count(0))).await?.sink.0)
 }

@@ -47,6 +47,7 @@ async fn stream(node: &Node, count: Option<&AtomicUsize>) -> Result<()> {
         at: None,
         overlay: None,
         held_bytes: 0,
+        held_up: Duration::ZERO,
     };
     node.query(request, || Ok(Client(count))).await.map(drop)
 }

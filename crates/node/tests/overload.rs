@@ -181,6 +181,7 @@ fn streamed_queries_are_refused_like_any_others() {
                 at: Some(node.log().read_commit().await?),
                 overlay: None,
                 held_bytes: 0,
+                held_up: Duration::ZERO,
             };
             node.query(request, || Ok(Discard)).await.map(drop)
         };
@@ -253,6 +254,7 @@ fn a_small_cycle_is_closed_without_further_stages_while_each_would_wait_for_core
                 at: None,
                 overlay: None,
                 held_bytes: 0,
+                held_up: Duration::ZERO,
             };
             let answer = cluster.node(1).query(request, || Ok(Discard)).await.unwrap();
             answer.explain.unwrap().to_string().contains("sample one in")

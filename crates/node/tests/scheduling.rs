@@ -55,6 +55,7 @@ async fn count_paths(node: &Node, client: &str, start: &str, hops: u32) -> Resul
         at: None,
         overlay: None,
         held_bytes: 0,
+        held_up: Duration::ZERO,
     };
     let answer = node.query(request, || Ok(RowCount(0))).await?;
     assert_eq!(answer.sink.0, 1, "the count is not {paths}");

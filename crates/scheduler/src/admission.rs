@@ -22,10 +22,12 @@ use hexad_model::{Error, Result};
 use hexad_runtime::{Env, Random};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tokio::time::Instant;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::tuning::{
-    LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS,
+    LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS,
+    TURN_WAIT_MAX,
 };
 use crate::{Class, ClientKey};
 
@@ -41,6 +43,8 @@ pub struct Admission {
     long_queues: Mutex<Option<(Instant, Instant)>>,
     /// The classes of short queries that are being refused, or that have a query under way by their floor.
     floors: Mutex<Vec<Floor>>,
+    /// One permit for each core, for the queries that have waited out an outage.
+    turns: Semaphore,
     random: Random,
 }
 
@@ -75,6 +79,7 @@ impl Admission {
             log_costs: Cache::new(SHAPES_REMEMBERED),
             long_queues: Mutex::default(),
             floors: Mutex::default(),
+            turns: Semaphore::new(env.cpu.cores()),
             random: env.random.clone(),
         }
     }
@@ -102,6 +107,22 @@ impl Admission {
     /// cluster with room serves all of it, and a busy one refuses the excess.
     pub fn backoff(held_up: Duration) -> Duration {
         held_up.saturating_sub(QUEUE_DELAY_MAX) / 2
+    }
+
+    /// Waits until a query that the commit log has `held_up` may ask to be admitted. It keeps the result while it runs.
+    ///
+    /// Nodes that have just started serve far fewer queries than usual, and their delays take a second or two to show
+    /// that. So after its [`Admission::backoff`], the backlog of an outage also takes turns, a few queries at a time.
+    pub async fn wait_for_turn(&self, held_up: Duration, deadline: Instant) -> Option<SemaphorePermit<'_>> {
+        let time_max = (deadline - Instant::now()) / 2;
+        let backoff = Self::backoff(held_up).min(time_max);
+        if !backoff.is_zero() {
+            sleep(backoff).await;
+        }
+        if held_up < OUTAGE_MIN {
+            return None;
+        }
+        timeout(TURN_WAIT_MAX.min(time_max - backoff), self.turns.acquire()).await.ok()?.ok()
     }
 
     /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
@@ -209,5 +230,28 @@ fn a_class_of_short_queries_is_never_shut_out_but_gets_only_one_through_at_a_tim
         for _ in 0..2 {
             assert_eq!(admitted(SHORT_QUERY / 2, QUEUE_DELAY_MAX / 2).await, 1);
         }
+    });
+}
+
+#[test]
+fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
+    use futures::future::join_all;
+
+    hexad_runtime::sim::run(0, async |world| {
+        let admission = Admission::new(&world.start(1));
+        // When each of three queries starts, in milliseconds after its backoff. The node has one core.
+        let starts = async |held_up: Duration, cost_ms: u64| {
+            let earliest = Instant::now() + Admission::backoff(held_up);
+            let query = async |_| {
+                let _turn = admission.wait_for_turn(held_up, earliest + 10 * TURN_WAIT_MAX).await;
+                let start = earliest.elapsed();
+                sleep(Duration::from_millis(cost_ms)).await;
+                start.as_millis()
+            };
+            join_all((0..3).map(query)).await
+        };
+        assert_eq!(starts(OUTAGE_MIN / 2, 100).await, [0, 0, 0], "an election is no outage");
+        assert_eq!(starts(OUTAGE_MIN, 100).await, [0, 100, 200]);
+        assert_eq!(starts(OUTAGE_MIN, 9_000).await, [0, 1_500, 1_500]);
     });
 }

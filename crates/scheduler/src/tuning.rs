@@ -29,6 +29,13 @@ pub const SHORT_WAIT_MAX: Duration = Duration::from_millis(100);
 /// at twice this, which is short enough to answer within a second. Lasting overload is allowed half as much.
 pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);
 
+/// A query that has waited this long for the commit log has met more than an election, whose backlog is small.
+pub const OUTAGE_MIN: Duration = Duration::from_millis(1_300);
+
+/// After an outage, a query waits at most this long for those before it. By then the delays show whether the cores
+/// have room, and a long query must not keep the others waiting.
+pub const TURN_WAIT_MAX: Duration = Duration::from_millis(1_500);
+
 /// A query leaves its own zone only to save more than this. Below it, delays are mostly noise, and are not worth
 /// the traffic between zones.
 pub const STEERING_MARGIN: Duration = Duration::from_millis(20);

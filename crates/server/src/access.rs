@@ -35,6 +35,8 @@ pub struct Client {
     pub name: String,
     /// Of its request.
     pub arrived: Instant,
+    /// How long the request waited for the commit log to say who may do what.
+    pub held_up: Duration,
     /// The hash of its token, which unlike the name is never given to anybody else.
     pub token_sha256: Option<String>,
     role: Option<Role>,
@@ -61,6 +63,7 @@ impl Client {
             Ok(Self {
                 name: address.to_string(),
                 arrived,
+                held_up: arrived.elapsed(),
                 role,
                 token_sha256: None,
                 is_foreign_page,
@@ -90,6 +93,7 @@ impl Client {
         Ok(Self {
             name,
             arrived,
+            held_up: arrived.elapsed(),
             role: Some(role).max(policy.anonymous_role),
             token_sha256: Some(hash),
             may_be_rebound: false,

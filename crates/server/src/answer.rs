@@ -14,7 +14,9 @@ use hexad_node::{AnswerSink, Explain, GraphDigest, Precondition, QueryRequest, U
 use hexad_sparql::Update;
 use spargebra::Query;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
+use crate::access::Client;
 use crate::connections::Connection;
 use crate::gzip::Gzip;
 use crate::idempotency::Written;
@@ -86,6 +88,7 @@ impl Question {
             at: None,
             overlay: None,
             held_bytes: room.as_ref().map_or(0, Room::query_pool_bytes),
+            held_up: Client::of(head).held_up,
         };
         let (may_gzip, hang_up) = (Gzip::is_accepted(&head.headers), head.extensions.get().cloned());
         Ok(Self {
@@ -150,7 +153,9 @@ impl Question {
 
     /// The status line waits for the first chunk, so a query that fails early still gets its proper status.
     async fn streamed(mut self, server: &Arc<Server>) -> Result<Response, Problem> {
+        let asked_at = Instant::now();
         let read_point = server.node.read_commit(self.job.deadline).await?;
+        self.request.held_up += asked_at.elapsed();
         let (format, commit, hang_up) = (self.format, read_point.commit, self.hang_up.clone());
         let mut gzip = self.may_gzip.then(Gzip::new);
         self.request.at = Some(read_point);

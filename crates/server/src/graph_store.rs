@@ -7,6 +7,7 @@
 //! A `PUT` or a `DELETE` destroys a whole graph, so a write that holds anything we do not understand is refused.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -291,6 +292,7 @@ impl Operation<'_> {
             at,
             overlay: None,
             held_bytes: 0,
+            held_up: Duration::ZERO,
         };
         Ok(self.server.node.query(request, || Ok(AnyRow(false))).await?.sink.0)
     }

@@ -10,6 +10,8 @@ use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use hexad_tests::{Builder, Cluster, Port, Request, hexad, wait_until};
 
@@ -132,6 +134,30 @@ fn a_node_that_slept_through_a_revocation_does_not_trust_what_it_remembers() {
     assert_eq!(status(), 503);
     (1..4).for_each(|id| cluster.resume(id));
     wait_until("the token is refused", || status() == 401);
+}
+
+/// A token is checked with the log, and a stream gets its snapshot early. So both meet an outage before admission sees them.
+#[test]
+fn queries_that_waited_out_an_outage_for_a_token_or_a_stream_give_way_to_new_ones() {
+    let (builder, admin) = locked();
+    let cluster = builder.start();
+    let reader = create(&cluster, &admin, "reader", "read");
+    let answered_at = |token: &str, streams: &str| {
+        let request = with(token, cluster.query_request(1, ANYTHING)).parameter("stream", streams);
+        request.send().is_ok().then(Instant::now)
+    };
+    // On busy cores the election may take so long that the old queries fail, which shows nothing.
+    wait_until("the old queries are answered well after the new one", || {
+        [2, 3].into_iter().for_each(|id| cluster.pause(id));
+        thread::scope(|scope| {
+            let old = [(&reader, "false"), (&admin, "true")]
+                .map(|(token, streams)| scope.spawn(|| answered_at(token, streams)));
+            thread::sleep(Duration::from_secs(2));
+            [2, 3].into_iter().for_each(|id| cluster.resume(id));
+            let earliest = answered_at(&admin, "false").map(|at| at + Duration::from_millis(300));
+            old.map(|it| it.join().unwrap()).iter().all(|&at| earliest.is_some() && at > earliest)
+        })
+    });
 }
 
 #[test]

@@ -328,6 +328,7 @@ mod tests {
                     at: None,
                     overlay: None,
                     held_bytes: 0,
+                    held_up: Duration::ZERO,
                 };
                 let program = &crate::lowering::lower(&node.env().tasks, &request.query).await?;
                 let (point, layout) = (node.log().read_commit().await?, cluster.layout());

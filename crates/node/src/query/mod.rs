@@ -21,7 +21,7 @@ use hexad_runtime::Env;
 use hexad_scheduler::tuning::STEERING_MARGIN;
 use hexad_scheduler::{Admission, Class, ClientKey, Job, Peers, RetryBudget, Scheduler};
 use hexad_store::Snapshot;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use self::attempts::{Plan, Query};
 use self::routing::Router;
@@ -49,6 +49,8 @@ pub struct QueryRequest {
     pub overlay: Option<Arc<SharedOverlay>>,
     /// How much of this node's query memory the request holds already, for its text and syntax tree.
     pub held_bytes: usize,
+    /// How long the request has waited for the commit log already, as for the check of its token.
+    pub held_up: Duration,
 }
 
 impl QueryRequest {
@@ -173,10 +175,7 @@ impl Node {
         let asked_at = Instant::now();
         let _under_way = UnderWay::count(&self.queries.under_way);
         let point = self.read_point_and_constants(request, program, deadline).await?;
-        let backoff = Admission::backoff(asked_at.elapsed()).min((deadline - Instant::now()) / 2);
-        if !backoff.is_zero() {
-            sleep(backoff).await;
-        }
+        let _turn = admission.wait_for_turn(request.held_up + asked_at.elapsed(), deadline).await;
         let layout = self.log().layout_at_least(point.layout_version).await?;
 
         let (shape, shards) = (program.shape(), layout.placement.shards().len());

@@ -1,6 +1,7 @@
 //! What one operation sees: a snapshot, with the changes of the operations before it laid over.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_exec::{Overlay, SharedOverlay};
@@ -110,6 +111,7 @@ impl<'a> View<'a> {
             at: Some(self.at),
             overlay: self.overlay.clone(),
             held_bytes: self.request.held_bytes,
+            held_up: Duration::ZERO,
         };
         Ok(self.node.query(request, new_sink).await?.sink)
     }
