@@ -2,11 +2,34 @@
 //!
 //! The log's client gives up after a fixed time, and cannot know why nobody answered. The failure detector can.
 
+use std::time::Duration;
+
 use hexad_log::ReadPoint;
 use hexad_model::{Error, NodeId, Result};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Node;
+
+/// A write that meets overload tries again after this long, and this often at most, as an update does.
+const RETRY_GAP: Duration = Duration::from_millis(250);
+const TRIES_MAX: u32 = 40;
+
+/// Writers are slowed, not refused. So this repeats a `step` that comes before a write, while overload makes it fail
+/// and there is time for another try. The step must change nothing.
+pub async fn despite_overload<T, F>(deadline: Instant, step: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    for _ in 1..TRIES_MAX {
+        let began = Instant::now();
+        match step().await {
+            Err(Error::Overloaded(_)) if Instant::now() + RETRY_GAP + began.elapsed() * 2 < deadline => {}
+            outcome => return outcome,
+        }
+        sleep(RETRY_GAP).await;
+    }
+    step().await
+}
 
 impl Node {
     /// The snapshot for a client's request.
@@ -47,10 +70,7 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use hexad_runtime::sim::{self, World};
-    use tokio::time::sleep;
 
     use super::*;
     use crate::testing::{TestCluster, TestConfig};
@@ -84,6 +104,22 @@ mod tests {
         assert!(matches!(late, Err(Error::Overloaded(_))), "{late:?}");
         let lost = read_after_starving(20 * SECOND);
         assert!(matches!(lost, Err(Error::Unavailable(_))), "{lost:?}");
+    }
+
+    #[test]
+    fn a_write_waits_for_voters_that_are_late() {
+        sim::run(1, async |world| {
+            let cluster = TestCluster::start_with(&world, TestConfig::with_three_voters(6)).await;
+            let node = cluster.node(4);
+            for _ in 0..3 {
+                freeze_voters(&world, &node, 2 * SECOND).await;
+            }
+            let deadline = Instant::now() + 60 * SECOND;
+            let read = || node.read_commit(deadline);
+            let freeze = freeze_voters(&world, &node, SECOND * 9 / 2);
+            let ((), query, write) = tokio::join!(biased; freeze, read(), despite_overload(deadline, read));
+            assert!(matches!(query, Err(Error::Overloaded(_))) && write.is_ok(), "{query:?}, {write:?}");
+        });
     }
 
     #[test]

@@ -16,6 +16,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hexad_model::{Error, Layout, Role};
+use hexad_node::despite_overload;
 use hexad_node::load::{Call, GetHistory, GetLayout, confined};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -141,8 +142,17 @@ async fn confirmed_layout(server: &Server, head: &Parts, arrived: Instant) -> Re
     let late = |_| {
         Error::Timeout("the commit log did not confirm in time who may do this; nothing was changed".into())
     };
-    let layout = timeout_at(deadline, server.confirmed_layout()).await.map_err(late)?;
-    Ok(server.node.unless_log_is_late(layout, deadline).await?)
+    let confirm = || async move {
+        let layout = timeout_at(deadline, server.confirmed_layout()).await.map_err(late)?;
+        server.node.unless_log_is_late(layout, deadline).await
+    };
+    Ok(if may_write(head) { despite_overload(deadline, confirm).await? } else { confirm().await? })
+}
+
+/// Only its body would tell whether a form is a query or an update.
+fn may_write(head: &Parts) -> bool {
+    let media_type = header_text(&head.headers, header::CONTENT_TYPE).unwrap_or_default();
+    !head.method.is_safe() && !media_type.starts_with("application/sparql-query")
 }
 
 /// Admits an administrator to a node that has no commit log yet, and so knows only the token in its file.

@@ -17,7 +17,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
 use hexad_model::{AnswerRows, Error};
-use hexad_node::{AnswerSink, Explain, QueryRequest, writer_name};
+use hexad_node::{AnswerSink, Explain, QueryRequest, despite_overload, writer_name};
 use hexad_sparql::Update;
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
@@ -274,6 +274,13 @@ impl Operation<'_> {
     }
 
     async fn has_triples(&self) -> Result<bool, Problem> {
+        Ok(match self.job.kind {
+            Kind::Query => self.ask_for_a_triple().await?,
+            Kind::Update => despite_overload(self.job.deadline, || self.ask_for_a_triple()).await?,
+        })
+    }
+
+    async fn ask_for_a_triple(&self) -> Result<bool, Error> {
         // A write asks as an update's `WHERE` clause does, which waits for a core where a query would be refused.
         let (client, at) = match self.job.kind {
             Kind::Query => (self.job.client.clone(), None),

@@ -84,6 +84,7 @@ pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
         at: None,
         overlay: None,
         held_bytes: 0,
+        held_up: Duration::ZERO,
     };
     let exchange = exchange(cluster, id, async move |node| {
         node.query(request, || Ok(Rows(Vec::new()))).await.map(|answer| (answer.commit, answer.sink.0))
