@@ -3,6 +3,7 @@
 Status: tried
 
 With the changes below, seeds 5005, 2003 and 1003 kept the limit once each. But seed 5005 broke it again in its next run, in 3 of 23 faults, so the bug is rarer and not cured.
+[One more cause](#the-backlog-of-an-outage) has been mended since, and the seed still fails.
 
 **How it showed.** Seed 5005 of crates/checker/old-seeds.sh failed. Reads stopped for up to 2.9 s on 3cbfda1, and for up to 4.4 s on a8c96f9. Answers stayed right, and writes kept the limit.
 
@@ -57,14 +58,14 @@ On busy cores, a cycle from a few rows that meets a hub can get a worse plan. Un
   Three of those **broke it**, at up to 2.35 s. All three came late in the run, with the backoff left out.
 
 **What is left.** An election still takes 0.8 s of the 2 s, and nothing bounds a join's time on full cores. A leader that holds no replica sees only the queries that enter there. Estimates still count old versions.
-After an outage of the whole cluster, the queries that were let in at once keep the cores full for some eight seconds. Nothing has been tried against that.
+See also [the last section](#the-backlog-of-an-outage).
 
 **Tests.** In node's overload.rs, `writes_are_committed_in_fewer_rounds_for_as_long_as_short_queries_wait_for_cores` and `a_small_cycle_is_closed_without_further_stages_while_each_would_wait_for_cores`. Each was seen to fail with its change switched off.
 From before: `a_class_of_short_queries_is_never_shut_out_but_gets_only_one_through_at_a_time` in admission.rs, and the store's `a_scan_of_one_graph_reads_no_run_that_lacks_it_or_from_which_it_was_cleared`.
 
 tests/known_bugs/I1-a-fault-on-busy-cores.py is expected to fail. It has thirty nodes on one core, with joins and writers, and cuts off the leader again and again for up to three minutes. It adjusts its load to the machine, and counts a fault only if no node stopped
 for over 1.5 s just before it. It showed the bug in eight runs of eight, at 2.01 to 2.97 s and by the seventh fault. It works near the edge of overload, where stops of over 2 s also occur without a fault, so it shows the bug and does not measure it.
-It replaces a case with look-ups and no writers, which had ceased to fail even on 51750b2.
+It replaces a case with look-ups and no writers, which had ceased to fail even on 51750b2. [A copy without the fault](replaced-tests.md#the-case-of-i1) has failed too.
 
 **Attempts to break the pacing and the plans.** None succeeded. Twelve nodes with 42 replicas had three cores, two plain writers, and three writers of one counter. *Forced* is a development build whose measured delay is always at its maximum.
 
@@ -84,3 +85,34 @@ It replaces a case with look-ups and no writers, which had ceased to fail even o
 
 **Attempts to break the floor.** Reading found no permit that outlives its query, and the list of floors is pruned at each refusal. A client that does not read its stream can hold its own class's floor, which leaves that class as it was without one.
 With six nodes on one core, 60 clients that scanned and a frozen node, nine scans in ten were refused, and no short query was. That run did not show whether the floor was ever used.
+
+## The backlog of an outage
+
+**How it showed.** The fault that follows `hard-case` in seed 5005 had the longest stops: 4.69 s on 2101ca3, and 2.32 and 3.07 s on bfb194b. Some 200 queries were admitted within a second of the outage's end, and none of those that had waited was refused.
+
+**Cause.** There were two.
+
+1. Admission's backoff counted only the wait for a query's own snapshot. But a node that is out of touch, or that is shown any token but the first, asks the log *before* that, to learn who may do what. So does a stream.
+   Those queries waited out the outage unseen, and then all started at once.
+2. Once that was mended, the backoff still let in twice the usual rate, besides the new queries. Nodes that have just started serve about half of it, and their delays took over a second to show that.
+
+**Fix.** The earlier waits count too. And a query that was held up for 1.3 s or more [waits for a turn](../crates/scheduler/src/admission.rs), of which each node has one for each core. It waits 1.5 s at most, and then meets admission as usual.
+
+**Cost.** Such a query is answered up to 1.5 s later than the backoff alone would make it, and the two together take at most half of its remaining time. On full cores more of them get a 429. Updates are not affected, and the turns do not apply after a mere election.
+
+**Tests.** access: `queries_that_waited_out_an_outage_for_a_token_or_a_stream_give_way_to_new_ones`, which fails on bfb194b. In admission.rs, `the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query`, which tests new code and so cannot be run without it.
+
+**Runs.** [docs/checker.md](../docs/checker.md#the-runs) has them all. Seed 5005 **failed** again, in 7 of 23 faults. After its first `hard-case`, most joins took under 0.5 s within 2 s of the first write, where that had taken 4 to 7 s, and the next fault stopped reads for 0.83 s.
+After the second it stopped them for 3.23 s. That was the worst run so far by the number of breaches. The machine's other 24 cores had some 200 threads waiting, and about one of the run's eight cores stood idle while its own threads waited.
+So the run does not show how much the fix gains, or that it loses nothing.
+
+**What was tried and not kept.**
+
+- *Longer rests for merges while short queries wait.* After a large load all replicas merge at once, and their threads of low priority together took up to 2.5 cores. With rests that stayed under one core, but a store then had twice as many runs, and joins were slow for longer.
+- *Gaps of up to 150 ms between rounds, where reads wait for over 60 ms.* Switched on and off every 4 s, they moved the joins' median from 113 to 106 ms and their p90 not at all. On full cores they doubled the writes' time.
+- *The kernel's settings,* switched every few seconds. Slices of 0.3 ms made the joins' median 477 ms against 275. Slices of 10 ms, `SCHED_BATCH`, a higher priority for control threads and the lowest for `load`, `dump` and `backup` did little or nothing.
+
+**What is left.** The other stops come in spells in which small joins take 0.5 to 1 s without any fault. Admission allows that much, and an election with two such joins is over the limit.
+One cause of those spells is now measured. Once merges have mixed a small named graph into the large runs, a `GET` of it scans them all again, for about 500 ms, and so can the `ASK` before a `PUT`. Together they took a third of all the queries' CPU time.
+They cost 5 ms at other times, so by reading they often start in the joins' class, and a shard's part is too small to be moved down. A cure needs the graphs of each block, which is a new format, or a rank by the whole query's cost. Neither was tried.
+The election was left as it is. Old versions cost little here: a small join took 4 to 6 ms of CPU time throughout the first four minutes.

@@ -16,3 +16,12 @@ Status: fixed
 queue of its client's other queries. It now waits as a `WHERE` clause does (graph_store: `a_write_is_not_refused_for_want_of_a_core`, which fails without that).
 
 The fix had also gone too far: a query with `stream=true` was taken for part of an update, and so was never refused. That is mended (overload: `streamed_queries_are_refused_like_any_others`).
+
+Later attempts used ten kinds of write, with a token of the `write` role and a timeout of 60 s. None got a 429 beside 40 scanning clients on one core, nor when 8 or 30 other processes starved the nodes.
+Nor did any when five nodes of six were frozen for up to 0.4 or 0.8 s at a time, with 30 ms in between. The five runs of the checker that were searched had two 429s to writers, both for memory.
+
+But with freezes of up to 1.5 s, eight writes at `/store` got a 429 because "the commit log answers too late". An update tries again after that. The question whether a graph exists did not, and by reading nor did the check of a token.
+Both [now do](../crates/node/src/late_log.rs), so such a request holds its connection for longer. A form is taken for a write there, since its body has not been read. `a_write_waits_for_voters_that_are_late` has one request that tries again and one that does not, which is refused.
+It does not cover the server's two calls. In three runs of that case with the change, no write got a 429. About three in ten got a 503, as many did before.
+
+By reading, a write can still get that 429 after 40 tries, or when its timeout leaves no room for another. It then says that nothing changed, which a 504 could not.

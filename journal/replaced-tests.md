@@ -193,6 +193,8 @@ about 2 s before it gives up. `timeout` bounds a request, and its status is 504,
 
 The history now holds each query's `timeout`. A 504 is accepted only if that very timeout had run out, and was under the 2 s for which a fault may hold up any request. It does not count as naming the shard. An early 504 is still a violation,
 and so is one to the readers that allow 5 s or to the fault's own queries, which allow 20 s. No limit, timing, workload or seed has changed. `a_lost_shard_excuses_a_504_only_once_a_short_timeout_has_run_out` has each of these cases, and was seen to fail without the change.
+Somebody who did not change it has checked it, by reading: the old demand was wrong, and the change stays. The recorded timeout is the one that was sent, and the excuse holds for no status but 504. An answer is still a violation, and some 503 must still name the shard.
+It would no longer notice that a query with 1 s to spare gets a 504 where it could have had a 503, which nothing promises.
 
 ## The checker's repeated writes beside a replaced process
 
@@ -210,8 +212,13 @@ The number and the time come from the same acknowledgement, and a call within th
 
 tests/known_bugs/I1-a-fault-on-busy-cores.py is expected to fail, but no longer did, even on 51750b2. [Its replacement](bug-i1-fault-on-busy-cores.md) has the same limit of 2 s, asks for joins where it asked for look-ups, and has writers.
 It cuts off the leader alone, where the old one froze its zone and so freed a third of the core.
-Somebody who did not change it has checked it, by reading: the old demand was wrong, and the change stays. The recorded timeout is the one that was sent, and the excuse holds for no status but 504. An answer is still a violation, and some 503 must still name the shard.
-It would no longer notice that a query with 1 s to spare gets a 504 where it could have had a 503, which nothing promises.
+
+Somebody who did not change it has checked it, by reading and by running it. It stays, since it holds the system to the promise as the checker does, but **it does not prove that a fault is to blame.**
+
+- The limit is the same, and it measures as the checker does: any spared node, only requests that began in the window, and no credit for a 429. That is stricter than the old case, which also counted look-ups that began before the fault.
+- It is less strict in two ways. It watches for 4.5 s and not for 10 s, and no whole zone is lost, though that is what the promise names. Seed 5005 still has both kinds of fault.
+- On `bfb194b` it showed the bug, at 2.74 s against 1.25 s before the cut. But a copy *without the cut* also reported it, at 2.03 s against 1.38 s. That was one run of each, on cores that had other work too.
+  The case raises its load until something gives, so its check for calm does not keep plain overload out. It may go on failing once I1 is cured. Seed 5005 must decide that, and not this case.
 
 ## A file that the command's caller has open
 

@@ -3,7 +3,8 @@
 
 As in the checker, each node has a reader and a writer of its own. A crowd also sends joins at a nearly fixed rate,
 so that they pile up during the election. What rate fills a core depends on the machine, so it is adjusted from round to
-round. A fault counts only if every node kept the limit with room to spare just before it: plain overload is not this bug.
+round. A fault counts only if every node kept the limit with room to spare just before it, since plain overload is not
+this bug. That makes a false alarm rarer, but does not rule it out.
 """
 from busy_cores import *
 
