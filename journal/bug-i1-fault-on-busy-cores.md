@@ -104,7 +104,8 @@ With six nodes on one core, 60 clients that scanned and a frozen node, nine scan
 
 **Runs.** [docs/checker.md](../docs/checker.md#the-runs) has them all. Seed 5005 **failed** again, in 7 of 23 faults. After its first `hard-case`, most joins took under 0.5 s within 2 s of the first write, where that had taken 4 to 7 s, and the next fault stopped reads for 0.83 s.
 After the second it stopped them for 3.23 s. That was the worst run so far by the number of breaches. The machine's other 24 cores had some 200 threads waiting, and about one of the run's eight cores stood idle while its own threads waited.
-So the run does not show how much the fix gains, or that it loses nothing.
+It also had the longer gaps described below. So the run does not show how much the fix gains, or that it loses nothing.
+Without those gaps, seed 2003 passed at 1.85 s. Seed 1003 **failed**, with one stop of 2.22 s, whose joins no outage had held up, and with two 503s from full disks that have nothing to do with this bug.
 
 **What was tried and not kept.**
 
