@@ -106,6 +106,7 @@ With six nodes on one core, 60 clients that scanned and a frozen node, nine scan
 After the second it stopped them for 3.23 s. That was the worst run so far by the number of breaches. The machine's other 24 cores had some 200 threads waiting, and about one of the run's eight cores stood idle while its own threads waited.
 It also had the longer gaps described below. So the run does not show how much the fix gains, or that it loses nothing.
 Without those gaps, seed 2003 passed at 1.85 s. Seed 1003 **failed**, with one stop of 2.22 s, whose joins no outage had held up, and with two 503s from full disks that have nothing to do with this bug.
+Seed 5005 then **broke the limit** in 6 of 23 faults, at up to 4.24 s, and was stopped unchecked. Three of those came just after an outage of the whole cluster, so its backlog is still not harmless.
 
 **What was tried and not kept.**
 
