@@ -326,7 +326,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let env = Env::offline(1, folder.path(), 128 << 20).unwrap();
         let spools = Spools::new(&env, u64::MAX).unwrap();
+        // A folder that is only missing would be made again.
         std::fs::remove_dir(folder.path().join(FOLDER)).unwrap();
+        std::fs::write(folder.path().join(FOLDER), "").unwrap();
         let error = spools.open(&lone_connection()).push(vec![0; 16 << 20], true).await.unwrap_err();
         assert_eq!(crate::Problem::from(error).status, 503);
     }
