@@ -34,3 +34,7 @@ Ten kinds of request then waited for twelve minutes in a paused follower, a paus
 One was applied twice in both paused nodes. It was pipelined behind a query of eight seconds, and so was dated when those had passed. Bytes are now dated when they are first read after their socket was found empty, and all that follows without a gap
 keeps that date (server: `a_request_that_waits_behind_another_keeps_the_date_of_its_arrival`, which uses a type that the fix adds). With that, the same case got a 504 in a paused follower. The cost is that a keyed write which is pipelined behind
 over half a minute of other requests may get a 504.
+
+That refused an honest client, which kept 32 keyed writes in its pipeline. No read ever had to wait, so all its requests had the date of the first, and 5,327 got a 504 once keys had expired. A read that gets less than it has room for now also shows that
+the socket is empty, and dates what comes after it (`a_pipeline_that_never_runs_dry_does_not_keep_the_date_of_its_first_request`). The socket is watched beneath TLS for that. The same client then got 40,295 204s and no 504, and the ten kinds of request in a paused follower
+were still applied once. A client whose backlog never fits in one read keeps its old date, and may get 504s until it lets the pipeline drain.

@@ -4,8 +4,8 @@
 //! node counts time only while it runs: it notes the newest commit that it knows at short intervals, and gives each
 //! request the one from some intervals ago. After a pause, all that has waited is read before those have passed.
 //!
-//! That is not so for a request which waits behind another on its connection. So bytes are dated when they are first read
-//! after their socket was found empty, and all that follows them without a gap shares that date.
+//! That is not so for a request which waits behind another on its connection. So bytes are dated by the last time that
+//! their socket was known to be empty: while a read waited for them, or when one got less than it had room for.
 //!
 //! A node that is starting may know only a very old commit, which would make the first requests after it is ready look
 //! too old. Until then it goes by the newest commit, for as long as its clock shows no pause.
@@ -93,8 +93,10 @@ impl Arrival {
     }
 
     /// Every read of the connection must pass through the result. `now` dates bytes that have just arrived.
+    ///
+    /// It goes beneath TLS, whose short reads do not show that nothing is left.
     pub fn watch<S, F: Fn() -> SentAfter>(&self, stream: S, now: F) -> Dated<S, F> {
-        Dated { stream, now, arrival: self.clone(), was_empty: true }
+        Dated { stream, now, arrival: self.clone(), unread: None }
     }
 }
 
@@ -103,7 +105,8 @@ pub struct Dated<S, F> {
     stream: S,
     now: F,
     arrival: Arrival,
-    was_empty: bool,
+    /// The date of what is still in the socket, or `None` while a read waits for it to arrive.
+    unread: Option<SentAfter>,
 }
 
 impl<S: AsyncRead + Unpin, F: Fn() -> SentAfter + Unpin> AsyncRead for Dated<S, F> {
@@ -113,11 +116,14 @@ impl<S: AsyncRead + Unpin, F: Fn() -> SentAfter + Unpin> AsyncRead for Dated<S, 
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let read = Pin::new(&mut self.stream).poll_read(context, buffer);
-        if read.is_pending() {
+        if read.is_ready() {
+            let now = (self.now)();
+            let date = self.unread.unwrap_or(now);
+            self.arrival.0.store(date.0, Relaxed);
+            self.unread = Some(if buffer.remaining() > 0 { now } else { date });
+        } else if tokio::task::coop::has_budget_remaining() {
             // A task that has used up its turn is told to wait whatever the socket holds.
-            self.was_empty |= tokio::task::coop::has_budget_remaining();
-        } else if std::mem::take(&mut self.was_empty) {
-            self.arrival.0.store((self.now)().0, Relaxed);
+            self.unread = None;
         }
         read
     }
@@ -175,6 +181,20 @@ mod tests {
         theirs.write_all(b"3").await.unwrap();
         ours.read_u8().await.unwrap();
         assert_eq!(arrival.sent_after(), SentAfter(900));
+    }
+
+    #[tokio::test]
+    async fn a_pipeline_that_never_runs_dry_does_not_keep_the_date_of_its_first_request() {
+        let (ours, mut theirs) = tokio::io::duplex(100);
+        let (arrival, commit) = (Arrival::default(), AtomicU64::new(0));
+        let mut ours = arrival.watch(ours, || SentAfter(commit.load(Relaxed)));
+        for round in 0..5 {
+            theirs.write_all(b"12").await.unwrap();
+            commit.store(round, Relaxed);
+            assert_eq!(ours.read(&mut [0; 10]).await.unwrap(), 2);
+            // They may have come at any time since the read before.
+            assert_eq!(arrival.sent_after(), SentAfter(round.saturating_sub(1)));
+        }
     }
 
     #[test]

@@ -166,11 +166,11 @@ impl Listener {
 }
 
 /// Makes the handshake. From then on, what TLS buffers counts against the limit on all connections' buffers.
-pub(crate) async fn accept_tls(
+pub(crate) async fn accept_tls<S: AsyncRead + AsyncWrite + Unpin>(
     tls: &TlsAcceptor,
-    socket: TcpStream,
+    socket: S,
     connection: &Connection,
-) -> io::Result<TlsStream<Metered<TcpStream, Hold>>> {
+) -> io::Result<TlsStream<Metered<S, Hold>>> {
     let mut stream = tls.accept(Metered::tls(socket)).await?;
     let (socket, session) = stream.get_mut();
     socket.start(connection.hold(Resource::BufferBytes, 0));
@@ -189,26 +189,27 @@ struct Session {
 impl Session {
     async fn open(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         socket.set_nodelay(true)?;
+        let (arrival, server) = (Arrival::default(), self.server.clone());
+        let now = move || server.known_commits.sent_after(server.node.log().known_commit());
+        let socket = arrival.watch(socket, now);
         match tls {
             Some(tls) => {
                 let stream =
                     timeout(self.server.settings.patience, accept_tls(&tls, socket, &self.connection))
                         .await??;
-                self.serve(Box::new(stream)).await
+                self.serve(Box::new(stream), arrival).await
             }
-            None => self.serve(Box::new(socket)).await,
+            None => self.serve(Box::new(socket), arrival).await,
         }
         .map_err(io::Error::other)
     }
 
     /// When the client hangs up, hyper drops the handler's future, and that cancels the query on every node.
-    async fn serve(self, stream: Box<dyn Stream>) -> hyper::Result<()> {
+    async fn serve(self, stream: Box<dyn Stream>, arrival: Arrival) -> hyper::Result<()> {
         let hang_up = HangUp::default();
         let sent_bytes = self.server.metrics.sent_bytes.clone();
-        let arrival = Arrival::default();
-        let now = || self.server.known_commits.sent_after(self.server.node.log().known_commit());
         let stream = Patient::new(
-            arrival.watch(stream, now),
+            stream,
             self.connection.clone(),
             self.server.settings.patience,
             hang_up.clone(),
