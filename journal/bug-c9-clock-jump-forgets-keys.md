@@ -7,13 +7,16 @@ Status: fixed
 **Cause.** The log's time, by which keys expire, was the leader's monotonic clock.
 
 **Fix.** The log's time (`crates/log/src/voter/clock.rs`) gains one tick's length for each tick that the leader lives through, so a jump adds 50 ms. Against a clock that
-runs fast or jumps again and again, each step of ten seconds must also have passed on a majority of the voters. If most voters' clocks run fast together, nothing can tell.
+runs fast or jumps again and again, each tick must also have passed on a majority of the voters, give or take 0.4 s. If most voters' clocks run fast together, nothing can tell.
 
 **Cost.** Each follower sends the leader five more small messages a second. After pauses and on busy cores keys live longer, and take the voters' memory for longer.
 
-**Test.** log: `a_jump_of_the_leaders_clock_expires_no_key`, which fails with the old clock, and `a_leader_whose_clock_runs_fast_is_at_most_a_step_ahead`. The reproduction script showed the bug on 3cbfda1, and now holds.
+**Test.** log: `a_jump_of_the_leaders_clock_expires_no_key`, which fails with the old clock, and `a_leader_whose_clock_runs_fast_keeps_pace_with_a_majority`. The reproduction script showed the bug on 3cbfda1, and now holds.
 
 **Attempts to break it.** By reading only: nothing but ticks advances the log's time. No fault was found.
 
 The leader's clocks were then made to jump by 1 s every millisecond, by 1 s every 20 ms, and by a minute every 5 ms, each for 150 s on three real nodes. The key held. By reading, a leader whose clock ran fast did gain a step of ten seconds each time
 that it was elected, so many elections could have used up a key's life. It now keeps pace with a majority all through its first step, and can gain 0.4 s (log: `a_leader_whose_clock_runs_fast_gains_no_step_by_being_elected`, which fails without that).
+
+By reading, that left the second step: a fast leader ran through it at once, so it still gained ten seconds in each term that lasted as long. It now keeps pace in every step, and the first is no exception
+(`a_leader_whose_clock_runs_fast_keeps_pace_with_a_majority`, in which the earlier code is 10 s ahead). The cost is that late reports hold the time back a little more often, so that keys live longer.

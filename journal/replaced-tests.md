@@ -278,3 +278,9 @@ It now excuses a plan whose last commit has the term that the newest log gives i
 
 `a_note_that_is_cut_back_to_a_removal_does_not_hide_later_commits` and `a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits` (log) now share their set-up, and
 `a_zone_that_was_recovered_again_from_a_damaged_log_gives_way_if_it_could_take_no_write` (replicas) shares its steps with new tests. Their cases and demands are as before.
+
+## A fast leader's lead, and a spool's folder
+
+`a_leader_whose_clock_runs_fast_is_at_most_a_step_ahead` (log) became `a_leader_whose_clock_runs_fast_keeps_pace_with_a_majority`. Its case is the same, and it demands 61.6 s where it demanded 70.
+
+`a_disk_that_fails_is_not_held_against_the_request` (server) removed the spools' folder to make the disk fail, but a node now makes that again, so the test always failed. It puts a file in the folder's place, and demands the same 503.

@@ -1,8 +1,9 @@
 //! The log's time, by which idempotency keys expire. It may fall behind real time, but must not run ahead of it.
 //!
 //! So it is never read from a clock, which may jump. The leader adds one [`TICK`] for each tick that it lives through,
-//! and never makes up for those that it missed. Its ticks may still come too fast, so it finishes a step of ten seconds
-//! only when a majority of the voters has lived through about as many.
+//! and never makes up for those that it missed. Its ticks may still come too fast, so it counts one only when a majority
+//! of the voters has lived through about as many. Any lead that it were allowed, it could gain again at each election.
+//! The counts begin again with each step of ten seconds, so that reports do not pile up to be spent later.
 
 use std::collections::BTreeMap;
 
@@ -25,18 +26,11 @@ pub(super) struct Clock {
     /// The leader's ticks, and each follower's reports, in the present step.
     ticks: u64,
     reports: BTreeMap<NodeId, u64>,
-    is_first_step: bool,
 }
 
 impl Clock {
-    fn starting_at(time_ms: u64) -> Self {
-        Self { time_ms, ticks: 0, reports: BTreeMap::new(), is_first_step: false }
-    }
-
-    /// A new leader keeps pace with a majority all through its first step. Otherwise one whose clock runs fast would gain
-    /// a step each time that it is elected.
-    pub fn taking_over_at(time_ms: u64) -> Self {
-        Self { is_first_step: true, ..Self::starting_at(time_ms) }
+    pub fn starting_at(time_ms: u64) -> Self {
+        Self { time_ms, ticks: 0, reports: BTreeMap::new() }
     }
 
     pub fn time_ms(&self) -> u64 {
@@ -49,15 +43,13 @@ impl Clock {
 
     fn tick(&mut self, voters: &[NodeId]) {
         let reports_min = (self.ticks / REPORT_TICKS).saturating_sub(REPORTS_BEHIND_MAX);
-        if self.ticks == STEP_TICKS || self.is_first_step && reports_min > 0 {
-            let agrees = |voter: &&NodeId| self.reports.get(voter) >= Some(&reports_min);
-            // The leader sends itself no reports.
-            if voters.iter().filter(agrees).count() + 1 < majority(voters.len()) {
-                return;
-            }
+        let agrees = |voter: &&NodeId| self.reports.get(voter) >= Some(&reports_min);
+        // The leader sends itself no reports.
+        if reports_min > 0 && voters.iter().filter(agrees).count() + 1 < majority(voters.len()) {
+            return;
         }
         if self.ticks == STEP_TICKS {
-            (self.ticks, self.is_first_step) = (0, false);
+            self.ticks = 0;
             self.reports.clear();
         }
         self.ticks += 1;
@@ -95,14 +87,14 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_whose_clock_runs_fast_is_at_most_a_step_ahead() {
+    fn a_leader_whose_clock_runs_fast_keeps_pace_with_a_majority() {
         assert_eq!(time_after_a_minute_ms(1), 60_000);
-        assert_eq!(time_after_a_minute_ms(100), 70_000);
+        assert_eq!(time_after_a_minute_ms(100), 61_600);
     }
 
     #[test]
     fn a_leader_whose_clock_runs_fast_gains_no_step_by_being_elected() {
-        let mut clock = Clock::taking_over_at(0);
+        let mut clock = Clock::starting_at(0);
         (0..1000).for_each(|_| clock.tick(&[1, 2, 3]));
         assert_eq!(clock.time_ms(), 400);
         clock.note_report(2);

@@ -136,7 +136,7 @@ impl Voter {
                 since: Instant::now(),
                 first_commit: self.applied,
                 readable: 0,
-                clock: Clock::taking_over_at(state.time_ms),
+                clock: Clock::starting_at(state.time_ms),
                 waiting: BTreeMap::new(),
                 awaiting_zones: BTreeMap::new(),
                 bases: Bases::default(),
