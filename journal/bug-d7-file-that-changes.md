@@ -33,4 +33,11 @@ another program since it was forked (`a_stalled_writer_is_not_taken_for_a_progra
 
 A folder that gained a file after it was listed replaced a graph without that file. It is now listed again when all has been read (`a_folder_that_gains_a_file_during_the_load_replaces_nothing`, which fails without that).
 
+A script that kept its finished file open, and started other programs meanwhile, was then refused: 17 of 30 loads beside three threads of Python that ran `true`. Each of two looks had found some child that was about to start its program.
+Only a process that is there at every look now counts, and a fork is watched for three seconds (`a_script_that_keeps_a_finished_file_open_may_start_one_program_after_another`, which fails without that). All 30 then loaded.
+An idle worker of a forked pool still fails the load, since it looks like a writer that has stalled.
+
+Three more writers left a part in the graph's place. Two had the file under another name: a hard link, and standard input that was deleted. Descriptors are now also found by their inode, on Linux 5.14 and later (a case of
+`a_file_whose_writer_has_stalled_replaces_nothing`). The third was `rsync`'s hidden file in a folder, which now counts as an unfinished download (a case of `a_folder_with_an_unfinished_download_does_not_replace_a_graph`). Both cases fail without that.
+
 What is left has [an entry of its own](bug-writer-that-cannot-be-seen.md).

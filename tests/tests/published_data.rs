@@ -155,7 +155,8 @@ fn a_folder_with_an_unfinished_download_does_not_replace_a_graph() {
     let whole = folder.path().to_str().unwrap();
     write(folder.path(), "a.nt", triples(0..1));
     write(folder.path(), "a.nt.md5", "");
-    for name in ["b.nt.part", "b.ttl.gz.crdownload", "b.nt.tmp"] {
+    write(folder.path(), ".a.nt.swp", "");
+    for name in ["b.nt.part", "b.ttl.gz.crdownload", "b.nt.tmp", ".b.nt.Xq3b7Z"] {
         let unfinished = write(folder.path(), name, triples(1..2));
         assert!(load(&cluster, &[whole], 1).contains(name));
         std::fs::remove_file(unfinished).unwrap();
@@ -239,6 +240,11 @@ fn a_file_whose_writer_has_stalled_replaces_nothing() {
     let output = std::fs::File::options().append(true).open(&release).unwrap();
     let stalled = Command::new("cat").stdin(Stdio::piped()).stdout(output.try_clone().unwrap()).spawn();
     assert!(load(&cluster, &[&release], 1).contains("still has it open for writing"));
+    let linked = cluster.dir().join("linked.nt");
+    std::fs::hard_link(&release, &linked).unwrap();
+    if std::fs::read_to_string("/proc/self/fdinfo/2").unwrap().contains("ino:") {
+        assert!(load(&cluster, &[linked.to_str().unwrap()], 1).contains("still has it open for writing"));
+    }
     assert!(subjects(&cluster).is_empty());
     stalled.unwrap().wait().unwrap();
     drop(output);
@@ -272,6 +278,20 @@ fn a_script_may_keep_a_finished_file_open_but_not_in_a_subshell() {
     };
     assert!(load_beside("while echo; do :; done").contains("still has it open for writing"));
     let said = load_beside("yes");
+    assert_eq!(subjects(&cluster), ["<urn:a>"], "{said}");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_script_that_keeps_a_finished_file_open_may_start_one_program_after_another() {
+    let cluster = Cluster::start(1);
+    let script = r#"exec 3>release.nt; echo '<urn:a> <urn:p> "1" .' >&3
+        ("$0" "$@" release.nt; : >done) &
+        until [ -e done ]; do (sleep 0.6; :); done"#;
+    let mut shell = Command::new("sh");
+    shell.current_dir(cluster.dir()).args(["-c", script]).arg(hexad().get_program());
+    shell.args(["load", "--endpoint", cluster.url(1), "--graph=urn:g", "--replace"]);
+    let said = String::from_utf8(shell.output().unwrap().stderr).unwrap();
     assert_eq!(subjects(&cluster), ["<urn:a>"], "{said}");
 }
 

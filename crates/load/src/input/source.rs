@@ -37,23 +37,41 @@ impl Folder {
             .then(|| Self { path: path.to_owned(), has_format: format.is_some() })
     }
 
-    /// All that is in and below it, and is not hidden.
+    /// All that is in and below it, and is not hidden, unless by `rsync`.
     pub fn entries(&self) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
-        let is_hidden =
-            |entry: &DirEntry| entry.depth() > 0 && entry.file_name().as_encoded_bytes().starts_with(b".");
+        let is_hidden = |entry: &DirEntry| {
+            entry.depth() > 0
+                && entry.file_name().as_encoded_bytes().starts_with(b".")
+                && !is_rsyncs(entry.path())
+        };
         let all = WalkDir::new(&self.path).follow_links(true).sort_by_file_name();
         all.into_iter().filter_entry(move |it| !is_hidden(it))
     }
 
     /// A file in a format that cannot be read is part of the data too, and so is an error.
     pub fn is_data(&self, name: &str) -> bool {
-        self.has_format || format_of_name(name).is_some() || refuse_by_name(name).is_err()
+        !is_rsyncs(Path::new(name))
+            && (self.has_format || format_of_name(name).is_some() || refuse_by_name(name).is_err())
     }
 
     /// Whether a file of this name is data that is still being downloaded.
     pub fn is_unfinished(&self, name: &str) -> bool {
-        DOWNLOAD_SUFFIXES.iter().filter_map(|suffix| name.strip_suffix(suffix)).any(|name| self.is_data(name))
+        is_rsyncs(Path::new(name))
+            || DOWNLOAD_SUFFIXES
+                .iter()
+                .filter_map(|suffix| name.strip_suffix(suffix))
+                .any(|name| self.is_data(name))
     }
+}
+
+/// Whether it has a name such as `.genes.nt.Xq3b7Z`, under which `rsync` hides a file of data until it is whole.
+fn is_rsyncs(path: &Path) -> bool {
+    let parts = path.file_name().and_then(|name| name.to_str()?.strip_prefix('.')?.rsplit_once('.'));
+    parts.is_some_and(|(name, random)| {
+        random.len() == 6
+            && random.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && format_of_name(name).is_some()
+    }) && !path.is_dir()
 }
 
 /// One document to load. It is opened when its turn comes, since there may be thousands.

@@ -3,7 +3,7 @@
 //! A slow writer leaves a valid document after each line, so the text cannot show that more will come. Two things can: a
 //! further write, and a process that has the file open for writing. Linux lists those in `/proc`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::fs::{Metadata, read_dir, read_link, read_to_string};
 use std::os::unix::fs::MetadataExt;
@@ -19,8 +19,9 @@ const SETTLING_TIME: Duration = Duration::from_secs(1);
 const MAY_WRITE: u32 = 0o200;
 /// `PF_FORKNOEXEC`, among the flags in `/proc/PID/stat`.
 const FORKED_WITHOUT_EXEC: u32 = 0x40;
-/// A process that is about to start another program has all its parent's files for a moment, and is no writer.
-const SECOND_LOOK_DELAY: Duration = Duration::from_millis(250);
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// On a busy machine, a fork may wait for long before it gets to start its program.
+const LOOKS_AT_FORK: usize = 12;
 
 /// A file's device and inode.
 type FileId = (u64, u64);
@@ -37,12 +38,9 @@ pub(crate) fn refuse(sources: &[Source]) -> Result<()> {
     // Writers are looked for first, since one that closes its file meanwhile has made its last write by then.
     let file_names =
         files().filter_map(|(_, (path, _))| Some(path.canonicalize().ok()?.file_name()?.to_owned()));
-    let file_names = file_names.collect();
-    let mut writers = writers_of(&file_names);
-    if !writers.is_empty() {
-        std::thread::sleep(SECOND_LOOK_DELAY);
-        writers = writers_of(&file_names);
-    }
+    let inodes =
+        files().map(|(_, (_, listed))| listed).filter(|it| it.nlink() != 1).map(Metadata::ino).collect();
+    let writers = lasting_writers_of(&Wanted { names: file_names.collect(), inodes });
     for (name, (path, listed)) in files() {
         let is_rewritten = |now: Metadata| {
             id_of(&now) == id_of(listed)
@@ -50,7 +48,7 @@ pub(crate) fn refuse(sources: &[Source]) -> Result<()> {
         };
         let problem = if path.metadata().is_ok_and(is_rewritten) {
             "it has changed since the load began".to_owned()
-        } else if let Some(pid) = writers.get(&id_of(listed)) {
+        } else if let Some((_, pid)) = writers.iter().find(|(file, _)| *file == id_of(listed)) {
             format!("process {pid} still has it open for writing")
         } else {
             continue;
@@ -81,6 +79,13 @@ fn id_of(file: &Metadata) -> FileId {
     (file.dev(), file.ino())
 }
 
+/// What tells, without touching a file, that it may be one of those that were read.
+struct Wanted {
+    names: HashSet<OsString>,
+    /// Of those that have several names, or none. Linux lists them since 5.14.
+    inodes: HashSet<u64>,
+}
+
 /// A descriptor with which a process can write to a file.
 struct Descriptor {
     pid: u32,
@@ -90,15 +95,35 @@ struct Descriptor {
     state: (Option<u64>, Option<u64>),
 }
 
-/// The files with these names that a process may yet write to, as far as this user may see, and that process.
+/// Those of [`writers_of`] that are there at every look. A process that is about to start another program, or to end, has
+/// all its parent's files for a moment, and a busy script may have some such process at any time.
+fn lasting_writers_of(wanted: &Wanted) -> HashSet<(FileId, u32)> {
+    let processes = read_dir("/proc").into_iter().flatten().flatten();
+    let mut writers =
+        writers_of(wanted, processes.filter_map(|entry| entry.file_name().to_str()?.parse().ok()));
+    for _ in 0..LOOKS_AT_FORK {
+        if writers.is_empty() {
+            break;
+        }
+        let programs = Vec::from_iter(writers.iter().map(|it| it.1).filter(|&pid| !is_fork(pid)));
+        std::thread::sleep(LOOK_INTERVAL);
+        writers = &writers & &writers_of(wanted, writers.iter().map(|it| it.1));
+        if writers.iter().any(|&(_, pid)| programs.contains(&pid)) {
+            break;
+        }
+    }
+    writers
+}
+
+/// The `wanted` files that one of the `pids` may yet write to, as far as this user may see, and that process.
 ///
 /// A script that has made a file for this command often keeps it open until the command has ended, and the other programs
 /// that it runs inherit the descriptor. Those do not count, unless it is their standard output or error.
-fn writers_of(file_names: &HashSet<OsString>) -> HashMap<FileId, u32> {
+fn writers_of(wanted: &Wanted, pids: impl Iterator<Item = u32>) -> HashSet<(FileId, u32)> {
     let own_pid = std::process::id();
     let callers = Vec::from_iter(std::iter::successors(parent_of(&own_pid), parent_of));
     let program_of = |pid: u32| read_link(format!("/proc/{pid}/exe")).ok();
-    let descriptors = descriptors_of(file_names);
+    let descriptors = descriptors_of(wanted, pids.chain(callers.iter().copied()).chain([own_pid]).collect());
     let of_callers = descriptors.iter().filter(|it| callers.contains(&it.pid));
     let callers_programs = Vec::from_iter(of_callers.filter_map(|it| program_of(it.pid)));
     let is_held_by = |pids: &[u32], it: &Descriptor| {
@@ -125,32 +150,29 @@ fn is_fork(pid: u32) -> bool {
     flags.is_some_and(|flags| flags & FORKED_WITHOUT_EXEC != 0)
 }
 
-fn state_of(pid: u32, number: u32) -> (Option<u64>, Option<u64>) {
-    let info = read_to_string(format!("/proc/{pid}/fdinfo/{number}")).unwrap_or_default();
-    let field = |name, radix| {
-        info.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), radix).ok())
-    };
-    (field("pos:", 10), field("flags:", 8).map(|flags| flags & !(libc::O_CLOEXEC as u64)))
+/// A number in the text of `/proc/PID/fdinfo/NUMBER`.
+fn field_of(info: &str, name: &str, radix: u32) -> Option<u64> {
+    info.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), radix).ok())
 }
 
-/// No file with another name is touched, since it might be on a network's file system that hangs.
-fn descriptors_of(file_names: &HashSet<OsString>) -> Vec<Descriptor> {
-    let processes = read_dir("/proc").into_iter().flatten().flatten();
+/// No file but the `wanted` ones is touched, since it might be on a network's file system that hangs.
+fn descriptors_of(wanted: &Wanted, pids: HashSet<u32>) -> Vec<Descriptor> {
     let mut descriptors = Vec::new();
-    for pid in processes.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok()) {
+    for pid in pids {
         for link in read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
             if link.metadata().is_ok_and(|link| link.mode() & MAY_WRITE != 0)
                 && let Ok(target) = link.path().read_link()
-                && target.file_name().is_some_and(|name| file_names.contains(name))
-                && let Ok(file) = link.path().metadata()
+                && let Some(name) = target.file_name()
+                && (wanted.names.contains(name) || target.is_absolute() && !wanted.inodes.is_empty())
                 && let Some(number) = link.file_name().to_str().and_then(|name| name.parse().ok())
+                && let info = read_to_string(format!("/proc/{pid}/fdinfo/{number}")).unwrap_or_default()
+                && (wanted.names.contains(name)
+                    || field_of(&info, "ino:", 10).is_some_and(|inode| wanted.inodes.contains(&inode)))
+                && let Ok(file) = link.path().metadata()
             {
-                descriptors.push(Descriptor {
-                    pid,
-                    number,
-                    file: id_of(&file),
-                    state: state_of(pid, number),
-                });
+                let flags = field_of(&info, "flags:", 8).map(|flags| flags & !(libc::O_CLOEXEC as u64));
+                let state = (field_of(&info, "pos:", 10), flags);
+                descriptors.push(Descriptor { pid, number, file: id_of(&file), state });
             }
         }
     }
