@@ -35,3 +35,6 @@ In return the manifest no longer grows with loads: in the case below it had 608 
 
 On real processes, one load stayed open while 20 were aborted between writes of 5,000 triples. Zone a stopped, and lost every run and list of its dictionary. Another replica got the open load's term, lost its newest run, and had damage in all others.
 bfb194b refused the recovery. With the fix, the dump was the same as before.
+
+**Attempts to break it.** [Random histories on real processes](bug-recovery-and-a-lost-side.md) gave no wrong dictionary. Folders of bfb194b were refused by `cluster up` and by `recover`, also with `--report`, `--roll-back` and `--undo`, and no byte of them changed.
+Their backup was restored exactly. A loader of either version was refused by a cluster of the other, and loaded nothing. Memory was checked by reading only: a cut holds one bucket's later keys, and a rebuild 128 MiB of logged terms and one bucket's hashes.

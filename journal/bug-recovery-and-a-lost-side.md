@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** An ordering was built again only from another of its own side, since the two sides of one shard hold different quads. But each quad is on the subject side of one shard and on the object side of one, so the zone still had them all.
 
-**Fix.** A recovery builds a lost side from the other side of all shards (`crates/store/src/repair/side.rs`). They have merged old versions away at different times, so it takes the newest commit that they can all be read at, and at which no hub spreads.
+**Fix.** A recovery builds a lost side from the other side of all shards (`crates/store/src/repair/side.rs`). They have merged old versions away at different times, so it takes the newest commit that they can all be read at. [A hub that spreads](bug-lost-side-while-a-hub-spreads.md) needs more care.
 The repaired store ends at that commit, and replays the rest from the log. Its manifest still counts as a witness of the later commits, so a log that falls short of them needs `--roll-back`.
 
 The other shards' stores must be on the same machine, or in a folder that `--log-from` names. If one shard has lost its subject side and another its object side, some quads are nowhere, and the recovery is refused.
@@ -16,3 +16,11 @@ Running nodes do not do this. If every replica of a shard has lost the same side
 
 **Tests.** replicas: those in `lost_sides.rs`, on one shard, and on two with a hub. The two that recover fail without the fix.
 On real processes, all 15 combinations now give every ordering back, on one shard and on two.
+
+**Attempts to break it.** On real processes, 25 random histories had writes, racing and interrupted loads, hubs, dropped graphs and splits, on three or six nodes. Each was recovered twelve times from one or two zones, after sides, runs of the dictionary,
+parents or any files had been deleted, cut or changed in one bit. In about two rounds of five the command was first killed. Every recovery without `--roll-back` gave the same dump as before, also after 9,000 of its triples were written again.
+After those with it, both sides agreed, and writing the lost triples again gave no subject a second id. No round that lost only one side or only parents was refused. Whether each other refusal was needed was not judged.
+The folder of another cluster, named with `--log-from`, was not used for a dictionary, since its Raft terms differ. A side was also built again after a restore. A spreading hub did [cause a needless refusal](bug-lost-side-while-a-hub-spreads.md).
+
+One limit was found by reading, and not run. The store goes back to the last commit that every other shard has synced. If it has adopted a load since, such as the terms of one that was aborted within the last `flush_interval`, it needs
+that load's staged files to replay it. If those are gone, the recovery does not use the store.

@@ -253,6 +253,10 @@ The lists of ids [are deleted](bug-lost-dictionary-run-and-its-list.md), and wit
 In `a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other` (replicas), node 2 lost one side, so that it could not be recovered alone. It [now can](bug-recovery-and-a-lost-side.md), so it loses both.
 That case also demanded a doubt, [which was needless](bug-damaged-store-that-nobody-needs.md). It now demands that there is none, and the same graph as before.
 
+A second reader, who did not write these changes, agrees that the tests are as strict. Each removed test was about the lists or the inventory's page, and each of their histories is still run, with more files lost.
+The demand that a mere check writes nothing went with the only write that a check could make. The doubt that is no longer demanded is still demanded of a damaged store that is ahead of the log, or has no manifest.
+The two later changes are sound too: a kill in place of a power cut keeps the store's name for a staged file from coming back, and a trimmed log keeps the halves from taking their terms from it.
+
 ## Disks that fill under large writes
 
 `voters_whose_disks_fill_under_large_writes_elect_another_leader` (log) was expected to fail, and [now passes](bug-disks-fill-under-large-writes.md) with the same case and assertion.

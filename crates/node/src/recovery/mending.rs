@@ -65,13 +65,18 @@ impl Mending {
             return Ok(Self { store, donors, shard, lost_side: None });
         };
         donors.extend(inspect_all(env, &disks, &cache, |other| !other.overlaps(shard))?);
-        // Only such a layout knows all hubs of the store's commits.
-        let layouts = log::inspect(&disks[0])?.layouts;
-        let layout = layouts.iter().find(|layout| layout.version >= store.lineage().layout_version);
-        let lost_side = layout.and_then(|layout| {
-            let at = store
-                .last_commit_to_rebuild(side, &donors, |it| layout.hubs.last_commit_without_spreading(it))?;
-            Some(LostSide { side, at, hubs: layout.hubs.clone() })
+        let hubs = match side {
+            // An entry of this side is with its subject, whatever is a hub.
+            Side::Subject => Some(Arc::default()),
+            // Only such a layout knows all hubs of the store's commits.
+            Side::Object => (log::inspect(&disks[0])?.layouts.iter())
+                .find(|layout| layout.version >= store.lineage().layout_version)
+                .map(|layout| layout.hubs.clone()),
+        };
+        let lost_side = hubs.and_then(|hubs: Arc<Hubs>| {
+            let at =
+                store.last_commit_to_rebuild(side, &donors, |it| hubs.last_commit_without_spreading(it))?;
+            Some(LostSide { side, at, hubs })
         });
         Ok(Self { store, donors, shard, lost_side })
     }
@@ -93,8 +98,13 @@ impl Mending {
             return self.store.repair(dir, &self.donors);
         };
         self.store.repair_side(dir, &self.donors, side, at, |quad: Quad| {
-            let is_with_object = side == Side::Object && hubs.state(quad.object, at) == HubState::Plain;
-            self.shard.contains(if is_with_object { quad.object } else { quad.subject }.bucket())
+            let [has_subject, has_object] =
+                [quad.subject, quad.object].map(|id| self.shard.contains(id.bucket()));
+            match (side, hubs.state(quad.object, at)) {
+                (Side::Object, HubState::Plain) => Some(has_object),
+                (Side::Object, HubState::Spreading) if has_subject != has_object => None,
+                _ => Some(has_subject),
+            }
         })
     }
 }

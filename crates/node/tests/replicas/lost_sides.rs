@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hexad_model::{NodeId, Side};
+use hexad_model::{Commit, NodeId, Side, TermRef};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::World;
 use tokio::time::sleep;
 
-use crate::audit::Triple;
+use crate::audit::{Triple, read_graph};
 use crate::damage::{cluster_at_rest, runs_of};
 use crate::for_each_seed;
 use crate::lagging_zone::{start_and_read, try_recover_beside, write, written};
@@ -74,6 +74,61 @@ fn lost_sides_are_not_built_again_if_some_quads_are_nowhere() {
         let (cluster, _) = stopped_cluster(world).await;
         lose_side(world, 1, Side::Subject);
         lose_side(world, 4, Side::Object);
+        assert!(!try_recover_beside(&cluster, &[1, 4]));
+    });
+}
+
+/// Six nodes whose power is cut while a hub spreads. It has done so for longer than their logs reach back. Also gives their last commit.
+async fn stopped_while_a_hub_spreads(world: &World) -> (TestCluster, BTreeSet<Triple>, Commit) {
+    let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+    let shard = cluster.layout().placement.shards()[1].id;
+    let mut names = (0..).map(|number| format!("<hub{number}"));
+    let hub = names.find(|name| shard.contains(TermRef::from_encoded(name).bucket())).unwrap();
+    let members = (0..200).map(|number| [format!("<member{number}"), "<in".into(), hub.clone()]);
+    let mut graph = BTreeSet::from_iter(members);
+    cluster.insert(1, &Vec::from_iter(graph.iter().cloned())).await.unwrap();
+    let is_spreading = || cluster.layout().hubs.iter().any(|(_, hub)| hub.spread_from.is_none());
+    while !is_spreading() {
+        sleep(Duration::from_micros(200)).await;
+    }
+    // It is this node's turn to move the hub's entries.
+    world.disk(6).starve(true);
+    // New entries go to their subjects, so the hub has some in either place.
+    let later = (200..300).map(|number| [format!("<member{number}"), "<in".into(), hub.clone()]);
+    cluster.insert(1, &Vec::from_iter(later.clone())).await.unwrap();
+    write(&cluster, 0..60).await;
+    graph.extend(later.chain(written(0..60)));
+    let last = cluster.node(1).log().read_commit().await.unwrap().commit;
+    assert!(is_spreading());
+    (1..=6).for_each(|node| world.crash(node));
+    (cluster, graph, last)
+}
+
+#[test]
+fn a_lost_side_is_built_again_although_a_hub_spreads() {
+    for (side, losers) in [(Side::Subject, &[1, 4][..]), (Side::Object, &[1]), (Side::Object, &[4])] {
+        for_each_seed(async |world| {
+            let (cluster, graph, last) = stopped_while_a_hub_spreads(world).await;
+            losers.iter().for_each(|&node| lose_side(world, node, side));
+            assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
+            assert!(start_and_read(&cluster, &[1, 4]).await == graph);
+
+            // Once the hub has spread, it no longer shows if an entry was in both places.
+            let (layout, mut snapshots) = (cluster.layout(), Vec::new());
+            for (shard, node) in layout.placement.shards().iter().zip([1, 4]) {
+                snapshots.push(cluster.node(node).replicas().snapshot(shard.id, last).await.unwrap());
+            }
+            assert!(read_graph(&layout, last, &snapshots).unwrap() == graph);
+        });
+    }
+}
+
+/// Nothing is left to say which of the hub's entries had moved.
+#[test]
+fn lost_object_sides_are_not_guessed_while_a_hub_spreads() {
+    for_each_seed(async |world| {
+        let (cluster, ..) = stopped_while_a_hub_spreads(world).await;
+        [1, 4].into_iter().for_each(|node| lose_side(world, node, Side::Object));
         assert!(!try_recover_beside(&cluster, &[1, 4]));
     });
 }

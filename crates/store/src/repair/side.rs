@@ -3,6 +3,8 @@
 //! Each quad is on the subject side of one shard and on the object side of one. So what a store has lost is on the other side of
 //! all shards together. Those have merged their versions away at different times, so only the state at one commit can be had, and
 //! the repaired store replays the rest.
+//!
+//! While a hub spreads, each of its entries is on the object side of one of two shards. So it was this store's if the other lacks it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -14,7 +16,7 @@ use super::sort::Sorter;
 use crate::file::{RunWriter, Sink};
 use crate::manifest::Manifest;
 use crate::run::{Run, Runs, run_name};
-use crate::{Matches, ShardStore};
+use crate::{Matches, ShardStore, Snapshot};
 
 const SCAN_ROWS: usize = 4096;
 
@@ -26,27 +28,29 @@ impl DamagedStore {
     }
 
     /// The newest commit at which `donors`, which may be of any shards, hold all that this one has lost of `side`. `fit` gives the last commit, up to the one
-    /// that it is given, at which the caller knows where each quad belongs.
+    /// that it is given, at which the caller knows where each quad belongs. At others, the other shards must still have `side`.
     pub fn last_commit_to_rebuild(
         &self,
         side: Side,
         donors: &[Self],
         fit: impl Fn(Commit) -> Commit,
     ) -> Option<Commit> {
-        let ends = BTreeSet::from_iter(donors.iter().map(|store| fit(store.durable().min(self.durable()))));
+        let ends = donors.iter().map(|store| store.durable().min(self.durable()));
+        let with_neighbours = ends.clone().filter(|&at| self.neighbours(side, donors, at).is_some());
+        let ends = BTreeSet::from_iter(ends.map(fit).chain(with_neighbours));
         let readable = ends.into_iter().rev().filter(|&at| at >= self.horizon().max(1));
         readable.into_iter().find(|&at| self.holders_of_every_quad(side, donors, at).is_some())
     }
 
     /// As [`Self::repair`], for a store that has [lost](Self::lost_side) `side`. The new one ends at the commit `at`, and has no
-    /// history. `belongs` says which quads that side had then. This blocks.
+    /// history. `belongs` says which quads that side had then, or with `None`, that it had one unless another shard does. This blocks.
     pub fn repair_side(
         &self,
         dir: &str,
         donors: &[Self],
         side: Side,
         at: Commit,
-        belongs: impl Fn(Quad) -> bool,
+        belongs: impl Fn(Quad) -> Option<bool>,
     ) -> Result<()> {
         let (disk, shard, scratch) = (&self.env.disk, self.manifest.shard, &format!("{dir}.scratch"));
         let holders = self.holders_of_every_quad(side, donors, at).expect("the caller has found this commit");
@@ -61,10 +65,20 @@ impl DamagedStore {
 
         disk.remove_dir(scratch)?;
         disk.create_dir(scratch)?;
+        let open = |(store, order): (&Self, Order)| Ok((store.manifest.shard, store.snapshot(at)?, order));
+        let neighbours = self.neighbours(side, donors, at);
+        let neighbours =
+            neighbours.map(|it| it.into_iter().map(open).collect::<Result<Vec<_>>>()).transpose()?;
+        let belongs = |quad: Quad| match belongs(quad) {
+            Some(is_here) => Ok(is_here),
+            None => {
+                is_in_any(neighbours.as_ref().expect("this commit was chosen for them"), quad).map(|it| !it)
+            }
+        };
         let mut found = Runs::default();
         for (number, (holder, order)) in (0..).zip(holders) {
             let sink = Sink::create(disk, &format!("{scratch}/{}", run_name(number)))?;
-            holder.write_quads(order, at, &belongs, sink)?;
+            holder.write_quads(order, at, belongs, sink)?;
             found.push(Run::open(disk, scratch, number, at, None, &self.cache)?);
         }
         // The holders' sound orderings may differ, so the quads are first brought into one.
@@ -94,23 +108,27 @@ impl DamagedStore {
         at: Commit,
     ) -> Option<Vec<(&'a Self, Order)>> {
         let side = if lost == Side::Subject { Side::Object } else { Side::Subject };
+        cover(self.readable_at(side, stores, at), None)
+    }
+
+    /// Likewise for the buckets that are not this store's, each with a sound ordering of `side`.
+    fn neighbours<'a>(&self, side: Side, stores: &'a [Self], at: Commit) -> Option<Vec<(&'a Self, Order)>> {
+        cover(self.readable_at(side, stores, at), Some(self.manifest.shard))
+    }
+
+    /// Those of `stores` that are of the same history and can be read at `at`, each with a sound ordering of `side`.
+    fn readable_at<'a>(&self, side: Side, stores: &'a [Self], at: Commit) -> Vec<(&'a Self, Order)> {
         let term_at = |store: &Self| store.manifest.lineage.terms.term_at(at);
         let is_fit = |store: &&Self| {
             (store.horizon()..=store.durable()).contains(&at) && term_at(store) == term_at(self)
         };
-        let mut fit = Vec::from_iter(
-            stores.iter().filter(is_fit).filter_map(|it| Some((it, it.sound_order_of(side)?))),
-        );
-        // Two shards are either disjoint or nested, so taking the widest at each bucket finds a cover if there is one.
-        fit.sort_by_key(|(store, _)| (store.manifest.shard.start, Reverse(store.manifest.shard.end)));
-        let mut covered = 0;
-        fit.retain(|(store, _)| {
-            let ShardId { start, end } = store.manifest.shard;
-            let is_next = start == covered;
-            covered = if is_next { end } else { covered };
-            is_next
-        });
-        (usize::from(covered) == BUCKETS).then_some(fit)
+        stores.iter().filter(is_fit).filter_map(|it| Some((it, it.sound_order_of(side)?))).collect()
+    }
+
+    /// Only its sound orderings may be read.
+    fn snapshot(&self, at: Commit) -> Result<Snapshot> {
+        ShardStore::with_runs(&self.env, "", self.manifest.clone(), self.opened_runs(), &self.cache)
+            .snapshot(at)
     }
 
     /// Writes the quads that the sound ordering `order` has at the commit `at`, and that `belongs` accepts, as a run.
@@ -118,17 +136,53 @@ impl DamagedStore {
         &self,
         order: Order,
         at: Commit,
-        belongs: impl Fn(Quad) -> bool,
+        belongs: impl Fn(Quad) -> Result<bool>,
         sink: Sink,
     ) -> Result<()> {
-        let store =
-            ShardStore::with_runs(&self.env, "", self.manifest.clone(), self.opened_runs(), &self.cache);
-        let (snapshot, mut writer) = (store.snapshot(at)?, RunWriter::new(sink, order));
+        let (snapshot, mut writer) = (self.snapshot(at)?, RunWriter::new(sink, order));
         let (mut scan, mut matches) = (snapshot.scan(order, 0, vec![[Id(0); 3]]), Matches::default());
         while scan.next(&mut matches, SCAN_ROWS)? {
-            let rows = (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row]));
-            rows.filter(|row| belongs(order.quad(*row))).try_for_each(|row| writer.push(row))?;
+            for row in (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row])) {
+                if belongs(order.quad(row))? {
+                    writer.push(row)?;
+                }
+            }
         }
         writer.finish()?.finish()
     }
+}
+
+/// Those of `stores` that cover each bucket once, apart from those of `gap`.
+fn cover(
+    mut stores: Vec<(&DamagedStore, Order)>,
+    gap: Option<ShardId>,
+) -> Option<Vec<(&DamagedStore, Order)>> {
+    stores.retain(|(store, _)| gap.is_none_or(|gap| !gap.overlaps(store.manifest.shard)));
+    // Two shards are either disjoint or nested, so taking the widest at each bucket finds a cover if there is one.
+    stores.sort_by_key(|(store, _)| (store.manifest.shard.start, Reverse(store.manifest.shard.end)));
+    let past_gap = |bucket| gap.filter(|gap| gap.start == bucket).map_or(bucket, |gap| gap.end);
+    let mut covered = past_gap(0);
+    stores.retain(|(store, _)| {
+        let ShardId { start, end } = store.manifest.shard;
+        let is_next = start == covered;
+        covered = if is_next { past_gap(end) } else { covered };
+        is_next
+    });
+    (usize::from(covered) == BUCKETS).then_some(stores)
+}
+
+/// Whether the shard of the quad's subject or object is among `shards`, and has it in the given ordering.
+fn is_in_any(shards: &[(ShardId, Snapshot, Order)], quad: Quad) -> Result<bool> {
+    let has_an_end =
+        |shard: ShardId| [quad.subject, quad.object].iter().any(|id| shard.contains(id.bucket()));
+    for (_, snapshot, order) in shards.iter().filter(|(shard, ..)| has_an_end(*shard)) {
+        let [triple @ .., graph] = order.key(quad);
+        let (mut scan, mut matches) = (snapshot.scan(*order, 3, vec![triple]), Matches::default());
+        while scan.next(&mut matches, SCAN_ROWS)? {
+            if matches.columns[3].contains(&graph) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

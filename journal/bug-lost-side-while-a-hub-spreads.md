@@ -1,0 +1,17 @@
+# A lost side was not built again while a hub spread
+
+Status: fixed
+
+**How it showed.** It was found by reading [the fix for a lost side](bug-recovery-and-a-lost-side.md), and then shown in a simulation. A hub had been spreading for longer than the log reached back when a replica lost a side.
+`hexad recover` refused, although the other files held every quad.
+
+**Cause.** A side was built only at a commit at which no hub spreads. The store could not be read at so old a commit, or could not replay the rest.
+
+**Fix.** The subject side does not depend on hubs, so it is built at any commit, and without a layout. An entry of the object side is with its object or with its subject, and never with both.
+So if just one of those is in the shard, the entry belongs there unless the other's shard has it, which is looked up.
+
+If a second shard has lost its object side too, nothing at hand says where such an entry was. A guess could differ from a sound replica on another machine. The recovery then goes back to before the hub, as it did, or does not use the store.
+
+**Cost.** One look-up for each such entry, and only in that recovery.
+
+**Tests.** replicas: `a_lost_side_is_built_again_although_a_hub_spreads`, which is refused without the fix, and `lost_object_sides_are_not_guessed_while_a_hub_spreads`.
