@@ -21,6 +21,4 @@ On real processes, all 15 combinations now give every ordering back, on one shar
 parents or any files had been deleted, cut or changed in one bit. In about two rounds of five the command was first killed. Every recovery without `--roll-back` gave the same dump as before, also after 9,000 of its triples were written again.
 After those with it, both sides agreed, and writing the lost triples again gave no subject a second id. No round that lost only one side or only parents was refused. Whether each other refusal was needed was not judged.
 The folder of another cluster, named with `--log-from`, was not used for a dictionary, since its Raft terms differ. A side was also built again after a restore. A spreading hub did [cause a needless refusal](bug-lost-side-while-a-hub-spreads.md).
-
-One limit was found by reading, and not run. The store goes back to the last commit that every other shard has synced. If it has adopted a load since, such as the terms of one that was aborted within the last `flush_interval`, it needs
-that load's staged files to replay it. If those are gone, the recovery does not use the store.
+So does [a shard that lags behind a load](bug-lost-side-and-a-lagging-shard.md).

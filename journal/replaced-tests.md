@@ -256,6 +256,7 @@ That case also demanded a doubt, [which was needless](bug-damaged-store-that-nob
 A second reader, who did not write these changes, agrees that the tests are as strict. Each removed test was about the lists or the inventory's page, and each of their histories is still run, with more files lost.
 The demand that a mere check writes nothing went with the only write that a check could make. The doubt that is no longer demanded is still demanded of a damaged store that is ahead of the log, or has no manifest.
 The two later changes are sound too: a kill in place of a power cut keeps the store's name for a staged file from coming back, and a trimmed log keeps the halves from taking their terms from it.
+Since then, the load of `a_lost_run_is_written_again_from_the_staged_file_of_its_load` has moved into a function that another test shares. Only the text of its term has changed.
 
 ## Disks that fill under large writes
 

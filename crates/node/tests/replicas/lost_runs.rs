@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_log::{LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
 use hexad_model::{Id, NodeId, Term, TermKind};
 use hexad_node::load::{Call, Upload};
 use hexad_node::recovery::{Plan, inspect_beside};
@@ -152,28 +152,34 @@ fn lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_
     });
 }
 
+/// Opens a load, and has the first shard adopt a term of it. Gives the load and its file.
+pub async fn adopt_a_term(cluster: &TestCluster) -> (LoadId, Vec<u8>) {
+    let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
+    let mut terms = (0..).map(|number| Term::iri(&format!("urn:loaded{number}")));
+    let term = terms.find(|term| shard.contains(term.as_ref().bucket())).unwrap();
+    let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
+    let step = async |step| LoadRecord::Step(load, step).answer(&node).await.unwrap();
+    step(LoadStep::StartTerms(shard)).await;
+    step(LoadStep::ReserveIds(ShardCounters::new(shard, |_, _| 1))).await;
+    let mut writer = DictionaryWriter::new(Vec::new());
+    writer.push(Id::stored(TermKind::Iri, term.as_ref().bucket(), 0), term.as_ref()).unwrap();
+    let file = writer.finish().unwrap();
+    for holder in (1..=3).map(|node| cluster.node(node)) {
+        let mut upload = Upload::begin(&holder, load, shard, "terms", 0).await.unwrap();
+        upload.append(file.clone().into()).await.unwrap();
+        upload.finish().await.unwrap();
+    }
+    let staged = Staged { shard, files: vec!["terms".into()], holders: vec![1, 2, 3], offered_after: load };
+    assert!(matches!(step(LoadStep::AdoptTerms(staged)).await, LoadOutcome::Adopted { .. }));
+    (load, file)
+}
+
 /// The load is still open, so its file is still staged. The lost run is not that file, but a merge of it.
 #[test]
 fn a_lost_run_is_written_again_from_the_staged_file_of_its_load() {
     for_each_seed(async |world| {
         let cluster = cluster_with_a_long_log(world).await;
-        let (node, shard, term) =
-            (cluster.node(1), cluster.layout().placement.shards()[0].id, Term::iri("urn:loaded"));
-        let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
-        let step = async |step| LoadRecord::Step(load, step).answer(&node).await.unwrap();
-        step(LoadStep::StartTerms(shard)).await;
-        step(LoadStep::ReserveIds(ShardCounters::new(shard, |_, _| 1))).await;
-        let mut writer = DictionaryWriter::new(Vec::new());
-        writer.push(Id::stored(TermKind::Iri, term.as_ref().bucket(), 0), term.as_ref()).unwrap();
-        let file = writer.finish().unwrap();
-        for holder in cluster.running() {
-            let mut upload = Upload::begin(&holder, load, shard, "terms", 0).await.unwrap();
-            upload.append(file.clone().into()).await.unwrap();
-            upload.finish().await.unwrap();
-        }
-        let staged =
-            Staged { shard, files: vec!["terms".into()], holders: vec![1, 2, 3], offered_after: load };
-        assert!(matches!(step(LoadStep::AdoptTerms(staged)).await, LoadOutcome::Adopted { .. }));
+        let (_, file) = adopt_a_term(&cluster).await;
         let mut rounds = 0;
         while rounds == 0 || runs_of(world, 1, None).iter().any(|run| world.disk(1).contents()[run] == file) {
             write(&cluster, rounds..rounds + 1).await;

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hexad_log::{LoadRecord, LoadStep};
 use hexad_model::{Commit, NodeId, Side, TermRef};
+use hexad_node::load::Call;
+use hexad_node::recovery::Plan;
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::World;
 use tokio::time::sleep;
@@ -11,7 +14,8 @@ use tokio::time::sleep;
 use crate::audit::{Triple, read_graph};
 use crate::damage::{cluster_at_rest, runs_of};
 use crate::for_each_seed;
-use crate::lagging_zone::{start_and_read, try_recover_beside, write, written};
+use crate::lagging_zone::{reports, start_and_read, try_recover_beside, write, written};
+use crate::lost_runs::adopt_a_term;
 use crate::recovery::triples;
 
 fn lose_side(world: &World, node: NodeId, side: Side) {
@@ -130,5 +134,26 @@ fn lost_object_sides_are_not_guessed_while_a_hub_spreads() {
         let (cluster, ..) = stopped_while_a_hub_spreads(world).await;
         [1, 4].into_iter().for_each(|node| lose_side(world, node, Side::Object));
         assert!(!try_recover_beside(&cluster, &[1, 4]));
+    });
+}
+
+/// Node 1's store must go back to where node 4 stopped, and cannot replay the load, whose file is gone.
+#[test]
+#[should_panic(expected = "the recovery is refused")]
+fn a_lost_side_is_built_again_although_another_shard_lags_behind_an_aborted_load() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        write(&cluster, 0..60).await;
+        world.crash(4);
+        let (load, _) = adopt_a_term(&cluster).await;
+        LoadRecord::Step(load, LoadStep::Abort).answer(&cluster.node(1)).await.unwrap();
+        write(&cluster, 60..65).await;
+        let is_staged = || world.disk(1).files().iter().any(|file| file.starts_with("loads/"));
+        cluster.wait_until("the load's file is removed", || !is_staged()).await;
+        [1, 2, 3, 5, 6].into_iter().for_each(|node| world.kill(node));
+        assert!(Plan::new(&reports(&cluster, &[1, 4]).unwrap()).unwrap().keeps_everything());
+        lose_side(world, 1, Side::Subject);
+        assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
+        assert!(start_and_read(&cluster, &[1, 4]).await == written(0..65));
     });
 }
