@@ -7,7 +7,9 @@ spilled 16 MiB there, and no other replica was tried. A 422 tells the client tha
 
 **Cause.** The spool reported every error of its disk as it does its quota. The spills' check of the free space blamed the query too.
 
-**Fix.** Only the quotas, `spill_bytes_max` and `http.spool_bytes_max`, give a 422. An answer that the disk cannot take gets a 503. A spill that finds the disk nearly full fails as one that cannot be written does, so the query goes to another replica.
+**Fix.** Only the quotas, `spill_bytes_max` and `http.spool_bytes_max`, give a 422. An answer that the disk cannot take gets a 429, as a request body does. A spill that finds the disk nearly full fails as one that cannot be written does, so the query goes to another replica.
+
+At first that answer got a 503. It named no shard, since none was out of reach, and so broke P39: the checker's seed 1003 **failed** on it during `full-disk`. The checker is unchanged.
 
 **Cost.** A query that is too large for every replica's disk, though within `spill_bytes_max`, is tried on each before it gets a 503.
 

@@ -25,6 +25,7 @@ The swap was cut in the middle: the dead voter's zone was isolated, and the zone
 (replicas: `a_zone_that_rules_in_the_middle_of_a_swap_takes_no_write`). A new leader finds the heir in the log's state, and commits only its own empty entry and the addition. Apart from that, no write is acknowledged before two zones have noted it.
 
 Random orders, joins and deaths, each in the middle of the last, were run through the reviews of 100,000 model clusters. About one in 2,000 came to rest with a voter that could never leave, always with two zones left. There are two ways there, and
-both hung on real nodes: a dead third zone is retired together with a voter, or a node joins a zone that was to leave. The command now ends with a 409 which says that a third zone is needed. The order stands, and ends once there is one.
+both hung on real nodes: a dead third zone is retired together with a voter, or a node joins a zone that was to leave. The command now fails, and says that a third zone is needed. The order stands, and ends once there is one.
+So the status is a 202 with a header, and not the 409 that it was at first: after a 4xx nothing may have changed (P19).
 The tests are node: `every_order_that_is_taken_ends_or_is_known_to_need_a_third_zone`, and membership: `retire_ends_and_says_why_when_a_vote_can_no_longer_change_hands`, whose case had not ended after 35 s before.
 While a third zone is only down, the command still waits for it, and says so.

@@ -149,7 +149,7 @@ impl Text<'_> {
             let spool = self.spool.get_or_insert_with(|| self.server.spools.open(&Connection::of(self.head)));
             // Each chunk is written before the next is awaited, so that a client who stalls leaves none in memory.
             spool.push(std::mem::take(&mut self.tail), true).await.map_err(|error| match error {
-                Error::OverBudget(_) | Error::Disk(_) => no_room(),
+                Error::OverBudget(_) | Error::Exhausted(_) => no_room(),
                 other => other,
             })?;
             self.share.grow_to(spool.file_bytes(), &self.server.settings)?;

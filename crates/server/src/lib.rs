@@ -50,6 +50,7 @@ use hexad_node::Node;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+pub use admin::ORDER_STUCK;
 pub use admin::tokens::{check_token_name, new_token, token_hash};
 pub use listen::Listener;
 pub use probes::Readiness;

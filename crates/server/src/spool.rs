@@ -142,8 +142,10 @@ impl Spool {
             if is_last { self.finish_writing().await } else { Ok(()) }
         };
         pushed.await.map_err(|error| match error {
-            // It is this node's fault and not the request's, so the client should try another.
-            Error::Disk(reason) => Error::Disk(format!("this node cannot spool it: {reason}")),
+            // It is this node's fault and not the request's, and no shard is out of reach.
+            Error::Disk(reason) => Error::Exhausted(format!(
+                "this node cannot spool it: {reason}; try another node, or stream=true"
+            )),
             other => other,
         })
     }
@@ -330,7 +332,7 @@ mod tests {
         std::fs::remove_dir(folder.path().join(FOLDER)).unwrap();
         std::fs::write(folder.path().join(FOLDER), "").unwrap();
         let error = spools.open(&lone_connection()).push(vec![0; 16 << 20], true).await.unwrap_err();
-        assert_eq!(crate::Problem::from(error).status, 503);
+        assert_eq!(crate::Problem::from(error).status, 429);
     }
 
     #[tokio::test]

@@ -108,6 +108,8 @@ fn retire_ends_and_says_why_when_a_vote_can_no_longer_change_hands() {
     cluster.kill(3);
     let refusal = manage(&cluster, &["retire", "--fewer-zones", "1", "3"]).unwrap_err();
     assert!(refusal.contains("node 1 cannot give up its vote"), "{refusal}");
+    let again = cluster.request(2, "DELETE", "/admin/nodes/1,3?fewer-zones=true").send();
+    assert_eq!(again.status, 202, "a 4xx would say that the order does not stand");
     cluster.update(2, INSERT).ok();
 }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 pub use bulk::Bulk;
 use hexad_runtime::Names;
+use hexad_server::ORDER_STUCK;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap};
 use reqwest::redirect::Policy;
@@ -125,7 +126,9 @@ impl Endpoint {
             if response.status() != StatusCode::ACCEPTED {
                 return Ok(());
             }
+            let is_stuck = response.headers().contains_key(ORDER_STUCK);
             let waits = response.text().await.unwrap_or_default();
+            ensure!(!is_stuck, "{waits}");
             if waits != shown {
                 eprint!("{waits}");
                 shown = waits;

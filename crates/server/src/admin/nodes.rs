@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures::future::join_all;
@@ -19,6 +20,9 @@ use tokio::time::{Instant, timeout};
 
 use crate::running::JobSummary;
 use crate::{Problem, Server, resident_bytes};
+
+/// The header of a 202 for an order that goes no further until the operator does what the body says.
+pub const ORDER_STUCK: &str = "hexad-order-stuck";
 
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(1500);
 
@@ -136,12 +140,13 @@ async fn cancel(
 }
 
 /// Retires one node, or several as in `2,5`: all of them, or with a refusal none. It answers 202 while they still
-/// hand over their replicas and votes, with a line on each, and 204 once none is a member.
+/// hand over their replicas and votes, with a line on each, and 204 once none is a member. An order that cannot end by
+/// itself has been taken all the same, so it gets a 202 too, with [`ORDER_STUCK`].
 async fn retire(
     State(server): State<Arc<Server>>,
     Path(nodes): Path<String>,
     RawQuery(query): RawQuery,
-) -> Result<(StatusCode, String), Problem> {
+) -> Result<Response, Problem> {
     let nodes = nodes.split(',').map(node_id).collect::<Result<Vec<_>, _>>()?;
     let allows_fewer_zones = match query.as_deref() {
         None | Some("" | "fewer-zones=false") => false,
@@ -156,11 +161,12 @@ async fn retire(
             "node {node} cannot give up its vote, since only two zones are left, and one of them could then acknowledge \
              writes alone. The order stands, and is carried out once a node is added in a third zone"
         );
-        return Err(Problem::new(StatusCode::CONFLICT, detail));
+        return Ok((StatusCode::ACCEPTED, [(ORDER_STUCK, "true")], detail).into_response());
     }
     let mut waits: Vec<String> = nodes.iter().filter_map(|&node| what_keeps(placement, node)).collect();
     waits.extend(placement.indispensable_zone().map(|zone| format!("zone {zone} has half of the votes\n")));
-    Ok((if waits.is_empty() { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED }, waits.concat()))
+    let status = if waits.is_empty() { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED };
+    Ok((status, waits.concat()).into_response())
 }
 
 /// A line on why a retiring node is still a member, if it is.
