@@ -28,6 +28,8 @@ const PIECES_PARTS: usize = 16;
 const COPIED_BYTES_PER_ROW: usize = 128;
 /// Sorted runs are merged [`SPILL_PARTS`] at a time, with one piece of each in memory.
 const RUN_PIECE_BYTES: usize = 32 << 10;
+/// A piece has a whole row at least. If keys are long, only as many runs are merged as fit in this part of the pool.
+const MERGE_PARTS: usize = 4;
 /// A [`Key`], with its few small allocations.
 const KEY_BYTES: usize = size_of::<Key>() + 192;
 
@@ -202,7 +204,7 @@ fn by_note(rows: &Batch) -> Vec<u32> {
 
 pub(super) fn sort<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {
-        let (mut held, mut grant, mut runs) = (Batch::default(), context.grant(), Runs { context, levels: Vec::new() });
+        let (mut held, mut grant, mut runs) = (Batch::default(), context.grant(), Runs::new(context));
         while let Some(batch) = input.try_next().await? {
             // A vector may be twice its length, and sorting takes 32 bytes a row.
             let bytes = 2 * (held.size_bytes() + batch.size_bytes()) + 32 * (held.len + batch.len);
@@ -216,7 +218,7 @@ pub(super) fn sort<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
         if !runs.levels.is_empty() {
             runs.add(sorted).await?;
             grant.release();
-            sorted = merge(context, runs.levels.concat());
+            sorted = runs.finish().await?;
         }
         for await batch in sorted {
             yield batch?;
@@ -233,29 +235,65 @@ fn in_order(context: &Context, rows: Batch) -> Rows<'_> {
     })
 }
 
-/// Sorted runs on disk. Whenever a level has [`SPILL_PARTS`] of them, they become one run of the next.
+/// Sorted runs on disk. Whenever a level has as many as are merged at a time, they become one run of the next.
 struct Runs<'a> {
     context: &'a Context,
     levels: Vec<Vec<Arc<Buffer>>>,
+    piece_bytes_max: usize,
 }
 
 impl<'a> Runs<'a> {
-    async fn add(&mut self, mut sorted: Rows<'a>) -> Result<()> {
+    fn new(context: &'a Context) -> Self {
+        Self { context, levels: Vec::new(), piece_bytes_max: RUN_PIECE_BYTES }
+    }
+
+    async fn add(&mut self, sorted: Rows<'a>) -> Result<()> {
+        let mut run = self.write(sorted).await?;
         for level in 0.. {
-            let mut run = self.context.buffer();
-            while let Some(batch) = sorted.try_next().await? {
-                let rows = (batch.len * RUN_PIECE_BYTES / batch.size_bytes()).max(1);
-                batch.chunks(rows).try_for_each(|piece| run.push_to_disk(&piece))?;
-            }
-            self.context.count_spill(&run);
             self.levels.resize(self.levels.len().max(level + 1), Vec::new());
-            self.levels[level].push(Arc::new(run));
-            if self.levels[level].len() < SPILL_PARTS {
+            self.levels[level].push(run);
+            if self.levels[level].len() < SPILL_PARTS.min(self.fan_in()) {
                 break;
             }
-            sorted = merge(self.context, std::mem::take(&mut self.levels[level]));
+            let runs = std::mem::take(&mut self.levels[level]);
+            let sorted = self.merge_in_passes(runs).await?;
+            run = self.write(sorted).await?;
         }
         Ok(())
+    }
+
+    async fn finish(mut self) -> Result<Rows<'a>> {
+        let runs = std::mem::take(&mut self.levels).concat();
+        self.merge_in_passes(runs).await
+    }
+
+    /// How many runs there is memory to merge at once. It falls as longer keys come.
+    fn fan_in(&self) -> usize {
+        let room_bytes = self.context.engine.env.memory.limit(Pool::Query) / MERGE_PARTS;
+        (room_bytes / (2 * self.piece_bytes_max)).max(2)
+    }
+
+    /// While there are too many `runs` for one merge, the shortest become one.
+    async fn merge_in_passes(&mut self, mut runs: Vec<Arc<Buffer>>) -> Result<Rows<'a>> {
+        while runs.len() > self.fan_in() {
+            runs.sort_by_key(|run| run.bytes);
+            let shortest = runs.drain(..self.fan_in()).collect();
+            runs.push(self.write(merge(self.context, shortest)).await?);
+        }
+        Ok(merge(self.context, runs))
+    }
+
+    async fn write(&mut self, mut sorted: Rows<'a>) -> Result<Arc<Buffer>> {
+        let mut run = self.context.buffer();
+        while let Some(batch) = sorted.try_next().await? {
+            let rows = (batch.len * RUN_PIECE_BYTES / batch.size_bytes()).max(1);
+            for piece in batch.chunks(rows) {
+                self.piece_bytes_max = self.piece_bytes_max.max(piece.size_bytes());
+                run.push_to_disk(&piece)?;
+            }
+        }
+        self.context.count_spill(&run);
+        Ok(Arc::new(run))
     }
 }
 

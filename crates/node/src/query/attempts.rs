@@ -27,6 +27,9 @@ use crate::Node;
 
 /// A stall is reported again and again while it lasts, so the reports that find no room are not missed.
 const STALLS_QUEUED_MAX: usize = 16;
+/// On a busy node, the tasks of a crowded attempt may hold their memory for a while after it has failed. For this
+/// long, a later attempt that finds no room is not the last.
+const FREEING_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// What all attempts of one query share.
 pub(super) struct Query<'a> {
@@ -50,6 +53,7 @@ struct Running {
     plan: Plan,
     began: Instant,
     stalled_on: Option<NodeId>,
+    takes_turns: bool,
 }
 
 /// What decides the next step of a query.
@@ -105,12 +109,13 @@ impl Query<'_> {
         let (mut attempts, mut renewals) = (FuturesUnordered::new(), FuturesUnordered::new());
         // The newest is last. All the others have stalled.
         let (mut running, mut started): (Vec<Running>, usize) = (Vec::new(), 0);
-        let (mut next, mut takes_turns) = (Some(first), false);
+        let (mut next, mut crowded_at) = (Some(first), None::<Instant>);
         loop {
             if let Some(plan) = next.take() {
                 let (number, winner) =
                     (started, Some(&streaming_attempt).filter(|_| !self.request.restartable));
                 let sink = Exclusive { sink: new_sink()?, number, winner };
+                let takes_turns = crowded_at.is_some();
                 attempts.push(self.attempt(
                     plan.clone(),
                     sink,
@@ -118,7 +123,7 @@ impl Query<'_> {
                     takes_turns,
                     stall_sender.clone(),
                 ));
-                running.push(Running { number, plan, began: Instant::now(), stalled_on: None });
+                running.push(Running { number, plan, began: Instant::now(), stalled_on: None, takes_turns });
                 started += 1;
             }
             let event = tokio::select! {
@@ -132,7 +137,8 @@ impl Query<'_> {
                 Event::Ended { outcome: Ok(answer), .. } => return Ok(answer),
                 Event::Ended { number, outcome: Err(error) } => {
                     let position = running.iter().position(|it| it.number == number).expect("it was running");
-                    let (plan, was_newest) = (running.remove(position).plan, position == running.len());
+                    let Running { plan, takes_turns: took_turns, .. } = running.remove(position);
+                    let was_newest = position == running.len();
                     let is_streaming = streaming_attempt.get() == Some(&number);
                     let (node, reason) = match error {
                         Error::Unreachable { node, reason } if is_streaming => {
@@ -142,21 +148,32 @@ impl Query<'_> {
                         }
                         _ if !can_restart && !is_streaming => continue,
                         Error::Unreachable { node, reason } => (node, reason),
+                        // Also if it is a hedge, since its rivals may never wake.
+                        Error::Crowded(_) if can_restart && !took_turns => {
+                            crowded_at = Some(Instant::now());
+                            if renewals.is_empty() && was_newest {
+                                renewals.push(self.renew(plan, Some(Duration::ZERO)));
+                            }
+                            continue;
+                        }
+                        Error::Overloaded(_) | Error::Crowded(_)
+                            if can_restart
+                                && running.is_empty()
+                                && crowded_at.is_some_and(|at| at.elapsed() < FREEING_TIME_MAX) =>
+                        {
+                            if renewals.is_empty() {
+                                renewals.push(self.renew(plan, crowded_at.map(|at| at.elapsed())));
+                            }
+                            continue;
+                        }
                         // A hedge may lack only the memory or disk that its rival holds. But no rival can take over a stream.
                         Error::Overloaded(_) | Error::OverBudget(_) | Error::Crowded(_)
                             if can_restart && !running.is_empty() =>
                         {
                             continue;
                         }
-                        Error::Crowded(_) if can_restart && !takes_turns => {
-                            takes_turns = true;
-                            // It waits a little, while the nodes free what the failed attempt held.
-                            if renewals.is_empty() {
-                                renewals.push(self.renew(plan, Some(Duration::ZERO)));
-                            }
-                            continue;
-                        }
-                        Error::Crowded(reason) => return Err(Error::OverBudget(reason)),
+                        // It had one task at work. The others are left over from an attempt that read the same overlay.
+                        Error::Crowded(reason) => return Err(Error::Overloaded(reason)),
                         error => return Err(error),
                     };
                     self.blame(&plan, node, &reason);
