@@ -33,6 +33,8 @@ use crate::{Problem, Role, Server};
 const INFLATE_STEP_BYTES: usize = 256;
 /// The inflater's tables, window and buffer.
 const INFLATER_BYTES: u64 = 96 << 10;
+/// The inflater keeps a gzip header, which may have 192 KiB. Real ones have a file's name at most.
+const GZIP_HEADER_BYTES_MAX: usize = 8 << 10;
 /// A body holds up to half a megabyte during its turn, if it inflates well.
 const BUDGET_BYTES_PER_TURN: usize = 16 << 20;
 /// This much of a body is gathered before it goes into a spool.
@@ -108,6 +110,7 @@ async fn read_all(
     server.rooms.check_length(usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX))?;
     let share = server.limits.spool_share(&Client::of(head).name);
     let mut text = Text { server, head, share, spool: None, tail: Vec::new(), len_bytes: 0 };
+    let mut gzip_header_bytes = 0;
     let next_deadline = || deadline.min(Instant::now() + server.settings.patience);
     while let Some(frame) = timeout_at(next_deadline(), body.frame()).await.map_err(too_slow)? {
         let frame = frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
@@ -120,6 +123,13 @@ async fn read_all(
         };
         for step in data.chunks(INFLATE_STEP_BYTES) {
             inflater.write_all(step).map_err(not_gzip)?;
+            let is_in_header = inflater.header().is_none() && inflater.get_ref().is_empty();
+            gzip_header_bytes = if is_in_header { gzip_header_bytes + step.len() } else { 0 };
+            if gzip_header_bytes > GZIP_HEADER_BYTES_MAX {
+                return Err(Problem::bad_request(format!(
+                    "a gzip header may have {GZIP_HEADER_BYTES_MAX} bytes"
+                )));
+            }
             text.append(&std::mem::take(inflater.get_mut())).await?;
         }
     }

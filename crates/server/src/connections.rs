@@ -27,6 +27,8 @@ pub const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
 
 /// What a connection takes beyond its [`Resource::BufferBytes`]: its task, its usual buffers and its TLS session.
 const SOCKET_BYTES: u64 = 32 << 10;
+/// Buffers are counted by what is in them, but they grow by doubling.
+const BYTES_PER_BUFFERED_BYTE: u64 = 2;
 
 /// How long a stream waits for an unread one to make way, and how often it looks.
 const STREAM_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -203,7 +205,8 @@ impl Connections {
             && self.close_slowest(resource)
         {}
         let total = |resource: Resource| self.totals[resource as usize].load(Relaxed);
-        self.unpooled.set((total(Resource::Sockets) * SOCKET_BYTES + total(Resource::BufferBytes)) as usize);
+        let buffer_bytes = total(Resource::BufferBytes) * BYTES_PER_BUFFERED_BYTE;
+        self.unpooled.set((total(Resource::Sockets) * SOCKET_BYTES + buffer_bytes) as usize);
     }
 
     /// Closes one connection that holds some of the resource. Returns false if none can be closed.

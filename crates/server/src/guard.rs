@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
@@ -21,6 +21,8 @@ use crate::{Problem, Role, Server, body, hosts};
 
 /// How long a request that is over its client's limits waits to hear whether it repeats a write. No limit counts it.
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
+/// A preflight's list of headers is sent back to anybody, and a connection keeps a buffer as long as its longest head.
+const PREFLIGHT_LIST_BYTES_MAX: usize = 4 << 10;
 
 /// Leaves the [`Client`] among the request's extensions.
 pub async fn admit(
@@ -57,7 +59,11 @@ pub async fn admit(
 
 /// Stands before every route. It is a plain function, because each layer of a router is copied for every request.
 pub async fn handle(server: &Server, router: &Router, request: Request) -> Response {
-    let response = if server.hosts.lets_in(request.headers()) {
+    let list = request.headers().get(header::ACCESS_CONTROL_REQUEST_HEADERS);
+    let response = if list.is_some_and(|list| list.len() > PREFLIGHT_LIST_BYTES_MAX) {
+        let detail = format!("Access-Control-Request-Headers may have {PREFLIGHT_LIST_BYTES_MAX} bytes");
+        Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail).into_response()
+    } else if server.hosts.lets_in(request.headers()) {
         let (head, mut body) = request.into_parts();
         let unread = body::Lent::replace(&head.headers, &mut body);
         let Ok(response) = or_problem(async { router.clone().call(Request::from_parts(head, body)).await })

@@ -6,6 +6,7 @@ mod commits;
 mod connections;
 mod datasets;
 mod expressions;
+mod heads;
 mod large_nodes;
 mod nesting;
 mod stages;
