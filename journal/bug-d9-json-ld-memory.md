@@ -17,3 +17,5 @@ and 300,000 repeated keys took a node of 256 MiB to 85 MiB at most.
 Fifteen more documents, with long vocabularies, subjects and language tags, thousands of remote contexts, or a million empty lists or objects, took such a node to 50 MiB and `hexad load` to 55 MiB at most.
 
 Twenty-one documents in JSON-LD, RDF/XML and Turtle that nest deeply, or repeat a long vocabulary, base, entity or language, were each refused. Eight at once took a node of 128 MiB to 91 MiB at most.
+
+Another 23 shapes of document and 53 of query or update, nested or chained up to 30,000 deep, were each sent by four or six clients at once, and a `SERVICE` gave seven hostile answers. A node of 128 MiB gave no 500, and took 62 MiB at most.

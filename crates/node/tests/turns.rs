@@ -46,6 +46,7 @@ impl Client {
             at: None,
             overlay: None,
             held_bytes: 0,
+            held_up: Duration::ZERO,
         };
         let new_sink = || {
             self.attempts.fetch_add(1, Relaxed);
