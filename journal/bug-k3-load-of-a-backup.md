@@ -17,4 +17,4 @@ or sent over HTTP is refused too. All the parts in one stream are a whole docume
 
 Seventeen more ways were refused for a backup of four parts and its dump: parts that were renamed or decompressed, read leniently or as Turtle or TriG, given by `LOAD` or by several pipes, and joined with one missing or repeated. All four in reverse order load whole.
 But a dump that was split, and joined again without its first piece, loaded half of its quads with exit status 0, since only a beginning turned the check on. An ending that counts more quads than there are lines is now refused too
-(a case of `a_dump_is_refused_wherever_it_is_cut_and_whatever_follows`). A piece from the middle of a dump has no mark, and is N-Quads like any other.
+(a case of `a_dump_is_refused_wherever_it_is_cut_and_whatever_follows`). A piece from the middle of a dump has no mark, and is N-Quads like any other. So is a last piece that has been joined to so many other lines that the count is met: only counts are compared, so that dumps can be sorted and joined.
