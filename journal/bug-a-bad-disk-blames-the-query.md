@@ -13,5 +13,5 @@ At first that answer got a 503. It named no shard, since none was out of reach, 
 
 **Cost.** A query that is too large for every replica's disk, though within `spill_bytes_max`, is tried on each before it gets a 503.
 
-**Tests.** server: `a_disk_that_fails_is_not_held_against_the_request`. exec: `a_disk_that_is_nearly_full_sends_the_query_to_another_replica`. The second fails without the fix. The first was not run without it.
+**Tests.** server: `a_disk_that_fails_is_not_held_against_the_request`. exec: `a_disk_that_is_nearly_full_sends_the_query_to_another_replica`. Each fails without its fix, the first with a 422.
 The first case, three real nodes of which one fails its writes, no longer gives a 422. The second was not run again on real nodes.

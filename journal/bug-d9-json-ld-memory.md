@@ -18,4 +18,4 @@ Fifteen more documents, with long vocabularies, subjects and language tags, thou
 
 Twenty-one documents in JSON-LD, RDF/XML and Turtle that nest deeply, or repeat a long vocabulary, base, entity or language, were each refused. Eight at once took a node of 128 MiB to 91 MiB at most.
 
-Another 23 shapes of document and 53 of query or update, nested or chained up to 30,000 deep, were each sent by four or six clients at once, and a `SERVICE` gave seven hostile answers. A node of 128 MiB gave no 500, and took 62 MiB at most.
+Another 23 shapes of document and 58 of query or update, nested or chained up to 30,000 deep, were each sent by four or six clients at once, and a `SERVICE` gave seven hostile answers. A node of 128 MiB gave no 500, and took 62 MiB at most.
