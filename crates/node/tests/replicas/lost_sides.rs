@@ -6,7 +6,7 @@ use std::time::Duration;
 use hexad_log::{LoadRecord, LoadStep};
 use hexad_model::{Commit, NodeId, Side, TermRef};
 use hexad_node::load::Call;
-use hexad_node::recovery::Plan;
+use hexad_node::recovery::{Plan, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::World;
 use tokio::time::sleep;
@@ -155,5 +155,30 @@ fn a_lost_side_is_built_again_although_another_shard_lags_behind_an_aborted_load
         lose_side(world, 1, Side::Subject);
         assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
         assert!(start_and_read(&cluster, &[1, 4]).await == written(0..65));
+    });
+}
+
+/// A folder that `--log-from` names need not say whose it is. Only the Raft terms tell, since each cluster draws its own.
+#[test]
+fn a_lost_side_is_not_built_from_the_stores_of_another_cluster() {
+    for_each_seed(async |world| {
+        let found_and_write = async |rounds| {
+            (1..=6).for_each(|node| world.disk(node).wipe());
+            let mut config = TestConfig::with_three_voters(6);
+            config.settings.log_retained_bytes = 64 << 20;
+            write(&TestCluster::start_with(world, config).await, rounds).await;
+            (1..=6).for_each(|node| world.crash(node));
+        };
+        found_and_write(100..110).await;
+        let strange = world.disk(4).image();
+        found_and_write(0..10).await;
+        world.disk(5).restore(&strange);
+        lose_side(world, 1, Side::Subject);
+
+        let repairs_beside = |node| {
+            let report = inspect_beside(&world.start(1), &[world.start(node).disk]).unwrap().unwrap();
+            report.repairable_damage().count()
+        };
+        assert_eq!((repairs_beside(4), repairs_beside(5)), (1, 0));
     });
 }

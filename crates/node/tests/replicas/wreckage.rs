@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hexad_log::IdempotencyKey;
-use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Quad, Result, TermRef};
+use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Quad, Result, Side, TermRef};
 use hexad_node::recovery::{Plan, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_node::{PlacementOrder, WriteRequest};
@@ -173,6 +173,25 @@ impl Scene {
         lines.join(" ")
     }
 
+    /// Empties the runs of one side in most shards, on every node, and some runs of the other side. Says which.
+    fn empty_a_side(&self) -> String {
+        let (world, random, mut lines) = (&self.cluster.world, self.cluster.world.random(), Vec::new());
+        let lost = *random.choose(&Side::BOTH).unwrap();
+        let spared = *random.choose(&["shards/0000", "shards/2048", "none", "none"]).unwrap();
+        for (&node, side) in self.nodes.iter().flat_map(|node| Side::BOTH.map(|side| (node, side))) {
+            let mut orders = side.orders();
+            random.shuffle(&mut orders);
+            let count = if side == lost { orders.len() } else { random.below(3) as usize };
+            for run in orders[..count].iter().flat_map(|&order| runs_of(world, node, Some(order))) {
+                if run.starts_with("shards/") && !run.starts_with(spared) {
+                    world.disk(node).edit(&run, Vec::clear);
+                    lines.push(format!("{node}:{run}"));
+                }
+            }
+        }
+        lines.join(" ")
+    }
+
     /// Does what `hexad recover --roll-back` does. With `cut_short`, a node loses power after that many writes.
     fn recover(&self, cut_short: Option<(NodeId, u64)>) -> Result<(Plan, Result<()>)> {
         let world = &self.cluster.world;
@@ -211,6 +230,11 @@ fn whatever_is_damaged_a_recovery_is_exact_and_admits_any_loss() {
 #[test]
 fn whichever_runs_of_the_dictionaries_are_lost_a_recovery_is_exact_and_admits_any_loss() {
     assert_recoveries_are_exact(Scene::empty_dictionary_runs);
+}
+
+#[test]
+fn whichever_side_is_lost_a_recovery_is_exact_and_admits_any_loss() {
+    assert_recoveries_are_exact(Scene::empty_a_side);
 }
 
 /// Damages a cluster and recovers it, twice.
