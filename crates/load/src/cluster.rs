@@ -21,6 +21,8 @@ use crate::staging::UploadTurns;
 
 /// How long to keep trying when nothing that could answer does.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+/// The same, for a call that nothing depends on.
+const BRIEF_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The node that the user named, whose own id we need not know.
 const ENDPOINT: NodeId = NodeId::MAX;
@@ -136,7 +138,16 @@ impl Cluster {
 
     /// After [`Error::Timeout`] some node may have carried the call out. After any other error none has.
     pub fn ask_anyone<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        self.ask_in_turn(call, || {
+        self.ask_anyone_within(PATIENCE, call)
+    }
+
+    /// As [`Self::ask_anyone`], for a call that is soon repeated, or that may be lost.
+    pub fn ask_anyone_briefly<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        self.ask_anyone_within(BRIEF_PATIENCE, call)
+    }
+
+    fn ask_anyone_within<C: Call>(&self, patience: Duration, call: &C) -> Result<C::Reply> {
+        self.ask_in_turn(patience, call, || {
             use rand::seq::IndexedRandom;
             let layout = self.layout();
             let others = layout.placement.members().choose_multiple(&mut rand::rng(), STAND_INS_MAX);
@@ -147,7 +158,7 @@ impl Cluster {
     /// Asks a random replica, so that all of them share the work.
     pub fn ask_shard<C: Call>(&self, shard: ShardId, call: &C) -> Result<C::Reply> {
         let mut is_retry = false;
-        let reply = self.ask_in_turn(call, || {
+        let reply = self.ask_in_turn(PATIENCE, call, || {
             use rand::seq::SliceRandom;
             self.stop.check()?;
             let layout = if is_retry { self.fetch_layout(0)? } else { self.layout() };
@@ -169,6 +180,7 @@ impl Cluster {
 
     fn ask_in_turn<C: Call>(
         &self,
+        patience: Duration,
         call: &C,
         mut round: impl FnMut() -> Result<Vec<NodeId>>,
     ) -> Result<C::Reply> {
@@ -176,7 +188,7 @@ impl Cluster {
         let started = Instant::now();
         let mut failure = Error::Unavailable("no node serves it".into());
         let mut is_in_doubt = false;
-        'rounds: while started.elapsed() <= PATIENCE {
+        'rounds: while started.elapsed() <= patience {
             let mut nodes = round()?;
             nodes.sort_by_key(|&node| self.liveness.is_suspect(node));
             for node in nodes {
@@ -186,7 +198,7 @@ impl Cluster {
                         Err(error) => error,
                     };
                 is_in_doubt |= matches!(failure, Error::Timeout(_));
-                if !is_transient(&failure) || started.elapsed() > PATIENCE {
+                if !is_transient(&failure) || started.elapsed() > patience {
                     break 'rounds;
                 }
             }

@@ -91,8 +91,7 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
     };
     session.while_alive(|| {
         let abort = |error| {
-            // If this is lost, the load expires.
-            let _ = session.try_step(LoadStep::Abort);
+            session.abandon();
             Failure::NothingChanged(error)
         };
 

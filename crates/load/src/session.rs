@@ -61,6 +61,11 @@ impl<'a> Session<'a> {
         self.cluster.ask_anyone(&LoadRecord::Step(self.load, step))
     }
 
+    /// Ends a load that has not asked for its commit. If the log does not hear of that soon, the load is left to expire.
+    pub fn abandon(&self) {
+        let _ = self.cluster.ask_anyone_briefly(&LoadRecord::Step(self.load, LoadStep::Abort));
+    }
+
     /// Takes a step, as soon as the log allows it. `step` is made anew for each try.
     pub fn step(
         &self,
@@ -123,8 +128,10 @@ impl<'a> Session<'a> {
         std::thread::scope(|scope| {
             let _alive = alive;
             scope.spawn(|| {
+                let heartbeat = LoadRecord::Step(self.load, LoadStep::KeepAlive);
                 while until.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
-                    if let Ok(outcome @ LoadOutcome::Aborted) = self.try_step(LoadStep::KeepAlive) {
+                    // The command cannot end while a heartbeat is being tried.
+                    if let Ok(outcome @ LoadOutcome::Aborted) = self.cluster.ask_anyone_briefly(&heartbeat) {
                         return self.cluster.stop.raise(unexpected(outcome));
                     }
                 }

@@ -5,6 +5,9 @@ mod launcher;
 mod machines;
 
 use std::fs;
+use std::io::{Read, Write};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use hexad_tests::{NodeId, Request, hexad, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,6 +16,11 @@ use self::machines::{Machines, files, said};
 
 fn write_some(machines: &Machines, id: NodeId, numbers: std::ops::Range<usize>) {
     numbers.for_each(|number| drop(machines.write(id, number).ok()));
+}
+
+/// 5,000 triples, which are more than a pipe holds.
+fn many_lines() -> String {
+    (0..5000).map(|number| format!("<urn:loaded{number}> <urn:p> \"x\" .\n")).collect()
 }
 
 fn cluster_id(machines: &Machines, id: NodeId) -> serde_json::Value {
@@ -166,6 +174,48 @@ fn queries_loads_and_restarts_work_after_every_address_has_changed() {
     machines.stop(&[2]);
     load(&machines, 4);
     assert_eq!(machines.count(3), 10);
+}
+
+#[test]
+fn a_load_goes_on_after_the_node_that_it_began_at_has_moved() {
+    let mut machines = Machines::founded();
+    (1..=3).for_each(|id| write_some(&machines, id, 0..1));
+    let mut load = hexad();
+    load.args(["load", "--endpoint", &machines.url(1)]).stdin(Stdio::piped());
+    let mut load = load.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // The command has connected by the time that it has read some.
+    load.stdin.as_mut().unwrap().write_all(many_lines().as_bytes()).unwrap();
+
+    machines.stop(&[1]);
+    machines.listed[0].1 = 21;
+    // The others remember the old address until they restart with the new file.
+    for id in 1..=3 {
+        machines.stop(&[id]);
+        machines.start(&[id]);
+        machines.wait_ready(&[id]);
+    }
+    said(load.wait_with_output().unwrap()).unwrap();
+    assert_eq!(machines.count(1), 5001);
+}
+
+#[test]
+fn a_command_that_has_failed_does_not_wait_long_to_tell_a_cluster_that_is_gone() {
+    let machines = Machines::founded();
+    let file = machines.path("load.nt");
+    fs::write(&file, many_lines()).unwrap();
+    said(hexad().args(["load", "--endpoint", &machines.url(1)]).arg(file).output().unwrap()).unwrap();
+    let mut dump = hexad();
+    dump.args(["dump", "--quiet", "--endpoint", &machines.url(1)]).stdout(Stdio::piped());
+    let mut dump = dump.spawn().unwrap();
+    // It has one page of quads, and stalls while it writes that.
+    dump.stdout.as_mut().unwrap().read_exact(&mut [0; 1000]).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    machines.stop(&[1, 2, 3]);
+
+    let closed = Instant::now();
+    drop(dump.stdout.take());
+    assert!(!dump.wait().unwrap().success());
+    assert!(closed.elapsed() < Duration::from_secs(25), "it tried its last steps for as long as any other");
 }
 
 #[test]

@@ -13,7 +13,6 @@ use std::fmt::Write;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use hexad_log::LoadStep;
 use hexad_model::{Commit, Error, Id, Inline, Placement, Quad, Result, ShardId, TermRef};
 use hexad_node::load::QuadsAfter;
 use indicatif::ProgressBar;
@@ -56,8 +55,7 @@ pub(crate) fn export(
     let session = Session::open(cluster, &progress)?;
     session.while_alive(|| {
         let exported = export_at(cluster, session.load, options.threads.max(1), &progress, &sink);
-        // If this is lost, the load expires.
-        let _ = session.try_step(LoadStep::Abort);
+        session.abandon();
         exported
     })
 }

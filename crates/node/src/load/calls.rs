@@ -20,6 +20,8 @@ const TERMS_REPLY_BYTES: usize = 512 << 10;
 const LONG_TERM_COPIES: usize = 4;
 const TERMS_STEP: usize = 64;
 const PAGE_QUADS: usize = 32 << 10;
+/// How many nodes an [`INTRODUCER_HEADER`] names. It is sent with every call.
+const INTRODUCERS_MAX: usize = 12;
 
 /// A request that is posted to [`Call::PATH`]. It and its reply are encoded with postcard.
 ///
@@ -132,7 +134,8 @@ pub fn addressee(history: History, node: Option<NodeId>) -> String {
 /// started is still listed with the original's URL, and nothing else tells the two apart.
 pub const INTRODUCER_HEADER: &str = "hexad-introducer";
 
-/// The value of [`INTRODUCER_HEADER`] for the node that answers: its number, and its address for peers.
+/// The value of [`INTRODUCER_HEADER`] for the node that answers: its number, and its address for peers. Those of some
+/// of its peers follow, since it may move or be retired while the client is at work.
 #[derive(Serialize, Deserialize)]
 pub struct GetIntroducer;
 
@@ -142,14 +145,16 @@ impl Call for GetIntroducer {
 
     async fn answer(self, node: &Node) -> Result<String> {
         let me = &node.config().me;
-        Ok(format!("{} {}", me.id, me.peer_address))
+        let nodes = [(me.id, me.peer_address.clone())].into_iter().chain(node.env().net.confirmed_peers());
+        let names = nodes.take(INTRODUCERS_MAX).map(|(id, address)| format!("{id} {address}"));
+        Ok(Vec::from_iter(names).join(","))
     }
 }
 
 /// Whether a value of [`INTRODUCER_HEADER`] names `node` or one of its peers.
 pub fn knows_introducer(node: &Node, introducer: &str) -> bool {
-    let named = introducer.split_once(' ').and_then(|(id, address)| Some((id.parse().ok()?, address)));
-    named.is_some_and(|(id, address)| node.env().net.knows_address(id, address))
+    let mut named = introducer.split(',').filter_map(|name| name.split_once(' '));
+    named.any(|(id, address)| id.parse().is_ok_and(|id| node.env().net.knows_address(id, address)))
 }
 
 /// A commit whose snapshot holds every write that was acknowledged before the call.

@@ -57,6 +57,18 @@ impl AddressBook {
         self.0.read().get(&node).into_iter().flatten().flatten().any(|known| known == address)
     }
 
+    /// The members that have connected to this node from the addresses that the membership has for them, by number.
+    pub fn confirmed(&self) -> Vec<(NodeId, String)> {
+        let confirmed = |(&node, addresses): (&NodeId, &Addresses)| {
+            let address = addresses[Source::Handshake as usize].as_ref()?;
+            let is_listed = addresses[Source::Membership as usize].as_ref() == Some(address);
+            is_listed.then(|| (node, address.clone()))
+        };
+        let mut members: Vec<_> = self.0.read().iter().filter_map(confirmed).collect();
+        members.sort_unstable();
+        members
+    }
+
     /// Whether `own` has a configuration, and that does not have `node` at `address`.
     pub fn is_hearsay(&self, own: NodeId, node: NodeId, address: Option<&str>) -> bool {
         let book = self.0.read();

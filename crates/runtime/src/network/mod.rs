@@ -334,6 +334,12 @@ impl Network {
         self.0.addresses.has(node, address)
     }
 
+    /// The members that have connected to this node from their registered addresses. In a copy of a cluster, none of
+    /// these is the original's.
+    pub fn confirmed_peers(&self) -> Vec<(NodeId, String)> {
+        self.0.addresses.confirmed()
+    }
+
     /// The peers that have connected to this node, and that neither its configuration nor its membership lists.
     pub fn unlisted_peers(&self) -> Vec<NodeId> {
         self.0.addresses.unlisted()

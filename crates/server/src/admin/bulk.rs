@@ -130,7 +130,7 @@ fn check_addressee(server: &Server, headers: &HeaderMap) -> Result<(), Error> {
         && !introducer.to_str().is_ok_and(|introducer| knows_introducer(&server.node, introducer))
     {
         return Err(Error::Unavailable(format!(
-            "the call was begun at node {introducer:?}, which this node does not know at that address"
+            "the call was begun among the nodes {introducer:?}, and this node knows none of them at that address"
         )));
     }
     let (history, node) = (History::of(&server.node), server.node.env().node);
