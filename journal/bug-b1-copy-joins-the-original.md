@@ -26,3 +26,4 @@ here is in no process's use (membership: `retiring_a_node_of_a_copy_that_has_the
 
 Later, six running nodes that had grown from three were imaged, and the copy's nodes started one by one, each getting a `DELETE WHERE` and a load at once. In one run a founder of the copy was empty, in one the twin of a later member was down,
 and in one the copy was recovered from a zone. The original kept its processes and its data.
+The fix itself made a load [fail if its first node moved](bug-load-and-a-moved-endpoint.md), so the header now names several nodes.

@@ -22,3 +22,13 @@ parents or any files had been deleted, cut or changed in one bit. In about two r
 After those with it, both sides agreed, and writing the lost triples again gave no subject a second id. No round that lost only one side or only parents was refused. Whether each other refusal was needed was not judged.
 The folder of another cluster, named with `--log-from`, was not used for a dictionary, since its Raft terms differ. A side was also built again after a restore. A spreading hub did [cause a needless refusal](bug-lost-side-while-a-hub-spreads.md).
 So does [a shard that lags behind a load](bug-lost-side-and-a-lagging-shard.md).
+
+In simulation, `whichever_side_is_lost_a_recovery_is_exact_and_admits_any_loss` (replicas) makes a random history of deletions, clears, hubs, splits, loads and elections. It then empties one side on every node,
+and up to two orderings of the other, cuts a recovery short, repeats it, and compares all six orderings of every replica with what was written. It was also run with harsher histories, which end in the middle of a split or of a hub's spreading, or with a node cut off:
+
+| | recoveries | kept everything | admitted a doubt or a loss | refused | wrong |
+| --- | --- | --- | --- | --- | --- |
+| a lost side | 240 | 240 | 0 | 0 | 0 |
+| with random damage to logs, layouts, manifests and dictionaries too | 310 | 125 | 158 | 27 | 0 |
+
+About one in seven of the rebuilt stores went back to an earlier commit. The stores of another cluster, in a folder that `--log-from` names by mistake, are not used (`a_lost_side_is_not_built_from_the_stores_of_another_cluster`).

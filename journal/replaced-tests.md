@@ -279,6 +279,12 @@ Seed 182 of `a_recovery_from_one_zone_gives_whole_writes_or_refuses` (simulation
 Its plan salvaged the entries behind that, and reached the acknowledged commit 90 in the same Raft term as the sound zone, with no doubt. But `two_zones::check` looked only at the entries before the damage, and took their older term for a deposed leader's.
 It now excuses a plan whose last commit has the term that the newest log gives it, since two logs that agree on one entry agree on all before it. Every other plan is judged as before, and no seed, limit or workload has changed.
 
+**Second reading: the judge was wrong, and the new one is as strict.** In seed 182, node 1's own entries end at 46, before the last term began at 73, and the old judge took their term for that of commit 90.
+When the scenario is made to recover from that very zone, and to demand every acknowledged write, all 64 are there and whole. For a plan that keeps its voter's log, the new condition excuses only a log that agrees with the newest at or after the acknowledged commit,
+and so holds that commit. For a salvaged one it reads the entries that are in fact replayed. A zone that it excuses is also held to more, since the scenario then demands every acknowledged write of it.
+Both judges were run side by side on seeds 0 to 199 of this test and of `two_zones_could_each_recover_every_acknowledged_write_and_load`. They differed on 2 of 1,014 plans, in seeds 182 and 69. That other zone, too, gave back every acknowledged write.
+Neither found a deposed leader in any other plan, so that branch rests on this reading, and on `the_last_entries_of_a_deposed_leader_are_not_replayed` (replicas).
+
 ## Shared set-ups for cut notes and second recoveries
 
 `a_note_that_is_cut_back_to_a_removal_does_not_hide_later_commits` and `a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits` (log) now share their set-up, and

@@ -1,0 +1,21 @@
+# A load failed once the node that it began at had moved, and took 90 s to say so
+
+Status: fixed
+
+**How it showed.** In seed 21152 of [the check with overlapping faults](../docs/promise-list.md), a load of 870 triples had not ended after 150 s. It was first put down to a crowded machine, but another load
+with the same token and priority committed meanwhile. The voters' last snapshot still had it open, as load 318, with its last step at commit 784. None of its heartbeats had reached the log since.
+It had begun at node 4. That node got a new peer address 50 s later, and 13 s after that all nodes restarted with the new file.
+
+**Cause.** Since [B1](bug-b1-copy-joins-the-original.md), every call of a load names the peer address of the node that it began at, and a node that does not know that address answers 503. The restart made all of them forget it,
+so from then on the load was refused everywhere. Dumps, backups and restores make the same calls.
+
+No wait was without a deadline. But the command tried its step for 30 s, then its abort for 30 s, and then waited up to 30 s for the heartbeat that was being tried. The script stopped it 87 s after the restart.
+
+**Fix.** The first node now names up to eleven of its peers too, and a node accepts a call if it knows any of them. They are members that have connected to it from their registered addresses, which the original's nodes never do to a copy's.
+A heartbeat is tried for 3 s, since another follows. So is an abort that comes before any request to commit. One that comes after it is still tried for 30 s, since it tells whether the load committed.
+
+**Cost.** The header grows by about 20 bytes for each node. If the log is out of reach for more than 3 s when a dump ends or a load fails, that load stays open until `load_timeout`, and holds up splits for so long.
+If all the named nodes change their addresses during one load, it cannot tell them from a copy, and fails with nothing changed.
+
+**Tests.** membership: `a_load_goes_on_after_the_node_that_it_began_at_has_moved` and `a_command_that_has_failed_does_not_wait_long_to_tell_a_cluster_that_is_gone`. Both fail on bfb194b.
+`a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original` still shows that the original refuses a copy's loader.
