@@ -15,3 +15,6 @@ If a second shard has lost its object side too, nothing at hand says where such 
 **Cost.** One look-up for each such entry, and only in that recovery.
 
 **Tests.** replicas: `a_lost_side_is_built_again_although_a_hub_spreads`, which is refused without the fix, and `lost_object_sides_are_not_guessed_while_a_hub_spreads`.
+
+**Attempts to break it.** The [harsher random histories](bug-recovery-and-a-lost-side.md), some of which end while a hub spreads, were run again with this fix. All 160 recoveries from a lost side kept everything.
+Of 158 with other damage too, 65 did, 87 admitted a doubt or a loss, and 6 were refused. None gave a wrong graph.
