@@ -295,3 +295,18 @@ Neither found a deposed leader in any other plan, so that branch rests on this r
 `a_leader_whose_clock_runs_fast_is_at_most_a_step_ahead` (log) became `a_leader_whose_clock_runs_fast_keeps_pace_with_a_majority`. Its case is the same, and it demands 61.6 s where it demanded 70.
 
 `a_disk_that_fails_is_not_held_against_the_request` (server) removed the spools' folder to make the disk fail, but a node now makes that again, so the test always failed. It puts a file in the folder's place, and demands the same 503.
+
+## A second reading of those two, and of the order that stands
+
+In `e8b2178`, `a_disk_that_fails_is_not_held_against_the_request` came to demand a 429, and `retire_ends_and_says_why_when_a_vote_can_no_longer_change_hands` (membership) gained a request that must get a 202.
+A second reader, who wrote none of these changes, read them and the fixes beside them.
+
+- **The spool's test is as strict.** A file in the folder's place still fails the write, and one exact status is still demanded. The 503 was the test's mistake: the interface keeps that for a shard or the log, and the checker, which is unchanged, refused it.
+  On real nodes the answer is now a 429. A [spill that fails](bug-p39-a-node-that-cannot-spill.md) still gives such a 503.
+- **The clock's test is stricter.** The case is the same, the honest leader must still lose no time, and the fast one may gain 1.6 s where it might gain 10. That is within the 4% that a key's eleven minutes allow for.
+  The test of an election only names another constructor. No fault was found in `cf88881`.
+- **The test of `retire` is stricter.** It keeps all its demands, and the added one fails on the 409. The header is not asserted, but without it the command would not end, and the test would fail.
+  The command still exits with 1 although the order stands, as its message says.
+- **`9de09e7`** changes no test. No fault was found: a short read shows that the socket was empty, and TLS reads no further while it holds text. Bytes that are still in the sender's buffer cannot be dated, as before.
+- **`c8e69c8`** only adds cases. By reading, it has two small costs. A stalled writer that is replaced by another process between two looks, with no write, is now missed, like [one that closes its file](bug-writer-that-cannot-be-seen.md).
+  And a hidden file such as `.genes.nt.backup` is taken for `rsync`'s, so `--replace` refuses its folder, and names it.
