@@ -229,6 +229,8 @@ Somebody who did not change it has checked it, by reading: it is as strict about
 ## Lists of ids beside dictionary runs
 
 `the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted` (store) was expected to fail, and [now passes](bug-lost-dictionary-runs-with-many-gaps.md) with the same case and assertion.
+
+**Second reading: as strict.** The seed, the writes, the wait of 20 s and both checks are the same. It kills the leader's zone, which on three nodes is the leader.
 Their set-up can now also remove the lists. The test with 30 aborted loads does that, and so still shows that the inventory alone is enough there.
 `a_lost_run_is_written_again_although_other_runs_fill_its_gaps` and `a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps` remove the lists too, so that they still need the guesses that they test.
 Somebody who did not change them has checked these, by reading: the first is stricter, and the other three are as strict, since they keep their assertions and get no help from the lists.
@@ -267,11 +269,22 @@ Since then, the load of `a_lost_run_is_written_again_from_the_staged_file_of_its
 The founders that vote [have changed](bug-p37-nine-nodes-and-a-lost-shard.md) on nine to seventeen nodes. The tests that use `with_a_shard_off_the_voters` (replicas) need nodes 7 to 9 without a vote, so they now name nodes 1 to 6 as voters, and run on the same cluster as before.
 `on_six_nodes_a_lost_shard_leaves_the_other_in_service` shares its body with the test on nine nodes, and is otherwise unchanged.
 
+**Second reading: both are as strict.** The first has the same voters, shards, seeds and assertions as before, and a cluster still has those voters once it has grown from six nodes. The second has the same faults, wait and assertion.
+`the_logs_of_two_voters_bring_a_third_nodes_replica_up_to_date` relies on nodes 1 and 4 having a vote and node 7 none, which is still so.
+
 ## The time for copying after a recovery
 
 Seed 22 of `a_zone_with_several_copies_recovers_whole_writes_or_refuses` (simulation) was redrawn, and failed with nothing wrong: every copy ran at the 2 KiB a second that the seed sets. The test allowed for one round of copying.
-But a recovery keeps one replica, and a node lends a shard to two at a time, so that seed's twelve replicas take three rounds of 63 s, and it gave up after 128 s.
-It now allows, for each further round, the time in which the largest node can be copied twice. Where no shard has more than three replicas there is no further round, and the limit is as before.
+But that recovery kept one replica, and a node lends a shard to two at a time, so that seed's twelve replicas take three rounds of 63 s, and it gave up after 128 s.
+
+**Second reading: the test was wrong, but its first replacement was not as strict, and has been replaced in turn.**
+
+- The trace shows no needless copy. The surviving zone's logs ended at commits 102 and 105. Only one of its four stores reached the commit that was kept, 128, and no log could bring the others there. Every lender then ran at its full pace,
+  and each round began within two seconds of the last. Lending to one at a time would still take 126 s of copying alone, and would let one slow borrower hold up the rest.
+- Seed 22 has been redrawn again, and now keeps all four. Seed 357 had the same case when this was written: three rounds at the full pace, which ended after 150 s, where the old limit was 148 s.
+- The first replacement assumed that a recovery always keeps one replica, whereas it keeps one in each copy if it can. So it added time for every shard with more than three replicas, needed or not, and would have hidden a recovery that discards sound ones.
+- The test now counts the rounds from the replicas that were kept. The limit is the original one, unless those rounds alone, at the seed's pace, come within 15 s of it. It is then their time and 15 s, where the original allows one round and 90 s.
+  Of some 720 seeds, that gives four more than the original limit.
 
 ## A salvaged log that was taken for a deposed leader's
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::recovery::VOTER_FOLDER;
-use hexad_model::{Commit, Error, NodeId, Result};
+use hexad_model::{Commit, Error, NodeId, Placement, Result, Shard};
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_node::{Node, ReplicaState, UpdateRequest};
 use hexad_runtime::sim::World;
@@ -21,12 +21,14 @@ use crate::faults::Faults;
 use crate::history::History;
 use crate::remains::{Remains, STORES};
 use crate::requests::BASE;
-use crate::scenario::{self, eventually};
+use crate::scenario::{self, PATIENCE, eventually};
 use crate::{clients, two_zones};
 
 const STORM: Duration = Duration::from_secs(8);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PARTS: usize = 6;
+/// For all that a recovered cluster does besides copying, if that takes several rounds.
+const COPYING_SLACK: Duration = Duration::from_secs(15);
 
 /// Reports on the folders of nodes, which are stopped for it. Empty folders are left out.
 pub fn reports(world: &World, ids: &[NodeId]) -> Result<Vec<Report>> {
@@ -85,6 +87,19 @@ pub fn damage_entries(cluster: &Cluster, ids: &[NodeId]) -> Result<bool, String>
 /// The violation for a disk that the test itself cannot read.
 pub fn unreadable(error: Error) -> String {
     format!("a disk is unreadable: {error}")
+}
+
+/// How many rounds lead from the replicas that a recovery has kept back to those of `placement`. A node lends a shard
+/// to two others at a time, so a round at most triples them.
+fn rounds_of_copying(world: &World, survivors: &[NodeId], placement: &Placement) -> u64 {
+    let files = Vec::from_iter(survivors.iter().flat_map(|&id| world.disk(id).files()));
+    let rounds = |shard: &Shard| {
+        let folder = format!("{STORES}{}.", shard.id);
+        let kept = files.iter().filter(|it| it.starts_with(&folder) && it.ends_with("/manifest")).count();
+        let wanted = shard.serving().count();
+        (0..).take_while(|&round| kept > 0 && kept * 3_usize.pow(round) < wanted).count() as u64
+    };
+    placement.shards().iter().map(rounds).max().unwrap_or(0)
 }
 
 pub async fn run(world: World, seed: u64) -> History {
@@ -192,17 +207,19 @@ impl Disaster<'_> {
             must_keep = must_keep.max(plan.commit);
         }
 
+        let rounds = rounds_of_copying(world, &survivors, &placement);
         cluster.ids().into_iter().filter(|id| !survivors.contains(id)).for_each(|id| world.disk(id).wipe());
         cluster.ids().into_iter().for_each(|id| cluster.start(id));
         // Some seeds copy only a few kilobytes a second, and two zones need all of the data.
         let files = survivors.iter().flat_map(|&id| world.disk(id).contents());
         let bytes: u64 = files.filter(|(name, _)| name.starts_with(STORES)).map(|it| it.1.len() as u64).sum();
-        self.wait_for_copying(2 * bytes / copy_bytes_per_second).await;
-        // A recovery keeps one replica of each shard, and a node lends to two at a time. So each round triples the
-        // replicas, and a shard with more than three takes further rounds.
-        let replicas = placement.shards().iter().map(|shard| shard.serving().count()).max().unwrap_or(0);
-        let further_rounds = u64::from(replicas.saturating_sub(1).checked_ilog(3).unwrap_or(0));
-        self.wait_for_copying(further_rounds * 2 * self.largest_node_bytes() / copy_bytes_per_second).await;
+        let began = Instant::now();
+        self.wait_for_copying(began + Duration::from_secs(2 * bytes / copy_bytes_per_second)).await;
+        if rounds > 1 {
+            // This adds time only if the rounds and the slack do not fit into the above and the patience that follows.
+            let paced = Duration::from_secs(rounds * 2 * self.largest_node_bytes() / copy_bytes_per_second);
+            self.wait_for_copying(began + (paced + COPYING_SLACK).saturating_sub(PATIENCE)).await;
+        }
         eventually(cluster, "become whole after the recovery", async || cluster.is_whole()).await?;
         let kept = self.whole_writes().await?;
         let writes = self.writes.borrow().clone();
@@ -224,8 +241,7 @@ impl Disaster<'_> {
     }
 
     /// Returns early if the cluster is whole.
-    async fn wait_for_copying(&self, seconds: u64) {
-        let copied_by = Instant::now() + Duration::from_secs(seconds);
+    async fn wait_for_copying(&self, copied_by: Instant) {
         while !self.cluster.is_whole() && Instant::now() < copied_by {
             sleep(Duration::from_millis(100)).await;
         }
