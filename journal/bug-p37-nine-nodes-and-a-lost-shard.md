@@ -6,9 +6,12 @@ Status: fixed
 
 **Cause.** Voters were spaced out only in zones of six nodes or more. In smaller ones the first two nodes voted, and the n-th nodes of all zones hold the same shard.
 
-**Fix.** If every zone has three nodes or more, the first three shards take the votes in turn. Each then has two, and four are left without it. On nine nodes, 1, 2, 4, 6, 8 and 9 vote.
+**Fix.** If every zone has three nodes or more, the first three shards take the votes in turn, or the first four if every zone has four. None then has more than two, and four are left without it. On nine nodes, 1, 2, 4, 6, 8 and 9 vote.
 This is about founding. [Later moves, and `voters_max = 3`](bug-p37-six-nodes-and-a-lost-shard.md), are as they were. Three votes could be spread in the same way, but that setting is how a test, or an operator, has just the first node of each zone vote.
 
 **Cost.** On nine nodes no shard is free of voters, so the loss of any shard leaves no vote to spare. `voter_memory` goes to other nodes than before, so a cluster of that size that an older version founded gives it to some that do not vote.
 
 **Tests.** replicas: `on_nine_nodes_any_lost_shard_leaves_the_others_in_service`; node: `from_nine_nodes_on_the_voters_outside_any_shard_are_a_majority`. Both fail without the fix.
+
+**Attempts to break it.** With two machines of two nodes in each zone, three shards put both votes of one zone on the same machine. Four shards do not (hexad: `voters_are_on_different_machines_that_have_two_nodes_each`).
+In a zone of three nodes on two machines, two votes can still share one. Its loss is then no worse for the log than that of its zone. The scripts for B8 and G7, which run nine nodes, still set their cases up, and hold.

@@ -273,6 +273,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn voters_are_on_different_machines_that_have_two_nodes_each() {
+        let machine = |at: usize| {
+            let (zone, host) = (["a", "b", "c"][at / 2].into(), format!("10.0.0.{at}"));
+            Machine { zone, host, nodes: Some(2), ..Machine::default() }
+        };
+        let config = Config { machines: (0..6).map(machine).collect(), ..Config::default() };
+        let entries = config.entries();
+        let voters = entries.iter().filter(|entry| entry.member.voter);
+        assert_eq!(voters.map(|entry| &entry.machine.host).collect::<BTreeSet<_>>().len(), 6);
+    }
+
+    #[test]
     fn voters_are_on_different_machines() {
         let machine = |at: usize| {
             let (zone, host) = (["a", "b", "c"][at / 2].into(), format!("10.0.0.{at}"));

@@ -67,7 +67,9 @@ fn check_voters(placement: &Placement) -> Result<()> {
 /// A zone of this many nodes has a shard for each of six voters. In a smaller one, some of the first nodes vote.
 const SPACED_ZONE_NODES_MIN: usize = 6;
 /// Six votes on this many shards leave a majority when any one shard is lost.
-const STAGGERED_SHARDS: usize = 3;
+const STAGGERED_SHARDS_MIN: usize = 3;
+/// On four shards a zone's two votes go to neighbours in its list, which are on different machines if it has several.
+const STAGGERED_SHARDS_MAX: usize = 4;
 
 /// Picks the voters of a new cluster: the zones take turns, and none gets a majority.
 pub fn choose_voters(members: &mut [Member], voters_max: usize) {
@@ -77,8 +79,8 @@ pub fn choose_voters(members: &mut [Member], voters_max: usize) {
     }
     let votes = votes_by_zone(&zones.values().map(Vec::len).collect::<Vec<_>>(), voters_max);
     let smallest_zone = zones.values().map(Vec::len).min().unwrap_or(0);
-    let is_staggered = votes.iter().sum::<usize>() > STAGGERED_SHARDS
-        && (STAGGERED_SHARDS..SPACED_ZONE_NODES_MIN).contains(&smallest_zone);
+    let is_staggered = votes.iter().sum::<usize>() > STAGGERED_SHARDS_MIN
+        && (STAGGERED_SHARDS_MIN..SPACED_ZONE_NODES_MIN).contains(&smallest_zone);
     let mut dealt = 0;
     members.iter_mut().for_each(|member| member.voter = false);
     for (zone, (nodes, votes)) in zones.values().zip(votes).enumerate() {
@@ -89,7 +91,7 @@ pub fn choose_voters(members: &mut [Member], voters_max: usize) {
         let has_room = nodes.len() >= slots.max(SPACED_ZONE_NODES_MIN);
         for turn in 0..votes {
             let position = if is_staggered {
-                dealt % STAGGERED_SHARDS
+                dealt % smallest_zone.min(STAGGERED_SHARDS_MAX)
             } else if has_room {
                 (turn * zones.len() + zone) * nodes.len() / slots
             } else {
