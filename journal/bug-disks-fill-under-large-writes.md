@@ -19,7 +19,7 @@ A full segment gave its reserve up before the next had one. And a file of idempo
 Having a voter drop the entries that it has no room for does not help: one that took them wins the election, and needs the others to take them too.
 
 **Cost.** A field in `log.raft-signal`, two new messages, and so a new version of the handshake. No file changes its format. A write of more than about 1 MiB, or a burst of that much, may wait for one more round trip and a `fallocate`.
-When one disk fills, writes may stop once for 2 s. A large write needs as much free room as its entry can take, which is up to four times its size in memory, and a voter keeps that room until later entries use it.
+When one disk fills, writes may stop once for 2 s. While it is nearly full, each write that is too large for it may wait as long. A large write needs as much free room as its entry can take, which is up to four times its size in memory, and a voter keeps that room until later entries use it, or its disk runs short.
 
 **Tests.** log: `voters_whose_disks_fill_under_large_writes_elect_another_leader`, which was expected to fail, `disks_that_fill_one_after_another_under_large_writes_outlast_the_leaders_zone`,
 `a_write_that_is_too_large_for_the_disks_is_refused_and_smaller_ones_go_on` and `idempotency_keys_that_cannot_be_filed_stop_no_election_and_are_remembered`. All four fail without the fix.
@@ -28,3 +28,7 @@ When one disk fills, writes may stop once for 2 s. A large write needs as much f
 **On real processes.** The first case, on file systems of 100 MiB, three times on three nodes and three times on six: reads stopped in four runs of the six on bfb194b, and in none with the fix.
 Five more runs, with writes of 200 KB to 2 MB, filled the disks in a random order, up to 0.4 s apart, and killed the leader's zone while the writers went on. Each then read every acknowledged write, and took writes once there was room.
 With one full disk of three, the writers stopped once, for 2.07 s.
+
+**Attempts to break it.** One succeeded: [the room that was held could stop all writes](bug-held-room-fills-the-disks.md), which is fixed. In simulation, on three and six voters, a zone was killed, frozen or cut off between large writes, and no write took more than 1.1 s.
+One slow disk of three does slow large writes and bursts, as long as it does not call itself slow. With delays of up to 1 s, 30 large writes took 2.1 s in place of 0.5 s, and the longest 1.6 s. None was refused.
+With `fallocate` answering `EOPNOTSUPP`, real processes took small and large writes. Six real nodes took every write, within 0.8 s, while zones were frozen, killed and restarted, and then counted exactly those.

@@ -16,7 +16,7 @@ use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
 /// The room that the last segment holds beyond its end. It is taken again once half of it has been used.
 pub(crate) const RESERVE_BYTES: u64 = 4 << 20;
 
-/// The room that a log holds beyond its last entry. Only entries use it up, unless some are removed.
+/// The room that a log holds beyond its last entry. Only entries use it up, unless some are removed or it is given back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Room {
     pub held_bytes: u64,
@@ -40,6 +40,8 @@ pub(crate) struct Job {
     pub trimmed_through: Commit,
     /// How much room it should try to hold afterwards.
     pub room_bytes: u64,
+    /// Whether it gives back the room that it holds beyond [`RESERVE_BYTES`].
+    pub gives_room_back: bool,
 }
 
 impl Job {
@@ -51,6 +53,7 @@ impl Job {
             && self.entries.is_empty()
             && self.trimmed_through == 0
             && self.room_bytes == 0
+            && !self.gives_room_back
     }
 
     /// Makes this the job that has the effect of both.
@@ -69,6 +72,7 @@ impl Job {
         self.committed = self.committed.max(later.committed);
         self.trimmed_through = self.trimmed_through.max(later.trimmed_through);
         self.room_bytes = self.room_bytes.max(later.room_bytes);
+        self.gives_room_back |= later.gives_room_back;
     }
 }
 
@@ -81,6 +85,8 @@ pub(crate) struct Writer {
     allocated_bytes: u64,
     /// See [`Room::refused_bytes`].
     refused_bytes: Option<u64>,
+    /// The room that it is asked to hold must leave this much of the disk free.
+    pub free_bytes_min: u64,
     /// Whether the last entries were written into the reserve, since the disk had no other room.
     pub is_using_reserve: bool,
 }
@@ -93,6 +99,7 @@ impl Writer {
             file: None,
             allocated_bytes: 0,
             refused_bytes: None,
+            free_bytes_min: 0,
             is_using_reserve: false,
         }
     }
@@ -132,6 +139,10 @@ impl Writer {
         }
         let last = job.entries.last().map(|entry| Position { term: entry.term, index: entry.index });
         store.note.lock().raise(last.unwrap_or_default(), job.committed)?;
+        if job.gives_room_back {
+            // A failure shows in `room`, and must not hold the entries up.
+            let _ = self.give_room_back();
+        }
         if job.room_bytes > 0 {
             self.refused_bytes = (!self.try_hold(job.room_bytes).unwrap_or(false)).then_some(job.room_bytes);
         }
@@ -143,12 +154,23 @@ impl Writer {
         let (disk, lacking_bytes) = (&self.store.disk, bytes.saturating_sub(self.room().held_bytes));
         let Some(last) = self.last_segment() else { return Ok(false) };
         // An allocation that fails keeps what it got, and so would fill the disk.
-        if lacking_bytes > disk.free_bytes()? {
+        if lacking_bytes > disk.free_bytes()?.saturating_sub(self.free_bytes_min) {
             return Ok(false);
         }
         disk.open(last.path())?.allocate(last.bytes + bytes)?;
         self.allocated_bytes = self.allocated_bytes.max(last.bytes + bytes);
         Ok(true)
+    }
+
+    fn give_room_back(&mut self) -> Result<()> {
+        let Some(last) = self.last_segment() else { return Ok(()) };
+        let file = self.store.disk.open(last.path())?;
+        // Room can only be given back whole. This changes no byte.
+        self.allocated_bytes = 0;
+        file.truncate(last.bytes)?;
+        file.allocate(last.bytes + RESERVE_BYTES)?;
+        self.allocated_bytes = last.bytes + RESERVE_BYTES;
+        Ok(())
     }
 
     fn write_hard_state(&self, hard_state: &HardState) -> Result<()> {

@@ -184,7 +184,7 @@ struct Voter {
     heard: BTreeMap<u64, Heard>,
     removal: Removal,
     syncs: Syncs,
-    is_short_of_room: bool,
+    short_of_room_since: Option<Instant>,
     /// Moves the Raft snapshot forward.
     trimming: Option<Task<()>>,
     elections: Elections,
@@ -240,7 +240,7 @@ impl Voter {
             leader: None,
             awaiting_room: Vec::new(),
             heard: BTreeMap::new(),
-            is_short_of_room: false,
+            short_of_room_since: None,
             trimming: None,
             elections: Elections::default(),
             ticks: 0,
@@ -311,10 +311,7 @@ impl Voter {
                 self.syncs.push(Job { hard_state: Some(self.hard_state), ..Job::default() })
             }
             Input::Mend(mending) => return Err(Stop::Mend(mending)),
-            Input::FreeBytes(bytes) => {
-                self.is_short_of_room = bytes < self.shared.config.free_bytes_min;
-                self.report_disk_problem();
-            }
+            Input::FreeBytes(bytes) => self.note_free_bytes(bytes),
             Input::DiskProblem(node) => self.leader.iter_mut().for_each(|it| it.note_disk_problem(node)),
             Input::TimePassed(node) => self.leader.iter_mut().for_each(|it| it.clock.note_report(node)),
             Input::SnapshotAdvanced(result) => self.snapshot_advanced(result),
@@ -380,7 +377,7 @@ impl Voter {
     }
 
     fn disk_problem(&self) -> Option<String> {
-        let full = self.is_short_of_room.then(|| "the commit log's disk is full".to_owned());
+        let full = self.short_of_room_since.map(|_| "the commit log's disk is full".to_owned());
         full.or_else(|| {
             self.syncs.failure().map(|error| format!("the commit log cannot be written: {error}"))
         })

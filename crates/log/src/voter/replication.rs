@@ -59,7 +59,8 @@ struct Batch {
 impl Syncs {
     pub fn start(shared: &Arc<Shared>, store: Arc<Store>, inputs: mpsc::Sender<Input>) -> Self {
         let (jobs, queue) = mpsc::channel(1);
-        let writer = Writer::new(store, shared.config.segment_bytes);
+        let mut writer = Writer::new(store, shared.config.segment_bytes);
+        writer.free_bytes_min = shared.config.free_bytes_min;
         let writer = shared.env.tasks.spawn(write_jobs(shared.clone(), writer, queue, inputs));
         let (next, next_job, room) = Default::default();
         Self {

@@ -33,6 +33,8 @@ const MINORITY_TIMEOUT: Duration = Duration::from_secs(2);
 const SLOW_TIMEOUT: Duration = Duration::from_millis(500);
 /// A voter that has refused, or has not answered, is asked again after this long.
 const ASK_INTERVAL: Duration = TICK.saturating_mul(2);
+/// A disk must be short of room for this long before a voter gives any back. By then, the entries that it was held for have come.
+const SURPLUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The leader notes the place of one entry in about this many bytes, as far back as 256 MiB.
 const MARK_BYTES: u64 = 64 << 10;
 const MARKS_MAX: usize = 4096;
@@ -155,6 +157,21 @@ impl Voter {
 
     pub(super) fn hold_room(&mut self, bytes: u64) {
         self.syncs.push(Job { room_bytes: bytes, ..Job::default() });
+    }
+
+    /// A write mostly takes far less room than was held for it. If what is left over keeps the disk short, it must be given
+    /// back: a short disk takes no writes, so none would ever use it up.
+    pub(super) fn note_free_bytes(&mut self, free_bytes: u64) {
+        let free_bytes_min = self.shared.config.free_bytes_min;
+        self.short_of_room_since =
+            (free_bytes < free_bytes_min).then(|| self.short_of_room_since.unwrap_or_else(Instant::now));
+        let surplus_bytes = self.syncs.room().held_bytes.saturating_sub(RESERVE_BYTES);
+        if self.short_of_room_since.is_some_and(|since| since.elapsed() >= SURPLUS_TIMEOUT)
+            && free_bytes + surplus_bytes >= free_bytes_min
+        {
+            self.syncs.push(Job { gives_room_back: true, ..Job::default() });
+        }
+        self.report_disk_problem();
     }
 
     /// Tells the leader what has come of its [`HoldRoom`].

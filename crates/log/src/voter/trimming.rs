@@ -93,8 +93,11 @@ impl Voter {
 
         let config = &self.shared.config;
         // A pin gives way well before it would cost the writers anything.
-        let (retained_bytes, pinned_bytes) =
-            if self.is_short_of_room { (0, 0) } else { (config.retained_bytes, config.full_bytes / 2) };
+        let (retained_bytes, pinned_bytes) = if self.short_of_room_since.is_some() {
+            (0, 0)
+        } else {
+            (config.retained_bytes, config.full_bytes / 2)
+        };
         let limits =
             [(unwanted.min(safe).min(pinned), 0), (safe.min(pinned), retained_bytes), (safe, pinned_bytes)];
         let wanted =
@@ -118,7 +121,7 @@ impl Voter {
         let (config, reporter) = (&self.shared.config, &self.shared.reporter);
         let base = if config.has_replicas { reporter.base() } else { Commit::MAX };
         // Like a pin, the zone's need should give way well before it would cost the writers anything.
-        let kept_bytes_max = if self.is_short_of_room { 0 } else { config.full_bytes / 2 };
+        let kept_bytes_max = if self.short_of_room_since.is_some() { 0 } else { config.full_bytes / 2 };
         let is_crowded = self.store.trim_point(trimmable, kept_bytes_max).is_some_and(|due| due > base);
         reporter.is_log_crowded.store(is_crowded, Ordering::Relaxed);
         let through = self.store.trim_point(trimmable.min(base), 0);

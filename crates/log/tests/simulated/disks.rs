@@ -314,16 +314,57 @@ fn one_disk_that_is_full_or_stalls_holds_large_writes_up_only_once() {
     }
 }
 
+/// Its entry could take 30 MiB, and takes about a tenth of that.
+fn huge_write() -> Record {
+    Record::Write(Write { inserts: (1..=250_000).map(quad).collect(), ..Write::default() })
+}
+
+/// Three voters that have the memory for a [`huge_write`], and this much free room.
+async fn with_free_bytes(world: sim::World, bytes: u64) -> Cluster {
+    let mut founding = placement(3, 3);
+    let members = founding.members().iter().map(|it| Member { memory_bytes: 4 << 30, ..it.clone() });
+    founding = Placement::new(members.collect(), founding.shards().to_vec());
+    let cluster = Cluster::start_with(world, LogConfig::new(founding), 4 << 30).await;
+    set_free_bytes(&cluster, bytes);
+    cluster
+}
+
+fn set_free_bytes(cluster: &Cluster, bytes: u64) {
+    let disks = cluster.ids().into_iter().map(|node| cluster.world.disk(node));
+    disks.for_each(|disk| disk.set_capacity(Some(disk.used_bytes() + bytes)));
+}
+
+#[test]
+fn the_room_that_is_held_for_a_write_does_not_fill_the_disks() {
+    sim::run(1, async |world| {
+        let cluster = with_free_bytes(world, 40 << 20).await;
+        let outcome = cluster.append(0, huge_write()).await;
+        assert!(matches!(outcome, Ok(_) | Err(Error::Unavailable(_))), "{outcome:?}");
+        sleep(SECOND).await;
+        cluster.write(0, insert(0)).await;
+    });
+}
+
+#[test]
+fn room_that_a_write_left_over_is_given_back_when_the_disks_run_short() {
+    sim::run(1, async |world| {
+        let cluster = with_free_bytes(world, 100 << 20).await;
+        cluster.commit(0, huge_write()).await;
+        set_free_bytes(&cluster, 10 << 20);
+        sleep(10 * SECOND).await;
+        let commit = cluster.write(0, insert(0)).await;
+
+        // The usual reserve is still held.
+        (0..3).for_each(|node| cluster.world.disk(node).set_capacity(Some(0)));
+        assert!(read_without_the_leaders_zone(&cluster).await > commit);
+    });
+}
+
 #[test]
 fn a_write_that_is_too_large_for_the_disks_is_refused_and_smaller_ones_go_on() {
     sim::run(1, async |world| {
-        let mut founding = placement(3, 3);
-        let members = founding.members().iter().map(|it| Member { memory_bytes: 4 << 30, ..it.clone() });
-        founding = Placement::new(members.collect(), founding.shards().to_vec());
-        let cluster = Cluster::start_with(world, LogConfig::new(founding), 4 << 30).await;
-        let disks = || (0..3).map(|node| cluster.world.disk(node));
-        disks().for_each(|disk| disk.set_capacity(Some(disk.used_bytes() + (20 << 20))));
-        let huge = Record::Write(Write { inserts: (1..=250_000).map(quad).collect(), ..Write::default() });
+        let cluster = with_free_bytes(world, 20 << 20).await;
+        let huge = huge_write();
         let refusal = cluster.append(0, huge.clone()).await;
         assert!(matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("full")), "{refusal:?}");
         cluster.commit(0, large_write(0)).await;

@@ -1,0 +1,17 @@
+# The room that was held for one large write could stop all writes for good
+
+Status: fixed
+
+**How it showed.** Three nodes had 36 MiB free each, and were sent one update of 200,000 triples. It got a 503, and so did every later write, since "the commit log's disk is full". Nothing had been written.
+The same happened if the update was committed, and something else then took the disks below 16 MiB. No release had this: it came with [the fix for large writes](bug-disks-fill-under-large-writes.md).
+
+**Cause.** A voter held room for the most that an entry can take, which is often ten times what it takes, and only later entries used the rest up. But a disk with less than 16 MiB free takes no entries. So the room stayed held, and kept the disk short.
+
+**Fix.** A voter holds further room only if that leaves the 16 MiB free. And if its disk has been short for 5 s, and what it holds beyond the usual 4 MiB would cure that, it gives it back.
+
+A second way to stop every write was a system that answers `fallocate` with `ENOSYS`, as a filter of system calls may. That now counts as a file system that cannot allocate in advance.
+
+**Cost.** A large write needs 16 MiB more of free room. A voter that gives room back is without its reserve between two system calls.
+
+**Tests.** log: `the_room_that_is_held_for_a_write_does_not_fill_the_disks` and `room_that_a_write_left_over_is_given_back_when_the_disks_run_short`. Both fail without the fix.
+On real processes, with file systems of 100 MiB, both cases refused a small write without the fix and took it with the fix. `ENOSYS` has no test in the suite: with `strace` injecting it, four writes of four got a 503 before, and none does now.
