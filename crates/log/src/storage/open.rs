@@ -163,7 +163,17 @@ pub(super) fn name_before_set_aside(name: &str) -> Option<&str> {
 fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     let (synced_at_start, acknowledged_at_start) = (scan.synced_max(), scan.acknowledged_max());
     let Scan {
-        mut hard_state, state, applied, tail, key_files, segments, synced, noted_commit, doubted, ..
+        mut hard_state,
+        state,
+        applied,
+        tail,
+        key_files,
+        segments,
+        synced,
+        noted_commit,
+        doubted,
+        is_note_lost,
+        ..
     } = scan;
     // Files are about to be removed on the word of the Raft snapshot, and of the names that were set aside.
     disk.sync_dir(FOLDER)?;
@@ -175,6 +185,15 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
             set_aside.push(path);
         }
     }
+    // The voter will acknowledge all that it has found, including entries that the last process never noted.
+    let end = Position { term: tail.term(tail.last), index: tail.last };
+    let ballot = (hard_state.term, hard_state.vote);
+    let committed = noted_commit.min(end.index).max(applied);
+    let noted = Synced { last: synced.max(end), ballot, committed, doubted };
+    // Once the log's damaged end is gone, a damaged note would pass for a crash's doing.
+    if is_note_lost && has_shared_files {
+        SyncedNote::open(disk, noted, end, true)?;
+    }
     if state.is_none() {
         disk.remove(SNAPSHOT_FILE)?;
     }
@@ -182,7 +201,6 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     key_files.remove_strays()?;
     let (segments, unwanted): (VecDeque<_>, VecDeque<_>) = segments.into_iter().partition(|it| it.bytes > 0);
     unwanted.iter().rev().try_for_each(|segment| disk.remove(segment.path()))?;
-    let end = Position { term: tail.term(tail.last), index: tail.last };
     if let Some(last) = segments.back() {
         // After a clean stop there is nothing to write, so a voter can start on a full disk.
         if has_shared_files || synced != end {
@@ -191,10 +209,6 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         let _ = disk.open(last.path())?.allocate(last.bytes + RESERVE_BYTES);
     }
     disk.sync_dir(FOLDER)?;
-    // The voter will acknowledge all that it has found, including entries that the last process never noted.
-    let ballot = (hard_state.term, hard_state.vote);
-    let committed = noted_commit.min(end.index).max(applied);
-    let noted = Synced { last: synced.max(end), ballot, committed, doubted };
     let note = SyncedNote::open(disk, noted, end, has_shared_files)?;
 
     hard_state.term = hard_state.term.max(end.term);

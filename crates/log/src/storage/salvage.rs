@@ -25,7 +25,7 @@ pub(crate) struct Stretch {
     indexes: RangeInclusive<Commit>,
     /// The term of the entry before its first.
     previous_term: u64,
-    /// The last commit that its frames show to be final.
+    /// The last commit that its frames, or its holder, show to be final.
     committed: Commit,
     /// The file's name within the log's folder.
     file: String,
@@ -41,6 +41,13 @@ impl Stretch {
     /// The entry before its first.
     pub fn before(&self) -> Position {
         Position { term: self.previous_term, index: self.indexes.start() - 1 }
+    }
+
+    /// Notes that `entry` is committed. So are those of its term before it.
+    pub fn confirm(&mut self, entry: Position) {
+        if entry.term == self.term {
+            self.committed = self.committed.max(entry.index.min(*self.indexes.end()));
+        }
     }
 
     /// Its bytes, unchecked. This blocks.
@@ -59,13 +66,15 @@ impl Stretch {
 
     /// The job that appends its entries. It fails unless `bytes` hold every one of them, intact.
     pub fn parse(&self, bytes: &Bytes) -> Result<Job> {
-        let (mut job, mut offset) = (Job { previous_term: self.previous_term, ..Job::default() }, 0);
+        let committed = self.committed.min(*self.indexes.end());
+        let (mut job, mut offset) =
+            (Job { previous_term: self.previous_term, committed, ..Job::default() }, 0);
         while job.entries.last().is_none_or(|last| last.index < *self.indexes.end()) {
             let next = self.indexes.start() + job.entries.len() as u64;
             let frame =
                 read_frame(bytes, offset)?.filter(|it| it.entry.term == self.term && it.entry.index <= next);
             let frame = frame.ok_or_else(|| Error::Corrupt(format!("{} has changed", self.file)))?;
-            (offset, job.committed) = (frame.end, job.committed.max(frame.committed));
+            offset = frame.end;
             job.entries.extend((frame.entry.index == next).then_some(frame.entry));
         }
         Ok(job)

@@ -16,10 +16,15 @@ use super::files::HARD_STATE_FILE;
 use super::open::name_before_set_aside;
 use super::salvage::list_stretches;
 use super::segment::{Frame, Segment, damaged_frames_max, is_unfinished_frame, read_frame};
-use super::synced::{Synced, highest_noted, is_intact_before_last_write, is_synced_note_intact};
+use super::synced::{
+    NOTE_FILE, Synced, highest_noted, is_intact_before_last_write, is_synced_note_intact, last_intact_doubt,
+};
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
 use crate::entry::effect_of;
 use crate::state::{FOUNDING_COMMIT, Generation, State};
+
+/// Stands for the last entry of a log that is cut off, if the note is damaged too. Any number of entries may have followed.
+const UNBOUNDED: Commit = Commit::MAX - 1;
 
 /// What a voter's files hold.
 pub(crate) struct Scan {
@@ -54,12 +59,14 @@ pub(crate) struct Scan {
     written: Position,
     /// The last entry that the damaged end of a segment can have held.
     unreadable_through: Commit,
+    /// Whether the last segment ends within a frame.
+    is_end_cut: bool,
     /// Whether an earlier start has set files aside.
     has_set_aside: bool,
     /// Whether the log has been mended so far that it is as long as the segments which were set aside.
     is_refilled: bool,
     /// Whether the note has lost more than any crash can take from it.
-    is_note_lost: bool,
+    pub(super) is_note_lost: bool,
     /// The commit index of the first job whose entries the note lacks.
     unnoted_job: Option<Commit>,
     /// The highest position that the note has ever held, as far as its file goes back.
@@ -117,6 +124,7 @@ impl Scan {
             last_frame: 0,
             written: Position::default(),
             unreadable_through: 0,
+            is_end_cut: false,
             has_set_aside: false,
             is_refilled: false,
             is_note_lost: false,
@@ -156,26 +164,21 @@ impl Scan {
             }
             scan.segments.push(segment);
         }
-        // The note and the log are each synced before the other is written, so no crash tears both.
-        if note != Synced::LOST && scan.written.index > scan.tail.last {
-            scan.is_note_lost |= scan.unless_damaged(is_synced_note_intact(disk).map(Some))? != Some(true);
+        if note == Synced::LOST {
+            scan.is_note_lost = true;
+        } else {
+            scan.compare_ends(disk)?;
         }
         // Then nothing shows that a damaged end of the log was never acknowledged.
-        if scan.is_note_lost || note == Synced::LOST {
+        if scan.is_note_lost {
             (scan.synced, scan.doubted) = (scan.synced.max(scan.written), Commit::MAX);
         }
         // The records that are gone may have said that any entry is committed. If the log ends before the note, it is the older one.
         if scan.is_note_behind && !scan.has_lost_synced_entries() {
             scan.doubted = scan.doubted.max(scan.last_frame);
         }
-        // A doubt reaches beyond the log, into the files that an earlier start has set aside.
         if scan.doubted == Commit::MAX {
-            let set_aside = list_stretches(disk, 0, false)?.into_iter().map(|stretch| stretch.end().index);
-            let ends = [scan.last_frame, scan.synced.index, scan.unreadable_through];
-            scan.doubted = set_aside.chain(ends).fold(0, Commit::max);
-        }
-        if scan.synced_max() > scan.synced && scan.damaged_files.is_empty() {
-            scan.is_refilled = scan.is_as_long_as_set_aside(disk, &names) == Ok(true);
+            scan.doubted = scan.reach_of_lost_records(disk)?;
         }
         // Unless the log has the entry that the note ends with, the two may not be about the same entries.
         scan.confirmed = scan.known_committed.min(scan.tail.last);
@@ -191,11 +194,49 @@ impl Scan {
         } else if !scan.has_lost_synced_entries() {
             scan.apply_through(committed, &mut observe)?;
         }
+        if scan.synced_max() > scan.synced && scan.damaged_files.is_empty() && scan.doubted != UNBOUNDED {
+            scan.is_refilled = scan.is_as_long_as_set_aside(disk, &names) == Ok(true);
+        }
         if scan.has_lost_synced_entries() && scan.tail.last < options.through {
             let (synced, last) = (scan.synced.index, scan.tail.last);
             scan.damage.push(format!("the commit log was synced up to entry {synced}, but ends at {last}"));
         }
         Ok(scan)
+    }
+
+    /// Finds out whether the ends of both the log and the note are damaged. Each is synced before the other is written,
+    /// so no crash tears both. This blocks.
+    fn compare_ends(&mut self, disk: &Disk) -> Result<()> {
+        let is_short = self.synced.index > self.written.index.max(self.tail.last);
+        if (is_short || self.written.index > self.tail.last)
+            && self.unless_damaged(is_synced_note_intact(disk).map(Some))? != Some(true)
+        {
+            self.is_note_lost |= self.written.index > self.tail.last;
+            // A log that is cut between two frames has no damaged file of its own to keep.
+            if is_short && !self.has_set_aside && is_intact_before_last_write(disk) == Ok(false) {
+                (self.is_note_lost, self.is_end_cut) =
+                    (true, self.is_end_cut || self.unreadable_through == 0);
+                self.damaged_files.push(NOTE_FILE.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// The last entry that the records which are missing from the note's end can have been about. This blocks.
+    fn reach_of_lost_records(&self, disk: &Disk) -> Result<Commit> {
+        if self.is_note_lost && self.is_end_cut {
+            return Ok(UNBOUNDED);
+        }
+        let in_log = self.last_frame.max(self.synced.index).max(self.unreadable_through);
+        let noted = last_intact_doubt(disk).unwrap_or_default();
+        // Files that were set aside count only if the record which says what they hold may be lost too. They may be
+        // no more than the torn write of an earlier power cut.
+        let set_aside = if is_intact_before_last_write(disk) == Ok(true) && !self.is_note_lost {
+            Vec::new()
+        } else {
+            list_stretches(disk, 0, false)?
+        };
+        Ok(set_aside.iter().map(|stretch| stretch.end().index).fold(in_log.max(noted), Commit::max))
     }
 
     /// Whether the log ends before an entry that was synced, and so may have been acknowledged.
@@ -215,8 +256,8 @@ impl Scan {
         self.synced
     }
 
-    /// An entry's frame has the same length on every voter. So entries of the voter's last term that fill as many bytes as
-    /// were set aside leave no room for a further one. This blocks.
+    /// An entry's frame has the same length on every voter. So entries that fill as many bytes as were set aside leave no
+    /// room for a further one, if no leader that the voter knew can have replaced them. This blocks.
     fn is_as_long_as_set_aside(&self, disk: &Disk, names: &[String]) -> Result<bool> {
         for name in names {
             let Some(damaged) = name_before_set_aside(name).and_then(Segment::named) else { continue };
@@ -227,7 +268,7 @@ impl Scan {
                 return Ok(false);
             }
         }
-        Ok(self.tail.term(self.tail.last) >= self.hard_state.term)
+        Ok(self.applied == self.tail.last || self.tail.term(self.tail.last) >= self.hard_state.term)
     }
 
     fn has_damaged_files(&self) -> bool {
@@ -332,6 +373,7 @@ impl Scan {
             }
             (offset, intact_end) = (end, end);
         }
+        self.is_end_cut = intact_end < bytes.len() && is_unfinished_frame(&bytes, intact_end);
         if intact_end < bytes.len() {
             self.unreadable_through = next.index - 1 + damaged_frames_max(&bytes, intact_end);
         }

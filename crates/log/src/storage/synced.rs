@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Position;
 
-const FILE: &str = "log/voter/synced";
+pub(super) const NOTE_FILE: &str = "log/voter/synced";
 /// The six numbers of a [`Synced`], and their checksum.
 const RECORD_BYTES: usize = 56;
 const COPIES: usize = 2;
@@ -47,7 +47,7 @@ impl Synced {
 
     /// What the note says. If its last record is lost, every entry is doubted.
     pub fn read(disk: &Disk) -> Result<Self> {
-        let bytes = disk.read(FILE)?.unwrap_or_default();
+        let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
         let last_intact = |bytes: &[u8]| bytes.as_chunks().0.iter().rev().find_map(Self::decode);
         // A write that ends within its first copy was never finished, so nobody was told of it.
         let last_write = bytes.chunks(WRITE_BYTES).rfind(|write| write.len() >= RECORD_BYTES);
@@ -78,7 +78,7 @@ impl Synced {
 
 /// Whether there is a note, and a copy of its last record is intact. This blocks.
 pub(crate) fn is_synced_note_intact(disk: &Disk) -> Result<bool> {
-    let bytes = disk.read(FILE)?.unwrap_or_default();
+    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
     let mut last_copies = bytes.as_chunks().0.iter().rev().take(COPIES);
     Ok(bytes.len().is_multiple_of(COPIES * RECORD_BYTES)
         && last_copies.any(|it| Synced::decode(it).is_some()))
@@ -86,20 +86,26 @@ pub(crate) fn is_synced_note_intact(disk: &Disk) -> Result<bool> {
 
 /// Whether the note ends within the first copy of a record. Damage can cut one there that was finished. This blocks.
 pub(crate) fn is_last_record_cut(disk: &Disk) -> Result<bool> {
-    let bytes = disk.read(FILE)?.unwrap_or_default();
+    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
     Ok((1..RECORD_BYTES).contains(&(bytes.len() % WRITE_BYTES)))
 }
 
 /// Whether the write before the note's last is intact. A crash can leave the last in any state. This blocks.
 pub(super) fn is_intact_before_last_write(disk: &Disk) -> Result<bool> {
-    let bytes = disk.read(FILE)?.unwrap_or_default();
+    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
     let write = bytes.chunks(WRITE_BYTES).nth_back(1).unwrap_or_default();
     Ok(write.as_chunks().0.iter().any(|it| Synced::decode(it).is_some()))
 }
 
+/// What the last record that is intact doubts. This blocks.
+pub(super) fn last_intact_doubt(disk: &Disk) -> Result<Commit> {
+    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+    Ok(bytes.as_chunks().0.iter().rev().find_map(Synced::decode).map_or(0, |record| record.doubted))
+}
+
 /// The highest position in any intact record, even if the note has been lowered since. This blocks.
 pub(super) fn highest_noted(disk: &Disk) -> Result<Position> {
-    let bytes = disk.read(FILE)?.unwrap_or_default();
+    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
     let records = bytes.as_chunks().0.iter().filter_map(Synced::decode);
     Ok(records.map(|record| record.last).max().unwrap_or_default())
 }
@@ -110,7 +116,7 @@ pub(super) struct SyncedNote {
     current: Synced,
     /// The file and its length, unless a write to it has failed.
     open: Option<(File, u64)>,
-    /// Whether `current` has yet to be written by this process.
+    /// Whether `current` has yet to be written by this process, or a write has failed since.
     is_owed: bool,
     /// Whether the log lacks the entry that the note ends with. Its last entries may then be others than the committed ones.
     is_ahead_of_log: bool,
@@ -131,7 +137,7 @@ impl SyncedNote {
             is_ahead_of_log,
             highest: current.last,
         };
-        if !is_shared && disk.exists(FILE)? {
+        if !is_shared && disk.exists(NOTE_FILE)? {
             // A part of a write at its end would put all the later ones out of step.
             note.open = Some(note.open_file()?).filter(|(_, len)| len.is_multiple_of(WRITE_BYTES as u64));
         } else {
@@ -164,6 +170,12 @@ impl SyncedNote {
         self.write(Synced { last, doubted: self.current.doubted.min(end.index), ..self.current })
     }
 
+    /// Notes that no entry beyond those that it knows of is in doubt any more.
+    pub fn narrow_doubt(&mut self) -> Result<()> {
+        let doubted = self.current.doubted.min(self.current.last.index.max(self.current.committed));
+        if doubted == self.current.doubted { Ok(()) } else { self.write(Synced { doubted, ..self.current }) }
+    }
+
     /// Notes a term and a vote, in place of a ballot file.
     pub fn vote(&mut self, term: u64, vote: u64) -> Result<()> {
         self.write(Synced { ballot: (term, vote), ..self.current })
@@ -171,6 +183,8 @@ impl SyncedNote {
 
     fn write(&mut self, synced: Synced) -> Result<()> {
         let records = synced.encode().repeat(COPIES);
+        // A failure may tear the file, and the log must not be written until that is mended.
+        self.is_owed = true;
         // Taken, since a failed sync may have dropped pages that a second sync would not write.
         self.open = Some(match self.open.take() {
             Some((file, len)) if len < BYTES_MAX || !self.has_room_to_begin_again() => {
@@ -182,7 +196,7 @@ impl SyncedNote {
                 // Otherwise the entries that are about to be removed would look as if their records had been cut off.
                 let highest = (self.highest > synced.last).then_some(Synced { last: self.highest, ..synced });
                 let highest = highest.map(|record| record.encode().repeat(COPIES)).unwrap_or_default();
-                self.disk.write_atomically(FILE, &[highest, records].concat())?;
+                self.disk.write_atomically(NOTE_FILE, &[highest, records].concat())?;
                 self.open_file()?
             }
         });
@@ -195,7 +209,7 @@ impl SyncedNote {
     }
 
     fn open_file(&self) -> Result<(File, u64)> {
-        let file = self.disk.open(FILE)?;
+        let file = self.disk.open(NOTE_FILE)?;
         // Without the room it still works, for as long as the disk has any.
         let _ = file.allocate(ALLOCATED_BYTES);
         file.len().map(|len| (file, len))

@@ -393,3 +393,75 @@ fn a_power_cut_that_leaves_the_note_intact_is_no_doubt() {
         assert!((0..).take_while(is_cut_after).count() > 0);
     }
 }
+
+/// Whether a start finds that entries which the voter may have acknowledged are gone.
+fn claims_lost_entries(world: &World) -> bool {
+    let store = open(&world.start(1).disk, OnDamage::SetAside).unwrap().store;
+    store.synced_at_start > store.last()
+}
+
+fn edit_segment(world: &World, edit: impl FnOnce(&mut Vec<u8>)) {
+    assert!(world.disk(1).edit(Segment::new(FOUNDING_COMMIT + 1).path(), edit));
+}
+
+fn zero_end(bytes: &mut [u8], count: usize) {
+    bytes.iter_mut().rev().take(count).for_each(|byte| *byte = 0);
+}
+
+/// The first leaves intact frames behind a hole, which are set aside. The second garbles the note's last write.
+#[test]
+fn two_power_cuts_are_not_taken_for_damage() {
+    sim::run(0, async |world| {
+        deposed_leader(&world, u64::MAX);
+        world.crash(1);
+        edit_segment(&world, |bytes| {
+            bytes.extend([0; 36]);
+            segment::write_frame(bytes, &Entry { term: 2, index: 11, ..Entry::default() }, 5, 2);
+        });
+        assert!(!claims_lost_entries(&world));
+        world.crash(1);
+        world.disk(1).edit(NOTE, |note| note.extend([0; WRITE_BYTES]));
+        assert!(!claims_lost_entries(&world));
+    });
+}
+
+/// The disk begins to fail between a job's ballot and its entries, or works again after it has failed the ballot.
+#[test]
+fn failed_syncs_and_a_power_cut_are_not_taken_for_damage() {
+    for (seed, writes) in (0..8).flat_map(|seed| (0..12).map(move |writes| (seed, writes))) {
+        sim::run(seed, async |world| {
+            let mut writer = deposed_leader(&world, u64::MAX);
+            let hard_state = Some(HardState { term: 2, ..HardState::default() });
+            writer.run(&Job { hard_state, ..Job::default() }).unwrap();
+            world.disk(1).fail_syncs(true);
+            let first_try = Job { hard_state: hard_state.filter(|_| seed % 2 == 0), ..job(2, 10, 5) };
+            assert!(writer.run(&first_try).is_err());
+            world.disk(1).fail_syncs(seed % 2 == 1);
+            world.disk(1).stop_process_after(writes);
+            let _ = writer.run(&Job { hard_state, ..job(2, 10, 5) });
+            world.crash(1);
+            world.disk(1).fail_syncs(false);
+            assert!(!claims_lost_entries(&world), "seed {seed}, after {writes} writes");
+        });
+    }
+}
+
+#[test]
+fn a_start_that_is_cut_short_does_not_forget_that_both_ends_were_damaged() {
+    let is_cut_after = |&writes: &u64| {
+        sim::run(0, async |world| {
+            deposed_leader(&world, u64::MAX);
+            world.crash(1);
+            edit_segment(&world, |bytes| zero_end(bytes, 50));
+            world.disk(1).edit(NOTE, |note| zero_end(note, 2 * WRITE_BYTES));
+            let disk = world.start(1).disk;
+            world.disk(1).stop_process_after(writes);
+            let is_cut = open(&disk, OnDamage::SetAside).is_err();
+            world.kill(1);
+            let store = open(&world.start(1).disk, OnDamage::SetAside).unwrap().store;
+            assert!(store.synced_at_start >= Position { term: 2, index: 9 }, "after {writes} writes");
+            is_cut
+        })
+    };
+    assert!((0..).take_while(is_cut_after).count() > 0);
+}

@@ -42,6 +42,8 @@ pub(crate) struct Job {
     pub room_bytes: u64,
     /// Whether it gives back the room that it holds beyond [`RESERVE_BYTES`].
     pub gives_room_back: bool,
+    /// Whether the log holds every commit that damage may have taken from it, so that nothing beyond it is in doubt.
+    pub has_caught_up: bool,
 }
 
 impl Job {
@@ -54,6 +56,7 @@ impl Job {
             && self.trimmed_through == 0
             && self.room_bytes == 0
             && !self.gives_room_back
+            && !self.has_caught_up
     }
 
     /// Makes this the job that has the effect of both.
@@ -73,6 +76,7 @@ impl Job {
         self.trimmed_through = self.trimmed_through.max(later.trimmed_through);
         self.room_bytes = self.room_bytes.max(later.room_bytes);
         self.gives_room_back |= later.gives_room_back;
+        self.has_caught_up |= later.has_caught_up;
     }
 }
 
@@ -81,6 +85,8 @@ pub(crate) struct Writer {
     segment_bytes: u64,
     /// The last segment's file, unless it may hold more than the segment says.
     file: Option<File>,
+    /// Whether a write to the last segment has failed, and may have left a part of itself.
+    is_torn: bool,
     /// The length for which the last segment's file is known to have its room.
     allocated_bytes: u64,
     /// See [`Room::refused_bytes`].
@@ -97,6 +103,7 @@ impl Writer {
             store,
             segment_bytes,
             file: None,
+            is_torn: false,
             allocated_bytes: 0,
             refused_bytes: None,
             free_bytes_min: 0,
@@ -118,6 +125,11 @@ impl Writer {
         {
             store.disk.remove(oldest.path())?;
             store.segments.lock().pop_front();
+        }
+        // Before the note is written, or a crash could leave both torn, which counts as damage.
+        if let Some(last) = self.last_segment().filter(|_| self.is_torn) {
+            self.file = Some(self.cut_back(&last)?);
+            self.is_torn = false;
         }
         store.note.lock().settle()?;
         if let Some(hard_state) = &job.hard_state {
@@ -142,6 +154,9 @@ impl Writer {
         if job.gives_room_back {
             // A failure shows in `room`, and must not hold the entries up.
             let _ = self.give_room_back();
+        }
+        if job.has_caught_up {
+            store.note.lock().narrow_doubt()?;
         }
         if job.room_bytes > 0 {
             self.refused_bytes = (!self.try_hold(job.room_bytes).unwrap_or(false)).then_some(job.room_bytes);
@@ -243,8 +258,7 @@ impl Writer {
                 self.allocated_bytes = segment.bytes + RESERVE_BYTES;
             }
         }
-        file.append(&bytes)?;
-        file.sync()?;
+        file.append(&bytes).and_then(|()| file.sync()).inspect_err(|_| self.is_torn = true)?;
         *self.store.segments.lock().back_mut().expect("a segment is open") = segment;
         self.file = Some(file);
         Ok(())
@@ -260,16 +274,7 @@ impl Writer {
         assert_eq!(last.last + 1, next, "the log has no gaps");
         let file = match self.file.take() {
             Some(file) => file,
-            None => {
-                let file = disk.open(last.path())?;
-                // Only if need be, since it gives up the reserve for a moment.
-                if file.len()? != last.bytes {
-                    self.allocated_bytes = 0;
-                    file.truncate(last.bytes)?;
-                }
-                file.sync()?;
-                file
-            }
+            None => self.cut_back(&last)?,
         };
         // The leader counts on the room. So a segment is closed only once the next holds as much, and on a full disk it is not.
         let room_bytes = self.room().held_bytes.max(RESERVE_BYTES);
@@ -287,6 +292,17 @@ impl Writer {
         // This changes no byte. It gives the room back.
         file.truncate(last.bytes)?;
         Ok(begun)
+    }
+
+    /// Opens the file of the `last` segment, and removes for good whatever follows its entries.
+    fn cut_back(&mut self, last: &Segment) -> Result<File> {
+        let file = self.store.disk.open(last.path())?;
+        // Only if need be, since it gives up the reserve for a moment.
+        if file.len()? != last.bytes {
+            self.allocated_bytes = 0;
+            file.truncate(last.bytes)?;
+        }
+        file.sync().map(|()| file)
     }
 
     /// Makes an empty file, which holds `room_bytes`, the last segment.

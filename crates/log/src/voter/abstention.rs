@@ -99,7 +99,9 @@ impl Voter {
             last: self.last(),
             whole_log,
             lost_through: self.hard_state.lost_through,
-            lost_entry: Some(self.store.synced_at_start).filter(|&synced| synced > self.last()),
+            // Once it is admitted, it has again whatever was committed of that.
+            lost_entry: Some(self.store.synced_at_start)
+                .filter(|&synced| synced > self.last() && !self.abstention.is_over()),
             is_stand_in: self.abstention.is_stand_in,
             is_abstaining: !self.abstention.is_over(),
             is_leader: self.is_leader(),
@@ -152,6 +154,9 @@ impl Voter {
             tracing::info!(term = self.raw.raft.term, last = self.last().index, "caught up; voting again");
             (self.abstention.stage, self.abstention.is_stand_in) = (Stage::Over, false);
             self.save_stand_in_until(Position::default());
+            if self.store.acknowledged_at_start > synced.index {
+                self.syncs.push(Job { has_caught_up: true, ..Job::default() });
+            }
             if self.shared.layouts.voters() == [self.shared.env.node] {
                 // The removal of the last other voter is committed, even if no later entry came to say so.
                 let log = &mut self.raw.raft.raft_log;

@@ -58,12 +58,15 @@ pub(super) struct Mending {
 
 pub(super) fn serve(shared: &Arc<Shared>) {
     // A listing holds a segment in memory.
-    let (env, turns) = (shared.env.clone(), Arc::new(Semaphore::new(1)));
+    let (this, turns) = (shared.clone(), Arc::new(Semaphore::new(1)));
     shared.env.net.handle(move |_, ListStretches { first, with_log }| {
-        let (env, turns) = (env.clone(), turns.clone());
+        let (env, turns, commit) = (this.env.clone(), turns.clone(), last_commit(&this));
         async move {
             let (_turn, disk) = (turns.acquire().await, env.disk.clone());
-            env.tasks.blocking(move || storage::list_stretches(&disk, first, with_log)).await
+            let mut stretches =
+                env.tasks.blocking(move || storage::list_stretches(&disk, first, with_log)).await?;
+            stretches.iter_mut().for_each(|stretch| stretch.confirm(commit.unwrap_or_default()));
+            Ok(stretches)
         }
     });
     let env = shared.env.clone();
@@ -71,6 +74,13 @@ pub(super) fn serve(shared: &Arc<Shared>) {
         let (env, disk) = (env.clone(), env.disk.clone());
         async move { env.tasks.blocking(move || stretch.read(&disk)).await }
     });
+}
+
+/// No frame shows the last entry to be committed, but the voter may know it.
+fn last_commit(shared: &Shared) -> Option<Position> {
+    let voter = shared.voter().ok()?;
+    let index = voter.view.borrow().news.commit;
+    Some(Position { term: voter.store.term_of_entry(index)?, index })
 }
 
 /// Stops the voter as soon as there is something to mend its log with.

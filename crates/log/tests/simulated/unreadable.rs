@@ -282,6 +282,129 @@ fn a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries()
     }
 }
 
+/// Three voters take five more writes, and two of them then take `missed` without the third. All lose power.
+/// Gives those two, and where the five begin in their logs.
+async fn crash_after_more_writes(world: sim::World, missed: u64) -> (Cluster, Vec<NodeId>, usize) {
+    let mut cluster = cluster_killed_in_mid_stride(world, 3).await;
+    restart_all(&mut cluster).await;
+    cluster.settle().await;
+    let offset = log_bytes(&cluster, 0);
+    for number in WRITES..WRITES + 5 {
+        cluster.write(0, insert(number)).await;
+    }
+    sleep(SECOND).await;
+    let third = (cluster.leader() + 1) % 3;
+    let holders = Vec::from_iter((0..3).filter(|&node| node != third));
+    cluster.world.crash(third);
+    for number in 0..missed {
+        cluster.write(holders[0], insert(WRITES + 5 + number)).await;
+    }
+    holders.iter().for_each(|&node| cluster.world.crash(node));
+    (cluster, holders, offset)
+}
+
+async fn assert_comes_back(cluster: &Cluster, node: NodeId) {
+    sleep(20 * SECOND).await;
+    assert!(cluster.log(node).read_commit().await.is_ok(), "the log waits although a voter has everything");
+    assert_eq!(cluster.inserted(node).await, Vec::from_iter((0..WRITES + 5).map(quad)));
+}
+
+/// Cuts the log of `node` at `offset`, and its note within a record.
+fn cut_ends(cluster: &Cluster, node: NodeId, offset: usize) {
+    let disk = cluster.world.disk(node);
+    disk.edit(last_segment(cluster, node), |bytes| bytes.truncate(offset));
+    disk.edit(NOTE, |bytes| bytes.truncate(bytes.len() - 800));
+    disk.edit("log/voter/committed", Vec::clear);
+}
+
+/// The log is cut within an entry and the note is cut too, or it is cut between two entries and the note ends in zeros.
+#[test]
+fn a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off() {
+    for is_within_entry in [true, false] {
+        sim::run(1, async |world| {
+            let (mut cluster, holders, offset) = crash_after_more_writes(world, 1).await;
+            for node in holders {
+                if is_within_entry {
+                    cut_ends(&cluster, node, offset + 20);
+                    continue;
+                }
+                let disk = cluster.world.disk(node);
+                disk.edit(last_segment(&cluster, node), |bytes| bytes.truncate(offset));
+                disk.edit(NOTE, |bytes| bytes.iter_mut().rev().take(400).for_each(|byte| *byte = 0));
+                disk.edit("log/voter/committed", Vec::clear);
+            }
+            for _ in 0..2 {
+                restart_all(&mut cluster).await;
+                sleep(10 * SECOND).await;
+                assert_only_errors(&cluster, &[0]).await;
+            }
+        });
+    }
+}
+
+/// A known issue. The files are the same as in the test above, where going on would lose a write.
+#[test]
+#[should_panic(expected = "the log waits although a voter has everything")]
+fn logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other() {
+    sim::run(1, async |world| {
+        let (mut cluster, holders, offset) = crash_after_more_writes(world, 0).await;
+        holders.iter().for_each(|&node| cut_ends(&cluster, node, offset + 20));
+        restart_all(&mut cluster).await;
+        assert_comes_back(&cluster, 0).await;
+    });
+}
+
+#[test]
+fn voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries() {
+    sim::run(1, async |world| {
+        let (mut cluster, holders, offset) = crash_after_more_writes(world, 0).await;
+        let ballot =
+            |cluster: &Cluster, node| cluster.world.disk(node).contents()["log/voter/ballot"].clone();
+        let before = Vec::from_iter(holders.iter().map(|&node| (node, ballot(&cluster, node))));
+        let bytes = log_bytes(&cluster, 0);
+        restart_all(&mut cluster).await;
+        while before.iter().any(|(node, before)| ballot(&cluster, *node) == *before) {
+            sleep(SECOND / 1000).await;
+        }
+        (0..3).for_each(|node| cluster.world.kill(node));
+        assert!((0..3).all(|node| log_bytes(&cluster, node) == bytes), "no leader has written yet");
+        holders.iter().for_each(|&node| wipe_ends(&cluster, node, offset));
+        restart_all(&mut cluster).await;
+        assert_comes_back(&cluster, 0).await;
+    });
+}
+
+/// Each is repaired before the next is damaged, and all in one term. Then the power fails in the middle of a write.
+#[test]
+fn damaged_ends_that_have_been_repaired_are_not_held_against_a_later_start() {
+    for is_cut in [false, true] {
+        sim::run(1, async |world| {
+            let (mut cluster, _, offset) = crash_after_more_writes(world, 0).await;
+            restart_all(&mut cluster).await;
+            cluster.settle().await;
+            let followers = [1, 2].map(|step| (cluster.leader() + step) % 3);
+            for node in followers {
+                cluster.world.crash(node);
+                if is_cut {
+                    cut_ends(&cluster, node, offset + 20)
+                } else {
+                    wipe_ends(&cluster, node, offset)
+                }
+                cluster.restart(node).await;
+                assert_comes_back(&cluster, node).await;
+                let files = cluster.world.disk(node).files();
+                assert!(!files.iter().any(|file| file.ends_with(".damaged")), "it has not been repaired");
+            }
+            (0..3).for_each(|node| cluster.world.crash(node));
+            for node in followers {
+                cluster.world.disk(node).edit(last_segment(&cluster, node), |bytes| bytes.extend(b"\xF8hx"));
+            }
+            restart_all(&mut cluster).await;
+            assert_comes_back(&cluster, 0).await;
+        });
+    }
+}
+
 #[test]
 fn damage_to_an_entry_that_was_never_committed_stops_nothing() {
     sim::run(1, async |world| {

@@ -515,6 +515,27 @@ fn a_recovered_voter_that_was_down_hears_of_later_writes_from_its_neighbour() {
     });
 }
 
+/// A known issue. All that the voter can read or hear is what it would be had the other zones been destroyed.
+#[test]
+#[should_panic(expected = "it answers without the later write")]
+fn a_recovered_voter_waits_for_a_neighbour_that_has_heard_of_later_writes() {
+    for_each_seed(async |world| {
+        let cluster = recovered_behind_a_cut(world, false).await;
+        [2, 3].into_iter().for_each(|id| world.crash(id));
+        world.heal();
+        launch(&cluster, [4]).await;
+        cluster.wait_ready().await;
+        world.crash(1);
+        assert!(cluster.launch(2).await.is_err());
+        sleep(LONG).await;
+        world.crash(4);
+
+        let node = cluster.restart(1).await.unwrap();
+        sleep(LONG).await;
+        assert!(try_count_rows(&node, "?s <p> ?o").await.is_err(), "it answers without the later write");
+    });
+}
+
 /// The old nodes cannot reach the machines that have joined since, and stop as soon as they have met the survivor.
 #[test]
 fn nodes_that_have_joined_a_recovered_zone_give_way_with_it() {
