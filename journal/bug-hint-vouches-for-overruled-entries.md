@@ -15,4 +15,4 @@ The rest is a doubt. A start that makes the note fit such a log removes the hint
 
 **Test.** log: `no_other_witness_vouches_for_overruled_entries_that_have_come_back`. It fails without the fix.
 
-**Attempts to break it.** Only by its author.
+**Attempts to break it.** By somebody else, by reading only. Nothing was found.

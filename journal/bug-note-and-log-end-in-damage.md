@@ -16,11 +16,12 @@ header that is left, and one for each 36 bytes of the rest. The voter claims tha
 
 That bound alone stopped the log even if the third voter had every entry. So such a voter now [mends](bug-a9-logs-damaged-in-different-places.md) its log from the others', and drops the bound once their entries fill as many bytes as it has set aside.
 
-**What no fix can do.** If both files are *cut*, nothing says how many entries followed the one that was cut through. If another voter has that one, the files are just as if no later write had been made.
+If both files are *cut*, nothing says how many entries followed the one that was cut through. That has [a fix of its own](bug-logs-and-notes-that-are-cut-off.md).
 
-**Cost.** If most voters have such damage over several entries, the log stops for some seconds while they mend. If they have voted since their last entry, it needs `hexad recover --roll-back`, even if another voter has everything. A start reads the note once more.
+**Cost.** If most voters have such damage over several entries, the log stops for some seconds while they mend. In [some cases](bug-most-voters-lose-both-ends.md) it needs `hexad recover --roll-back`, even if another voter has everything. A start reads the note once more.
 
 **Tests.** log: `a_note_and_a_log_that_both_end_in_damage_are_not_taken_for_a_crash`, `a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries` and
 `a_start_keeps_the_doubt_about_a_note_that_is_cut_within_its_last_record`. All fail without the fix. The four cases with real processes now get a 503 that names the entries.
 
-**Attempts to break it.** Only by its author.
+**Attempts to break it.** Somebody else found [three ways round it](bug-logs-and-notes-that-are-cut-off.md), and [four in which it claimed a loss that there was not](bug-crashes-taken-for-lost-ends.md).
+Room that is held in advance does not lengthen a file, so it is never read as zeros. A workload with real power cuts and overlapping faults found nothing.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** replicas: `a_third_recovery_from_a_damaged_log_remembers_the_first_unless_a_write_came_after_that`. It fails without the fix.
 
-**Attempts to break it.** Only by its author. The test also shows that a write between the first two recoveries is not forgotten.
+**Attempts to break it.** By somebody else, by reading only, and nothing was found. The test also shows that a write between the first two recoveries is not forgotten.

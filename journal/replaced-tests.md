@@ -302,6 +302,7 @@ Neither found a deposed leader in any other plan, so that branch rests on this r
 
 `a_note_that_is_cut_back_to_a_removal_does_not_hide_later_commits` and `a_note_that_is_cut_back_to_before_a_removal_does_not_hide_later_commits` (log) now share their set-up, and
 `a_zone_that_was_recovered_again_from_a_damaged_log_gives_way_if_it_could_take_no_write` (replicas) shares its steps with new tests. Their cases and demands are as before.
+A second reader found them as strict: the jobs, the lengths that are cut (3 and 4 writes of 112 bytes), the files that are emptied and the waits are the same, and the list of the nodes that must stop says just what the three flags said.
 
 ## A fast leader's lead, and a spool's folder
 

@@ -1,0 +1,23 @@
+# The last write vanished without an error if both the log and its note were cut off
+
+Status: fixed
+
+**How it showed.** With real processes. Two voters took a write that the third missed. On both, the segment was then cut within an earlier entry, and `log/voter/synced` within a record. The cluster answered 200 without the write.
+[The earlier fix](bug-note-and-log-end-in-damage.md) knew of this, and had given it up. Two more ways were found by reading, and shown in simulations:
+
+- The log was cut between two entries, and the note ended in several writes of zeros.
+- A start found both ends damaged, and was killed after it had replaced the segment and before it had replaced the note. The next start saw a sound log and a torn note, as after a crash.
+
+**Cause.** The damaged bytes were taken as a bound on the lost entries. Of a file that is cut off they are none. And a start removed the evidence before it had noted what that showed.
+
+**Fix.** If the note is lost and the log is seen to be cut, the voter claims that any number of entries may have followed (`UNBOUNDED` in `crates/log/src/storage/scan.rs`). A start writes such a note before it changes a segment.
+
+**What no fix can do.** If the note is cut exactly between two writes, or the log exactly between two entries and after all that the note still shows, the files are those of a power cut, or of damage to one file alone.
+They then count as [older copies](../docs/promises.md#the-faults).
+
+**Cost.** If most voters have such files, [the log waits for an operator](bug-most-voters-lose-both-ends.md) even if another has everything. Fewer are repaired as before. Such a start writes the note once more.
+
+**Tests.** log: `a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off` and `a_start_that_is_cut_short_does_not_forget_that_both_ends_were_damaged`. Both fail without the fix.
+The case with real processes now gets a 503, and `hexad recover --roll-back` keeps all that the third voter has.
+
+**Attempts to break it.** Only by its author.
