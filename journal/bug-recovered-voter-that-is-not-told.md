@@ -6,8 +6,9 @@ Status: beyond any fix
 [has heard of that write](bug-recovered-voters-never-hear.md), until that node has reached the voter. That takes a moment, or for as long as the node is down or cut off. A voter that is killed between hearing and noting it is not told again by that process.
 
 **Why no fix can keep the promise.** All that the voter can read or hear is what it would be had the other zones been destroyed, as the operator said, and had its neighbour merely failed. It must serve then.
-Waiting for every neighbour at each start would let any one dead node stop a recovered cluster, and would do nothing for a voter that is already running, or whose neighbours have not heard either.
+A voter that *starts* does wait, since it must hear from every member that could have got a vote (replicas: `a_recovered_voter_that_starts_waits_for_a_neighbour_that_has_heard_of_later_writes`).
+One that is running cannot, or any one dead node would stop the cluster. Nor would that help while no neighbour has heard either.
 
 **What avoids it.** Make sure that the zones which are given up have stopped. `hexad recover` refuses if one answers, and names those that are silent. The old folders keep the writes, and `hexad recover --undo` brings them back.
 
-**Test.** replicas: `a_recovered_voter_waits_for_a_neighbour_that_has_heard_of_later_writes`, which is expected to fail.
+**Test.** replicas: `a_recovered_voter_that_is_cut_off_does_not_answer_without_later_writes`, which is expected to fail.

@@ -14,7 +14,7 @@ It went on answering without that write if:
 **Fix.** A recovered node that hears of such writes tells each voter, and repeats that until the voter has answered. Meanwhile it keeps them in `untold.json`, which outlasts a restart. One that gives way tells every member first.
 A node remembers the epoch that called last (`crates/node/src/membership/epochs.rs`).
 
-**What is left.** The word takes a moment. A voter that starts while the node that knows is down or cut off [serves until they meet](bug-recovered-voter-that-is-not-told.md), as behind any cut.
+**What is left.** The word takes a moment. A voter that is running while the node that knows is down or cut off [serves until they meet](bug-recovered-voter-that-is-not-told.md), as behind any cut.
 
 **Cost.** A recovered node stops up to half a second later. An operator who keeps the recovery may have one more file to delete.
 

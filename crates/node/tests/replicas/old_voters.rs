@@ -515,23 +515,38 @@ fn a_recovered_voter_that_was_down_hears_of_later_writes_from_its_neighbour() {
     });
 }
 
+/// Only node 4, which has no vote, has heard of the later write. Node 1, the recovered voter, is cut off.
+async fn only_a_neighbour_has_heard(world: &hexad_runtime::sim::World) -> TestCluster {
+    let cluster = recovered_behind_a_cut(world, false).await;
+    [2, 3].into_iter().for_each(|id| world.crash(id));
+    world.heal();
+    launch(&cluster, [4]).await;
+    cluster.wait_ready().await;
+    world.isolate(1);
+    assert!(cluster.launch(2).await.is_err());
+    sleep(LONG).await;
+    cluster
+}
+
+#[test]
+fn a_recovered_voter_that_starts_waits_for_a_neighbour_that_has_heard_of_later_writes() {
+    for_each_seed(async |world| {
+        let cluster = only_a_neighbour_has_heard(world).await;
+        [1, 4].into_iter().for_each(|id| world.crash(id));
+        world.heal();
+        let node = cluster.restart(1).await.unwrap();
+        sleep(LONG).await;
+        assert!(try_count_rows(&node, "?s <p> ?o").await.is_err(), "it answers without the later write");
+    });
+}
+
 /// A known issue. All that the voter can read or hear is what it would be had the other zones been destroyed.
 #[test]
 #[should_panic(expected = "it answers without the later write")]
-fn a_recovered_voter_waits_for_a_neighbour_that_has_heard_of_later_writes() {
+fn a_recovered_voter_that_is_cut_off_does_not_answer_without_later_writes() {
     for_each_seed(async |world| {
-        let cluster = recovered_behind_a_cut(world, false).await;
-        [2, 3].into_iter().for_each(|id| world.crash(id));
-        world.heal();
-        launch(&cluster, [4]).await;
-        cluster.wait_ready().await;
-        world.crash(1);
-        assert!(cluster.launch(2).await.is_err());
-        sleep(LONG).await;
-        world.crash(4);
-
-        let node = cluster.restart(1).await.unwrap();
-        sleep(LONG).await;
+        let cluster = only_a_neighbour_has_heard(world).await;
+        let node = cluster.node(1);
         assert!(try_count_rows(&node, "?s <p> ?o").await.is_err(), "it answers without the later write");
     });
 }
