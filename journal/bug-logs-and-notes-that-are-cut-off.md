@@ -18,6 +18,7 @@ They then count as [older copies](../docs/promises.md#the-faults).
 **Cost.** If most voters have such files, [the log waits for an operator](bug-most-voters-lose-both-ends.md) even if another has everything. Fewer are repaired as before. Such a start writes the note once more.
 
 **Tests.** log: `a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off` and `a_start_that_is_cut_short_does_not_forget_that_both_ends_were_damaged`. Both fail without the fix.
-The case with real processes now gets a 503, and `hexad recover --roll-back` keeps all that the third voter has.
+The case with real processes now gets a 503. `hexad recover` refuses, and with `--roll-back` it keeps all that the third voter has.
 
-**Attempts to break it.** Only by its author.
+**Attempts to break it.** Only by its author, and one succeeded. Once the two had mended their logs from the third's, their files looked sound, and `hexad recover` dropped the write without asking for `--roll-back`.
+Its report now names an end that is unknown as damage, which the first test checks too.

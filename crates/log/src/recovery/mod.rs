@@ -152,6 +152,11 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     // A voter saves its incarnation before it counts towards any quorum.
     let has_voter_files = has_log_files || disk.exists(incarnation::FILE)?;
     let synced_max = scan.synced_max();
+    // A start has since made the files look sound.
+    let is_end_unknown = synced_max.index > scan.synced.index.max(scan.hard_state.lost_through);
+    let unknown_end = (is_end_unknown && scan.damage.is_empty()).then(|| {
+        format!("damage to the commit log and its note may have taken entries after {}", entries.last)
+    });
     Ok(LogReport {
         has_never_voted: saved_history.is_some() && !has_voter_files,
         has_discarded_log: disk.exists(storage::DISCARDED_FOLDER)? && !has_log_files,
@@ -163,7 +168,7 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
         doubted,
         layouts,
         saved_history: saved_history.unwrap_or_default(),
-        damage: scan.damage,
+        damage: scan.damage.into_iter().chain(unknown_end).collect(),
         intact,
         acknowledged_at_most: is_noted.then_some((synced_max.term, synced_max.index)),
     })

@@ -323,7 +323,7 @@ fn a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off() {
     for is_within_entry in [true, false] {
         sim::run(1, async |world| {
             let (mut cluster, holders, offset) = crash_after_more_writes(world, 1).await;
-            for node in holders {
+            for &node in &holders {
                 if is_within_entry {
                     cut_ends(&cluster, node, offset + 20);
                     continue;
@@ -338,6 +338,8 @@ fn a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off() {
                 sleep(10 * SECOND).await;
                 assert_only_errors(&cluster, &[0]).await;
             }
+            let report = hexad_log::recovery::inspect(&cluster.world.start(holders[0]).disk).unwrap();
+            assert!(!report.damage.is_empty(), "a recovery must warn of it");
         });
     }
 }
