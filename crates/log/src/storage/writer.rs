@@ -258,7 +258,10 @@ impl Writer {
                 self.allocated_bytes = segment.bytes + RESERVE_BYTES;
             }
         }
-        file.append(&bytes).and_then(|()| file.sync()).inspect_err(|_| self.is_torn = true)?;
+        self.is_torn = true;
+        file.append(&bytes)?;
+        file.sync()?;
+        self.is_torn = false;
         *self.store.segments.lock().back_mut().expect("a segment is open") = segment;
         self.file = Some(file);
         Ok(())
