@@ -13,3 +13,7 @@ So a voter with a few megabytes left also kept its vote for ever beside a node w
 **Cost.** A new zone whose only node has under 16 MiB free gets no vote, and so is not ready, until it has room. No format changes.
 
 **Tests.** replicas: `newcomers_whose_disks_are_nearly_full_get_no_vote_and_stop_no_write` and `a_voter_whose_disk_is_nearly_full_gives_its_vote_to_a_node_with_room`. Both fail without the fix.
+
+**Attempts to break it.** Three simulated newcomers with 18 MiB free still got votes and stopped the writes, since a new log sets 4 MiB aside and so took them below the limit.
+A node now needs 32 MiB to be given a vote, and that is the figure for the cost above (replicas: `newcomers_whose_logs_would_leave_their_disks_nearly_full_stop_no_write`, which fails without that).
+Newcomers that fill up later, with the log's entries or with replicas, are full voters like any others: if they are half of the voters, writes are refused meanwhile.

@@ -45,9 +45,10 @@ impl NodeStatus {
         if self.has_kept_failing { 0 } else { self.free_bytes }
     }
 
-    /// A voter with less room counts for no write, and only makes the majority larger.
+    /// A voter that is short of room counts for no write, and only makes the majority larger. So it must have enough
+    /// left when its new log has set some aside.
     pub(crate) fn has_room_to_vote(&self) -> bool {
-        self.usable_bytes() >= VOTER_FREE_BYTES_MIN
+        self.usable_bytes() >= 2 * VOTER_FREE_BYTES_MIN
     }
 
     /// Whether it cannot make durable what it holds already, as on a full disk, or its voter refuses writes.

@@ -276,6 +276,20 @@ fn newcomers_whose_disks_are_nearly_full_get_no_vote_and_stop_no_write() {
 }
 
 #[test]
+fn newcomers_whose_logs_would_leave_their_disks_nearly_full_stop_no_write() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        for node in 4..=6 {
+            world.disk(node).set_capacity(Some(18 << 20));
+            cluster.restart(node).await.unwrap();
+        }
+        sleep(60 * SECOND).await;
+        cluster.insert(1, &[["s", "p", "o"]]).await.unwrap();
+        assert_eq!(cluster.layout().placement.voters().count(), 3);
+    });
+}
+
+#[test]
 fn a_voter_whose_disk_is_nearly_full_gives_its_vote_to_a_node_with_room() {
     for_each_seed(async |world| {
         let cluster = start(world, 9, 4 * SECOND).await;
