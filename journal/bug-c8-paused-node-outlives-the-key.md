@@ -38,3 +38,5 @@ over half a minute of other requests may get a 504.
 That refused an honest client, which kept 32 keyed writes in its pipeline. No read ever had to wait, so all its requests had the date of the first, and 5,327 got a 504 once keys had expired. A read that gets less than it has room for now also shows that
 the socket is empty, and dates what comes after it (`a_pipeline_that_never_runs_dry_does_not_keep_the_date_of_its_first_request`). The socket is watched beneath TLS for that. The same client then got 40,295 204s and no 504, and the ten kinds of request in a paused follower
 were still applied once. A client whose backlog never fits in one read keeps its old date, and may get 504s until it lets the pipeline drain.
+
+The dating by short reads was then checked by reading, for idle connections, long bodies and what TLS buffers. No fault was found.

@@ -20,3 +20,5 @@ that it was elected, so many elections could have used up a key's life. It now k
 
 By reading, that left the second step: a fast leader ran through it at once, so it still gained ten seconds in each term that lasted as long. It now keeps pace in every step, and the first is no exception
 (`a_leader_whose_clock_runs_fast_keeps_pace_with_a_majority`, in which the earlier code is 10 s ahead). The cost is that late reports hold the time back a little more often, so that keys live longer.
+
+That was checked by reading: a lone voter needs no reports, and no step can stall while a majority reports. No fault was found.

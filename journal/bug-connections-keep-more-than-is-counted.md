@@ -13,6 +13,8 @@ In five runs with 2,000 connections, the node then took between 96 and 115 MiB. 
 
 **Cost.** A node whose clients hold large buffers has a smaller cache and gives 429s sooner.
 
-**Tests.** memory: `a_long_list_of_headers_in_a_preflight_is_not_sent_back` and `a_long_gzip_header_is_not_kept`, which both fail without the fix. No test shows the double count.
+**Tests.** memory: `a_long_list_of_headers_in_a_preflight_is_not_sent_back` and `a_long_gzip_header_is_not_kept`, which both fail without the fix. server: `buffers_count_twice_in_the_nodes_total_until_they_are_freed`, which fails with a single count.
 
-**Attempts to break it.** Only by its author. The scripts for E9 and L4 still hold. Before the fix, 25 kinds of stalled or pipelined request, each on 500 connections, took an otherwise idle node to 96 MiB at most.
+**Attempts to break it.** The scripts for E9 and L4 still hold. Before the fix, 25 kinds of stalled or pipelined request, each on 500 connections, took an otherwise idle node to 96 MiB at most.
+
+Somebody else looked for honest clients that are now refused, on a real node. It took gzip with a member for each of 3,000 lines, with 2,000 empty members, with stored blocks and in the form of BGZF, and a preflight that listed 100 headers.

@@ -30,3 +30,5 @@ up to that moment it has sent just what a staller sends. It gets no wrong answer
 Sparing the first half had a cost of its own, for sockets. Of 512, a client that came after a crowd of senders then outlasted only 256 more, where it had outlasted 512. With 600 before it and 300 between its two halves, it was closed in five
 rounds of five, and in none before that change. So once senders hold over half of the sockets, only the first eighth is spared, and a later client outlasts seven eighths
 (`a_sender_keeps_its_socket_before_a_crowd_of_senders_and_in_the_middle_of_one`, which fails if a half is spared).
+
+That rule was then checked by reading. Wherever a sender stands in a crowd, it outlasts seven eighths of the sockets, less those that are being worked on. No fault was found.

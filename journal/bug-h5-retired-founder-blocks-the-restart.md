@@ -18,3 +18,5 @@ On real nodes, the founder was retired, a new node was started, and all were sto
 Three founders were retired over HTTP, with their zones, and all nodes were killed. The new ones served within a second, in either order of starting. But a plain `hexad cluster up` waited out its `--wait` and failed,
 since the file still listed the founders, and a retired node whose zone has gone is never ready. An interrupted `retire`, or one that ends with [a 409](bug-h2-retire-never-ends.md), leads there too.
 `/ready` now says when a node is `retired`. `up` does not wait for such a node or count it, and names the command that takes it out of the file (membership: `up_does_not_wait_for_a_node_that_was_retired_over_http`, which fails without that).
+
+By reading, a node that is still joining cannot be taken for a retired one: it says so only once it has been listed, or has found in a confirmed layout that it no longer is.

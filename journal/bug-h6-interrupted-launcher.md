@@ -16,3 +16,6 @@ Fourteen launchers got `SIGKILL`, `SIGINT` or `SIGTERM` as their first, second o
 
 `down` also exited with 0 and left a node running whose pid file had been deleted, or replaced as by `sed -i`. A node now counts as running while either of its two locks is held
 (`a_node_whose_pid_file_was_deleted_or_replaced_counts_as_running`, which fails without that).
+
+`down` in copies that were made by `cp -a`, `cp -al` and `cp -as`, with a bystander's number in the pid file, stopped neither the original nor the bystander.
+In the original, `up` without the pid file started no twin, and `down` with the bystander's number stopped only the node.

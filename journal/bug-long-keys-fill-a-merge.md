@@ -12,4 +12,5 @@ Status: fixed
 
 **Test.** turns (node): `sorted_runs_with_long_keys_are_merged_a_few_at_a_time`, which gets that 422 without the fix.
 
-**Attempts to break it.** Only by its author, with faults on simulated nodes.
+**Attempts to break it.** Its author tried faults on simulated nodes. Somebody else sorted 3,000 rows, of which 60 had keys of 1 MB, on a real node of 128 MiB: once descending, and once with ties that a second key broke.
+Both were exact. By reading, the further passes do not add up against `spill_bytes_max`, which counts only what is held.

@@ -483,6 +483,19 @@ pub(crate) mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn buffers_count_twice_in_the_nodes_total_until_they_are_freed() {
+        let memory = Memory::new(128 << 20);
+        let all = Connections::new(CAPACITY, &memory);
+        let client = connect(&all, 1).await;
+        let idle_bytes = memory.total_bytes();
+        let buffer = client.connection.hold(Resource::BufferBytes, 100_000);
+        assert_eq!(memory.total_bytes(), idle_bytes + 200_000);
+        drop(buffer);
+        all.enforce_limits();
+        assert_eq!(memory.total_bytes(), idle_bytes);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_longest_idle_connection_of_the_busiest_address_makes_way() {
         let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
         let (stranger, working) = (connect(&all, 1).await, connect(&all, 2).await);
