@@ -1,15 +1,17 @@
-# A lost side is not built again if another shard lags behind a load
+# A lost side was not built again if another shard lagged behind a load
 
-Status: tried
+Status: fixed
 
-**How it shows.** A node stops. Another node of its zone adopts the terms of a load, which is aborted, and later loses all three orderings of a side. `hexad recover` does not use that replica, although the zone's files hold every write.
-It changes nothing, and `--roll-back` loses writes. This was found by reading, and has been seen only in a test that was made for it.
+**How it showed.** A node stops. Another node of its zone adopts the terms of a load, which is aborted, and later loses all three orderings of a side. `hexad recover` did not use that replica, although the zone's files held every write.
+It changed nothing, and `--roll-back` lost writes. This was found by reading, and has been seen only in a test that was made for it.
 
-**Cause.** [A lost side is built](bug-recovery-and-a-lost-side.md) at a commit that every other shard has synced, and the store replays the rest. It cannot replay a load whose staged files are gone.
+**Cause.** [A lost side was built](bug-recovery-and-a-lost-side.md) at a commit that every other shard had synced, and the store replayed the rest. It cannot replay a load whose staged files are gone.
 
-**What was tried.** Only the like refusal [while a hub spreads](bug-lost-side-while-a-hub-spreads.md) was fixed, by choosing a later commit. That does not help here, since the lagging store has none.
+**Fix.** If the store could not go back so far, or not get forward again, the others catch up instead (`crates/node/src/recovery/catch_up.rs`). One ordering of each lagging store is copied, the log is replayed into the copy, and the side is taken from that.
+This need not wait for the plan's choice of a log. The damaged store holds only commits and knows their Raft terms, so any intact entry with such a number and term is right. A copy goes no further than an entry that no log at hand has,
+or a load whose files are not intact beside the lagging store. Those logs and files must be on the same machine, or in a folder that `--log-from` names.
 
-**What is left to try.** The recovery could first replay the log into a copy of the lagging store, and take the side from that. Or it could stage the load's terms again from the store's own dictionary, which knows their commit.
-Either needs the plan to know of a repair that depends on the log, whereas a report is now written before any log is chosen.
+**Cost.** Room for one ordering of each lagging store, and two more readings of the entries that it lacks. Only that recovery pays it.
 
-**Tests.** replicas: `a_lost_side_is_built_again_although_another_shard_lags_behind_an_aborted_load` is expected to fail.
+**Tests.** replicas: `a_lost_side_is_built_again_although_another_shard_lags_behind_an_aborted_load` and `a_lost_side_gets_the_loads_deletions_and_clears_that_another_shard_has_missed`, which are both refused without the fix,
+and `a_lost_side_is_not_taken_from_a_shard_that_cannot_replay_a_load`. It has not been run on real processes.

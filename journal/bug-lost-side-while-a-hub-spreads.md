@@ -18,3 +18,7 @@ If a second shard has lost its object side too, nothing at hand says where such 
 
 **Attempts to break it.** The [harsher random histories](bug-recovery-and-a-lost-side.md), some of which end while a hub spreads, were run again with this fix. All 160 recoveries from a lost side kept everything.
 Of 158 with other damage too, 65 did, 87 admitted a doubt or a loss, and 6 were refused. None gave a wrong graph.
+
+Without the look-up the object side's case is refused, and with a guess of either place in its stead, the test finds that the orderings differ.
+200 random simulations on two or four shards had a hub of up to 5,200 entries that were deleted and written again, and 42 had a lagging node. In 59, all on two shards, the power was cut while the hub spread.
+One shard then lost a side. Every recovery kept everything, and all six orderings were exact, also at the last commit before it.

@@ -21,7 +21,7 @@ On real processes, all 15 combinations now give every ordering back, on one shar
 parents or any files had been deleted, cut or changed in one bit. In about two rounds of five the command was first killed. Every recovery without `--roll-back` gave the same dump as before, also after 9,000 of its triples were written again.
 After those with it, both sides agreed, and writing the lost triples again gave no subject a second id. No round that lost only one side or only parents was refused. Whether each other refusal was needed was not judged.
 The folder of another cluster, named with `--log-from`, was not used for a dictionary, since its Raft terms differ. A side was also built again after a restore. A spreading hub did [cause a needless refusal](bug-lost-side-while-a-hub-spreads.md).
-So does [a shard that lags behind a load](bug-lost-side-and-a-lagging-shard.md).
+So did [a shard that lags behind a load](bug-lost-side-and-a-lagging-shard.md).
 
 In simulation, `whichever_side_is_lost_a_recovery_is_exact_and_admits_any_loss` (replicas) makes a random history of deletions, clears, hubs, splits, loads and elections. It then empties one side on every node,
 and up to two orderings of the other, cuts a recovery short, repeats it, and compares all six orderings of every replica with what was written. It was also run with harsher histories, which end in the middle of a split or of a hub's spreading, or with a node cut off:

@@ -44,7 +44,7 @@ pub use copy::{Checkpoint, highest_ids_in};
 pub use estimate::Estimate;
 pub use file::{DictionaryWriter, RunWriter, verify_file};
 pub use manifest::{Lineage, MANIFEST_FILE};
-pub use repair::{DamagedStore, LoggedTerms, TermVisitor, Unreadable, for_each_term_in};
+pub use repair::{DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in};
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
 pub use snapshot::Snapshot;

@@ -10,9 +10,12 @@ use hexad_log::ShardEvent;
 use hexad_log::recovery::{self as log, Frames};
 use hexad_model::{Commit, Error, History, HubState, Hubs, Quad, Result, ShardId, Side};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, DamagedStore, LoggedTerms, TermVisitor, Unreadable, for_each_term_in};
+use hexad_store::{
+    Cache, DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in,
+};
 
 use super::apply::original_files;
+use super::catch_up::{Replayer, Route};
 use crate::load;
 use crate::replicas::folders::{self, Folder};
 
@@ -29,6 +32,46 @@ struct LostSide {
     side: Side,
     at: Commit,
     hubs: Arc<Hubs>,
+    /// If donors have to catch up with the store, with a route for each.
+    catch_up: Option<(Replayer, Vec<Route>)>,
+}
+
+impl LostSide {
+    /// The store is on the first of `disks`. This blocks.
+    fn find(
+        side: Side,
+        store: &DamagedStore,
+        donors: &mut [DamagedStore],
+        disks: &[Disk],
+    ) -> Result<Option<Self>> {
+        let (lineage, durable) = (store.lineage(), store.durable());
+        // Only such a layout knows all hubs of the store's commits.
+        let layouts = log::inspect(&disks[0])?.layouts;
+        let layout = layouts.iter().find(|layout| layout.version >= lineage.layout_version);
+        let hubs = match (side, layout) {
+            // An entry of this side is with its subject, whatever is a hub.
+            (Side::Subject, _) => Arc::default(),
+            (Side::Object, Some(layout)) => layout.hubs.clone(),
+            (Side::Object, None) => return Ok(None),
+        };
+        let last_commit = |donors: &[DamagedStore]| {
+            store.last_commit_to_rebuild(side, donors, |it| Hubs::last_commit_without_spreading(&hubs, it))
+        };
+        let (mut at, mut catch_up) = (last_commit(donors), None);
+        if let Some(layout) = layout.filter(|_| at != Some(durable)) {
+            let logs = disks.iter().map(Frames::find).collect::<Result<_>>()?;
+            let replayer = Replayer { logs, terms: lineage.terms, hubs: Hubs::clone(&layout.hubs) };
+            // Going back is cheaper, and leaves the plan more commits to choose from. But the store must get forward again.
+            let regained = at.map(|at| replayer.route(store, at, durable)).transpose()?;
+            if regained.is_none_or(|route| route.end < durable) {
+                let routes = donors.iter().map(|donor| replayer.route(donor, donor.durable(), durable));
+                let routes = routes.collect::<Result<Vec<_>>>()?;
+                donors.iter_mut().zip(&routes).for_each(|(donor, route)| donor.expect_replay(route.end));
+                (at, catch_up) = (last_commit(donors), Some((replayer, routes)));
+            }
+        }
+        Ok(at.map(|at| Self { side, at, hubs, catch_up }))
+    }
 }
 
 impl Mending {
@@ -65,19 +108,7 @@ impl Mending {
             return Ok(Self { store, donors, shard, lost_side: None });
         };
         donors.extend(inspect_all(env, &disks, &cache, |other| !other.overlaps(shard))?);
-        let hubs = match side {
-            // An entry of this side is with its subject, whatever is a hub.
-            Side::Subject => Some(Arc::default()),
-            // Only such a layout knows all hubs of the store's commits.
-            Side::Object => (log::inspect(&disks[0])?.layouts.iter())
-                .find(|layout| layout.version >= store.lineage().layout_version)
-                .map(|layout| layout.hubs.clone()),
-        };
-        let lost_side = hubs.and_then(|hubs: Arc<Hubs>| {
-            let at =
-                store.last_commit_to_rebuild(side, &donors, |it| hubs.last_commit_without_spreading(it))?;
-            Some(LostSide { side, at, hubs })
-        });
+        let lost_side = LostSide::find(side, &store, &mut donors, &disks)?;
         Ok(Self { store, donors, shard, lost_side })
     }
 
@@ -94,10 +125,14 @@ impl Mending {
 
     /// Writes the repaired store into `dir`. This blocks.
     pub fn repair(&self, dir: &str) -> Result<()> {
-        let Some(LostSide { side, at, ref hubs }) = self.lost_side else {
+        let Some(LostSide { side, at, ref hubs, ref catch_up }) = self.lost_side else {
             return self.store.repair(dir, &self.donors);
         };
-        self.store.repair_side(dir, &self.donors, side, at, |quad: Quad| {
+        let replay = |donor: usize, copy: &OrderingCopy| {
+            let (replayer, routes) = catch_up.as_ref().expect("no replay is expected without a route");
+            replayer.follow(&routes[donor], &self.donors[donor], copy)
+        };
+        let belongs = |quad: Quad| {
             let [has_subject, has_object] =
                 [quad.subject, quad.object].map(|id| self.shard.contains(id.bucket()));
             match (side, hubs.state(quad.object, at)) {
@@ -105,7 +140,8 @@ impl Mending {
                 (Side::Object, HubState::Spreading) if has_subject != has_object => None,
                 _ => Some(has_subject),
             }
-        })
+        };
+        self.store.repair_side(dir, &self.donors, side, at, belongs, replay)
     }
 }
 

@@ -11,6 +11,7 @@
 //! A recovery can be [undone](undo).
 
 mod apply;
+mod catch_up;
 mod history;
 mod holders;
 mod mending;

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hexad_log::{LoadRecord, LoadStep};
-use hexad_model::{Commit, NodeId, Side, TermRef};
-use hexad_node::load::Call;
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_model::{Commit, GraphTarget, Id, NodeId, Order, Quad, Side, TermList, TermRef};
+use hexad_node::WriteRequest;
+use hexad_node::load::{Call, Upload};
 use hexad_node::recovery::{Plan, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::World;
-use tokio::time::sleep;
+use hexad_store::RunWriter;
+use tokio::time::{Instant, sleep};
 
 use crate::audit::{Triple, read_graph};
 use crate::damage::{cluster_at_rest, runs_of};
@@ -137,24 +139,111 @@ fn lost_object_sides_are_not_guessed_while_a_hub_spreads() {
     });
 }
 
-/// Node 1's store must go back to where node 4 stopped, and cannot replay the load, whose file is gone.
+/// Node 1's store could not replay the load, whose file is gone, if it went back to where node 4 stopped.
 #[test]
-#[should_panic(expected = "the recovery is refused")]
 fn a_lost_side_is_built_again_although_another_shard_lags_behind_an_aborted_load() {
+    for side in Side::BOTH {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+            write(&cluster, 0..60).await;
+            world.crash(4);
+            let (load, _) = adopt_a_term(&cluster).await;
+            LoadRecord::Step(load, LoadStep::Abort).answer(&cluster.node(1)).await.unwrap();
+            write(&cluster, 60..65).await;
+            let is_staged = || world.disk(1).files().iter().any(|file| file.starts_with("loads/"));
+            cluster.wait_until("the load's file is removed", || !is_staged()).await;
+            [1, 2, 3, 5, 6].into_iter().for_each(|node| world.kill(node));
+            assert!(Plan::new(&reports(&cluster, &[1, 4]).unwrap()).unwrap().keeps_everything());
+            lose_side(world, 1, side);
+            assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
+            assert!(start_and_read(&cluster, &[1, 4]).await == written(0..65));
+        });
+    }
+}
+
+/// Stages `triples`, whose terms exist, on every replica. Gives the step that commits them.
+async fn stage(cluster: &TestCluster, triples: &[Triple]) -> LoadRecord {
+    let (node, mut terms) = (cluster.node(1), TermList::default());
+    triples.iter().flatten().for_each(|term| terms.push(TermRef::from_encoded(term)));
+    let at = node.log().read_commit().await.unwrap().commit;
+    let ids = node.look_up(&terms, at, Instant::now() + Duration::from_secs(30)).await.unwrap();
+    let quads = Vec::from_iter(ids.chunks(3).map(|ids| {
+        let [subject, predicate, object] = [0, 1, 2].map(|place| ids[place].unwrap());
+        Quad { subject, predicate, object, graph: Id::DEFAULT_GRAPH }
+    }));
+    let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
+    let mut staged = Vec::new();
+    for shard in cluster.layout().placement.shards() {
+        let (holders, files) =
+            (Vec::from_iter(shard.serving()), Order::ALL.map(|it| format!("run{}", it as u8)));
+        for (order, name) in Order::ALL.into_iter().zip(&files) {
+            let end = |quad: &Quad| if order.side() == Side::Subject { quad.subject } else { quad.object };
+            let own = quads.iter().filter(|quad| shard.id.contains(end(quad).bucket()));
+            let mut run = RunWriter::new(Vec::new(), order);
+            BTreeSet::from_iter(own.map(|&quad| order.key(quad)))
+                .into_iter()
+                .for_each(|key| run.push(key).unwrap());
+            let run = run.finish().unwrap();
+            for &holder in &holders {
+                let mut upload = Upload::begin(&cluster.node(holder), load, shard.id, name, 0).await.unwrap();
+                upload.append(run.clone().into()).await.unwrap();
+                upload.finish().await.unwrap();
+            }
+        }
+        staged.push(Staged { shard: shard.id, files: files.into(), holders, offered_after: load });
+    }
+    LoadRecord::Step(load, LoadStep::PinHubs(Vec::new())).answer(&node).await.unwrap();
+    LoadRecord::Step(load, LoadStep::Commit(staged))
+}
+
+/// Node 4 stops before a load, deletions and perhaps a clear. Only it still has its files of that load.
+async fn stopped_behind_a_load(world: &World, clears: bool) -> (TestCluster, BTreeSet<Triple>) {
+    let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+    write(&cluster, 0..60).await;
+    let loaded = Vec::from_iter(written(0..5).into_iter().map(|[s, p, o]| [o, p, s]));
+    let commit = stage(&cluster, &loaded).await;
+    let mut graph = written(0..60);
+    world.crash(4);
+    if clears {
+        let mut request = WriteRequest::new(Instant::now() + Duration::from_secs(30));
+        request.clears.push(GraphTarget::One(Id::DEFAULT_GRAPH));
+        cluster.node(1).write(request).await.unwrap();
+        graph.clear();
+    }
+    assert!(matches!(commit.answer(&cluster.node(1)).await, Ok(LoadOutcome::Committed(_))));
+    graph.extend(loaded);
+    let deletes = Vec::from_iter(graph.extract_if(.., |_| world.random().chance(0.2)));
+    cluster.change(1, &deletes, &[]).await.unwrap();
+    write(&cluster, 60..65).await;
+    graph.extend(written(60..65));
+    [1, 2, 3, 5, 6].into_iter().for_each(|node| world.kill(node));
+    world.start(1).disk.remove_dir("loads").unwrap();
+    (cluster, graph)
+}
+
+#[test]
+fn a_lost_side_gets_the_loads_deletions_and_clears_that_another_shard_has_missed() {
+    for (side, clears) in Side::BOTH.into_iter().flat_map(|side| [(side, false), (side, true)]) {
+        for_each_seed(async |world| {
+            let (cluster, graph) = stopped_behind_a_load(world, clears).await;
+            lose_side(world, 1, side);
+            assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
+            assert!(start_and_read(&cluster, &[1, 4]).await == graph);
+        });
+    }
+}
+
+/// Node 4's machine is read before its files are damaged, so the plan would not notice.
+#[test]
+fn a_lost_side_is_not_taken_from_a_shard_that_cannot_replay_a_load() {
     for_each_seed(async |world| {
-        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
-        write(&cluster, 0..60).await;
-        world.crash(4);
-        let (load, _) = adopt_a_term(&cluster).await;
-        LoadRecord::Step(load, LoadStep::Abort).answer(&cluster.node(1)).await.unwrap();
-        write(&cluster, 60..65).await;
-        let is_staged = || world.disk(1).files().iter().any(|file| file.starts_with("loads/"));
-        cluster.wait_until("the load's file is removed", || !is_staged()).await;
-        [1, 2, 3, 5, 6].into_iter().for_each(|node| world.kill(node));
-        assert!(Plan::new(&reports(&cluster, &[1, 4]).unwrap()).unwrap().keeps_everything());
+        let (cluster, _) = stopped_behind_a_load(world, false).await;
+        let lagging = reports(&cluster, &[4]).unwrap().remove(0);
         lose_side(world, 1, Side::Subject);
-        assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
-        assert!(start_and_read(&cluster, &[1, 4]).await == written(0..65));
+        let staged = world.disk(4).files().into_iter().filter(|file| file.starts_with("loads/"));
+        staged.for_each(|file| _ = world.disk(4).edit(file, |bytes| bytes[0] ^= 1));
+        let damaged = inspect_beside(&world.start(1), &[world.start(4).disk]).unwrap().unwrap();
+        assert!(!Plan::new(&[damaged, lagging]).is_ok_and(|plan| plan.keeps_everything()));
     });
 }
 

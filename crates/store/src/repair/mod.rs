@@ -11,6 +11,7 @@
 //!
 //! No damaged folder is ever changed. The new one shares their sound runs, by hard links.
 
+mod catch_up;
 mod dictionary;
 mod majority;
 mod patch;
@@ -21,8 +22,9 @@ mod sort;
 use std::io::Write;
 
 use hexad_model::{Commit, Error, History, Id, Order, Result, ShardId, Side};
-use hexad_runtime::Env;
+use hexad_runtime::{Disk, Env};
 
+pub use self::catch_up::OrderingCopy;
 use self::patch::Patch;
 pub use self::patch::{TermVisitor, for_each_term_in};
 pub use self::rebuild::LoggedTerms;
@@ -52,6 +54,8 @@ pub struct DamagedStore {
     manifest: Manifest,
     /// In the manifest's order.
     runs: Vec<Inspected>,
+    /// The last commit at which it can lend a side. Those that it has not synced are [replayed](catch_up).
+    reach: Commit,
 }
 
 /// A run that the manifest lists.
@@ -107,7 +111,16 @@ impl DamagedStore {
                 is_borrowed: false,
             });
         }
-        Ok(Self { env: env.clone(), cache: cache.clone(), manifest, runs })
+        Ok(Self { env: env.clone(), cache: cache.clone(), reach: manifest.durable, manifest, runs })
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.manifest.shard
+    }
+
+    /// The disk that it was found on.
+    pub fn disk(&self) -> &Disk {
+        &self.env.disk
     }
 
     /// The last commit that the store has synced.

@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 
 use hexad_model::{BUCKETS, Commit, Id, Order, Quad, Result, ShardId, Side};
 
-use super::DamagedStore;
 use super::sort::Sorter;
+use super::{DamagedStore, OrderingCopy};
 use crate::file::{RunWriter, Sink};
 use crate::manifest::Manifest;
 use crate::run::{Run, Runs, run_name};
@@ -35,7 +35,7 @@ impl DamagedStore {
         donors: &[Self],
         fit: impl Fn(Commit) -> Commit,
     ) -> Option<Commit> {
-        let ends = donors.iter().map(|store| store.durable().min(self.durable()));
+        let ends = donors.iter().map(|store| store.reach.min(self.durable()));
         let with_neighbours = ends.clone().filter(|&at| self.neighbours(side, donors, at).is_some());
         let ends = BTreeSet::from_iter(ends.map(fit).chain(with_neighbours));
         let readable = ends.into_iter().rev().filter(|&at| at >= self.horizon().max(1));
@@ -43,7 +43,8 @@ impl DamagedStore {
     }
 
     /// As [`Self::repair`], for a store that has [lost](Self::lost_side) `side`. The new one ends at the commit `at`, and has no
-    /// history. `belongs` says which quads that side had then, or with `None`, that it had one unless another shard does. This blocks.
+    /// history. `belongs` says which quads that side had then, or with `None`, that it had one unless another shard does.
+    /// `replay` gives the [expected](Self::expect_replay) commits of the donor with that index to a copy of it. This blocks.
     pub fn repair_side(
         &self,
         dir: &str,
@@ -51,6 +52,7 @@ impl DamagedStore {
         side: Side,
         at: Commit,
         belongs: impl Fn(Quad) -> Option<bool>,
+        replay: impl Fn(usize, &OrderingCopy) -> Result<()>,
     ) -> Result<()> {
         let (disk, shard, scratch) = (&self.env.disk, self.manifest.shard, &format!("{dir}.scratch"));
         let holders = self.holders_of_every_quad(side, donors, at).expect("the caller has found this commit");
@@ -65,7 +67,16 @@ impl DamagedStore {
 
         disk.remove_dir(scratch)?;
         disk.create_dir(scratch)?;
-        let open = |(store, order): (&Self, Order)| Ok((store.manifest.shard, store.snapshot(at)?, order));
+        let read = |donor: &Self, order: Order| {
+            if at <= donor.durable() {
+                return donor.snapshot(at);
+            }
+            let index = donors.iter().position(|it| std::ptr::eq(it, donor)).expect("it is a donor");
+            self.caught_up(donor, order, at, format!("{scratch}/{index}-{order:?}"), |copy| {
+                replay(index, copy)
+            })
+        };
+        let open = |(store, order): (&Self, Order)| Ok((store.manifest.shard, read(store, order)?, order));
         let neighbours = self.neighbours(side, donors, at);
         let neighbours =
             neighbours.map(|it| it.into_iter().map(open).collect::<Result<Vec<_>>>()).transpose()?;
@@ -78,7 +89,7 @@ impl DamagedStore {
         let mut found = Runs::default();
         for (number, (holder, order)) in (0..).zip(holders) {
             let sink = Sink::create(disk, &format!("{scratch}/{}", run_name(number)))?;
-            holder.write_quads(order, at, belongs, sink)?;
+            write_quads(&read(holder, order)?, order, belongs, sink)?;
             found.push(Run::open(disk, scratch, number, at, None, &self.cache)?);
         }
         // The holders' sound orderings may differ, so the quads are first brought into one.
@@ -118,38 +129,37 @@ impl DamagedStore {
 
     /// Those of `stores` that are of the same history and can be read at `at`, each with a sound ordering of `side`.
     fn readable_at<'a>(&self, side: Side, stores: &'a [Self], at: Commit) -> Vec<(&'a Self, Order)> {
-        let term_at = |store: &Self| store.manifest.lineage.terms.term_at(at);
         let is_fit = |store: &&Self| {
-            (store.horizon()..=store.durable()).contains(&at) && term_at(store) == term_at(self)
+            let term_in = |it: &Self| it.manifest.lineage.terms.term_at(at.min(store.durable()));
+            (store.horizon()..=store.reach).contains(&at) && term_in(store) == term_in(self)
         };
         stores.iter().filter(is_fit).filter_map(|it| Some((it, it.sound_order_of(side)?))).collect()
     }
 
     /// Only its sound orderings may be read.
-    fn snapshot(&self, at: Commit) -> Result<Snapshot> {
+    pub(super) fn snapshot(&self, at: Commit) -> Result<Snapshot> {
         ShardStore::with_runs(&self.env, "", self.manifest.clone(), self.opened_runs(), &self.cache)
             .snapshot(at)
     }
+}
 
-    /// Writes the quads that the sound ordering `order` has at the commit `at`, and that `belongs` accepts, as a run.
-    fn write_quads(
-        &self,
-        order: Order,
-        at: Commit,
-        belongs: impl Fn(Quad) -> Result<bool>,
-        sink: Sink,
-    ) -> Result<()> {
-        let (snapshot, mut writer) = (self.snapshot(at)?, RunWriter::new(sink, order));
-        let (mut scan, mut matches) = (snapshot.scan(order, 0, vec![[Id(0); 3]]), Matches::default());
-        while scan.next(&mut matches, SCAN_ROWS)? {
-            for row in (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row])) {
-                if belongs(order.quad(row))? {
-                    writer.push(row)?;
-                }
+/// Writes the quads of the ordering `order` that `belongs` accepts, as a run.
+pub(super) fn write_quads(
+    snapshot: &Snapshot,
+    order: Order,
+    belongs: impl Fn(Quad) -> Result<bool>,
+    sink: Sink,
+) -> Result<()> {
+    let mut writer = RunWriter::new(sink, order);
+    let (mut scan, mut matches) = (snapshot.scan(order, 0, vec![[Id(0); 3]]), Matches::default());
+    while scan.next(&mut matches, SCAN_ROWS)? {
+        for row in (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row])) {
+            if belongs(order.quad(row))? {
+                writer.push(row)?;
             }
         }
-        writer.finish()?.finish()
     }
+    writer.finish()?.finish()
 }
 
 /// Those of `stores` that cover each bucket once, apart from those of `gap`.

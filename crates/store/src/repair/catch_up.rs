@@ -1,0 +1,73 @@
+//! Reading a donor at a commit that it has not synced. One of its orderings is copied, and the later commits are replayed into that.
+
+use hexad_model::{Commit, Id, Order, Result, ShardChanges};
+use hexad_runtime::{Disk, File};
+
+use super::side::write_quads;
+use super::{DamagedStore, copy};
+use crate::file::Sink;
+use crate::run::Run;
+use crate::{Cache, ShardStore, Snapshot};
+
+/// A scratch store, of which only one ordering is whole.
+pub struct OrderingCopy {
+    store: ShardStore,
+    order: Order,
+    disk: Disk,
+    dir: String,
+    cache: Cache,
+}
+
+impl OrderingCopy {
+    /// As [`ShardStore::apply`]. This blocks.
+    pub fn apply(&self, commit: Commit, changes: &ShardChanges) -> Result<()> {
+        self.store.apply(commit, changes)
+    }
+
+    /// As [`ShardStore::adopt`], for files on any disk. This blocks.
+    pub fn adopt(
+        &self,
+        commit: Commit,
+        files: impl Iterator<Item = Result<File>>,
+        cleared_graph: Option<Id>,
+    ) -> Result<()> {
+        let mut paths = Vec::new();
+        for file in files {
+            let run = Run::of_file(file?, 0, commit, None, &self.cache)?;
+            if run.file().name.order == Some(self.order) {
+                let path = format!("{}/{commit}-{}.staged", self.dir, paths.len());
+                copy(run.file(), Sink::create(&self.disk, &path)?)?;
+                paths.push(path);
+            }
+        }
+        self.store.adopt(commit, &paths, cleared_graph)
+    }
+}
+
+impl DamagedStore {
+    /// Notes that the caller of [`Self::repair_side`] can replay this donor's commits up to `through`.
+    pub fn expect_replay(&mut self, through: Commit) {
+        self.reach = through.max(self.durable());
+    }
+
+    /// The ordering `order` of `donor` at the commit `at`, from a copy in `dir` on this store's disk that `replay` has brought that far.
+    pub(super) fn caught_up(
+        &self,
+        donor: &Self,
+        order: Order,
+        at: Commit,
+        dir: String,
+        replay: impl FnOnce(&OrderingCopy) -> Result<()>,
+    ) -> Result<Snapshot> {
+        let (disk, cache) = (self.env.disk.clone(), self.cache.clone());
+        let store = ShardStore::open(&self.env, &dir, donor.shard(), &cache)?;
+        let synced = format!("{dir}/synced.staged");
+        write_quads(&donor.snapshot(donor.durable())?, order, |_| Ok(true), Sink::create(&disk, &synced)?)?;
+        store.adopt(donor.durable(), &[synced], None)?;
+        let copy = OrderingCopy { store, order, disk, dir, cache };
+        replay(&copy)?;
+        copy.store.advance(at);
+        copy.store.flush()?;
+        copy.store.snapshot(at)
+    }
+}
