@@ -10,7 +10,7 @@ Status: fixed
 **Fix.** The subject side does not depend on hubs, so it is built at any commit, and without a layout. An entry of the object side is with its object or with its subject, and never with both.
 So if just one of those is in the shard, the entry belongs there unless the other's shard has it, which is looked up.
 
-If a second shard has lost its object side too, nothing at hand says where such an entry was. A guess could differ from a sound replica on another machine. The recovery then goes back to before the hub, as it did, or does not use the store.
+If a second shard has lost its object side too, nothing at hand says where such an entry was. A guess could differ from a sound replica on another machine. The recovery then goes back to before the hub, as it did, or does not use the store, which is [still open](bug-two-lost-object-sides-while-a-hub-spreads.md).
 
 **Cost.** One look-up for each such entry, and only in that recovery.
 

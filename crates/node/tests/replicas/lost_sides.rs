@@ -139,6 +139,18 @@ fn lost_object_sides_are_not_guessed_while_a_hub_spreads() {
     });
 }
 
+/// The subject sides hold every quad, and no replica is left that a choice of places could contradict.
+#[test]
+#[should_panic(expected = "the recovery is refused")]
+fn two_lost_object_sides_are_built_again_although_a_hub_spreads() {
+    for_each_seed(async |world| {
+        let (cluster, graph, _) = stopped_while_a_hub_spreads(world).await;
+        [1, 4].into_iter().for_each(|node| lose_side(world, node, Side::Object));
+        assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
+        assert!(start_and_read(&cluster, &[1, 4]).await == graph);
+    });
+}
+
 /// Node 1's store could not replay the load, whose file is gone, if it went back to where node 4 stopped.
 #[test]
 fn a_lost_side_is_built_again_although_another_shard_lags_behind_an_aborted_load() {
@@ -233,7 +245,7 @@ fn a_lost_side_gets_the_loads_deletions_and_clears_that_another_shard_has_missed
     }
 }
 
-/// Node 4's machine is read before its files are damaged, so the plan would not notice.
+/// Node 4's report is written before its files are damaged, so the plan alone would not notice.
 #[test]
 fn a_lost_side_is_not_taken_from_a_shard_that_cannot_replay_a_load() {
     for_each_seed(async |world| {
