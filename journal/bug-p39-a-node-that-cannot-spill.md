@@ -1,14 +1,15 @@
 # P39: a node that cannot spill gives a 503, although every shard is in reach
 
-Status: tried
+Status: fixed
 
-**How it shows.** One of three nodes fails its writes, and is asked for a sort that does not fit in memory. It answers 503, "no shard can be reached through node 1: it cannot spill". But it does reach the shard:
+**How it showed.** One of three nodes fails its writes, and is asked for a sort that does not fit in memory. It answers 503, "no shard can be reached through node 1: it cannot spill". But it does reach the shard:
 queries that need no file there get a 200 from it, and the other nodes answer this one. No answer is wrong, and nothing changes. `bfb194b` did the same.
 
 **Cause.** `Budget::cannot_spill` reports the node as unreachable, so that another replica is tried. The node that was asked cannot be avoided, and `routing.rs` then blames the shards.
 
-**What was tried.** Only the like 503 [for an answer that cannot be spooled](bug-a-bad-disk-blames-the-query.md) was made a 429. No fix for this one has been tried.
+**Fix.** Other replicas are tried as before. If the query then gives up, and its last failure was a spill, it gets a 429 that names the node and its disk, as [an answer that cannot be spooled](bug-a-bad-disk-blames-the-query.md) does.
 
-**What is left to try.** The same status for a spill. If no replica of a shard can spill, the query gets a 503 too, which at least names that shard. By reading, so does a request whose spooled body cannot be read back.
+**Cost.** None in time. A `stream=true` answer that has begun still ends with a broken connection.
 
-**Test.** `tests/known_bugs/P39-the-asked-node-cannot-spill.py`, which is expected to fail.
+**Test.** memory: `a_node_that_cannot_spill_its_sort_reports_no_shard_as_unreachable`. It fails on `bfb194b`. It replaces the script that showed the bug as an expected failure, with the same demand,
+and a smaller sort that is made to spill by `operator_bytes_max`. It also passed with that script's 80,000 triples.

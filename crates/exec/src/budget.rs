@@ -45,6 +45,9 @@ const PARTS_PER_RIVAL: usize = 8;
 /// Spilling less than this would cost more than it frees.
 pub(crate) const SMALL_BYTES: usize = 32 << 10;
 
+/// How the reason of an [`Error::Unreachable`] begins if the node answers, but its disk takes no spill.
+pub const CANNOT_SPILL: &str = "it cannot spill";
+
 /// Spills leave this much of the disk to the commit log and to flushes, or as much as they take themselves.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
 /// With less than this spilled, the disk's free space is not looked at.
@@ -142,7 +145,7 @@ impl Budget {
 
     /// A disk that fails or fills up is this node's fault and not the query's, so another replica may be tried.
     pub fn cannot_spill(&self, error: Error) -> Error {
-        Error::Unreachable { node: self.env.node, reason: format!("it cannot spill: {error}") }
+        Error::Unreachable { node: self.env.node, reason: format!("{CANNOT_SPILL}: {error}") }
     }
 }
 

@@ -9,6 +9,7 @@ mod expressions;
 mod heads;
 mod large_nodes;
 mod nesting;
+mod sick_disk;
 mod stages;
 
 use std::time::Duration;

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use hexad_exec::CANNOT_SPILL;
 use hexad_model::{CopyNumber, Error, NodeId, Placement, Result, Shard};
 use hexad_runtime::QUEUES_FULL;
 use hexad_scheduler::tuning::{STEERING_MARGIN, UNAVAILABLE_AFTER};
@@ -188,8 +189,13 @@ impl<'a> Router<'a> {
             let ids: Vec<String> = hopeless.map(|shard| shard.id.to_string()).collect();
             (!ids.is_empty()).then(|| ids.join(" or "))
         };
+        // A node that only cannot spill has been reached, and so have its shards.
+        let unavailable = |message| match reason.starts_with(CANNOT_SPILL) {
+            true => Error::Overloaded(format!("the query needs the disk of node {node}, but {reason}")),
+            false => Error::Unavailable(message),
+        };
         if let Some(shards) = shards_that_are(Hopeless::Unreachable) {
-            return Err(Error::Unavailable(format!(
+            return Err(unavailable(format!(
                 "no replica of shard {shards} can be reached (node {node}: {reason})"
             )));
         }
@@ -201,7 +207,7 @@ impl<'a> Router<'a> {
         // The entry node is the one that no choice of replicas can avoid.
         match self.verdict_on(node).filter(|_| !replicas.contains(&node)) {
             Some(Hopeless::Unreachable) => {
-                Err(Error::Unavailable(format!("no shard can be reached through node {node}: {reason}")))
+                Err(unavailable(format!("no shard can be reached through node {node}: {reason}")))
             }
             Some(Hopeless::Overloaded) => {
                 Err(Error::Overloaded(format!("node {node} does not keep up with its work: {reason}")))
