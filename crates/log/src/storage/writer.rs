@@ -159,17 +159,22 @@ impl Writer {
             store.note.lock().narrow_doubt()?;
         }
         if job.room_bytes > 0 {
-            self.refused_bytes = (!self.try_hold(job.room_bytes).unwrap_or(false)).then_some(job.room_bytes);
+            let is_held = self.try_hold(job.room_bytes, self.free_bytes_min).unwrap_or(false);
+            self.refused_bytes = (!is_held).then_some(job.room_bytes);
+            if self.allocated_bytes == 0 {
+                // The next entry would take the reserve, but after a restart none is sent until it is held.
+                let _ = self.try_hold(RESERVE_BYTES, 0);
+            }
         }
         Ok(())
     }
 
-    /// Whether the last segment now holds `bytes` beyond its end.
-    fn try_hold(&mut self, bytes: u64) -> Result<bool> {
+    /// Whether the last segment now holds `bytes` beyond its end. That must leave `free_bytes_min` free.
+    fn try_hold(&mut self, bytes: u64, free_bytes_min: u64) -> Result<bool> {
         let (disk, lacking_bytes) = (&self.store.disk, bytes.saturating_sub(self.room().held_bytes));
         let Some(last) = self.last_segment() else { return Ok(false) };
         // An allocation that fails keeps what it got, and so would fill the disk.
-        if lacking_bytes > disk.free_bytes()?.saturating_sub(self.free_bytes_min) {
+        if lacking_bytes > disk.free_bytes()?.saturating_sub(free_bytes_min) {
             return Ok(false);
         }
         disk.open(last.path())?.allocate(last.bytes + bytes)?;

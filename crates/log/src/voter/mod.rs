@@ -185,6 +185,8 @@ struct Voter {
     removal: Removal,
     syncs: Syncs,
     short_of_room_since: Option<Instant>,
+    /// Whether the last segment may hold room from before this voter started, which nothing counts.
+    may_hold_uncounted_room: bool,
     /// Moves the Raft snapshot forward.
     trimming: Option<Task<()>>,
     elections: Elections,
@@ -241,6 +243,7 @@ impl Voter {
             awaiting_room: Vec::new(),
             heard: BTreeMap::new(),
             short_of_room_since: None,
+            may_hold_uncounted_room: true,
             trimming: None,
             elections: Elections::default(),
             ticks: 0,

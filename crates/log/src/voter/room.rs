@@ -166,9 +166,12 @@ impl Voter {
         self.short_of_room_since =
             (free_bytes < free_bytes_min).then(|| self.short_of_room_since.unwrap_or_else(Instant::now));
         let surplus_bytes = self.syncs.room().held_bytes.saturating_sub(RESERVE_BYTES);
+        // It is worth one try, if the reserve can surely be taken again.
+        let is_worth_a_try = self.may_hold_uncounted_room && free_bytes >= RESERVE_BYTES;
         if self.short_of_room_since.is_some_and(|since| since.elapsed() >= SURPLUS_TIMEOUT)
-            && free_bytes + surplus_bytes >= free_bytes_min
+            && (is_worth_a_try || free_bytes + surplus_bytes >= free_bytes_min)
         {
+            self.may_hold_uncounted_room = false;
             self.syncs.push(Job { gives_room_back: true, ..Job::default() });
         }
         self.report_disk_problem();

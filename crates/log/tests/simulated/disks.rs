@@ -361,6 +361,37 @@ fn room_that_a_write_left_over_is_given_back_when_the_disks_run_short() {
 }
 
 #[test]
+fn room_that_a_write_left_over_before_a_restart_is_given_back_too() {
+    sim::run(1, async |world| {
+        let mut cluster = with_free_bytes(world, 100 << 20).await;
+        cluster.commit(0, huge_write()).await;
+        for node in 0..3 {
+            cluster.world.kill(node);
+            cluster.restart(node).await;
+            cluster.settle().await;
+        }
+        set_free_bytes(&cluster, 10 << 20);
+        sleep(10 * SECOND).await;
+        cluster.write(0, insert(0)).await;
+    });
+}
+
+#[test]
+fn restarted_followers_take_small_writes_with_little_more_than_the_least_free_room() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 3, 3).await;
+        cluster.write(0, insert(0)).await;
+        set_free_bytes(&cluster, 18 << 20);
+        for node in followers(&cluster) {
+            cluster.world.kill(node);
+            cluster.restart(node).await;
+            sleep(3 * SECOND).await;
+        }
+        cluster.write(0, insert(1)).await;
+    });
+}
+
+#[test]
 fn a_write_that_is_too_large_for_the_disks_is_refused_and_smaller_ones_go_on() {
     sim::run(1, async |world| {
         let cluster = with_free_bytes(world, 20 << 20).await;
