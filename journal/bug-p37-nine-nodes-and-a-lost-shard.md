@@ -15,3 +15,6 @@ This is about founding. [Later moves, and `voters_max = 3`](bug-p37-six-nodes-an
 
 **Attempts to break it.** With two machines of two nodes in each zone, three shards put both votes of one zone on the same machine. Four shards do not (hexad: `voters_are_on_different_machines_that_have_two_nodes_each`).
 In a zone of three nodes on two machines, two votes can still share one. Its loss is then no worse for the log than that of its zone. The scripts for B8 and G7, which run nine nodes, still set their cases up, and hold.
+
+A second attempt succeeded. The file's nodes were ordered by machine for the votes, but by id for the shards. So if one zone had two machines and the others one, a shard still got three votes. The votes are now dealt by id if that avoids it,
+though two may then share a machine (hexad: `no_shard_has_half_of_the_votes_where_zones_have_unlike_machines`, which fails without the fix). They can also share one in a zone of three nodes on one machine and one on another.

@@ -220,7 +220,17 @@ impl Config {
         // Each machine's first node comes before any machine's second, so that voters do not share one.
         founders.sort_by_key(|&(index, _)| index);
         let mut founders: Vec<Member> = founders.into_iter().map(|(_, member)| member).collect();
-        hexad_node::choose_voters(&mut founders, self.node_settings().unwrap_or_default().voters_max);
+        let voters_max = self.node_settings().unwrap_or_default().voters_max;
+        hexad_node::choose_voters(&mut founders, voters_max);
+        // Shards are dealt out by id. Where zones have unlike machines, the other order can heap votes on one.
+        if has_shard_with_half_of_the_votes(&founders) {
+            let mut by_id = founders.clone();
+            by_id.sort_by_key(|founder| founder.id);
+            hexad_node::choose_voters(&mut by_id, voters_max);
+            if !has_shard_with_half_of_the_votes(&by_id) {
+                founders = by_id;
+            }
+        }
         founders.iter().for_each(|founder| entries[founder.id as usize - 1].member.voter = founder.voter);
         // `check` has reported a size that does not parse.
         let budgets = [false, true].map(|is_voter| self.memory_bytes(is_voter).unwrap_or(MEMORY_BYTES_MIN));
@@ -229,6 +239,15 @@ impl Config {
         }
         entries
     }
+}
+
+/// Whether the loss of one shard would stop the log too.
+fn has_shard_with_half_of_the_votes(founders: &[Member]) -> bool {
+    hexad_node::initial_placement(founders, None, CopyCount::default()).is_ok_and(|placement| {
+        let is_voter = |&node: &NodeId| placement.member(node).is_some_and(|member| member.voter);
+        let votes = placement.shards().iter().map(|shard| shard.serving().filter(is_voter).count());
+        2 * votes.max().unwrap_or(0) >= placement.voters().count()
+    })
 }
 
 impl Machine {
@@ -282,6 +301,19 @@ mod tests {
         let entries = config.entries();
         let voters = entries.iter().filter(|entry| entry.member.voter);
         assert_eq!(voters.map(|entry| &entry.machine.host).collect::<BTreeSet<_>>().len(), 6);
+    }
+
+    #[test]
+    fn no_shard_has_half_of_the_votes_where_zones_have_unlike_machines() {
+        let machine = |(at, (zone, nodes)): (usize, (&str, u16))| {
+            let (zone, host) = (zone.into(), format!("10.0.0.{at}"));
+            Machine { zone, host, nodes: Some(nodes), ..Machine::default() }
+        };
+        for sizes in [&[("a", 3), ("b", 2), ("b", 1), ("c", 3)], &[("a", 4), ("b", 2), ("b", 2), ("c", 4)]] {
+            let machines = sizes.iter().copied().enumerate().map(machine).collect();
+            let founders = Config { machines, ..Config::default() }.founders();
+            assert!(!has_shard_with_half_of_the_votes(&founders), "{sizes:?}");
+        }
     }
 
     #[test]
