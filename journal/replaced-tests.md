@@ -229,8 +229,6 @@ Somebody who did not change it has checked it, by reading: it is as strict about
 ## Lists of ids beside dictionary runs
 
 `the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted` (store) was expected to fail, and [now passes](bug-lost-dictionary-runs-with-many-gaps.md) with the same case and assertion.
-
-**Second reading: as strict.** The seed, the writes, the wait of 20 s and both checks are the same. It kills the leader's zone, which on three nodes is the leader.
 Their set-up can now also remove the lists. The test with 30 aborted loads does that, and so still shows that the inventory alone is enough there.
 `a_lost_run_is_written_again_although_other_runs_fill_its_gaps` and `a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps` remove the lists too, so that they still need the guesses that they test.
 Somebody who did not change them has checked these, by reading: the first is stricter, and the other three are as strict, since they keep their assertions and get no help from the lists.
@@ -264,6 +262,8 @@ Since then, the load of `a_lost_run_is_written_again_from_the_staged_file_of_its
 
 `voters_whose_disks_fill_under_large_writes_elect_another_leader` (log) was expected to fail, and [now passes](bug-disks-fill-under-large-writes.md) with the same case and assertion.
 
+**Second reading: as strict.** The seed, the writes, the wait of 20 s and both checks are the same. It kills the leader's zone, which on three nodes is the leader.
+
 ## Voters on nine nodes
 
 The founders that vote [have changed](bug-p37-nine-nodes-and-a-lost-shard.md) on nine to seventeen nodes. The tests that use `with_a_shard_off_the_voters` (replicas) need nodes 7 to 9 without a vote, so they now name nodes 1 to 6 as voters, and run on the same cluster as before.
@@ -285,6 +285,14 @@ But that recovery kept one replica, and a node lends a shard to two at a time, s
 - The first replacement assumed that a recovery always keeps one replica, whereas it keeps one in each copy if it can. So it added time for every shard with more than three replicas, needed or not, and would have hidden a recovery that discards sound ones.
 - The test now counts the rounds from the replicas that were kept. The limit is the original one, unless those rounds alone, at the seed's pace, come within 15 s of it. It is then their time and 15 s, where the original allows one round and 90 s.
   Of some 720 seeds, that gives four more than the original limit.
+
+**Third reading, by somebody who wrote neither change: accepted, but it is not as strict in every seed.** This rests on the code and on the recorded figures of 719 seeds. None was run again for it.
+
+- The old limit was not impossible for every correct system. In seed 357 one copy takes 29 s, so lending to one at a time would make twelve replicas in 116 s of the 148 s. It was all but impossible for a lender that serves two at a time,
+  which needs at least 145 s for the copying alone. That policy is deliberate and older than the failure. So the test's formula was wrong in leaving it out, and the failure showed no fault.
+- Every check of the data is unchanged, and so are the seeds, the faults and the workload. In 715 seeds the limit is the same to the second. In the other four it grows from 174, 181, 183 and 148 s to 179, 183, 197 and 189 s. Only the last is shown to need that.
+- In those four it is generous, since it charges two copies for a last round that may need one. And it takes the number of kept replicas from the recovery itself, so it cannot tell whether a sound one was discarded.
+  The old limit could have noticed that only by chance, at the slowest pace. A cluster that never becomes whole fails as before.
 
 ## A salvaged log that was taken for a deposed leader's
 
