@@ -14,7 +14,7 @@ A second way to stop every write was a system that answers `fallocate` with `ENO
 **Cost.** A large write needs 16 MiB more of free room. A voter that gives room back is without its reserve between two system calls.
 
 **Tests.** log: `the_room_that_is_held_for_a_write_does_not_fill_the_disks` and `room_that_a_write_left_over_is_given_back_when_the_disks_run_short`. Both fail without the fix.
-On real processes, with file systems of 100 MiB, both cases refused a small write without the fix and took it with the fix. With `strace` injecting `ENOSYS`, four writes of four got a 503 before, and none does now (repair: `writes_are_taken_where_fallocate_is_unknown`).
+On real processes, with file systems of 100 MiB, both cases refused a small write without the fix and took it with the fix. With `strace` injecting `ENOSYS`, four writes of four got a 503 before, and none does now (repair: `writes_are_taken_where_fallocate_is_unknown`, which fails without the fix).
 
 **Attempts to break it.** Reading found no way to harm an entry. Room is given back by the log's one writer, after the rest of its job is durable, and a failed job is redone before it gets there. The cut is at the end of the last synced entry,
 so a power cut finds the same bytes whether or not it reached the disk. A damaged segment has been set aside and replaced by then.
