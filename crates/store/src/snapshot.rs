@@ -122,7 +122,8 @@ impl Snapshot {
     }
 
     /// This snapshot for a reader that keeps only the quads of `graph`. Its scans and estimates leave out the runs
-    /// that have none. What they give of other graphs is meaningless: it may be incomplete, or long deleted.
+    /// that have none, and scans pass over such blocks too. What they give of other graphs is meaningless: it may be
+    /// incomplete, or long deleted.
     #[must_use]
     pub fn for_graph(&self, graph: Id) -> Self {
         Self(Arc::new(View { graph: Some(graph), ..View::clone(&self.0) }))

@@ -127,6 +127,14 @@ impl IndexBlock {
         self.graphs.constant()
     }
 
+    /// Whether any entry is of `graph`, be it a tombstone or an old version.
+    pub fn mentions(&self, graph: Id) -> bool {
+        match self.only_graph() {
+            Some(only_graph) => only_graph == graph.0,
+            None => (0..self.len()).any(|entry| self.graphs.get(&self.bytes, entry) == graph.0),
+        }
+    }
+
     #[inline(always)]
     pub fn stamp(&self, entry: usize) -> u64 {
         self.stamps.get(&self.bytes, entry)

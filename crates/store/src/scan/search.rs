@@ -87,6 +87,11 @@ impl RunSearch {
                 }
                 let Some(visibility) = visibility(request, run, block) else { continue };
                 self.visibility[index] = visibility;
+                if request.view.graph.is_some_and(|graph| !block.mentions(graph)) {
+                    // It still gives its last entry. So a batch reads at most a block for each of its rows, as in a
+                    // join, and the caller gets its chances to yield or stop.
+                    within.start = within.start.max(block.len().saturating_sub(1));
+                }
                 block.join(prefix_len, &keys[visiting.clone()], |position, entries| {
                     let (start, end) = (entries.start.max(within.start), entries.end.min(within.end));
                     if start < end {

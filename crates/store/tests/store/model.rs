@@ -144,6 +144,20 @@ pub fn check_each_graph(snapshot: &Snapshot, quads: &Quads, order: Order) {
         let mut found = scan(&snapshot.for_graph(graph), order, 0, &[[Id(0); 3]], 700).unwrap();
         found.retain(|row| row[3] == graph);
         assert!(found.iter().eq(rows.iter().filter(|row| row[3] == graph)), "{order:?} in {graph:?}");
+
+        // The same by keys, and as sums.
+        let keys: BTreeSet<_> = found.iter().map(|row| [row[0], Id(0), Id(0)]).collect();
+        let (keys, snapshot) = (Vec::from_iter(keys), snapshot.for_graph(graph));
+        let by_keys = scan(&snapshot, order, 1, &keys, 7).unwrap();
+        assert!(by_keys.iter().filter(|row| row[3] == graph).eq(&found), "{order:?} in {graph:?}");
+        let mut sums = snapshot.scan_range(order, &[], Id(0)..Id::MAX);
+        sums.sum_after(1);
+        let (mut matches, mut count) = (Matches::default(), 0);
+        while sums.next(&mut matches, 700).unwrap() {
+            let in_graph = (0..matches.len()).filter(|row| matches.columns[3][*row] == graph);
+            count += in_graph.map(|row| matches.times(row)).sum::<u64>();
+        }
+        assert_eq!(count, found.len() as u64, "{order:?} in {graph:?}");
     }
 }
 

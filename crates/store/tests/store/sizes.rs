@@ -9,7 +9,9 @@ use hexad_store::{Cache, Matches, ShardStore};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::model::{Quads, WHOLE, check_order, check_terms, id_for, numbered_commit, scan, stage};
+use crate::model::{
+    Quads, WHOLE, check_each_graph, check_order, check_terms, id_for, numbered_commit, scan, stage,
+};
 
 fn open(env: &Env) -> ShardStore {
     ShardStore::open(env, "shard", WHOLE, &Cache::new(&env.memory)).unwrap()
@@ -361,5 +363,32 @@ fn a_scan_of_one_graph_reads_no_run_that_lacks_it_or_from_which_it_was_cleared()
                 .len()
         };
         assert_eq!([rows_read(1, graph), rows_read(1, Id(8)), rows_read(2, graph)], [501, 0, 1]);
+    });
+}
+
+#[test]
+fn a_scan_of_a_small_graph_decodes_little_of_the_large_run_that_it_shares() {
+    sim::run(0, async |world| {
+        let (store, graph) = (open(&world.start(1)), Id(7));
+        let mut first = numbered_commit(1, 40_000);
+        // Copies of triples of the default graph. They lie in some blocks, and not in others.
+        let mut copies: Vec<_> = first.inserts.iter().copied().filter(|it| it.0 == Side::Subject).collect();
+        copies.sort_unstable_by_key(|(_, quad)| *quad);
+        let is_copied = |index: &usize| index % 15_000 < 600;
+        let copies = (0..copies.len()).filter(is_copied).map(|index| Quad { graph, ..copies[index].1 });
+        let copies: Vec<_> = copies.map(|quad| (Side::Subject, quad)).collect();
+        first.inserts.extend(&copies);
+        let deletes = copies.iter().copied().step_by(3).collect();
+        let mut quads = Quads::default();
+        for (commit, changes) in (1..).zip([first, ShardChanges { deletes, ..Default::default() }]) {
+            store.apply(commit, &changes).unwrap();
+            store.flush().unwrap();
+            quads.apply(&changes);
+            let snapshot = store.snapshot(commit).unwrap();
+            Order::ALL.into_iter().for_each(|order| check_each_graph(&snapshot, &quads, order));
+            let rows_read =
+                scan(&snapshot.for_graph(graph), Order::Spo, 0, &[[Id(0); 3]], 100).unwrap().len();
+            assert!(rows_read < 8_000, "{rows_read}");
+        }
     });
 }
