@@ -3,7 +3,7 @@
 Status: tried
 
 With the changes below, seeds 5005, 2003 and 1003 kept the limit once each. But seed 5005 broke it again in its next run, in 3 of 23 faults, so the bug is rarer and not cured.
-[One more cause](#the-backlog-of-an-outage) has been mended since, and the seed still fails.
+Two more causes have been mended since, [an outage's backlog](#the-backlog-of-an-outage) and [scans of small graphs](#scans-of-small-graphs), and the seed still fails.
 
 **How it showed.** Seed 5005 of crates/checker/old-seeds.sh failed. Reads stopped for up to 2.9 s on 3cbfda1, and for up to 4.4 s on a8c96f9. Answers stayed right, and writes kept the limit.
 
@@ -58,7 +58,7 @@ On busy cores, a cycle from a few rows that meets a hub can get a worse plan. Un
   Three of those **broke it**, at up to 2.35 s. All three came late in the run, with the backoff left out.
 
 **What is left.** An election still takes 0.8 s of the 2 s, and nothing bounds a join's time on full cores. A leader that holds no replica sees only the queries that enter there. Estimates still count old versions.
-See also [the last section](#the-backlog-of-an-outage).
+See also [the next section](#the-backlog-of-an-outage).
 
 **Tests.** In node's overload.rs, `writes_are_committed_in_fewer_rounds_for_as_long_as_short_queries_wait_for_cores` and `a_small_cycle_is_closed_without_further_stages_while_each_would_wait_for_cores`. Each was seen to fail with its change switched off.
 From before: `a_class_of_short_queries_is_never_shut_out_but_gets_only_one_through_at_a_time` in admission.rs, and the store's `a_scan_of_one_graph_reads_no_run_that_lacks_it_or_from_which_it_was_cleared`.
@@ -100,7 +100,10 @@ With six nodes on one core, 60 clients that scanned and a frozen node, nine scan
 
 **Cost.** Such a query is answered up to 1.5 s later than the backoff alone would make it, and the two together take at most half of its remaining time. On full cores more of them get a 429. Updates are not affected, and the turns do not apply after a mere election.
 
-**Tests.** access: `queries_that_waited_out_an_outage_for_a_token_or_a_stream_give_way_to_new_ones`, which fails on bfb194b. In admission.rs, `the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query`, which tests new code and so cannot be run without it.
+**Tests.** access: `queries_that_waited_out_an_outage_for_a_token_or_a_stream_give_way_to_new_ones`, which fails on bfb194b. In admission.rs, `the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query`, which fails with the turns switched off.
+
+**Attempts to break it.** None succeeded. Somebody else read it: both waits are bounded by the deadline, and a turn ends with its query. A client that does not read its stream can keep a turn, which delays the others by the 1.5 s at most.
+Plain and streamed queries with tokens were also part of [the runs for I3](bug-i3-writers-refused.md), where none outlasted its timeout by more than 0.05 s.
 
 **Runs.** [docs/checker.md](../docs/checker.md#the-runs) has them all. Seed 5005 **failed** again, in 7 of 23 faults. After its first `hard-case`, most joins took under 0.5 s within 2 s of the first write, where that had taken 4 to 7 s, and the next fault stopped reads for 0.83 s.
 After the second it stopped them for 3.23 s. That was the worst run so far by the number of breaches. The machine's other 24 cores had some 200 threads waiting, and about one of the run's eight cores stood idle while its own threads waited.
@@ -116,5 +119,21 @@ Seed 5005 then **broke the limit** in 6 of 23 faults, at up to 4.24 s, and was s
 
 **What is left.** The other stops come in spells in which small joins take 0.5 to 1 s without any fault. Admission allows that much, and an election with two such joins is over the limit.
 One cause of those spells is now measured. Once merges have mixed a small named graph into the large runs, a `GET` of it scans them all again, for about 500 ms, and so can the `ASK` before a `PUT`. Together they took a third of all the queries' CPU time.
-They cost 5 ms at other times, so by reading they often start in the joins' class, and a shard's part is too small to be moved down. A cure needs the graphs of each block, which is a new format, or a rank by the whole query's cost. Neither was tried.
+They cost 5 ms at other times, so by reading they often start in the joins' class, and a shard's part is too small to be moved down. [Those scans are cheaper now](#scans-of-small-graphs). A rank by the whole query's cost was not tried.
 The election was left as it is. Old versions cost little here: a small join took 4 to 6 ms of CPU time throughout the first four minutes.
+
+## Scans of small graphs
+
+**Cause.** A scan of one graph left out only whole runs. In a run that had any of its quads, it decoded and merged every entry, and then threw nearly all away.
+
+**Fix.** Each block has a column of graphs already. [A block that does not mention the graph](../crates/store/src/scan/search.rs) now gives only its last entry, which keeps a batch's work bounded. No format changes.
+A block with any version or tombstone of the graph is read as before, so no answer can change.
+
+Beside two million other quads in the same runs, a `GET` of 1,200 triples took 8 ms of CPU time where it had taken 31, and gave the same triples. That is one run of each build, of 40 requests.
+Every block is still fetched, so the cost still grows with the store. The queries' share of the CPU under seed 5005 was not measured again.
+
+**Cost.** A long scan of one graph looks at the graphs of each mixed block, up to the first that matches.
+
+**Tests.** The store's `a_scan_of_a_small_graph_decodes_little_of_the_large_run_that_it_shares`, which reads 41,800 rows and fails without the change. The random histories now also compare each graph's scans by keys and as sums.
+
+**Runs.** Seed 5005 **broke the limit** again, for up to 3.38 s. [docs/checker.md](../docs/checker.md#the-runs) has the run.

@@ -25,3 +25,7 @@ Both [now do](../crates/node/src/late_log.rs), so such a request holds its conne
 It does not cover the server's two calls. In three runs of that case with the change, no write got a 429. About three in ten got a 503, as many did before.
 
 By reading, a write can still get that 429 after 40 tries, or when its timeout leaves no room for another. It then says that nothing changed, which a 504 could not.
+
+Somebody else then tried to break those retries, and could not. Twenty-four clients sent `PUT` and `POST` with a blank node, so that a second application would show, while five nodes of six kept freezing for up to 1.5 s and four tokens were revoked.
+In two runs with 662 writes, none was applied twice, no acknowledged one was lost, and none that got a 401, 429 or 503 was stored. All 339 requests that began after their token's revocation got a 401. None outlasted its timeout by more than 0.05 s.
+Two writes got the 429, both with a timeout of 8 s, and none with 60 s did. One run of `bfb194b`, on busier cores, gave 24, and 11 of those had 60 s. `a_write_waits_for_voters_that_are_late` fails with the retries switched off.
