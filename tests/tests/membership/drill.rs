@@ -92,11 +92,13 @@ fn a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original() {
     assert_eq!([1, 2, 3].map(|id| copy.count(id)), [7; 3]);
 
     // A load or a dump would call that member at the original's URL.
-    let status_from = |machines: &Machines| {
+    let status = |begun_in: &Machines, url: String| {
         let call = |url: String| Request::new("POST", url).body("application/octet-stream", Vec::new());
-        let reply = call(machines.url(1) + GetIntroducer::PATH).send().ok();
+        let reply = call(begun_in.url(1) + GetIntroducer::PATH).send().ok();
         let introducer: String = postcard::from_bytes(&reply.body).unwrap();
-        call(original.url(4) + ReadCommit::PATH).header(INTRODUCER_HEADER, &introducer).send().status
+        call(url + ReadCommit::PATH).header(INTRODUCER_HEADER, &introducer).send().status
     };
-    assert_eq!((status_from(&original), status_from(&copy)), (200, 503));
+    assert_eq!((status(&original, original.url(4)), status(&copy, original.url(4))), (200, 503));
+    // The original's loaders name that member, at the address that the copy still has for it.
+    assert_eq!((status(&copy, copy.url(2)), status(&original, copy.url(2))), (200, 503));
 }

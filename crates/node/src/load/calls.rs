@@ -153,8 +153,14 @@ impl Call for GetIntroducer {
 
 /// Whether a value of [`INTRODUCER_HEADER`] names `node` or one of its peers.
 pub fn knows_introducer(node: &Node, introducer: &str) -> bool {
-    let mut named = introducer.split(',').filter_map(|name| name.split_once(' '));
-    named.any(|(id, address)| id.parse().is_ok_and(|id| node.env().net.knows_address(id, address)))
+    let net = &node.env().net;
+    let mut named = introducer.split(',').filter_map(|name| {
+        let (id, address) = name.split_once(' ')?;
+        Some((id.parse().ok()?, address))
+    });
+    // Among the further names may be a member that has never started in a copy, and is listed there at its old address.
+    named.next().is_some_and(|(id, address)| net.knows_address(id, address))
+        || named.any(|(id, address)| net.knows_address_at_first_hand(id, address))
 }
 
 /// A commit whose snapshot holds every write that was acknowledged before the call.

@@ -57,6 +57,14 @@ impl AddressBook {
         self.0.read().get(&node).into_iter().flatten().flatten().any(|known| known == address)
     }
 
+    /// As [`Self::has`], without the membership.
+    pub fn has_at_first_hand(&self, node: NodeId, address: &str) -> bool {
+        let sources = [Source::LastConnection, Source::Configuration, Source::Handshake];
+        self.0.read().get(&node).is_some_and(|addresses| {
+            sources.iter().any(|&source| addresses[source as usize].as_deref() == Some(address))
+        })
+    }
+
     /// The members that have connected to this node from the addresses that the membership has for them, by number.
     pub fn confirmed(&self) -> Vec<(NodeId, String)> {
         let confirmed = |(&node, addresses): (&NodeId, &Addresses)| {

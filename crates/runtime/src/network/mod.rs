@@ -334,6 +334,11 @@ impl Network {
         self.0.addresses.has(node, address)
     }
 
+    /// As [`Self::knows_address`], without the membership, which a copy of a cluster has from its original.
+    pub fn knows_address_at_first_hand(&self, node: NodeId, address: &str) -> bool {
+        self.0.addresses.has_at_first_hand(node, address)
+    }
+
     /// The members that have connected to this node from their registered addresses. In a copy of a cluster, none of
     /// these is the original's.
     pub fn confirmed_peers(&self) -> Vec<(NodeId, String)> {
