@@ -19,3 +19,16 @@ If all the named nodes change their addresses during one load, it cannot tell th
 
 **Tests.** membership: `a_load_goes_on_after_the_node_that_it_began_at_has_moved` and `a_command_that_has_failed_does_not_wait_long_to_tell_a_cluster_that_is_gone`. Both fail on bfb194b.
 `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original` still shows that the original refuses a copy's loader.
+
+Seed 21152 was run again with the same settings, once with this fix and once with the correction below. Both runs passed, with three and five moves. A seed does not fix the timing, so the two tests are the better evidence.
+
+**Attempts to break it.** One fault was found. A member that never starts in a copy stays listed there at the original's address. The original's loaders now named that member, so the copy accepted their calls,
+and a load could have gone to a copy that answers at one of the original's URLs. The further names now count only if the node has them from its own file or from a connection. The first name counts as it did before.
+`a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original` now calls in this direction too, and got a 200 without the correction.
+
+By reading, two cases remain, both within B1's limit that a copy must keep none of the original's addresses. A copy at one of the original's URLs still accepts a load that *began* at such a member.
+And if a copy's node keeps its old peer address, the original now accepts loaders that began at any node of the copy, and not only at that one.
+
+Four loads of 60,000 triples and a stalled dump were under way during each of four outages of three nodes: two nodes paused for 6 s, the endpoint cut off for 25 s, all killed for 8 s, and all paused for 22 s.
+Every command exited with 0, and every graph was whole. By reading, a lost heartbeat or early abort cannot change what a command reports, and the log does not count its own outage towards `load_timeout`.
+The scripts of B1, E1 to E5 and E12 hold, and an honest confined client still loads.
