@@ -61,11 +61,14 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 
 **Tried, and still open in part**
 - [I1: on busy cores, a fault stops reads for more than 2 s](bug-i1-fault-on-busy-cores.md)
-- [L5: if the voters' disks fill under large writes, the loss of the leader still stops reads](bug-disks-fill-under-large-writes.md)
-- [A dictionary run that is lost together with the list of its ids may not be written again](bug-lost-dictionary-run-and-its-list.md)
+- [L5: a voter that was left behind on a full disk cannot help to replace the leader](bug-voter-left-behind-on-a-full-disk.md)
+- [Two lost object sides are not built again while a hub spreads](bug-two-lost-object-sides-while-a-hub-spreads.md)
 
 **Beyond any fix**
+- [A part of a file replaces a graph if its writer cannot be seen](bug-writer-that-cannot-be-seen.md)
+- [A recovered voter answers without later writes for as long as nobody can tell it of them](bug-recovered-voter-that-is-not-told.md)
 - [P37: on six nodes, requests that need only the other shard are not served](bug-p37-six-nodes-and-a-lost-shard.md)
+- [P60: if most voters lose the ends of both log and note, a sound voter cannot always repair them](bug-most-voters-lose-both-ends.md)
 - [P62: with one vote in each of two zones, a dead voter keeps its vote](bug-p62-one-vote-in-each-of-two-zones.md)
 
 **Fixed**
@@ -185,18 +188,29 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [L3: a recovery stopped the zones that still ran, and answered without their writes](bug-l3-recovery-beside-a-running-cluster.md)
 - [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bug-l4-connections-outside-the-budget.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
+- [L5: if the voters' disks filled under large writes, the loss of the leader still stopped reads](bug-disks-fill-under-large-writes.md)
 - [`hexad cluster up` hangs, and starts nothing, if one node's disk has stalled](bug-launcher-beside-a-stalled-disk.md)
 - [`hexad update` said that nothing changed when it was sent again during an outage](bug-update-sent-again-in-an-outage.md)
+- [A dictionary run that was lost together with the list of its ids was not written again](bug-lost-dictionary-run-and-its-list.md)
 - [A disk whose reads are slow, but end within a second, makes the queries of its zone time out](bug-slow-reads-of-one-disk.md)
 - [A dump whose reader pauses holds up a split, and so a retirement](bug-paused-dump-holds-up-a-retirement.md)
 - [A hang-up on `producer | nohup hexad load` committed the part that was read](bug-hangup-under-nohup.md)
 - [A large request that was refused for its head got a broken pipe](bug-refusal-breaks-the-pipe.md)
+- [A load failed once the node that it began at had moved, and took 90 s to say so](bug-load-and-a-moved-endpoint.md)
 - [A lost dictionary run with very many gaps in its ids was not written again](bug-lost-dictionary-runs-with-many-gaps.md)
+- [A lost side was not built again if another shard lagged behind a load](bug-lost-side-and-a-lagging-shard.md)
+- [A lost side was not built again while a hub spread](bug-lost-side-while-a-hub-spreads.md)
 - [A new bug: a long expression is copied for the task of every shard](bug-long-expressions-in-many-tasks.md)
 - [A new bug: a node with many shards passes its budget when they all catch up or merge at once](bug-many-shards-at-once.md)
+- [A new bug: a query gets a 422 for a disk that fails or is full](bug-a-bad-disk-blames-the-query.md)
+- [A new bug: a query with hundreds of aggregates takes a node far beyond its budget](bug-many-aggregates.md)
+- [A new bug: a query with long texts is refused for the number of its tasks](bug-tasks-crowd-each-other-out.md)
+- [A new bug: a sort on long keys gets a 422 when its runs are merged](bug-long-keys-fill-a-merge.md)
 - [A new bug: a stage with thousands of tasks is refused for its own sake, or breaks the budget](bug-a-stage-crowds-itself-out.md)
+- [A new bug: connections keep more than is counted, and preflights take a busy node beyond its budget](bug-connections-keep-more-than-is-counted.md)
 - [A new bug: many compressed bodies at once take a node beyond its budget](bug-bodies-inflate-together.md)
 - [A new bug: many threads that build long values take a small node beyond its budget](bug-long-values-near-the-budget.md)
+- [A new bug: text is fetched from many shards, or spelled out, before it is reserved](bug-fetched-text-before-its-reservation.md)
 - [A new bug: the tasks of a node with many shards take it beyond its budget](bug-tasks-of-many-shards.md)
 - [A new bug: threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)
 - [A new replica waited for ever for a voter whose disk had stalled](bug-feed-waits-for-a-stalled-disk.md)
@@ -206,10 +220,14 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [A node whose own log file blocks stops answering](bug-log-file-on-a-stalled-disk.md)
 - [A note that was cut by whole records could hide a commit, although the log showed the cut](bug-cut-note-hides-a-commit.md)
 - [A power cut just after a Raft snapshot looked like a cut note](bug-power-cut-after-a-raft-snapshot.md)
+- [A power cut while overruled entries were removed looked like a cut note](bug-power-cut-while-overruled-entries-go.md)
+- [A recovered cluster could meet later writes, and go on answering without them](bug-recovered-voters-never-hear.md)
 - [A recovery could not always prove that it had found all terms of lost dictionary runs](bug-lost-dictionary-runs-and-unused-ids.md)
 - [A recovery demanded `--roll-back` after a crash that had lost nothing](bug-needless-doubts-about-a-log.md)
+- [A recovery demanded `--roll-back` for a damaged store that it did not need](bug-damaged-store-that-nobody-needs.md)
 - [A recovery dropped an acknowledged write if both the note and an old entry were damaged](bug-doubt-lost-behind-a-damaged-entry.md)
 - [A recovery gave up a dictionary whose terms were intact elsewhere](bug-recovery-and-damaged-dictionaries.md)
+- [A recovery gave up a replica that had lost one side, although the other side held its quads](bug-recovery-and-a-lost-side.md)
 - [A replaced half of the voters and old copies of the rest answered without a write](bug-replaced-half-and-old-copies.md)
 - [A replaced process took the node's address back, for good](bug-a-replaced-process-registers-late.md)
 - [A replica that is late with a commit can still be reported as unreachable](bug-late-commit-as-outage.md)
@@ -221,12 +239,22 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [A shard whose replicas are all on full disks never moves to the nodes that have room](bug-all-replicas-on-full-disks.md)
 - [A slow node may copy its shards again and again while bulk loads go on](bug-copying-again-and-again.md)
 - [A spill to a stalled disk stops the whole node from answering](bug-lock-held-across-a-stalled-disk.md)
+- [A third recovery, from a damaged log, forgot the first](bug-third-recovery-forgets-the-first.md)
 - [A voter applied overruled entries from an old copy of a segment, if their term was later than its note's](bug-overruled-entries-of-a-later-term.md)
 - [A zone that was recovered again from a damaged log answered without later writes](bug-recovered-again-from-a-damaged-log.md)
+- [An administrator's load calls that stall get everybody else a 429](bug-stalled-calls-of-an-administrator.md)
 - [Files that were cut or lost whole were given up, although their contents were intact](bug-recovery-and-whole-files.md)
+- [Newcomers whose disks are nearly full get votes, and all writes stop](bug-votes-for-nearly-full-disks.md)
 - [Old disks answered without a write, beside a running node that had been retired and had joined again](bug-old-disks-beside-a-returned-node.md)
 - [Old disks went on beside newer nodes that had lost their layouts](bug-newer-node-without-its-layout.md)
 - [Old nodes could stop before a recovered one had heard of their later writes](bug-old-nodes-stop-before-they-answer.md)
+- [Overruled entries in an old copy of a segment could still pass for committed](bug-hint-vouches-for-overruled-entries.md)
+- [P37: on nine to seventeen nodes, the loss of one shard could stop all the others](bug-p37-nine-nodes-and-a-lost-shard.md)
+- [P39: a node that cannot spill gives a 503, although every shard is in reach](bug-p39-a-node-that-cannot-spill.md)
+- [Power cuts, and damage that had been repaired, were taken for lost entries](bug-crashes-taken-for-lost-ends.md)
 - [Retiring one voter right after another could be refused for want of a third zone](bug-retirement-refused-between-two-votes.md)
+- [The last write vanished without an error if both the log and its note were cut off](bug-logs-and-notes-that-are-cut-off.md)
+- [The last write vanished without an error if the ends of both the log and its note were damaged](bug-note-and-log-end-in-damage.md)
+- [The room that was held for one large write could stop all writes for good](bug-held-room-fills-the-disks.md)
 - [The test of a cycle's estimate failed by chance](bug-sampled-estimate-test.md)
 - [Voters that had lost their notes went on without their last entries](bug-lost-notes-hide-lost-entries.md)
