@@ -19,4 +19,4 @@ that each file is whole before the other is written.
 
 **Tests.** log: `damaged_ends_that_have_been_repaired_are_not_held_against_a_later_start`, `two_power_cuts_are_not_taken_for_damage` and `failed_syncs_and_a_power_cut_are_not_taken_for_damage`. All fail without the fix.
 
-**Attempts to break it.** Only by its author.
+**Attempts to break it.** By somebody else, by reading only. No kill, power cut, full disk or room given back was found that the fix newly takes for damage.

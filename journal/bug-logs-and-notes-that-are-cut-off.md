@@ -20,5 +20,11 @@ They then count as [older copies](../docs/promises.md#the-faults).
 **Tests.** log: `a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off` and `a_start_that_is_cut_short_does_not_forget_that_both_ends_were_damaged`. Both fail without the fix.
 The case with real processes now gets a 503. `hexad recover` refuses, and with `--roll-back` it keeps all that the third voter has.
 
-**Attempts to break it.** Only by its author, and one succeeded. Once the two had mended their logs from the third's, their files looked sound, and `hexad recover` dropped the write without asking for `--roll-back`.
+**Attempts to break it.** One by its author succeeded. Once the two had mended their logs from the third's, their files looked sound, and `hexad recover` dropped the write without asking for `--roll-back`.
 Its report now names an end that is unknown as damage, which the first test checks too.
+
+Somebody else found two more, by reading. In each, the voter claimed too few lost entries, so a voter that lagged could have vouched for it. Both are fixed, and their tests (log) fail without that:
+
+- The log was cut between two entries, and a start ended after it had set the note aside and before it had replaced it. The next took that file as the explanation of the short log.
+  Now only a segment counts as one (`a_start_that_is_cut_short_does_not_forget_a_log_that_was_cut_between_two_entries`).
+- A segment that was cut to nothing hid the cut in the one before it (`segments_that_are_cut_to_nothing_do_not_hide_a_cut_in_the_one_before`).

@@ -59,7 +59,7 @@ pub(crate) struct Scan {
     written: Position,
     /// The last entry that the damaged end of a segment can have held.
     unreadable_through: Commit,
-    /// Whether the last segment ends within a frame.
+    /// Whether the last segment that is not empty ends within a frame.
     is_end_cut: bool,
     /// Whether an earlier start has set files aside.
     has_set_aside: bool,
@@ -167,7 +167,7 @@ impl Scan {
         if note == Synced::LOST {
             scan.is_note_lost = true;
         } else {
-            scan.compare_ends(disk)?;
+            scan.compare_ends(disk, &names)?;
         }
         // Then nothing shows that a damaged end of the log was never acknowledged.
         if scan.is_note_lost {
@@ -206,14 +206,17 @@ impl Scan {
 
     /// Finds out whether the ends of both the log and the note are damaged. Each is synced before the other is written,
     /// so no crash tears both. This blocks.
-    fn compare_ends(&mut self, disk: &Disk) -> Result<()> {
+    fn compare_ends(&mut self, disk: &Disk, names: &[String]) -> Result<()> {
         let is_short = self.synced.index > self.written.index.max(self.tail.last);
         if (is_short || self.written.index > self.tail.last)
             && self.unless_damaged(is_synced_note_intact(disk).map(Some))? != Some(true)
         {
             self.is_note_lost |= self.written.index > self.tail.last;
+            // A start may have been cut short after it had set this very note aside, so only segments count.
+            let mut set_aside = names.iter().filter_map(|name| name_before_set_aside(name));
+            let is_explained = set_aside.any(|name| Segment::named(name).is_some());
             // A log that is cut between two frames has no damaged file of its own to keep.
-            if is_short && !self.has_set_aside && is_intact_before_last_write(disk) == Ok(false) {
+            if is_short && !is_explained && is_intact_before_last_write(disk) == Ok(false) {
                 (self.is_note_lost, self.is_end_cut) =
                     (true, self.is_end_cut || self.unreadable_through == 0);
                 self.damaged_files.push(NOTE_FILE.into());
@@ -373,7 +376,9 @@ impl Scan {
             }
             (offset, intact_end) = (end, end);
         }
-        self.is_end_cut = intact_end < bytes.len() && is_unfinished_frame(&bytes, intact_end);
+        if !bytes.is_empty() {
+            self.is_end_cut = intact_end < bytes.len() && is_unfinished_frame(&bytes, intact_end);
+        }
         if intact_end < bytes.len() {
             self.unreadable_through = next.index - 1 + damaged_frames_max(&bytes, intact_end);
         }

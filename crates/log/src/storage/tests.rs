@@ -465,3 +465,38 @@ fn a_start_that_is_cut_short_does_not_forget_that_both_ends_were_damaged() {
     };
     assert!((0..).take_while(is_cut_after).count() > 0);
 }
+
+/// Such a log has no damaged segment, so all that the start sets aside is the note.
+#[test]
+fn a_start_that_is_cut_short_does_not_forget_a_log_that_was_cut_between_two_entries() {
+    let is_cut_after = |&writes: &u64| {
+        sim::run(0, async |world| {
+            deposed_leader(&world, u64::MAX);
+            world.crash(1);
+            edit_segment(&world, |bytes| bytes.truncate(bytes.len() / 8 * 5));
+            world.disk(1).edit(NOTE, |note| zero_end(note, 2 * WRITE_BYTES));
+            let disk = world.start(1).disk;
+            world.disk(1).stop_process_after(writes);
+            let is_cut = open(&disk, OnDamage::SetAside).is_err();
+            world.kill(1);
+            let store = open(&world.start(1).disk, OnDamage::SetAside).unwrap().store;
+            assert!(store.synced_at_start >= Position { term: 2, index: 9 }, "after {writes} writes");
+            is_cut
+        })
+    };
+    assert!((0..).take_while(is_cut_after).count() > 0);
+}
+
+#[test]
+fn segments_that_are_cut_to_nothing_do_not_hide_a_cut_in_the_one_before() {
+    sim::run(0, async |world| {
+        deposed_leader(&world, 1);
+        world.crash(1);
+        for (first, kept_bytes) in [(7, 20), (8, 0), (9, 0)] {
+            assert!(world.disk(1).edit(Segment::new(first).path(), |bytes| bytes.truncate(kept_bytes)));
+        }
+        world.disk(1).edit(NOTE, |note| note.truncate(note.len() - 3 * WRITE_BYTES + 20));
+        let store = open(&world.start(1).disk, OnDamage::SetAside).unwrap().store;
+        assert!(store.synced_at_start >= Position { term: 2, index: 9 }, "{:?}", store.synced_at_start);
+    });
+}
