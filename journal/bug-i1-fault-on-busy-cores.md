@@ -136,4 +136,5 @@ Every block is still fetched, so the cost still grows with the store. The querie
 
 **Tests.** The store's `a_scan_of_a_small_graph_decodes_little_of_the_large_run_that_it_shares`, which reads 41,800 rows and fails without the change. The random histories now also compare each graph's scans by keys and as sums.
 
-**Runs.** Seed 5005 **broke the limit** again, for up to 3.38 s. [docs/checker.md](../docs/checker.md#the-runs) has the run.
+**Runs.** Seed 5005 **broke the limit** again, in 2 of 21 faults and for up to 3.38 s, and was stopped unchecked. [docs/checker.md](../docs/checker.md#the-runs) has the run.
+Both stops came in the fault after `hard-case`, among joins of 2 to 7 s and 429s. The two runs before broke it in 6 and 7 of 23, but one run does not show a gain.
