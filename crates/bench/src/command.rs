@@ -68,6 +68,9 @@ pub struct BenchArgs {
     /// The processes on this machine that the scenario slow-shards stops and starts.
     #[arg(long, value_name = "PID", value_delimiter = ',', value_parser = clap::value_parser!(i32).range(2..))]
     pub victims: Vec<i32>,
+    // Off by default. It gives the rate at which nothing fails, where the plain search forgives 1%; docs/benchmarks.md
+    // has both rates. It is off because it takes further steps. Turn it on to size a cluster. See
+    // journal/tuning-the-peers.md.
     /// A search goes on to find the highest rate at which no query fails and every class keeps its own limit.
     #[arg(long)]
     pub within_limits: bool,
@@ -104,6 +107,9 @@ pub struct BenchArgs {
     /// Checks this many answers of each class or template [default: all up to 10M triples, and 30 above]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(20..))]
     pub check: Option<u16>,
+    // Off by default. It lets the answers of a store that respells numbers be checked, and has no gain to measure. It
+    // is off because hexad must return each term as it was written. Turn it on for QLever. See
+    // journal/benchmark-oracle.md.
     /// Accepts a number of the right value with another spelling or datatype, as some stores return.
     #[arg(long)]
     pub numbers_by_value: bool,

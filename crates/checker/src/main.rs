@@ -14,6 +14,8 @@ enum Action {
     Run {
         #[command(flatten)]
         options: local::Options,
+        // Off by default. It also finds stops that last too long, and has no gain to measure. It is off because a busy
+        // machine misses those limits by itself. Turn it on where nothing else runs. See journal/independent-check.md.
         /// Hold the cluster to its limits on time too; for a machine that is otherwise idle
         #[arg(long)]
         timed: bool,
@@ -36,6 +38,7 @@ enum Action {
     },
     /// Check the histories of one run
     Check {
+        // Off by default, for the reasons given at `Run`.
         /// Hold the cluster to its limits on time too
         #[arg(long)]
         timed: bool,

@@ -39,12 +39,24 @@ pub struct Config {
     pub voter_memory: Option<String>,
     /// How many shards it is founded with. By default, one for each node of a copy.
     pub shards: Option<usize>,
+    // Further copies are off by default. On six nodes, two copies took about 1.25 times less CPU for a query of the
+    // varied mix than two shards did, and 1.35 times less in the main mix, with much noise; the top rate was not
+    // measured. They are off because each takes as much memory and disk again (1.4 GB against 0.6), and applies every
+    // write. Turn them on before adding machines for more queries, if the data fits without those. See
+    // journal/more-copies.md.
     /// How many copies of the graph each zone is founded with: a number, or `"auto"`. By default, one.
     pub copies: Option<toml::Value>,
     /// How many threads of a node may compute at once. By default they follow the cores, and the nodes that share them.
     pub threads: Option<usize>,
+    // TLS is off by default. It keeps strangers from listening, and from joining as peers; its cost in time was not
+    // measured. It is off because it needs certificates, which a cluster on loopback can do without. Turn it on for any
+    // other cluster. No journal entry is about that choice; journal/bug-l4-connections-outside-the-budget.md has its
+    // cost in memory, 12 KiB for a connection to a peer in place of 4.
     /// The folder that `hexad certificates` made. With it, clients and peers speak TLS.
     pub certificates: Option<PathBuf>,
+    // Off by default. It saves setting up certificates and tokens; no other gain was measured. It is off because
+    // whoever can connect can then read and destroy the data. Turn it on only in a closed network, for data that can be
+    // lost. It has no journal entry of its own; journal/workbench-and-access.md says what tokens protect.
     /// Listen beyond loopback even without certificates and tokens.
     #[serde(default)]
     pub insecure: bool,

@@ -76,6 +76,9 @@ pub struct Overrides {
     /// How many shards a new cluster has [default: one for each node of a copy]
     #[arg(long)]
     shards: Option<usize>,
+    // This switch and the next three are off by default. `Config::copies`,
+    // `hexad_server::Settings::union_default_graph`, `Config::certificates` and `Config::insecure` say what each gains,
+    // why it is off and when to turn it on, and name the journal's entries.
     /// How many whole copies of the graph each zone of a new cluster holds, or `auto` [default: 1]
     #[arg(long, value_name = "N")]
     copies: Option<hexad_model::CopyCount>,

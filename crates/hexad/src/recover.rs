@@ -52,9 +52,15 @@ pub struct Args {
     /// recovery on
     #[arg(long, value_name = "EPOCH", conflicts_with_all = ["zone", "report", "single_copy", "log_from", "reports"])]
     undo: Option<Option<u32>>,
+    // Off by default. It recovers folders that would otherwise be refused, and has no gain to measure. It is off
+    // because it may drop acknowledged writes. Turn it on only when the command asks for it, and no other disk can be
+    // had. See journal/unreadable-files.md.
     /// Go ahead even if the newest commits must be dropped, or damaged files may hold some
     #[arg(long)]
     roll_back: bool,
+    // Off by default. Writes resume without waiting for the first copy to a second zone; that wait was not measured. It
+    // is off because they are then acknowledged on one replica, against the first promise. Turn it on only if no second
+    // zone will come soon, and such writes may be lost. See journal/bug-b12-recovered-zone-acknowledges-alone.md.
     /// Let a zone that is recovered alone take writes, each of which is then lost with one disk. An old copy of its
     /// folders takes writes too, if it is started out of the cluster's reach. Pass it on every machine or on none
     #[arg(long, conflicts_with = "report")]

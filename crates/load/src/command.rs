@@ -36,15 +36,27 @@ pub struct LoadArgs {
     /// The graph for triples that name none; with it, the write role is enough [default: the default graph]
     #[arg(long, value_name = "IRI", value_parser = |iri: &str| NamedNode::new(iri))]
     graph: Option<NamedNode>,
+    // Off by default. Readers see the old release or the new one, never a mixture or nothing. No gain in speed was
+    // measured. It is off because it removes data. Turn it on to load a new release of a graph. See
+    // journal/replacing-graphs.md.
     /// Remove what the graph holds in the same commit, so that it then holds exactly these files
     #[arg(long, requires = "graph")]
     replace: bool,
+    // Off by default. It lets a release have empty files, and has no gain to measure. It is off because a failed
+    // download or pipe looks the same, and would empty the graph. Turn it on only for input that is known to be empty.
+    // See journal/bug-c2-empty-replacement.md.
     /// With --replace, accept a file or stream that gives no statement, and so may empty the graph
     #[arg(long, requires = "replace")]
     allow_empty: bool,
+    // Off by default. It loads published data that has a few invalid statements; no gain in speed was measured. It is
+    // off because the store then holds less than the files say. Turn it on when the files cannot be mended, and read
+    // what it left out. See journal/published-data.md.
     /// Leave out the statements that are invalid, and name each with its file and line
     #[arg(long)]
     lenient: bool,
+    // Off by default. It loads JSON-LD whose context is elsewhere, and has no gain to measure. It is off because a
+    // document could otherwise make the command read any file or URL. Name the places that you trust, when a document
+    // is refused for its context. journal/published-data.md is about reading JSON-LD; no entry is about this flag.
     /// A URL or a folder below which JSON-LD contexts may be fetched; it may be repeated [default: nowhere]
     #[arg(long, value_name = "PLACE", value_parser = parse_place)]
     contexts_from: Vec<reqwest::Url>,

@@ -37,6 +37,9 @@ pub struct Settings {
     pub operator_bytes_max: usize,
     /// The most rows that the operators of a query pass on at a time.
     pub batch_rows_max: usize,
+    // Off by default. It lets the fuzzer reach joins and exchanges that otherwise need thousands of rows; the gain was
+    // not measured. It is off because the plans are bad on purpose. Turn it on only in tests. See
+    // journal/conformance.md.
     /// For tests: plans from random statistics and thresholds, so that small graphs meet the plans of large ones.
     pub scramble_plans: bool,
     /// The most disk space that queries may spill to, all together.

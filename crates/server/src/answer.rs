@@ -71,6 +71,9 @@ impl Question {
                 return Err(Problem::bad_request(format!("`explain` is plan or analyze, not {other:?}")));
             }
         };
+        // `stream` is off by default. With it, rows come as they are found and the answer needs no spool; the gain was
+        // not measured. It is off because a failure then comes after the status 200, as a broken connection. Turn it on
+        // for a very large answer, in a client that notices that. See journal/result-writers.md.
         let streams = parameters.take_flag("stream")?.unwrap_or(false) && explain == Explain::No;
         let accept =
             if explain == Explain::No { header_list(&head.headers, header::ACCEPT) } else { String::new() };

@@ -12,6 +12,9 @@ use crate::outbound::Places;
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    // Off by default. It lets a query find the triples of named graphs without `GRAPH`; neither gain nor cost was
+    // measured. It is off because it changes answers, and updates must then name their graphs. Turn it on for clients
+    // that expect a union. See journal/bug-c1-union-default-graph.md.
     /// Whether a query's default graph is the union of all graphs.
     pub union_default_graph: bool,
     /// For requests without `timeout=`.
@@ -28,24 +31,40 @@ pub struct Settings {
     pub drain_time_max: Duration,
     /// The disk space for answers that do not fit in memory, all together.
     pub spool_bytes_max: u64,
+    // Off by default. Tokens keep strangers from reading and writing. They are off so that a cluster on loopback needs
+    // no set-up, and they cost a request one more shared round trip to the voters, which was not timed. Turn them on if
+    // anybody else can reach a node; that cannot be undone. See journal/workbench-and-access.md.
     /// The hash of the first administrator's token. With it, clients need tokens.
     pub admin_token_sha256: Option<String>,
     /// What clients without a token may do. By default everything, or nothing once there is an administrator.
     pub anonymous_role: Option<Role>,
     /// The two settings above belong to the whole cluster. A file changes them only if it also raises this number.
     pub access_version: u32,
+    // Empty by default. It lets clients without a token come through a proxy or an alias, and has no gain to measure.
+    // It is empty because a web page can point a name of its own at a node. List the names that you control, when
+    // clients use them. See journal/workbench-and-access.md.
     /// The domain names by which clients without a token may reach a node, besides those of the cluster's
     /// machines. `*` allows any, and so lets a web page take over a cluster that asks for no tokens.
     pub allowed_hosts: Vec<String>,
     /// What relative IRIs in requests are resolved against. `/store/NAME` is the graph `store/NAME` below it.
     #[serde(deserialize_with = "base_iri")]
     pub base_iri: NamedNode,
+    // This limit and the next are off by default. They keep one client from taking a node's capacity; the gain was not
+    // measured. They are off because all clients behind a proxy have one address, and one client already gets at most
+    // four fifths of any queue. Set them when clients have tokens or addresses of their own, and one crowds out the
+    // others. journal/one-client.md has that reasoning, but no entry is about these two.
     /// How many requests one client may have under way on one node. A client is a token, or else an address.
     pub client_requests_max: Option<u32>,
     /// How many requests one client may start on one node in a second.
     pub client_requests_per_second: Option<u32>,
+    // Off by default. It lets a node fetch documents itself; no gain over sending them was measured. It is off because
+    // a client could otherwise read the node's files, or reach hosts behind it. List the places that clients need and
+    // may all read. See journal/bug-c4-cut-off-load.md and journal/bug-d11-slow-context-server.md.
     /// The places below which SPARQL's `LOAD` may read, and JSON-LD contexts may be, such as `file:///srv/rdf` or `https://example.org/data`.
     pub load_from: Places,
+    // Off by default. It lets queries join with other stores; nothing about it was timed. It is off because a query's
+    // values are sent to the endpoint, whose data is not part of our snapshot. List the endpoints that you trust with
+    // those values, when queries need them. See journal/federation.md.
     /// The endpoints that SPARQL's `SERVICE` may call, such as `https://sparql.uniprot.org/sparql`.
     pub services: Places,
 }

@@ -31,6 +31,9 @@ pub struct ClientArgs {
     /// A parameter for every request's URL, such as disable-caching=true.
     #[arg(long, value_name = "NAME=VALUE")]
     pub param: Vec<String>,
+    // Off by default. It gets answers from Virtuoso 7.2.5, which never replies to a query that is posted directly; its
+    // cost was not measured. It is off because other stores need no such encoding. Turn it on for a store like that
+    // one. See journal/benchmark-oracle.md.
     /// Posts queries and updates as forms, for a store that does not take them directly (Virtuoso 7.2.5).
     #[arg(long)]
     pub form: bool,
@@ -46,6 +49,9 @@ pub struct ClientArgs {
     /// When to give up on a request.
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     pub timeout: Duration,
+    // Off by default. It keeps a dead endpoint from counting as failed queries; the gain was not measured apart. It is
+    // off because a real client gets those errors. Turn it on to measure a cluster through a fault, as from behind a
+    // load balancer. See journal/benchmark-oracle.md.
     /// Acts as a load balancer would: a request whose endpoint is down, or silent for this long, is sent to
     /// the next endpoint as well, and the first reply counts. The report says how often.
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]

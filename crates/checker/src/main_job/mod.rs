@@ -29,6 +29,9 @@ const EXPORT_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Debug, Clone, clap::Args)]
 #[group(skip)]
 pub struct Options {
+    // Off by default. It checks the promises under the benchmark's load; how much more that finds was not measured. It
+    // is off because the graph must first be made and loaded. Turn it on before a release. See
+    // journal/independent-check.md.
     /// Also run the main job, on a generated graph of this size
     #[arg(long)]
     pub triples: Option<u64>,

@@ -68,6 +68,8 @@ pub struct Options {
     /// Each client's rest between requests. Every node has two clients, so a large cluster needs more
     #[arg(long, default_value_t = 40)]
     pub rest_ms: u64,
+    // Off by default. Each checks a further kind of request; how much more they find was not measured. They are off
+    // because each adds load and time. Turn on those whose code has changed. See journal/independent-check.md.
     /// More clients, with commas
     #[arg(long, value_delimiter = ',')]
     pub also: Vec<Also>,

@@ -23,6 +23,9 @@ pub struct Args {
     /// Print the plan in place of the answer; `analyze` runs it and adds what each stage really did
     #[arg(long, value_parser = ["plan", "analyze"])]
     explain: Option<String>,
+    // Off by default. The first rows come sooner and the node needs no spool; the gain was not measured. It is off
+    // because a failure leaves a part of an answer. Turn it on for very large answers, and check the exit status. See
+    // journal/result-writers.md.
     /// Take rows as they are found. A failure then leaves a part of the answer, and the exit status says so
     #[arg(long)]
     stream: bool,
