@@ -104,8 +104,8 @@ pub struct Restart {
     pub layout: Arc<Layout>,
     /// Ids that some dictionary holds, and that must not be given out again.
     pub used_ids: Vec<Id>,
-    /// The shards whose stores are rolled back, in order. Those stores must skip the first new commit.
-    pub rolled_back: Vec<ShardId>,
+    /// The shards whose stores are rolled back or have their hubs spread, in order. Those stores must skip the first new commit.
+    pub rewritten: Vec<ShardId>,
 }
 
 /// Reads and checks all of the log's files, and changes nothing. This blocks.
@@ -224,7 +224,7 @@ pub fn restart(disk: &Disk, node: NodeId, restart: &Restart) -> Result<()> {
 
 /// The new layout takes the place of all entries from its own number on.
 fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
-    let Restart { term, layout, used_ids, rolled_back, .. } = restart;
+    let Restart { term, layout, used_ids, rewritten, .. } = restart;
     let opened = storage::open_through(disk, layout.version - 1)?;
     let mut state = opened
         .state
@@ -255,11 +255,11 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
     let effect =
         Effect { new_ids, layout: Some(change), load: Some(abort_loads), trimmable, ..Effect::default() };
 
-    // The other replicas are to copy a store that is rolled back. So that is recorded as the adoption of a file that no node
+    // The other replicas are to copy a store that is rewritten. So that is recorded as the adoption of a file that no node
     // has, and a replica that gets to it by replaying is copied from a peer instead.
     let adoption =
         ShardEvent::Adopt { load: layout.version, files: vec!["rolledback".into()], cleared_graph: None };
-    let events: Vec<_> = rolled_back.iter().map(|&shard| (shard, adoption.clone())).collect();
+    let events: Vec<_> = rewritten.iter().map(|&shard| (shard, adoption.clone())).collect();
     let data = encode_payload(&effect, &events).into();
     let previous_term = opened.store.last().term;
     Writer::new(opened.store, u64::MAX).run(&Job {

@@ -19,7 +19,7 @@ use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
 
-use super::holders::{Bridge, Holder};
+use super::holders::Bridge;
 use super::mending::Mending;
 use super::{Plan, Report};
 use crate::load;
@@ -179,10 +179,13 @@ impl Plan {
         let logs: BTreeMap<NodeId, Frames> =
             self.logs_read_by(node).into_iter().map(find).collect::<Result<_>>()?;
         for holder in self.holders.iter().filter(|holder| holder.node == node) {
-            if let Some(folder) = holder.folder {
-                if report.needs_repair(folder) {
+            let mut folder = holder.folder.unwrap_or(Folder { shard: holder.shard, generation: 0 });
+            if holder.folder.is_some() {
+                if let Some(store) = report.store_to_repair(folder) {
                     let mending = Mending::prepare(env, source, folder, other_folders)?;
-                    if *mending.commits()?.end() != holder.durable {
+                    if (*mending.commits()?.end(), mending.misplaces_hubs())
+                        != (store.durable, store.misplaces_hubs)
+                    {
                         return Err(Error::Invalid(
                             "other folders are at hand than when the report was written".into(),
                         ));
@@ -192,11 +195,14 @@ impl Plan {
                     link(&folder.path())?;
                 }
                 if holder.durable > self.commit {
-                    self.roll_back(work, folder)?;
+                    folder = self.roll_back(work, folder)?;
                 }
             }
             if !holder.bridges.is_empty() {
-                self.replay_older_logs(env, holder, &logs)?;
+                self.replay_bridges(env, folder, &holder.bridges, &logs)?;
+            }
+            if self.spreads_hubs {
+                self.spread_hubs(work, folder)?;
             }
         }
         if node == self.restart.voter && self.restart.keeps_entries {
@@ -215,14 +221,19 @@ impl Plan {
         log::restart(&work.disk, node, &self.restart)
     }
 
-    /// Brings a store in the work folder up to where the kept log begins.
-    fn replay_older_logs(&self, env: &Env, holder: &Holder, logs: &BTreeMap<NodeId, Frames>) -> Result<()> {
-        let folder = holder.folder.unwrap_or(Folder { shard: holder.shard, generation: 0 });
+    /// Brings a store in the work folder to the end of `bridges`.
+    fn replay_bridges(
+        &self,
+        env: &Env,
+        folder: Folder,
+        bridges: &[Bridge],
+        logs: &BTreeMap<NodeId, Frames>,
+    ) -> Result<()> {
         // It is opened from the node's own folder, since that is where it looks for the files of bulk loads.
         let path = format!("{WORK_FOLDER}/{}", folder.path());
-        let store = ShardStore::open(env, &path, holder.shard, &Cache::new(&env.memory))?;
-        for Bridge { voter, commits, terms } in &holder.bridges {
-            logs[voter].replay(holder.shard, commits.clone(), terms, &self.restart.layout.hubs, |tick| {
+        let store = ShardStore::open(env, &path, folder.shard, &Cache::new(&env.memory))?;
+        for Bridge { voter, commits, terms } in bridges {
+            logs[voter].replay(folder.shard, commits.clone(), terms, &self.restart.layout.hubs, |tick| {
                 apply_tick(&store, &tick).map_err(|(_, error)| error)
             })?;
         }
@@ -244,22 +255,48 @@ impl Plan {
         )))
     }
 
-    /// Replaces a store with one that ends at the plan's commit.
-    fn roll_back(&self, env: &Env, folder: Folder) -> Result<()> {
+    /// Replaces a store with one that ends at the plan's commit, and gives its folder.
+    fn roll_back(&self, env: &Env, folder: Folder) -> Result<Folder> {
         let (cache, next) = (Cache::new(&env.memory), Folder { generation: folder.generation + 1, ..folder });
         let store = ShardStore::open_existing(env, &folder.path(), folder.shard, &cache)?;
         store.derive(&next.unfinished_path(), folder.shard, self.commit, |_, _| true)?;
         next.finish(&env.disk)?;
-        // The first new commit has every other replica of the shard copy this one, which therefore skips it.
-        let (store, first_new) = (next.open(env, &cache)?, self.commit + 1);
-        let mut terms = RaftTerms::default();
+        let store = next.open(env, &cache)?;
+        self.skip_first_new_commit(&store)?;
+        store.verify()?;
+        folder.remove(&env.disk)?;
+        env.disk.sync_dir(folders::FOLDER)?;
+        Ok(next)
+    }
+
+    /// Replaces a store that is at the plan's commit with one in which every hub has spread. That begins at the first new
+    /// commit, so no entry can ever be read where the history did not have it.
+    fn spread_hubs(&self, env: &Env, folder: Folder) -> Result<()> {
+        let (cache, next) = (Cache::new(&env.memory), Folder { generation: folder.generation + 1, ..folder });
+        let store = ShardStore::open_existing(env, &folder.path(), folder.shard, &cache)?;
+        // One that was rolled back has done so.
+        if store.durable() == self.commit {
+            self.skip_first_new_commit(&store)?;
+        }
+        store.derive_with_hubs_spread(
+            env,
+            &next.unfinished_path(),
+            self.commit + 1,
+            &self.restart.layout.hubs,
+        )?;
+        next.finish(&env.disk)?;
+        next.open(env, &cache)?.verify()?;
+        folder.remove(&env.disk)?;
+        env.disk.sync_dir(folders::FOLDER)
+    }
+
+    /// That commit has every other replica of the shard copy this one, which therefore does not replay it.
+    fn skip_first_new_commit(&self, store: &ShardStore) -> Result<()> {
+        let (mut terms, first_new) = (RaftTerms::default(), self.commit + 1);
         terms.push(first_new, self.restart.term);
         store.note_lineage(&terms, first_new);
         store.advance(first_new);
-        store.flush()?;
-        store.verify()?;
-        folder.remove(&env.disk)?;
-        env.disk.sync_dir(folders::FOLDER)
+        store.flush()
     }
 }
 

@@ -24,11 +24,11 @@ pub(super) struct Holder {
     pub folder: Option<Folder>,
     /// The last commit that the store has synced.
     pub durable: Commit,
-    /// What the recovery replays into the store, in order, to bring it to where the kept log begins.
+    /// What the recovery replays into the store, in order, to bring it to where the kept log begins, or all the way.
     pub bridges: Vec<Bridge>,
 }
 
-/// A stretch of a log that is not kept.
+/// A stretch of a log that the recovery replays.
 #[derive(Debug, Clone)]
 pub(super) struct Bridge {
     /// The node whose folder holds that log.
@@ -51,6 +51,9 @@ pub(super) struct Target<'a> {
     pub log: Option<(NodeId, &'a Entries)>,
     /// Whether that log is salvaged, and so is not kept.
     pub is_salvaged: bool,
+    /// Whether the recovery itself takes every store to the commit, and then puts all hubs' entries with their subjects.
+    /// It does not matter then where a store had them.
+    pub spreads_hubs: bool,
     pub members: &'a [Member],
     pub copies: &'a Copies,
     pub reports: &'a BTreeMap<NodeId, Report>,
@@ -123,6 +126,10 @@ impl Target<'_> {
             holders.truncate(1);
         }
         holders.sort_by_key(|&(member, ref holder)| (&member.zone, Reverse(holder.durable)));
+        // So is one whose hubs are spread.
+        if self.spreads_hubs {
+            holders.truncate(1);
+        }
         // A further copy is kept if that is easy. If it would need another log, it is better built anew.
         let (mut zones, mut copies) = (BTreeSet::new(), BTreeSet::new());
         holders.retain(|&(member, ref holder)| {
@@ -149,6 +156,9 @@ impl Target<'_> {
         if self.commit < horizon {
             return Err(format!("can be read only at commits {horizon} to {durable}"));
         }
+        if store.misplaces_hubs && !self.spreads_hubs {
+            return Err("has lost the places of a hub's entries".into());
+        }
         let bridges = if self.commit <= store.last_commit() {
             Vec::new()
         } else {
@@ -157,16 +167,19 @@ impl Target<'_> {
         Ok(Holder { node, shard, folder, durable, bridges })
     }
 
-    /// The older logs that a store at `durable` must replay before the kept one. It works backwards from that.
+    /// What the recovery must replay into a store at `durable`. It works backwards from the kept log.
     fn replay_from(&self, durable: Commit, shard: ShardId, report: &Report) -> Result<Vec<Bridge>, String> {
-        let Some((_, mut log)) = self.log else { return Err(format!("ends at commit {durable}")) };
+        let Some((voter, mut log)) = self.log else { return Err(format!("ends at commit {durable}")) };
         check_staged_files(report, shard, log, durable, self.commit)?;
         if self.is_salvaged && durable < log.trimmed_through {
             return Err(format!("lacks the commits from {} to {}", durable + 1, log.trimmed_through));
         } else if self.is_salvaged {
             return Ok(salvage::bridges(self.reports, log, report.identity.node, durable, self.commit));
         }
-        let mut bridges = Vec::new();
+        let (mut bridges, kept) = (Vec::new(), log.trimmed_through.max(durable) + 1..=self.commit);
+        if self.spreads_hubs && !kept.is_empty() {
+            bridges.push(Bridge::new(voter, kept, &log.terms));
+        }
         while log.trimmed_through > durable {
             let through = log.trimmed_through;
             let logs = self.reports.iter().filter_map(|(&voter, it)| Some((voter, it.log.entries.as_ref()?)));

@@ -32,6 +32,8 @@ struct LostSide {
     side: Side,
     at: Commit,
     hubs: Arc<Hubs>,
+    /// Whether nothing at hand says which objects were hubs then, or which entries of a spreading one had moved.
+    misplaces_hubs: bool,
     /// If donors have to catch up with the store, with a route for each.
     catch_up: Option<(Replayer, Vec<Route>)>,
 }
@@ -48,29 +50,36 @@ impl LostSide {
         // Only such a layout knows all hubs of the store's commits.
         let layouts = log::inspect(&disks[0])?.layouts;
         let layout = layouts.iter().find(|layout| layout.version >= lineage.layout_version);
-        let hubs = match (side, layout) {
-            // An entry of this side is with its subject, whatever is a hub.
-            (Side::Subject, _) => Arc::default(),
-            (Side::Object, Some(layout)) => layout.hubs.clone(),
-            (Side::Object, None) => return Ok(None),
-        };
+        let known_hubs = layout.map(|layout| layout.hubs.clone()).unwrap_or_default();
+        // An entry of the subject side is with its subject, whatever is a hub.
+        let hubs = if side == Side::Object { known_hubs.clone() } else { Arc::default() };
+        let mut misplaces_hubs = side == Side::Object && layout.is_none();
         let last_commit = |donors: &[DamagedStore]| {
             store.last_commit_to_rebuild(side, donors, |it| Hubs::last_commit_without_spreading(&hubs, it))
         };
         let (mut at, mut catch_up) = (last_commit(donors), None);
-        if let Some(layout) = layout.filter(|_| at != Some(durable)) {
+        // Only a replay of the donors' object sides needs the hubs.
+        if at != Some(durable) && (layout.is_some() || side == Side::Object) {
             let logs = disks.iter().map(Frames::find).collect::<Result<_>>()?;
-            let replayer = Replayer { logs, terms: lineage.terms, hubs: Hubs::clone(&layout.hubs) };
+            let replayer = Replayer { logs, terms: lineage.terms, hubs: Hubs::clone(&known_hubs) };
             // Going back is cheaper, and leaves the plan more commits to choose from. But the store must get forward again.
-            let regained = at.map(|at| replayer.route(store, at, durable)).transpose()?;
-            if regained.is_none_or(|route| route.end < durable) {
+            let regained = |at: Option<Commit>| {
+                at.map(|at| replayer.route(store, at, durable).map(|it| it.end)).transpose()
+            };
+            if regained(at)? < Some(durable) {
                 let routes = donors.iter().map(|donor| replayer.route(donor, donor.durable(), durable));
                 let routes = routes.collect::<Result<Vec<_>>>()?;
                 donors.iter_mut().zip(&routes).for_each(|(donor, route)| donor.expect_replay(route.end));
-                (at, catch_up) = (last_commit(donors), Some((replayer, routes)));
+                at = last_commit(donors);
+                // The last resort is a commit at which the donors have every quad, but not its place.
+                let newest = store.last_commit_to_rebuild(side, donors, |it| it);
+                if regained(at)? < newest {
+                    (at, misplaces_hubs) = (newest, true);
+                }
+                catch_up = Some((replayer, routes));
             }
         }
-        Ok(at.map(|at| Self { side, at, hubs, catch_up }))
+        Ok(at.map(|at| Self { side, at, hubs, misplaces_hubs, catch_up }))
     }
 }
 
@@ -123,9 +132,14 @@ impl Mending {
         }
     }
 
+    /// Whether the repaired store may lack some of its entries of hubs, or have those of other shards.
+    pub fn misplaces_hubs(&self) -> bool {
+        self.lost_side.as_ref().is_some_and(|lost| lost.misplaces_hubs)
+    }
+
     /// Writes the repaired store into `dir`. This blocks.
     pub fn repair(&self, dir: &str) -> Result<()> {
-        let Some(LostSide { side, at, ref hubs, ref catch_up }) = self.lost_side else {
+        let Some(LostSide { side, at, ref hubs, misplaces_hubs, ref catch_up }) = self.lost_side else {
             return self.store.repair(dir, &self.donors);
         };
         let replay = |donor: usize, copy: &OrderingCopy| {
@@ -137,7 +151,7 @@ impl Mending {
                 [quad.subject, quad.object].map(|id| self.shard.contains(id.bucket()));
             match (side, hubs.state(quad.object, at)) {
                 (Side::Object, HubState::Plain) => Some(has_object),
-                (Side::Object, HubState::Spreading) if has_subject != has_object => None,
+                (Side::Object, HubState::Spreading) if has_subject != has_object && !misplaces_hubs => None,
                 _ => Some(has_subject),
             }
         };

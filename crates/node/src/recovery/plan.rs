@@ -5,6 +5,9 @@
 //! the replicas, it is the newest commit that all shards have synced. A replica that is further on holds parts of
 //! writes, and is rolled back. A running zone sees to it that there is such a commit: see `replicas::standing`.
 //! If logs are damaged, what is [salvaged](super::salvage) of them counts as further logs.
+//!
+//! If the commit can be reached only with a store that has lost the places of a hub's entries, the first new
+//! commit puts all hubs' entries with their subjects, in every store.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +45,8 @@ pub struct Plan {
     pub(super) reports: BTreeMap<NodeId, Report>,
     /// The replicas that are kept.
     pub(super) holders: Vec<Holder>,
+    /// As [`Target::spreads_hubs`].
+    pub(super) spreads_hubs: bool,
     /// For each node, the bulk loads of the kept history of which it has staged files.
     pub(super) kept_loads: BTreeMap<NodeId, BTreeSet<LoadId>>,
     pub(super) restart: Restart,
@@ -77,7 +82,11 @@ struct Survivors<'a> {
 }
 
 /// The first layout after a cut, and the replicas that it names.
-type Outcome = (Layout, Vec<Holder>);
+struct Outcome {
+    layout: Layout,
+    holders: Vec<Holder>,
+    spreads_hubs: bool,
+}
 
 impl Plan {
     /// Fails if the reports contradict each other, or if there is no commit that every shard can reach.
@@ -120,7 +129,7 @@ impl Plan {
         }
         let (newest, outcome) =
             newest.ok_or_else(|| refusal("the folders hold neither a log nor a shard", &doubts))?;
-        let (cut, (layout, holders)) = match outcome {
+        let (cut, Outcome { layout, holders, spreads_hubs }) = match outcome {
             Ok(outcome) => (newest, outcome),
             // What keeps the shards from the newest commit says best what is missing.
             Err(missing) => {
@@ -166,13 +175,14 @@ impl Plan {
             }
             Source::Log(..) | Source::Store(_) => (Vec::new(), None),
         };
+        let is_written_anew = |holder: &&Holder| spreads_hubs || holder.durable > cut.commit;
         let restart = Restart {
             voter,
             keeps_entries: matches!(cut.source, Source::Log(..)),
             term: newest_term + 1,
             previous_term: cut.term,
             founding: survivors.founding.placement.clone(),
-            rolled_back: holders.iter().filter(|it| it.durable > cut.commit).map(|it| it.shard).collect(),
+            rewritten: holders.iter().filter(is_written_anew).map(|it| it.shard).collect(),
             layout: Arc::new(layout),
             used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().chain(salvaged_ids).collect(),
         };
@@ -204,6 +214,7 @@ impl Plan {
             recovery,
             reports,
             holders,
+            spreads_hubs,
             kept_loads,
             restart,
             salvaged_keys,
@@ -423,15 +434,20 @@ impl<'a> Survivors<'a> {
         };
         let mut copies = newest.placement.copies.clone();
         copies.retain(|node| members.iter().any(|member| member.id == node));
-        let target = Target {
+        let mut target = Target {
             commit: cut.commit,
             log,
             is_salvaged: matches!(cut.source, Source::Salvage(..)),
+            spreads_hubs: false,
             members: &candidates,
             copies: &copies,
             reports: self.reports,
         };
-        let holders = target.holders(old.placement.shards())?;
+        let holders = target.holders(old.placement.shards()).or_else(|_| {
+            target.spreads_hubs = true;
+            target.holders(old.placement.shards())
+        })?;
+        let spreads_hubs = target.spreads_hubs;
         members.extend(former.into_iter().filter(|it| holders.iter().any(|holder| holder.node == it.id)));
         members.sort_by_key(|member| member.id);
         let shard = |holders: &[Holder]| Shard {
@@ -443,10 +459,9 @@ impl<'a> Survivors<'a> {
         // A hub's history is in every later layout.
         let mut hubs = Hubs::default();
         for (object, hub) in newest.hubs.iter().filter(|(_, hub)| hub.spreading_from <= cut.commit) {
-            hubs.insert(
-                object,
-                Hub { spread_from: hub.spread_from.filter(|&from| from <= cut.commit), ..hub },
-            );
+            let spread_from = hub.spread_from.filter(|&from| from <= cut.commit);
+            let spread_from = spread_from.or(spreads_hubs.then_some(cut.commit + 1));
+            hubs.insert(object, Hub { spread_from, ..hub });
         }
         let mut placement = Placement::new(members, shards);
         placement.copies = copies;
@@ -462,7 +477,7 @@ impl<'a> Survivors<'a> {
             // A token that was revoked stays so, even if that commit is dropped.
             ..if committed[0].version > newest.version { committed[0].clone() } else { newest.clone() }
         };
-        Ok((layout, holders))
+        Ok(Outcome { layout, holders, spreads_hubs })
     }
 
     /// The survivors that are members, one of them as the voter.

@@ -24,7 +24,7 @@ pub struct Report {
     pub(super) log: LogReport,
     /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
-    /// The others, and those that a repair takes back to an earlier commit.
+    /// The others, and those that a repair takes back to an earlier commit or leaves with misplaced hubs.
     pub(super) damaged_stores: Vec<DamagedStoreReport>,
     /// Any other reason to doubt the folder.
     pub(super) damage: Vec<String>,
@@ -42,10 +42,10 @@ impl Report {
         self.stores.iter().filter_map(|store| store.repairable_damage.as_deref())
     }
 
-    /// Whether the store in `folder` is damaged, and has to be repaired before it is used.
-    pub(super) fn needs_repair(&self, folder: Folder) -> bool {
+    /// The store in `folder`, if it is damaged and has to be repaired before it is used.
+    pub(super) fn store_to_repair(&self, folder: Folder) -> Option<&StoreReport> {
         let mut damaged = self.stores.iter().filter(|store| store.repairable_damage.is_some());
-        damaged.any(|store| (store.shard, store.generation) == (folder.shard, folder.generation))
+        damaged.find(|store| (store.shard, store.generation) == (folder.shard, folder.generation))
     }
 
     /// Whether two reports found the same in a folder, as they do unless its node has run in between.
@@ -65,6 +65,9 @@ pub(super) struct StoreReport {
     pub highest_ids: Vec<Id>,
     /// The damage that was found first, if the store has to be repaired. That loses nothing.
     pub repairable_damage: Option<String>,
+    /// Whether its repair cannot tell which entries of hubs were its own. It is then of use only to a plan that
+    /// [spreads the hubs](super::holders::Target::spreads_hubs) in every store.
+    pub misplaces_hubs: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +119,8 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
                 lineage => lineage?,
             };
             // A repair may take a store back to an earlier commit. Its manifest is still a witness of the later ones.
-            if store.as_ref().is_none_or(|store| lineage.as_ref().is_some_and(|it| it.1 > store.durable)) {
+            let goes_back = |store: &StoreReport| lineage.as_ref().is_some_and(|it| it.1 > store.durable);
+            if store.as_ref().is_none_or(|store| goes_back(store) || store.misplaces_hubs) {
                 damaged_stores.push(DamagedStoreReport { shard: folder.shard, lineage, damage });
             }
         }
@@ -163,8 +167,17 @@ fn inspect_store(env: &Env, folder: Folder, other_folders: &[Disk]) -> Result<St
     let (horizon, durable) = mending.commits()?.into_inner();
     let (lineage, highest_ids) =
         (mending.store.lineage().through(durable), mending.store.highest_ids(&mending.donors));
-    let Folder { shard, generation } = folder;
-    Ok(StoreReport { shard, generation, durable, horizon, lineage, highest_ids, repairable_damage })
+    let (Folder { shard, generation }, misplaces_hubs) = (folder, mending.misplaces_hubs());
+    Ok(StoreReport {
+        shard,
+        generation,
+        durable,
+        horizon,
+        lineage,
+        highest_ids,
+        repairable_damage,
+        misplaces_hubs,
+    })
 }
 
 fn report_on_sound(folder: Folder, store: &ShardStore) -> Result<StoreReport> {
@@ -176,5 +189,6 @@ fn report_on_sound(folder: Folder, store: &ShardStore) -> Result<StoreReport> {
         lineage: store.lineage(),
         highest_ids: store.highest_ids()?,
         repairable_damage: None,
+        misplaces_hubs: false,
     })
 }

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
 use hexad_model::{Commit, GraphTarget, Id, NodeId, Order, Quad, Side, TermList, TermRef};
 use hexad_node::WriteRequest;
 use hexad_node::load::{Call, Upload};
-use hexad_node::recovery::{Plan, inspect_beside};
+use hexad_node::recovery::{Plan, inspect, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_runtime::Disk;
 use hexad_runtime::sim::World;
 use hexad_store::RunWriter;
 use tokio::time::{Instant, sleep};
@@ -16,9 +18,10 @@ use tokio::time::{Instant, sleep};
 use crate::audit::{Triple, read_graph};
 use crate::damage::{cluster_at_rest, runs_of};
 use crate::for_each_seed;
-use crate::lagging_zone::{reports, start_and_read, try_recover_beside, write, written};
+use crate::lagging_zone::{forgetful, reports, start_and_read, try_recover_beside, write, written};
 use crate::lost_runs::adopt_a_term;
 use crate::recovery::triples;
+use crate::two_zones::load_on;
 
 fn lose_side(world: &World, node: NodeId, side: Side) {
     let runs = side.orders().into_iter().flat_map(|order| runs_of(world, node, Some(order)));
@@ -73,6 +76,18 @@ fn a_lost_side_is_built_again_from_the_other_side_of_all_shards() {
     }
 }
 
+/// Node 4 is no voter, so nothing in its folder says which objects are hubs.
+#[test]
+fn a_lost_object_side_is_built_again_without_a_layout() {
+    for_each_seed(async |world| {
+        let (cluster, graph) = stopped_cluster(world).await;
+        lose_side(world, 4, Side::Object);
+        world.disk(4).edit("log/layout", Vec::clear);
+        assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
+        assert!(start_and_read(&cluster, &[1, 4]).await == graph);
+    });
+}
+
 /// Some quads have their subject in the one shard and their object in the other.
 #[test]
 fn lost_sides_are_not_built_again_if_some_quads_are_nowhere() {
@@ -87,7 +102,12 @@ fn lost_sides_are_not_built_again_if_some_quads_are_nowhere() {
 /// Six nodes whose power is cut while a hub spreads. It has done so for longer than their logs reach back. Also gives their last commit.
 async fn stopped_while_a_hub_spreads(world: &World) -> (TestCluster, BTreeSet<Triple>, Commit) {
     let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
-    let shard = cluster.layout().placement.shards()[1].id;
+    let (graph, last) = stop_while_a_hub_spreads(&cluster).await;
+    (cluster, graph, last)
+}
+
+async fn stop_while_a_hub_spreads(cluster: &TestCluster) -> (BTreeSet<Triple>, Commit) {
+    let (world, shard) = (&cluster.world, cluster.layout().placement.shards()[1].id);
     let mut names = (0..).map(|number| format!("<hub{number}"));
     let hub = names.find(|name| shard.contains(TermRef::from_encoded(name).bucket())).unwrap();
     let members = (0..200).map(|number| [format!("<member{number}"), "<in".into(), hub.clone()]);
@@ -102,12 +122,12 @@ async fn stopped_while_a_hub_spreads(world: &World) -> (TestCluster, BTreeSet<Tr
     // New entries go to their subjects, so the hub has some in either place.
     let later = (200..300).map(|number| [format!("<member{number}"), "<in".into(), hub.clone()]);
     cluster.insert(1, &Vec::from_iter(later.clone())).await.unwrap();
-    write(&cluster, 0..60).await;
+    write(cluster, 0..60).await;
     graph.extend(later.chain(written(0..60)));
     let last = cluster.node(1).log().read_commit().await.unwrap().commit;
     assert!(is_spreading());
     (1..=6).for_each(|node| world.crash(node));
-    (cluster, graph, last)
+    (graph, last)
 }
 
 #[test]
@@ -129,25 +149,73 @@ fn a_lost_side_is_built_again_although_a_hub_spreads() {
     }
 }
 
-/// Nothing is left to say which of the hub's entries had moved.
+/// Nothing is left to say which of the hub's entries had moved, but the subject sides hold every quad.
 #[test]
-fn lost_object_sides_are_not_guessed_while_a_hub_spreads() {
-    for_each_seed(async |world| {
-        let (cluster, ..) = stopped_while_a_hub_spreads(world).await;
-        [1, 4].into_iter().for_each(|node| lose_side(world, node, Side::Object));
-        assert!(!try_recover_beside(&cluster, &[1, 4]));
-    });
-}
-
-/// The subject sides hold every quad, and no replica is left that a choice of places could contradict.
-#[test]
-#[should_panic(expected = "the recovery is refused")]
 fn two_lost_object_sides_are_built_again_although_a_hub_spreads() {
     for_each_seed(async |world| {
         let (cluster, graph, _) = stopped_while_a_hub_spreads(world).await;
         [1, 4].into_iter().for_each(|node| lose_side(world, node, Side::Object));
         assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
         assert!(start_and_read(&cluster, &[1, 4]).await == graph);
+    });
+}
+
+/// The other shard is kept from a sound replica on another machine, which has the hub's entries where they really were.
+#[test]
+fn a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica() {
+    for (damaged, neighbour, sound) in [(1, 4, 5), (4, 1, 2)] {
+        for_each_seed(async |world| {
+            let (cluster, graph, last) = stopped_while_a_hub_spreads(world).await;
+            [1, 4].into_iter().for_each(|node| lose_side(world, node, Side::Object));
+            let [env, other] = [damaged, sound].map(|node| world.start(node));
+            let mut at_hand = vec![world.start(neighbour).disk];
+            let report = inspect_beside(&env, &at_hand).unwrap().unwrap();
+            let reports = [report, inspect(&other).unwrap().unwrap()];
+            let plan = Plan::new(&reports).unwrap();
+            assert!(plan.keeps_everything());
+            plan.apply_with_logs(&other, &reports[1], &[env.disk.read_only()]).unwrap();
+            // The repair must be the one that was reported, although the sound replica now says where the entries were.
+            at_hand.push(other.disk.clone());
+            assert!(plan.apply_with_logs(&env, &reports[0], &at_hand).is_err());
+            at_hand[1] = copy_of_log(world, sound);
+            plan.apply_with_logs(&env, &reports[0], &at_hand).unwrap();
+
+            assert!(start_and_read(&cluster, &[damaged, sound]).await == graph);
+            let shard = cluster.layout().placement.shards_of(damaged).next().unwrap().id;
+            assert!(cluster.node(damaged).replicas().snapshot(shard, last).await.is_err());
+        });
+    }
+}
+
+/// A folder that holds only the log that `node` had before its recovery.
+fn copy_of_log(world: &World, node: NodeId) -> Disk {
+    world.disk(7).restore(&world.disk(node).image());
+    let copy = world.start(7).disk.within("before-recovery/1");
+    copy.remove_dir("shards").unwrap();
+    copy
+}
+
+/// The log has never been trimmed, and would put the hub's entries back where they were before the recovery.
+#[test]
+fn a_shard_is_not_built_again_from_the_log_across_a_recovery_that_spread_a_hub() {
+    for_each_seed(async |world| {
+        let mut config = forgetful(TestConfig::with_three_voters(6));
+        config.settings.log_retained_bytes = 64 << 20;
+        let cluster = TestCluster::start_with(world, config).await;
+        // With a load in it, the hub's shard cannot be had from the log.
+        let [first, second] = [0, 1].map(|index| cluster.layout().placement.shards()[index].clone());
+        load_on(&cluster, second.id, second.serving().collect()).await.unwrap();
+        let (graph, _) = stop_while_a_hub_spreads(&cluster).await;
+        [1, 4].into_iter().for_each(|node| lose_side(world, node, Side::Object));
+        assert!(try_recover_beside(&cluster, &[1, 4]), "the recovery is refused");
+        assert!(start_and_read(&cluster, &[1, 4]).await == graph);
+
+        [1, 4].into_iter().for_each(|node| world.kill(node));
+        world.start(1).disk.remove_dir("shards").unwrap();
+        try_join_all([1, 4].map(|node| cluster.restart(node))).await.unwrap();
+        sleep(Duration::from_secs(40)).await;
+        let at = cluster.node(1).log().read_commit().await.unwrap().commit;
+        assert!(cluster.node(1).replicas().snapshot(first.id, at).await.is_err());
     });
 }
 

@@ -1,10 +1,10 @@
 //! Recoveries from folders in which several files are damaged at random, on several nodes at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hexad_log::IdempotencyKey;
-use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Quad, Result, Side, TermRef};
+use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Quad, Result, Shard, Side, TermRef};
 use hexad_node::recovery::{Plan, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_node::{PlacementOrder, WriteRequest};
@@ -43,6 +43,20 @@ impl Scene {
         Self { cluster: TestCluster::start_with(world, config).await, nodes, writes: Vec::new() }
     }
 
+    /// A cluster whose power was cut while a hub spread, or just after.
+    async fn with_a_slow_hub(world: &World) -> Self {
+        let random = world.random();
+        let mut config = TestConfig::with_three_voters(*random.choose(&[3, 6]).unwrap());
+        config.shards = Some(*random.choose(&[2, 4, 8]).unwrap());
+        config.settings.flush_interval = *random.choose(&[SECOND / 4, SECOND, 3 * SECOND]).unwrap();
+        config.settings.query_time_max = 2 * SECOND;
+        let nodes = Vec::from_iter(1..=config.nodes);
+        let mut scene =
+            Self { cluster: TestCluster::start_with(world, config).await, nodes, writes: Vec::new() };
+        scene.make_history_with_a_slow_hub().await;
+        scene
+    }
+
     fn graph_at(&self, commit: Commit) -> BTreeSet<Triple> {
         self.writes.iter().rfind(|write| write.0 <= commit).map(|write| write.2.clone()).unwrap_or_default()
     }
@@ -56,9 +70,14 @@ impl Scene {
 
     /// Inserts triples with new terms and a common object. It deletes some others, or now and then all.
     async fn write(&mut self) {
+        self.write_with(Vec::new()).await;
+    }
+
+    async fn write_with(&mut self, mut inserts: Vec<Triple>) {
         let (random, mut graph) = (self.cluster.world.random(), self.graph_at(Commit::MAX));
         let key = format!("{}/", random.u64());
-        let (mut request, mut inserts) = (Self::request(&key), triples(&key));
+        let mut request = Self::request(&key);
+        inserts.extend(triples(&key));
         inserts.extend((0..4).map(|part| [format!("<{key}{part}"), "<kind".into(), "<common".into()]));
         let deletes = Vec::from_iter(graph.iter().filter(|_| random.chance(0.02)).cloned());
         let mut quad = |triple: &Triple| {
@@ -101,6 +120,36 @@ impl Scene {
         self.write().await;
         sleep(*random.choose(&[Duration::ZERO, SECOND / 5, 2 * SECOND]).unwrap()).await;
         self.cut_power();
+    }
+
+    /// Holds up the spreading of a hub for a long time. It may go on just before the power is cut, and a node may lag.
+    async fn make_history_with_a_slow_hub(&mut self) {
+        let cluster = self.cluster.clone();
+        let (world, random, placement) =
+            (&cluster.world, cluster.world.random(), cluster.layout().placement.clone());
+        let mover = |shard: &Shard| shard.serving().nth(usize::from(shard.id.start) % 3).unwrap();
+        let shard = placement.shards().iter().rfind(|shard| mover(shard) > 2).unwrap();
+        let mut names = (0..).map(|number| format!("<hub{number}"));
+        let hub = names.find(|name| shard.id.contains(TermRef::from_encoded(name).bucket())).unwrap();
+        let member = |_| [format!("<member{}", random.below(400)), "<in".into(), hub.clone()];
+        self.write_with((0..200).map(member).collect()).await;
+        while cluster.layout().hubs.iter().all(|(object, _)| !shard.id.contains(object.bucket())) {
+            sleep(Duration::from_micros(200)).await;
+        }
+        world.disk(mover(shard)).starve(true);
+        let (goes_on_at, lags_from) = (40 + random.below(20), 30 + random.below(40));
+        for round in 0..50 {
+            if round == goes_on_at {
+                world.disk(mover(shard)).starve(false);
+            }
+            if round == lags_from && self.nodes.contains(&4) {
+                world.crash(4);
+            }
+            self.write_with((0..3).map(member).collect()).await;
+            sleep(random.duration(Duration::ZERO, SECOND / 2)).await;
+        }
+        self.cut_power();
+        world.disk(mover(shard)).starve(false);
     }
 
     fn cut_power(&self) {
@@ -192,6 +241,20 @@ impl Scene {
         lines.join(" ")
     }
 
+    /// Empties the runs of the object side in most shards, on every node.
+    fn empty_object_sides(&self) {
+        let (world, mut is_lost) = (&self.cluster.world, BTreeMap::new());
+        for (&node, order) in self.nodes.iter().flat_map(|node| Side::Object.orders().map(|it| (node, it))) {
+            for run in runs_of(world, node, Some(order)) {
+                let Some(name) = run.strip_prefix("shards/") else { continue };
+                let shard = name[.."0000-2048".len()].to_owned();
+                if *is_lost.entry(shard).or_insert_with(|| world.random().chance(0.8)) {
+                    world.disk(node).edit(&run, Vec::clear);
+                }
+            }
+        }
+    }
+
     /// Does what `hexad recover --roll-back` does. With `cut_short`, a node loses power after that many writes.
     fn recover(&self, cut_short: Option<(NodeId, u64)>) -> Result<(Plan, Result<()>)> {
         let world = &self.cluster.world;
@@ -235,6 +298,56 @@ fn whichever_runs_of_the_dictionaries_are_lost_a_recovery_is_exact_and_admits_an
 #[test]
 fn whichever_side_is_lost_a_recovery_is_exact_and_admits_any_loss() {
     assert_recoveries_are_exact(Scene::empty_a_side);
+}
+
+#[test]
+fn whichever_object_sides_are_lost_while_a_hub_spreads_a_recovery_keeps_everything() {
+    for_each_seed(async |world| {
+        let (mut scene, random) = (Scene::with_a_slow_hub(world).await, world.random());
+        scene.empty_object_sides();
+        if random.chance(0.5) {
+            // Those of the first zone.
+            scene.nodes.retain(|node| node % 3 == 1);
+        }
+
+        let cut_short = (*random.choose(&scene.nodes).unwrap(), random.below(600));
+        let _ = scene.recover(Some(cut_short)).unwrap();
+        let (plan, applied) = scene.recover(None).unwrap();
+        applied.unwrap();
+        assert!(plan.keeps_everything());
+        assert!(start_and_read(&scene.cluster, &scene.nodes).await == scene.graph_at(Commit::MAX));
+        sleep(10 * SECOND).await;
+        scene.cluster.wait_ready().await;
+        scene.assert_every_replica_is_exact().await;
+    });
+}
+
+/// The second recovery is of a cluster whose hubs the first has spread.
+#[test]
+fn whatever_is_damaged_beside_the_object_sides_of_a_spreading_hub_a_recovery_is_exact() {
+    for_each_seed(async |world| {
+        let (mut scene, random) = (Scene::with_a_slow_hub(world).await, world.random());
+        for _ in 0..2 {
+            let acknowledged = scene.writes.last().unwrap().0;
+            scene.empty_object_sides();
+            println!("{}", scene.damage());
+            let cut_short = (*random.choose(&scene.nodes).unwrap(), random.below(600));
+            if let Err(Error::Unavailable(_)) = scene.recover(Some(cut_short)) {
+                return;
+            }
+            let (plan, applied) = scene.recover(None).unwrap();
+            applied.unwrap();
+            assert!(plan.commit >= acknowledged || !plan.keeps_everything(), "a write is lost unannounced");
+
+            scene.writes.retain(|write| write.0 <= plan.commit);
+            assert!(start_and_read(&scene.cluster, &scene.nodes).await == scene.graph_at(plan.commit));
+            sleep(10 * SECOND).await;
+            scene.cluster.wait_ready().await;
+            scene.write().await;
+            scene.assert_every_replica_is_exact().await;
+            scene.make_history().await;
+        }
+    });
 }
 
 /// Damages a cluster and recovers it, twice.
