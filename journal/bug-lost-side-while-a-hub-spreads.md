@@ -10,11 +10,11 @@ Status: fixed
 **Fix.** The subject side does not depend on hubs, so it is built at any commit, and without a layout. An entry of the object side is with its object or with its subject, and never with both.
 So if just one of those is in the shard, the entry belongs there unless the other's shard has it, which is looked up.
 
-If a second shard has lost its object side too, nothing at hand says where such an entry was. A guess could differ from a sound replica on another machine. The recovery then goes back to before the hub, as it did, or does not use the store, which is [still open](bug-two-lost-object-sides-while-a-hub-spreads.md).
+If a second shard has lost its object side too, nothing at hand says where such an entry was. A guess could differ from a sound replica on another machine. The recovery then goes back to before the hub, as it did, or [spreads the hub itself](bug-two-lost-object-sides-while-a-hub-spreads.md).
 
 **Cost.** One look-up for each such entry, and only in that recovery.
 
-**Tests.** replicas: `a_lost_side_is_built_again_although_a_hub_spreads`, which is refused without the fix, and `lost_object_sides_are_not_guessed_while_a_hub_spreads`.
+**Tests.** replicas: `a_lost_side_is_built_again_although_a_hub_spreads`, which is refused without the fix.
 
 **Attempts to break it.** The [harsher random histories](bug-recovery-and-a-lost-side.md), some of which end while a hub spreads, were run again with this fix. All 160 recoveries from a lost side kept everything.
 Of 158 with other damage too, 65 did, 87 admitted a doubt or a loss, and 6 were refused. None gave a wrong graph.

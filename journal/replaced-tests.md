@@ -332,3 +332,9 @@ A second reader, who wrote none of these changes, read them and the fixes beside
 - **`9de09e7`** changes no test. No fault was found: a short read shows that the socket was empty, and TLS reads no further while it holds text. Bytes that are still in the sender's buffer cannot be dated, as before.
 - **`c8e69c8`** only adds cases. By reading, it has two small costs. A stalled writer that is replaced by another process between two looks, with no write, is now missed, like [one that closes its file](bug-writer-that-cannot-be-seen.md).
   And a hidden file such as `.genes.nt.backup` is taken for `rsync`'s, so `--replace` refuses its folder, and names it.
+
+## Two lost object sides
+
+`lost_object_sides_are_not_guessed_while_a_hub_spreads` (replicas) demanded the refusal that [was the bug](bug-two-lost-object-sides-while-a-hub-spreads.md), so that no repair would guess where a hub's entries had been.
+Its case is that of `two_lost_object_sides_are_built_again_although_a_hub_spreads`, which is no longer expected to fail and is otherwise unchanged.
+`a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica` now guards against the guess: it keeps the other shard from a sound replica, and compares all six orderings.
