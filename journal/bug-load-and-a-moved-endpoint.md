@@ -26,8 +26,15 @@ Seed 21152 was run again with the same settings, once with this fix and once wit
 and a load could have gone to a copy that answers at one of the original's URLs. The further names now count only if the node has them from its own file or from a connection. The first name counts as it did before.
 `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original` now calls in this direction too, and got a 200 without the correction.
 
-By reading, two cases remain, both within B1's limit that a copy must keep none of the original's addresses. A copy at one of the original's URLs still accepts a load that *began* at such a member.
-And if a copy's node keeps its old peer address, the original now accepts loaders that began at any node of the copy, and not only at that one.
+Found by: a developer, by reading (the two faults below, which are fixed).
+
+A copy at one of the original's URLs accepted a load that *began* at such a member. A first name that a node has only from the membership now counts only if
+that member accepts the node's greeting, which the original's does not. And a copy that kept peer addresses, as it can in a network of its own, could not be told from the original at all. The header now ends with the first node's newest commit and
+its Raft term. [A copy elects in terms of its own](bug-a2-start-without-the-last-copy.md), so each side refuses the other's commit. Both tests in `membership/drill.rs` call in those ways, and each got a 200 without its fix.
+A node that cannot tell at once takes up to 2 s to ask, and answers 503 if the log or that member is out of reach.
+
+Addresses alone decide while the two have no commit that differs: before the copy's first election, or if the original has made none since it was imaged. A node that has a member's folder and its peer address then *is* that member,
+to loads as to its peers. So B1's rule stands, that a copy's file keeps none of the original's addresses.
 
 Four loads of 60,000 triples and a stalled dump were under way during each of four outages of three nodes: two nodes paused for 6 s, the endpoint cut off for 25 s, all killed for 8 s, and all paused for 22 s.
 Every command exited with 0, and every graph was whole. By reading, a lost heartbeat or early abort cannot change what a command reports, and the log does not count its own outage towards `load_timeout`.

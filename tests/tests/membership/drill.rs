@@ -46,6 +46,19 @@ fn original_and_copy(zones: &[&'static str], given_up: &[NodeId]) -> (Machines, 
     (original, copy)
 }
 
+fn call(url: String) -> Request {
+    Request::new("POST", url).body("application/octet-stream", Vec::new())
+}
+
+/// What a load that begins at this node says of it in each call.
+fn introducer(machines: &Machines, id: NodeId) -> String {
+    postcard::from_bytes(&call(machines.url(id) + GetIntroducer::PATH).send().ok().body).unwrap()
+}
+
+fn status_of_call(url: String, introducer: &str) -> u16 {
+    call(url + ReadCommit::PATH).header(INTRODUCER_HEADER, introducer).send().status
+}
+
 #[test]
 fn a_copy_whose_nodes_start_one_by_one_serves_its_own_data_and_leaves_the_original_alone() {
     let (original, copy) = original_and_copy(&["a", "b", "c"], &[]);
@@ -58,6 +71,14 @@ fn a_copy_whose_nodes_start_one_by_one_serves_its_own_data_and_leaves_the_origin
     copy.wait_ready(&[1, 2, 3]);
     write_some(&copy, 1, 20..23);
     assert_eq!([1, 2, 3].map(|id| (original.count(id), copy.count(id))), [(10, 8); 3]);
+
+    // In a network of its own, a copy could have the same addresses for its peers.
+    for (one, other) in [(&original, &copy), (&copy, &original)] {
+        let (own, foreign) = (introducer(one, 1), introducer(other, 1));
+        let names = own.split(';').next().unwrap();
+        let disguised = foreign.replacen(foreign.split(';').next().unwrap(), names, 1);
+        assert_eq!([own, disguised].map(|it| status_of_call(one.url(2), &it)), [200, 503]);
+    }
 }
 
 /// The copy's layout has the original's address for that member, where a node of the same number is running.
@@ -92,13 +113,15 @@ fn a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original() {
     assert_eq!([1, 2, 3].map(|id| copy.count(id)), [7; 3]);
 
     // A load or a dump would call that member at the original's URL.
-    let status = |begun_in: &Machines, url: String| {
-        let call = |url: String| Request::new("POST", url).body("application/octet-stream", Vec::new());
-        let reply = call(begun_in.url(1) + GetIntroducer::PATH).send().ok();
-        let introducer: String = postcard::from_bytes(&reply.body).unwrap();
-        call(url + ReadCommit::PATH).header(INTRODUCER_HEADER, &introducer).send().status
-    };
+    let status = |begun_in: &Machines, url: String| status_of_call(url, &introducer(begun_in, 1));
     assert_eq!((status(&original, original.url(4)), status(&copy, original.url(4))), (200, 503));
     // The original's loaders name that member, at the address that the copy still has for it.
     assert_eq!((status(&copy, copy.url(2)), status(&original, copy.url(2))), (200, 503));
+
+    // So do those that begin at it. An original that has made no commit since it was copied names one that the copy has.
+    let begun_there = introducer(&original, 4);
+    let while_idle = format!("{};0 0", begun_there.split(';').next().unwrap());
+    for introducer in [begun_there, while_idle] {
+        assert_eq!([original.url(2), copy.url(2)].map(|url| status_of_call(url, &introducer)), [200, 503]);
+    }
 }

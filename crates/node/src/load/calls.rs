@@ -9,7 +9,7 @@ use hexad_runtime::{Pool, Reservation};
 use hexad_store::Snapshot;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{backlog, staging};
 use crate::Node;
@@ -22,6 +22,8 @@ const TERMS_STEP: usize = 64;
 const PAGE_QUADS: usize = 32 << 10;
 /// How many nodes an [`INTRODUCER_HEADER`] names. It is sent with every call.
 const INTRODUCERS_MAX: usize = 12;
+/// How long a node may take to find out whether a call was begun in its cluster, if it cannot tell at once.
+const INQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A request that is posted to [`Call::PATH`]. It and its reply are encoded with postcard.
 ///
@@ -135,7 +137,8 @@ pub fn addressee(history: History, node: Option<NodeId>) -> String {
 pub const INTRODUCER_HEADER: &str = "hexad-introducer";
 
 /// The value of [`INTRODUCER_HEADER`] for the node that answers: its number, and its address for peers. Those of some
-/// of its peers follow, since it may move or be retired while the client is at work.
+/// of its peers follow, since it may move or be retired while the client is at work. Last comes its newest commit with
+/// that one's Raft term, since a copy may have the same addresses in another network, but elects in terms of its own.
 #[derive(Serialize, Deserialize)]
 pub struct GetIntroducer;
 
@@ -147,20 +150,50 @@ impl Call for GetIntroducer {
         let me = &node.config().me;
         let nodes = [(me.id, me.peer_address.clone())].into_iter().chain(node.env().net.confirmed_peers());
         let names = nodes.take(INTRODUCERS_MAX).map(|(id, address)| format!("{id} {address}"));
-        Ok(Vec::from_iter(names).join(","))
+        let (commit, term) = node.env().net.forks().with_history(|own| (own.through(), own.last_term()));
+        Ok(format!("{};{commit} {term}", Vec::from_iter(names).join(",")))
     }
 }
 
-/// Whether a value of [`INTRODUCER_HEADER`] names `node` or one of its peers.
-pub fn knows_introducer(node: &Node, introducer: &str) -> bool {
-    let net = &node.env().net;
-    let mut named = introducer.split(',').filter_map(|name| {
+/// Whether a value of [`INTRODUCER_HEADER`] names `node` or one of its peers, and a commit of their history.
+pub async fn knows_introducer(node: &Node, introducer: &str) -> bool {
+    let Some((names, newest)) = introducer.rsplit_once(';') else { return false };
+    let Some((Ok(commit), Ok(term))) = newest.split_once(' ').map(|it| (it.0.parse(), it.1.parse())) else {
+        return false;
+    };
+    let inquiry = async { knows_any(node, names).await && has_commit(node, commit, term).await };
+    timeout(INQUIRY_TIME_MAX, inquiry).await.unwrap_or(false)
+}
+
+async fn knows_any(node: &Node, names: &str) -> bool {
+    let (net, me) = (&node.env().net, &node.config().me);
+    let named = Vec::from_iter(names.split(',').filter_map(|name| {
         let (id, address) = name.split_once(' ')?;
-        Some((id.parse().ok()?, address))
-    });
-    // Among the further names may be a member that has never started in a copy, and is listed there at its old address.
-    named.next().is_some_and(|(id, address)| net.knows_address(id, address))
-        || named.any(|(id, address)| net.knows_address_at_first_hand(id, address))
+        Some((id.parse::<NodeId>().ok()?, address))
+    }));
+    let is_known = |&(id, address): &(NodeId, &str)| {
+        (id, address) == (me.id, &me.peer_address) || net.knows_address_at_first_hand(id, address)
+    };
+    if named.iter().any(is_known) {
+        return true;
+    }
+    // The membership is no proof, since a member that has never started in a copy is listed there at its old address.
+    // The original's node at that address refuses the copy's greeting.
+    let Some(&(id, address)) = named.first() else { return false };
+    net.knows_address(id, address) && Box::pin(net.has_peer_at(id, address)).await
+}
+
+/// Whether `commit` was made in `term`, as far as `node` can tell.
+async fn has_commit(node: &Node, commit: Commit, term: u64) -> bool {
+    let agrees = || {
+        node.env().net.forks().with_history(|own| {
+            // One term has one leader, so a node that has not got as far need only be in the same term.
+            let own_term = own.terms().term_at(commit.min(own.through()));
+            own_term.map_or(commit <= own.through(), |own_term| own_term == term)
+        })
+    };
+    // It may not have heard of the latest election yet.
+    agrees() || Box::pin(node.log().read_commit()).await.is_ok() && agrees()
 }
 
 /// A commit whose snapshot holds every write that was acknowledged before the call.

@@ -125,22 +125,24 @@ async fn write_confined(
 }
 
 /// Refuses a call that was meant for another node or [`History`], or for a copy of the cluster, as if that node were down.
-fn check_addressee(server: &Server, headers: &HeaderMap) -> Result<(), Error> {
-    if let Some(introducer) = headers.get(INTRODUCER_HEADER)
-        && !introducer.to_str().is_ok_and(|introducer| knows_introducer(&server.node, introducer))
-    {
-        return Err(Error::Unavailable(format!(
-            "the call was begun among the nodes {introducer:?}, and this node knows none of them at that address"
-        )));
-    }
+async fn check_addressee(server: &Server, headers: &HeaderMap) -> Result<(), Error> {
     let (history, node) = (History::of(&server.node), server.node.env().node);
     let own = addressee(history, Some(node));
-    match headers.get(ADDRESSEE_HEADER) {
-        Some(meant) if *meant != own && *meant != addressee(history, None) => {
-            Err(Error::Unavailable(format!("this is {own}, and the call was for {meant:?}")))
-        }
-        _ => Ok(()),
+    if let Some(meant) = headers.get(ADDRESSEE_HEADER)
+        && *meant != own
+        && *meant != addressee(history, None)
+    {
+        return Err(Error::Unavailable(format!("this is {own}, and the call was for {meant:?}")));
     }
+    if let Some(introducer) = headers.get(INTRODUCER_HEADER)
+        && !knows_introducer(&server.node, introducer.to_str().unwrap_or_default()).await
+    {
+        return Err(Error::Unavailable(format!(
+            "the call was begun among the nodes {introducer:?}, and this node knows none of them at that address, or \
+             does not have their commit"
+        )));
+    }
+    Ok(())
 }
 
 async fn answer<C: Call>(
@@ -174,7 +176,7 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
     body: Body,
     reply_to: impl FnOnce(C) -> F,
 ) -> Result<Response, Problem> {
-    check_addressee(server, headers)?;
+    check_addressee(server, headers).await?;
     let size_bytes = declared_bytes(&body)? as usize;
     let answer = async {
         let needed_bytes = size_bytes.saturating_mul(C::BYTES_PER_CALL_BYTE).saturating_add(C::WORKING_BYTES);
@@ -245,7 +247,7 @@ async fn receive_file(
     headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    check_addressee(&server, &headers)?;
+    check_addressee(&server, &headers).await?;
     let size_bytes = declared_bytes(&body)?;
     let upload = Upload::begin(&server.node, load, ShardId { start, end }, &name, size_bytes).await?;
     receive(&server, upload, body).await
@@ -258,7 +260,7 @@ async fn receive_list(
     headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    check_addressee(&server, &headers)?;
+    check_addressee(&server, &headers).await?;
     let (client, size_bytes) = (confine(&client, &headers)?, declared_bytes(&body)?);
     let upload = client.upload(&server.node, load, ShardId { start, end }, &name, size_bytes).await?;
     receive(&server, upload, body).await
