@@ -40,4 +40,13 @@ An idle worker of a forked pool still fails the load, since it looks like a writ
 Three more writers left a part in the graph's place. Two had the file under another name: a hard link, and standard input that was deleted. Descriptors are now also found by their inode, on Linux 5.14 and later (a case of
 `a_file_whose_writer_has_stalled_replaces_nothing`). The third was `rsync`'s hidden file in a folder, which now counts as an unfinished download (a case of `a_folder_with_an_unfinished_download_does_not_replace_a_graph`). Both cases fail without that.
 
+Found by: a developer, by reading (the two faults below).
+
+Counting only what is there at every look missed a stalled writer whose place another process took, as when a download is tried again. Every look now covers all processes, and a program that opened the file itself, or has it as its output, is also
+continued by another such process within a second (`a_stalled_writer_counts_although_another_process_takes_its_place` in `hexad-load`, which fails without that). A file whose writer ends at just that time loads up to a second later.
+A first form of this stopped at the writer of another file with the same name, which three tests caught (now also `the_writer_of_another_file_with_the_same_name_does_not_count`).
+
+A folder was refused for a hidden file such as `.genes.nt.backup`. `rsync` lets only its owner read its file. So one that others may read, and whose ending is all small letters or all digits, is now passed over (a case of `a_folder_with_an_unfinished_download_does_not_replace_a_graph`, which fails without that).
+On a file system that keeps no modes, about one in 180 of `rsync`'s names is so missed.
+
 What is left has [an entry of its own](bug-writer-that-cannot-be-seen.md).

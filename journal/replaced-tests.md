@@ -331,7 +331,7 @@ A second reader, who wrote none of these changes, read them and the fixes beside
   The command still exits with 1 although the order stands, as its message says.
 - **`9de09e7`** changes no test. No fault was found: a short read shows that the socket was empty, and TLS reads no further while it holds text. Bytes that are still in the sender's buffer cannot be dated, as before.
 - **`c8e69c8`** only adds cases. By reading, it has two small costs. A stalled writer that is replaced by another process between two looks, with no write, is now missed, like [one that closes its file](bug-writer-that-cannot-be-seen.md).
-  And a hidden file such as `.genes.nt.backup` is taken for `rsync`'s, so `--replace` refuses its folder, and names it.
+  And a hidden file such as `.genes.nt.backup` is taken for `rsync`'s, so `--replace` refuses its folder, and names it. Both have [since been fixed](bug-d7-file-that-changes.md).
 
 ## Two lost object sides
 

@@ -1,6 +1,7 @@
 //! Data as it is published: folders, JSON-LD and its contexts, invalid statements, and formats that cannot be read.
 
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -161,6 +162,12 @@ fn a_folder_with_an_unfinished_download_does_not_replace_a_graph() {
         assert!(load(&cluster, &[whole], 1).contains(name));
         std::fs::remove_file(unfinished).unwrap();
     }
+    // `rsync` may draw such a name too, but then keeps the file to itself.
+    let hidden = write(folder.path(), ".a.nt.backup", triples(1..2));
+    let set_mode = |mode| std::fs::set_permissions(&hidden, PermissionsExt::from_mode(mode)).unwrap();
+    set_mode(0o600);
+    assert!(load(&cluster, &[whole], 1).contains(".a.nt.backup"));
+    set_mode(0o644);
     load(&cluster, &[whole], 0);
     assert!(Command::new("mkfifo").arg(folder.path().join("c.nt")).status().unwrap().success());
     assert!(load(&cluster, &[whole], 1).contains("c.nt"));

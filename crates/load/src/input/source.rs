@@ -3,6 +3,7 @@
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hexad_formats::{FileVersion, decompress_reserving, format_of_name, refuse_by_name};
@@ -20,6 +21,7 @@ use crate::signals::Stream;
 /// file beside it.
 const DOWNLOAD_SUFFIXES: [&str; 7] =
     [".part", ".partial", ".tmp", ".download", ".crdownload", ".filepart", ".aria2"];
+const GROUP_OR_OTHERS_MAY_READ: u32 = 0o044;
 
 pub(crate) type Reader = Box<dyn Read + Send>;
 
@@ -65,12 +67,19 @@ impl Folder {
 }
 
 /// Whether it has a name such as `.genes.nt.Xq3b7Z`, under which `rsync` hides a file of data until it is whole.
+///
+/// `rsync` seldom draws only small letters or only digits, and lets only its owner read the file. So one such as
+/// `.genes.nt.backup` is somebody's own, if others may read it.
 fn is_rsyncs(path: &Path) -> bool {
     let parts = path.file_name().and_then(|name| name.to_str()?.strip_prefix('.')?.rsplit_once('.'));
+    let is_shared = || path.metadata().is_ok_and(|file| file.mode() & GROUP_OR_OTHERS_MAY_READ != 0);
     parts.is_some_and(|(name, random)| {
+        let is_word_or_number = random.bytes().all(|byte| byte.is_ascii_lowercase())
+            || random.bytes().all(|byte| byte.is_ascii_digit());
         random.len() == 6
             && random.bytes().all(|byte| byte.is_ascii_alphanumeric())
             && format_of_name(name).is_some()
+            && !(is_word_or_number && is_shared())
     }) && !path.is_dir()
 }
 

@@ -22,6 +22,8 @@ const FORKED_WITHOUT_EXEC: u32 = 0x40;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// On a busy machine, a fork may wait for long before it gets to start its program.
 const LOOKS_AT_FORK: usize = 12;
+/// A download that is tried again has no process for a moment.
+const LOOKS_FOR_SUCCESSOR: usize = 4;
 
 /// A file's device and inode.
 type FileId = (u64, u64);
@@ -40,7 +42,12 @@ pub(crate) fn refuse(sources: &[Source]) -> Result<()> {
         files().filter_map(|(_, (path, _))| Some(path.canonicalize().ok()?.file_name()?.to_owned()));
     let inodes =
         files().map(|(_, (_, listed))| listed).filter(|it| it.nlink() != 1).map(Metadata::ino).collect();
-    let writers = lasting_writers_of(&Wanted { names: file_names.collect(), inodes });
+    let ids = files().map(|(_, (_, listed))| id_of(listed)).collect();
+    let wanted = Wanted { names: file_names.collect(), inodes, ids };
+    let writers = lasting(writers_of(&wanted), || {
+        std::thread::sleep(LOOK_INTERVAL);
+        writers_of(&wanted)
+    });
     for (name, (path, listed)) in files() {
         let is_rewritten = |now: Metadata| {
             id_of(&now) == id_of(listed)
@@ -48,7 +55,7 @@ pub(crate) fn refuse(sources: &[Source]) -> Result<()> {
         };
         let problem = if path.metadata().is_ok_and(is_rewritten) {
             "it has changed since the load began".to_owned()
-        } else if let Some((_, pid)) = writers.iter().find(|(file, _)| *file == id_of(listed)) {
+        } else if let Some(Writer { pid, .. }) = writers.iter().find(|it| it.file == id_of(listed)) {
             format!("process {pid} still has it open for writing")
         } else {
             continue;
@@ -84,6 +91,8 @@ struct Wanted {
     names: HashSet<OsString>,
     /// Of those that have several names, or none. Linux lists them since 5.14.
     inodes: HashSet<u64>,
+    /// Once a file has been touched, these tell it from another of the same name.
+    ids: HashSet<FileId>,
 }
 
 /// A descriptor with which a process can write to a file.
@@ -95,31 +104,50 @@ struct Descriptor {
     state: (Option<u64>, Option<u64>),
 }
 
-/// Those of [`writers_of`] that are there at every look. A process that is about to start another program, or to end, has
-/// all its parent's files for a moment, and a busy script may have some such process at any time.
-fn lasting_writers_of(wanted: &Wanted) -> HashSet<(FileId, u32)> {
-    let processes = read_dir("/proc").into_iter().flatten().flatten();
-    let mut writers =
-        writers_of(wanted, processes.filter_map(|entry| entry.file_name().to_str()?.parse().ok()));
-    for _ in 0..LOOKS_AT_FORK {
-        if writers.is_empty() {
+/// A process that may yet write to a file.
+#[derive(Clone, Copy)]
+struct Writer {
+    pid: u32,
+    file: FileId,
+    is_fork: bool,
+    /// Whether it has opened the file itself or has it as its output, and does not merely share a caller's descriptor.
+    is_deliberate: bool,
+}
+
+impl Writer {
+    /// Whether it is one of the `earlier` writers, or has taken the place of one.
+    fn continues(&self, earlier: &[Self]) -> bool {
+        let mut of_file = earlier.iter().filter(|it| it.file == self.file);
+        of_file.any(|it| it.pid == self.pid || it.is_deliberate && self.is_deliberate)
+    }
+}
+
+/// Those of the `writers` that further looks find again, or their successors. A process that is about to start another
+/// program, or to end, has all its parent's files for a moment, and a busy script may have some such process at any time.
+fn lasting(mut writers: Vec<Writer>, mut look: impl FnMut() -> Vec<Writer>) -> Vec<Writer> {
+    let mut programs = Vec::new();
+    for looks in 0..LOOKS_AT_FORK {
+        programs.retain(|it: &Writer| it.is_deliberate && looks < LOOKS_FOR_SUCCESSOR);
+        programs.extend(writers.iter().filter(|it| !it.is_fork));
+        if writers.is_empty() && programs.is_empty() {
             break;
         }
-        let programs = Vec::from_iter(writers.iter().map(|it| it.1).filter(|&pid| !is_fork(pid)));
-        std::thread::sleep(LOOK_INTERVAL);
-        writers = &writers & &writers_of(wanted, writers.iter().map(|it| it.1));
-        if writers.iter().any(|&(_, pid)| programs.contains(&pid)) {
-            break;
+        let found = look();
+        if found.iter().any(|it| it.continues(&programs)) {
+            return found.into_iter().filter(|it| it.continues(&programs)).collect();
         }
+        writers = found.into_iter().filter(|it| it.continues(&writers)).collect();
     }
     writers
 }
 
-/// The `wanted` files that one of the `pids` may yet write to, as far as this user may see, and that process.
+/// The processes that may yet write to the `wanted` files, as far as this user may see.
 ///
 /// A script that has made a file for this command often keeps it open until the command has ended, and the other programs
 /// that it runs inherit the descriptor. Those do not count, unless it is their standard output or error.
-fn writers_of(wanted: &Wanted, pids: impl Iterator<Item = u32>) -> HashSet<(FileId, u32)> {
+fn writers_of(wanted: &Wanted) -> Vec<Writer> {
+    let processes = read_dir("/proc").into_iter().flatten().flatten();
+    let pids = processes.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     let own_pid = std::process::id();
     let callers = Vec::from_iter(std::iter::successors(parent_of(&own_pid), parent_of));
     let program_of = |pid: u32| read_link(format!("/proc/{pid}/exe")).ok();
@@ -137,9 +165,15 @@ fn writers_of(wanted: &Wanted, pids: impl Iterator<Item = u32>) -> HashSet<(File
             || is_held_by(&[own_pid], it)
                 && program_of(it.pid).is_some_and(|program| callers_programs.contains(&program))
     };
-    let may_write = |it: &&Descriptor| it.number <= 2 || !is_held_by(&callers, it) || is_part_of_script(it);
+    let is_deliberate = |it: &Descriptor| it.number <= 2 || !is_held_by(&callers, it);
     let others = descriptors.iter().filter(|it| it.pid != own_pid && !callers.contains(&it.pid));
-    others.filter(may_write).map(|it| (it.file, it.pid)).collect()
+    let writer = |it: &Descriptor| Writer {
+        pid: it.pid,
+        file: it.file,
+        is_fork: is_fork(it.pid),
+        is_deliberate: is_deliberate(it),
+    };
+    others.filter(|it| is_deliberate(it) || is_part_of_script(it)).map(writer).collect()
 }
 
 /// Whether a process still runs the program of the one that made it, as a subshell does.
@@ -169,6 +203,7 @@ fn descriptors_of(wanted: &Wanted, pids: HashSet<u32>) -> Vec<Descriptor> {
                 && (wanted.names.contains(name)
                     || field_of(&info, "ino:", 10).is_some_and(|inode| wanted.inodes.contains(&inode)))
                 && let Ok(file) = link.path().metadata()
+                && wanted.ids.contains(&id_of(&file))
             {
                 let flags = field_of(&info, "flags:", 8).map(|flags| flags & !(libc::O_CLOEXEC as u64));
                 let state = (field_of(&info, "pos:", 10), flags);
@@ -182,4 +217,45 @@ fn descriptors_of(wanted: &Wanted, pids: HashSet<u32>) -> Vec<Descriptor> {
 fn parent_of(pid: &u32) -> Option<u32> {
     let status = read_to_string(format!("/proc/{pid}/status")).ok()?;
     status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a file counts as unfinished, if each look finds the process with the next of the `pids`, or none for 0.
+    fn is_refused(pids: impl IntoIterator<Item = u32>, is_fork: bool, is_deliberate: bool) -> bool {
+        let mut pids = pids.into_iter();
+        let writer = |pid| Writer { pid, file: (1, 1), is_fork, is_deliberate };
+        let mut look = || Vec::from_iter(pids.next().filter(|&pid| pid > 0).map(writer));
+        !lasting(look(), look).is_empty()
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn the_writer_of_another_file_with_the_same_name_does_not_count() {
+        use std::process::{Command, Stdio};
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut cat =
+            Command::new("cat").stdin(Stdio::piped()).stdout(file.reopen().unwrap()).spawn().unwrap();
+        let finds_cat = |id| {
+            let names = [file.path().file_name().unwrap().to_owned()].into();
+            let writers = writers_of(&Wanted { names, inodes: HashSet::new(), ids: [id].into() });
+            writers.iter().any(|it| it.pid == cat.id())
+        };
+        assert!(finds_cat(id_of(&file.as_file().metadata().unwrap())) && !finds_cat((0, 0)));
+        cat.wait().unwrap();
+    }
+
+    #[test]
+    fn a_stalled_writer_counts_although_another_process_takes_its_place() {
+        assert!(is_refused([1, 2], false, true));
+        assert!(is_refused([1, 0, 0, 0, 2], false, true));
+        assert!(is_refused(1.., true, true));
+        // One that has ended, a fork that is slow to start its program, and the children of a script.
+        assert!(!is_refused([1], false, true));
+        assert!(!is_refused([1; LOOKS_AT_FORK], true, true));
+        assert!(!is_refused(1.., true, false) && !is_refused(1.., false, false));
+    }
 }
