@@ -115,6 +115,16 @@ impl Spools {
     }
 }
 
+/// A disk that fails is this node's fault and not the request's, and no shard is out of reach.
+fn blame_node(error: Error) -> Error {
+    match error {
+        Error::Disk(reason) | Error::Corrupt(reason) => {
+            Error::Exhausted(format!("this node cannot spool it: {reason}; try another node, or stream=true"))
+        }
+        other => other,
+    }
+}
+
 pub struct Spool {
     spools: Arc<Spools>,
     chunks: VecDeque<Vec<u8>>,
@@ -141,13 +151,7 @@ impl Spool {
             self.keep(chunk, is_last).await?;
             if is_last { self.finish_writing().await } else { Ok(()) }
         };
-        pushed.await.map_err(|error| match error {
-            // It is this node's fault and not the request's, and no shard is out of reach.
-            Error::Disk(reason) => Error::Exhausted(format!(
-                "this node cannot spool it: {reason}; try another node, or stream=true"
-            )),
-            other => other,
-        })
+        pushed.await.map_err(blame_node)
     }
 
     async fn keep(&mut self, chunk: Vec<u8>, is_last: bool) -> Result<()> {
@@ -261,10 +265,10 @@ impl Spool {
         // An answer is read back after its request's timeout has ceased to count, so nothing else would end this wait.
         loop {
             if let Ok(chunk) = timeout(READ_PATIENCE, reading.as_mut()).await {
-                return chunk;
+                return chunk.map_err(blame_node);
             }
             if let Some(sickness) = env.disk.sickness() {
-                return Err(Error::Disk(sickness.reason));
+                return Err(blame_node(Error::Disk(sickness.reason)));
             }
         }
     }
@@ -286,6 +290,8 @@ impl Drop for Spool {
 
 #[cfg(test)]
 mod tests {
+    use hexad_runtime::sim::{self, ReadFaults};
+
     use super::*;
     use crate::connections::tests::lone_connection;
 
@@ -333,6 +339,23 @@ mod tests {
         std::fs::write(folder.path().join(FOLDER), "").unwrap();
         let error = spools.open(&lone_connection()).push(vec![0; 16 << 20], true).await.unwrap_err();
         assert_eq!(crate::Problem::from(error).status, 429);
+    }
+
+    #[test]
+    fn a_body_that_cannot_be_read_back_is_no_outage() {
+        sim::run(1, async |world| {
+            let spools = Spools::new(&world.start_with_memory(1, 128 << 20), u64::MAX).unwrap();
+            let mut spool = spools.open(&lone_connection());
+            spool.push(vec![0; 16 << 20], true).await.unwrap();
+            world.disk(1).fail_reads(ReadFaults::Random(1.0));
+            assert_eq!(crate::Problem::from(spool.next_chunk().await.unwrap_err()).status, 429);
+
+            // The file ends too soon.
+            world.disk(1).fail_reads(ReadFaults::None);
+            spool.read_bytes = spool.file_bytes;
+            spool.file_bytes += 1;
+            assert_eq!(crate::Problem::from(spool.next_chunk().await.unwrap_err()).status, 429);
+        });
     }
 
     #[tokio::test]
