@@ -37,6 +37,14 @@ over half a minute of other requests may get a 504.
 
 That refused an honest client, which kept 32 keyed writes in its pipeline. No read ever had to wait, so all its requests had the date of the first, and 5,327 got a 504 once keys had expired. A read that gets less than it has room for now also shows that
 the socket is empty, and dates what comes after it (`a_pipeline_that_never_runs_dry_does_not_keep_the_date_of_its_first_request`). The socket is watched beneath TLS for that. The same client then got 40,295 204s and no 504, and the ten kinds of request in a paused follower
-were still applied once. A client whose backlog never fits in one read keeps its old date, and may get 504s until it lets the pipeline drain.
+were still applied once.
 
 The dating by short reads was then checked by reading, for idle connections, long bodies and what TLS buffers. No fault was found.
+
+Found by: a developer, by reading (the fault below).
+
+A client whose backlog never fitted in one read still kept its old date, and TLS reads only 4 KiB at a time. After a full read the socket is now asked how much it holds, once for each backlog. What follows that is dated by the look before,
+if three looks in a row found at most 32 KiB (`a_pipeline_that_never_fits_in_one_read_does_not_keep_the_date_of_its_first_request`). A fuller socket may be holding its sender back, so its date stays
+(`requests_that_may_have_waited_in_the_buffer_of_their_sender_keep_their_date`). That has [an entry of its own](bug-pipeline-that-fills-its-socket.md).
+
+Each of the four tests of pipelines was seen to fail with its own rule taken out: dating every read anew, ignoring short reads, ignoring the looks, and trusting a look at a full socket.

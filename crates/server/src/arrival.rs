@@ -6,6 +6,8 @@
 //!
 //! That is not so for a request which waits behind another on its connection. So bytes are dated by the last time that
 //! their socket was known to be empty: while a read waited for them, or when one got less than it had room for.
+//! A socket that never gets empty is asked how much it holds, since whatever follows that has yet to arrive. This counts
+//! only while it holds little. Otherwise the rest may have waited for any time in its sender's buffer, for lack of room here.
 //!
 //! A node that is starting may know only a very old commit, which would make the first requests after it is ready look
 //! too old. Until then it goes by the newest commit, for as long as its clock shows no pause.
@@ -22,12 +24,15 @@ use std::time::Duration;
 use hexad_model::Commit;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 /// Three seconds of the listener's sweeps.
 const NOTES_KEPT: usize = 30;
 /// A longer gap between two notes is a pause.
 const GAP_MAX: Duration = Duration::from_secs(5);
+/// Half of the window that Linux offers a new connection, so a socket that holds no more does not hold its sender back.
+const SHORT_BACKLOG_BYTES_MAX: u64 = 32 << 10;
 
 /// Among a request's extensions.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -96,7 +101,7 @@ impl Arrival {
     ///
     /// It goes beneath TLS, whose short reads do not show that nothing is left.
     pub fn watch<S, F: Fn() -> SentAfter>(&self, stream: S, now: F) -> Dated<S, F> {
-        Dated { stream, now, arrival: self.clone(), unread: None }
+        Dated { stream, now, arrival: self.clone(), unread: None, backlog_bytes: 0, looks: [None; 2] }
     }
 }
 
@@ -107,23 +112,61 @@ pub struct Dated<S, F> {
     arrival: Arrival,
     /// The date of what is still in the socket, or `None` while a read waits for it to arrive.
     unread: Option<SentAfter>,
+    /// How much has yet to be read of what the socket held at the last look.
+    backlog_bytes: u64,
+    /// The dates of the last two looks, oldest first, if they found a short backlog.
+    looks: [Option<SentAfter>; 2],
 }
 
-impl<S: AsyncRead + Unpin, F: Fn() -> SentAfter + Unpin> AsyncRead for Dated<S, F> {
+/// A socket that can say how many bytes have arrived and are unread.
+pub trait Backlog {
+    fn backlog_bytes(&self) -> Option<u64>;
+}
+
+impl Backlog for TcpStream {
+    fn backlog_bytes(&self) -> Option<u64> {
+        rustix::io::ioctl_fionread(self).ok()
+    }
+}
+
+impl<S: Backlog, F> Dated<S, F> {
+    /// Notes a read that may have left bytes behind, and gives a later date for those if there is one.
+    fn note_full_read(&mut self, read_bytes: u64, now: SentAfter) -> Option<SentAfter> {
+        self.backlog_bytes = self.backlog_bytes.saturating_sub(read_bytes);
+        if self.backlog_bytes > 0 {
+            return None;
+        }
+        let backlog_bytes = self.stream.backlog_bytes();
+        self.backlog_bytes = backlog_bytes.unwrap_or(0);
+        let look = backlog_bytes.filter(|&bytes| bytes <= SHORT_BACKLOG_BYTES_MAX).map(|_| now);
+        let [older, last] = self.looks;
+        self.looks = [last, look];
+        // What is left arrived after the last look. But many tiny packets can fill a socket with few bytes. A sender
+        // that they held back sends large ones once there is room, so three looks in a row must find a short backlog.
+        older.filter(|_| last.is_some() && look.is_some())
+    }
+}
+
+impl<S: AsyncRead + Backlog + Unpin, F: Fn() -> SentAfter + Unpin> AsyncRead for Dated<S, F> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let room_bytes = buffer.remaining();
         let read = Pin::new(&mut self.stream).poll_read(context, buffer);
         if read.is_ready() {
             let now = (self.now)();
             let date = self.unread.unwrap_or(now);
             self.arrival.0.store(date.0, Relaxed);
-            self.unread = Some(if buffer.remaining() > 0 { now } else { date });
+            if buffer.remaining() > 0 {
+                (self.unread, self.backlog_bytes, self.looks) = (Some(now), 0, [None; 2]);
+            } else {
+                self.unread = Some(self.note_full_read(room_bytes as u64, now).unwrap_or(date));
+            }
         } else if tokio::task::coop::has_budget_remaining() {
             // A task that has used up its turn is told to wait whatever the socket holds.
-            self.unread = None;
+            (self.unread, self.backlog_bytes, self.looks) = (None, 0, [None; 2]);
         }
         read
     }
@@ -165,6 +208,84 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    const REQUEST_BYTES: u64 = 1 << 10;
+
+    impl Backlog for tokio::io::DuplexStream {
+        fn backlog_bytes(&self) -> Option<u64> {
+            None
+        }
+    }
+
+    /// A socket that is filled up again after every read.
+    struct Refilled {
+        backlog_bytes: u64,
+    }
+
+    impl Backlog for Refilled {
+        fn backlog_bytes(&self) -> Option<u64> {
+            Some(self.backlog_bytes)
+        }
+    }
+
+    impl AsyncRead for Refilled {
+        fn poll_read(
+            self: Pin<&mut Self>,
+            _: &mut Context<'_>,
+            buffer: &mut ReadBuf<'_>,
+        ) -> Poll<io::Result<()>> {
+            buffer.put_slice(&vec![0; buffer.remaining()]);
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    /// The dates of 1,000 requests, of which each makes one commit, while `waiting` more are always in the socket.
+    fn dates_in_pipeline(waiting: u64) -> Vec<Commit> {
+        let (arrival, commit) = (Arrival::default(), AtomicU64::new(0));
+        let socket = Refilled { backlog_bytes: waiting * REQUEST_BYTES };
+        let mut socket = arrival.watch(socket, || SentAfter(commit.load(Relaxed)));
+        let date = |number| {
+            commit.store(number, Relaxed);
+            socket.read(&mut [0; REQUEST_BYTES as usize]).now_or_never().unwrap().unwrap();
+            arrival.sent_after().0
+        };
+        (0..1000).map(date).collect()
+    }
+
+    /// No request may be dated after its arrival, or long before.
+    fn assert_dated_well(waiting: u64) {
+        for (number, date) in (0_u64..).zip(dates_in_pipeline(waiting)) {
+            let arrived = number.saturating_sub(waiting);
+            assert!(date <= arrived && arrived - date <= 3 * waiting, "request {number} has the date {date}");
+        }
+    }
+
+    #[test]
+    fn a_pipeline_that_never_fits_in_one_read_does_not_keep_the_date_of_its_first_request() {
+        [1, 5, 32].into_iter().for_each(assert_dated_well);
+    }
+
+    /// The node sees the same as in the next test, where the sender has written everything at the start.
+    #[test]
+    #[should_panic(expected = "has the date 0")]
+    fn a_pipeline_that_keeps_its_socket_full_does_not_keep_the_date_of_its_first_request() {
+        assert_dated_well(100);
+    }
+
+    #[test]
+    fn requests_that_may_have_waited_in_the_buffer_of_their_sender_keep_their_date() {
+        assert_eq!(dates_in_pipeline(100), [0; 1000]);
+    }
+
+    #[tokio::test]
+    async fn a_socket_tells_how_much_it_holds() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut ours, _) = listener.accept().await.unwrap();
+        theirs.write_all(b"123").await.unwrap();
+        ours.read_u8().await.unwrap();
+        assert_eq!(ours.backlog_bytes(), Some(2));
+    }
 
     #[tokio::test]
     async fn a_request_that_waits_behind_another_keeps_the_date_of_its_arrival() {
