@@ -23,8 +23,8 @@ use std::time::Duration;
 
 use hexad_model::Commit;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::tcp::ReadHalf;
 use tokio::time::Instant;
 
 /// Three seconds of the listener's sweeps.
@@ -105,7 +105,7 @@ impl Arrival {
     }
 }
 
-/// A socket that keeps its [`Arrival`] up to date.
+/// The reading half of a socket, which keeps its [`Arrival`] up to date.
 pub struct Dated<S, F> {
     stream: S,
     now: F,
@@ -123,9 +123,9 @@ pub trait Backlog {
     fn backlog_bytes(&self) -> Option<u64>;
 }
 
-impl Backlog for TcpStream {
+impl Backlog for ReadHalf<'_> {
     fn backlog_bytes(&self) -> Option<u64> {
-        rustix::io::ioctl_fionread(self).ok()
+        rustix::io::ioctl_fionread(self.as_ref()).ok()
     }
 }
 
@@ -169,36 +169,6 @@ impl<S: AsyncRead + Backlog + Unpin, F: Fn() -> SentAfter + Unpin> AsyncRead for
             (self.unread, self.backlog_bytes, self.looks) = (None, 0, [None; 2]);
         }
         read
-    }
-}
-
-impl<S: AsyncWrite + Unpin, F: Unpin> AsyncWrite for Dated<S, F> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
 
@@ -280,11 +250,11 @@ mod tests {
     #[tokio::test]
     async fn a_socket_tells_how_much_it_holds() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut theirs = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (mut ours, _) = listener.accept().await.unwrap();
         theirs.write_all(b"123").await.unwrap();
         ours.read_u8().await.unwrap();
-        assert_eq!(ours.backlog_bytes(), Some(2));
+        assert_eq!(ours.split().0.backlog_bytes(), Some(2));
     }
 
     #[tokio::test]

@@ -187,11 +187,12 @@ struct Session {
 }
 
 impl Session {
-    async fn open(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
+    async fn open(self, mut socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let (arrival, server) = (Arrival::default(), self.server.clone());
         let now = move || server.known_commits.sent_after(server.node.log().known_commit());
-        let socket = arrival.watch(socket, now);
+        let (reading, writing) = socket.split();
+        let socket = tokio::io::join(arrival.watch(reading, now), writing);
         match tls {
             Some(tls) => {
                 let stream =
@@ -205,7 +206,7 @@ impl Session {
     }
 
     /// When the client hangs up, hyper drops the handler's future, and that cancels the query on every node.
-    async fn serve(self, stream: Box<dyn Stream>, arrival: Arrival) -> hyper::Result<()> {
+    async fn serve(self, stream: Box<dyn Stream + '_>, arrival: Arrival) -> hyper::Result<()> {
         let hang_up = HangUp::default();
         let sent_bytes = self.server.metrics.sent_bytes.clone();
         let stream = Patient::new(
