@@ -22,7 +22,7 @@ Nor did any when five nodes of six were frozen for up to 0.4 or 0.8 s at a time,
 
 But with freezes of up to 1.5 s, eight writes at `/store` got a 429 because "the commit log answers too late". An update tries again after that. The question whether a graph exists did not, and by reading nor did the check of a token.
 Both [now do](../crates/node/src/late_log.rs), so such a request holds its connection for longer. A form is taken for a write there, since its body has not been read. `a_write_waits_for_voters_that_are_late` has one request that tries again and one that does not, which is refused.
-It does not cover the server's two calls. In three runs of that case with the change, no write got a 429. About three in ten got a 503, as many did before.
+The server's two calls have `a_write_waits_for_late_voters_to_ask_whether_its_graph_exists` and `a_write_waits_for_late_voters_to_check_its_token`, which get a 429 without the retry. In three runs of that case with the change, no write got a 429. About three in ten got a 503, as many did before.
 
 By reading, a write can still get that 429 after 40 tries, or when its timeout leaves no room for another. It then says that nothing changed, which a 504 could not.
 

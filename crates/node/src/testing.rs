@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_model::{
-    AnswerRows, Commit, CopyCount, Id, Layout, Member, NodeId, Quad, Result, TermList, TermRef,
+    AccessPolicy, AnswerRows, Commit, CopyCount, Id, Layout, Member, NodeId, Quad, Result, TermList, TermRef,
 };
 use hexad_runtime::Env;
 use hexad_runtime::sim::World;
@@ -46,6 +46,7 @@ pub struct TestConfig {
     pub voters: Option<Vec<NodeId>>,
     pub copies: CopyCount,
     pub memory_bytes: usize,
+    pub access: AccessPolicy,
     pub settings: Settings,
 }
 
@@ -68,6 +69,7 @@ impl TestConfig {
             voters: None,
             copies: CopyCount::default(),
             memory_bytes: 256 << 20,
+            access: AccessPolicy::default(),
             settings,
         }
     }
@@ -103,7 +105,7 @@ impl TestConfig {
             founders,
             shards: self.shards,
             copies: self.copies,
-            access: Default::default(),
+            access: self.access.clone(),
             settings: self.settings.clone(),
         }
     }
@@ -273,8 +275,13 @@ pub async fn try_count_rows(node: &Node, pattern: &str) -> Result<usize> {
             Ok(())
         }
     }
-    let query = hexad_sparql::parse_query(&format!("SELECT * {{ {pattern} }}"), Some("x:/"));
-    let request = QueryRequest {
+    let request = query_request(node, &format!("SELECT * {{ {pattern} }}"));
+    Ok(node.query(request, || Ok(Count(0))).await?.sink.0)
+}
+
+pub(crate) fn query_request(node: &Node, text: &str) -> QueryRequest {
+    let query = hexad_sparql::parse_query(text, Some("x:/"));
+    QueryRequest {
         id: node.env().random.u64(),
         query: Arc::new(query.expect("the pattern parses")),
         union_default_graph: false,
@@ -286,6 +293,5 @@ pub async fn try_count_rows(node: &Node, pattern: &str) -> Result<usize> {
         overlay: None,
         held_bytes: 0,
         held_up: Duration::ZERO,
-    };
-    Ok(node.query(request, || Ok(Count(0))).await?.sink.0)
+    }
 }

@@ -89,12 +89,24 @@ impl Server {
         listener: Listener,
         stop: CancellationToken,
     ) -> Result<()> {
+        let server = Self::new(node, settings, &listener, stop)?;
+        admin::answer_peers(&server);
+        listener.serve(&server, routes::router(&server)).await;
+        Ok(())
+    }
+
+    fn new(
+        node: Arc<Node>,
+        settings: Settings,
+        listener: &Listener,
+        stop: CancellationToken,
+    ) -> Result<Arc<Self>> {
         let env = node.env();
         node.federate(outbound::Endpoints::new(env, settings.services.clone()));
         let capacity = listen::capacity(&env.memory, &settings);
-        let server = Arc::new(Self {
+        Ok(Arc::new(Self {
             scheme: listener.scheme(),
-            hosts: hosts::Hosts::new(&settings, &listener),
+            hosts: hosts::Hosts::new(&settings, listener),
             connections: connections::Connections::new(capacity, &env.memory),
             // A start that was paused may have left old requests in the listener's backlog.
             known_commits: arrival::KnownCommits::new(listener.is_new()),
@@ -108,10 +120,7 @@ impl Server {
             draining: stop,
             settings,
             node,
-        });
-        admin::answer_peers(&server);
-        listener.serve(&server, routes::router(&server)).await;
-        Ok(())
+        }))
     }
 
     /// It never lies beyond the time for which old versions are kept.
@@ -123,5 +132,86 @@ impl Server {
     async fn confirmed_layout(&self) -> Result<Arc<Layout>> {
         let log = self.node.log();
         log.layout_at_least(log.read_commit().await?.layout_version).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use axum::body::Body;
+    use axum::http::{Request, StatusCode};
+    use hexad_log::Record;
+    use hexad_model::Token;
+    use hexad_node::testing::{TestCluster, TestConfig};
+    use hexad_runtime::sim;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    async fn status_of(server: &Arc<Server>, method: &str, token: &str) -> StatusCode {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let registration = server.connections.register(address.ip());
+        let request = Request::builder()
+            .method(method)
+            .uri("/store?graph=urn:g")
+            .header("authorization", format!("Bearer {token}"))
+            .header("content-type", "text/turtle")
+            .extension(address)
+            .extension(arrival::SentAfter(0))
+            .extension(registration.connection.clone());
+        let body = if method == "GET" { Body::empty() } else { Body::from("<urn:s> <urn:p> 1 .") };
+        guard::handle(server, &routes::router(server), request.body(body).unwrap()).await.status()
+    }
+
+    /// The statuses of a `GET` and a `PUT` that arrive as the voters stop for longer than the log's client waits.
+    fn statuses_beside_late_voters(token: &str) -> (StatusCode, StatusCode) {
+        let sockets = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let listener = sockets.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into(), None) }).unwrap();
+        sim::run(1, async |world| {
+            let mut config = TestConfig::with_three_voters(6);
+            config.access.admin_token_sha256 = Some(token_hash("first"));
+            let cluster = TestCluster::start_with(&world, config).await;
+            let node = cluster.node(4);
+            let writer = Token { sha256: token_hash("writer"), role: Role::Write };
+            let record = Record::SetToken { name: "writer".into(), token: Some(writer) };
+            node.log().append(record, Instant::now() + 60 * SECOND).await.unwrap();
+            let server =
+                Server::new(node.clone(), Settings::default(), &listener, Default::default()).unwrap();
+
+            let freeze = async |time| {
+                (1..=3).for_each(|voter| world.pause(voter));
+                (1..=3).for_each(|voter| node.peers().check(voter));
+                sleep(time).await;
+                (1..=3).for_each(|voter| world.resume(voter));
+                sleep(SECOND).await;
+            };
+            for _ in 0..3 {
+                freeze(2 * SECOND).await;
+            }
+            assert!(node.is_layout_current());
+            let (read, write) = (status_of(&server, "GET", token), status_of(&server, "PUT", token));
+            let ((), read, write) = tokio::join!(biased; freeze(SECOND * 9 / 2), read, write);
+            (read, write)
+        })
+    }
+
+    /// The first token is not checked with the log.
+    #[test]
+    fn a_write_waits_for_late_voters_to_ask_whether_its_graph_exists() {
+        assert_eq!(
+            statuses_beside_late_voters("first"),
+            (StatusCode::TOO_MANY_REQUESTS, StatusCode::CREATED)
+        );
+    }
+
+    #[test]
+    fn a_write_waits_for_late_voters_to_check_its_token() {
+        assert_eq!(
+            statuses_beside_late_voters("writer"),
+            (StatusCode::TOO_MANY_REQUESTS, StatusCode::CREATED)
+        );
     }
 }
