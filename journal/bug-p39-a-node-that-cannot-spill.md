@@ -8,6 +8,8 @@ queries that need no file there get a 200 from it, and the other nodes answer th
 **Cause.** `Budget::cannot_spill` reports the node as unreachable, so that another replica is tried. The node that was asked cannot be avoided, and `routing.rs` then blames the shards.
 
 **Fix.** Other replicas are tried as before. If the query then gives up, and its last failure was a spill, it gets a 429 that names the node and its disk, as [an answer that cannot be spooled](bug-a-bad-disk-blames-the-query.md) does.
+A developer who tried to break that found that a shard with one dead replica, and others that could not spill, still gave a 503 if the dead one was tried last. The query now remembers which nodes only failed to spill.
+The test of that is `a_dead_replica_does_not_hide_that_the_others_only_cannot_spill` (node), which fails without the change.
 
 **Cost.** None in time. A `stream=true` answer that has begun still ends with a broken connection.
 

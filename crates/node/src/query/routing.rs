@@ -51,12 +51,15 @@ struct Failure {
     unexplained: usize,
     /// How often it failed one while it had too much work. Those are not counted as unexplained.
     late: usize,
+    /// The reason of its last failure, if that was a spill. Such a node has been reached, and so have its shards.
+    failed_spill: Option<String>,
 }
 
 /// Why another attempt on a node would do no better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Hopeless {
     Unreachable,
+    CannotSpill,
     Overloaded,
 }
 
@@ -161,6 +164,7 @@ impl<'a> Router<'a> {
             first_at: Instant::now(),
             unexplained: 0,
             late: 0,
+            failed_spill: None,
         }));
         failing_for
     }
@@ -176,6 +180,7 @@ impl<'a> Router<'a> {
     ) -> Result<Option<Duration>> {
         let failing_for = self.note_stall(node);
         let failure = self.failures.last_mut().expect("it has just been noted");
+        failure.failed_spill = reason.starts_with(CANNOT_SPILL).then(|| reason.to_owned());
         if reason == QUEUES_FULL || says_merely_behind(reason) || self.peers.is_late(node) {
             failure.late += 1;
         } else if !self.peers.fails_pings(node) {
@@ -189,15 +194,13 @@ impl<'a> Router<'a> {
             let ids: Vec<String> = hopeless.map(|shard| shard.id.to_string()).collect();
             (!ids.is_empty()).then(|| ids.join(" or "))
         };
-        // A node that only cannot spill has been reached, and so have its shards.
-        let unavailable = |message| match reason.starts_with(CANNOT_SPILL) {
-            true => Error::Overloaded(format!("the query needs the disk of node {node}, but {reason}")),
-            false => Error::Unavailable(message),
-        };
         if let Some(shards) = shards_that_are(Hopeless::Unreachable) {
-            return Err(unavailable(format!(
+            return Err(Error::Unavailable(format!(
                 "no replica of shard {shards} can be reached (node {node}: {reason})"
             )));
+        }
+        if shards_that_are(Hopeless::CannotSpill).is_some() {
+            return Err(self.refusal_for_spill());
         }
         if let Some(shards) = shards_that_are(Hopeless::Overloaded) {
             return Err(Error::Overloaded(format!(
@@ -207,13 +210,21 @@ impl<'a> Router<'a> {
         // The entry node is the one that no choice of replicas can avoid.
         match self.verdict_on(node).filter(|_| !replicas.contains(&node)) {
             Some(Hopeless::Unreachable) => {
-                Err(unavailable(format!("no shard can be reached through node {node}: {reason}")))
+                Err(Error::Unavailable(format!("no shard can be reached through node {node}: {reason}")))
             }
+            Some(Hopeless::CannotSpill) => Err(self.refusal_for_spill()),
             Some(Hopeless::Overloaded) => {
                 Err(Error::Overloaded(format!("node {node} does not keep up with its work: {reason}")))
             }
             None => Ok(failing_for),
         }
+    }
+
+    /// Names the node that failed to spill last. One must have.
+    fn refusal_for_spill(&self) -> Error {
+        let last = self.failures.iter().rev().find_map(|it| Some((it.node, it.failed_spill.as_ref()?)));
+        let (node, reason) = last.expect("the verdict rests on a failed spill");
+        Error::Overloaded(format!("the query needs the disk of node {node}, but {reason}"))
     }
 
     /// Gives the error for a query that `refusal` turns away. If a shard is out of reach, that is the news that the
@@ -256,8 +267,15 @@ impl<'a> Router<'a> {
         if failure.first_at.elapsed() < UNAVAILABLE_AFTER {
             return None;
         }
-        if self.peers.is_lost(node) || failure.unexplained >= UNEXPLAINED_FAILURES_MAX {
+        if self.peers.is_lost(node) {
             return Some(Hopeless::Unreachable);
+        }
+        if failure.unexplained >= UNEXPLAINED_FAILURES_MAX {
+            return Some(if failure.failed_spill.is_some() {
+                Hopeless::CannotSpill
+            } else {
+                Hopeless::Unreachable
+            });
         }
         (failure.late >= LATE_FAILURES_MAX).then_some(Hopeless::Overloaded)
     }
@@ -429,6 +447,30 @@ mod tests {
                 let _replicas = [1, 2, 3].map(|node| start_with(&world, node, health));
                 let error = last_error(&start(&world, 7), reason).await;
                 assert_eq!(matches!(error, Error::Overloaded(_)), is_overload, "{error}");
+            });
+        }
+    }
+
+    /// Which of them fails last depends on the query's lot and on the time.
+    #[test]
+    fn a_dead_replica_does_not_hide_that_the_others_only_cannot_spill() {
+        for last in [2, 3] {
+            sim::run(1, async |world| {
+                let (placement, peers) = (placement(), start(&world, 7));
+                let _replicas = [1, 2].map(|node| start(&world, node));
+                let mut router = router(&peers, 0);
+                let mut fail = |node| {
+                    peers.blame(node);
+                    let reason = if node == 3 { "silent" } else { CANNOT_SPILL };
+                    router.note_failure(&placement, &[node, 4, 7], node, reason)
+                };
+                for node in [1, 2, 3].repeat(UNEXPLAINED_FAILURES_MAX) {
+                    fail(node).unwrap();
+                    sleep(UNAVAILABLE_AFTER / 16).await;
+                }
+                sleep(UNAVAILABLE_AFTER).await;
+                let error = fail(last).unwrap_err();
+                assert!(matches!(&error, Error::Overloaded(it) if it.contains(CANNOT_SPILL)), "{error}");
             });
         }
     }
