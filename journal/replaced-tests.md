@@ -274,6 +274,9 @@ The founders that vote [have changed](bug-p37-nine-nodes-and-a-lost-shard.md) on
 
 ## The time for copying after a recovery
 
+**Both replacements below have been undone.** A correct system could keep the old limit in seed 357, the only one shown to need more, so the test was not wrong, and its limit should not have been lengthened. `disaster.rs` is again word for word what it was before `237865b`,
+and [the lending was changed](bug-slow-copying-after-a-recovery.md) instead. The rest of this section is the record of the earlier judgements.
+
 Seed 22 of `a_zone_with_several_copies_recovers_whole_writes_or_refuses` (simulation) was redrawn, and failed with nothing wrong: every copy ran at the 2 KiB a second that the seed sets. The test allowed for one round of copying.
 But that recovery kept one replica, and a node lends a shard to two at a time, so that seed's twelve replicas take three rounds of 63 s, and it gave up after 128 s.
 

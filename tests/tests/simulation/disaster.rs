@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::recovery::VOTER_FOLDER;
-use hexad_model::{Commit, Error, NodeId, Placement, Result, Shard};
+use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_node::{Node, ReplicaState, UpdateRequest};
 use hexad_runtime::sim::World;
@@ -21,14 +21,12 @@ use crate::faults::Faults;
 use crate::history::History;
 use crate::remains::{Remains, STORES};
 use crate::requests::BASE;
-use crate::scenario::{self, PATIENCE, eventually};
+use crate::scenario::{self, eventually};
 use crate::{clients, two_zones};
 
 const STORM: Duration = Duration::from_secs(8);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PARTS: usize = 6;
-/// For all that a recovered cluster does besides copying, if that takes several rounds.
-const COPYING_SLACK: Duration = Duration::from_secs(15);
 
 /// Reports on the folders of nodes, which are stopped for it. Empty folders are left out.
 pub fn reports(world: &World, ids: &[NodeId]) -> Result<Vec<Report>> {
@@ -89,19 +87,6 @@ pub fn unreadable(error: Error) -> String {
     format!("a disk is unreadable: {error}")
 }
 
-/// How many rounds lead from the replicas that a recovery has kept back to those of `placement`. A node lends a shard
-/// to two others at a time, so a round at most triples them.
-fn rounds_of_copying(world: &World, survivors: &[NodeId], placement: &Placement) -> u64 {
-    let files = Vec::from_iter(survivors.iter().flat_map(|&id| world.disk(id).files()));
-    let rounds = |shard: &Shard| {
-        let folder = format!("{STORES}{}.", shard.id);
-        let kept = files.iter().filter(|it| it.starts_with(&folder) && it.ends_with("/manifest")).count();
-        let wanted = shard.serving().count();
-        (0..).take_while(|&round| kept > 0 && kept * 3_usize.pow(round) < wanted).count() as u64
-    };
-    placement.shards().iter().map(rounds).max().unwrap_or(0)
-}
-
 pub async fn run(world: World, seed: u64) -> History {
     scenario::start_clock();
     run_on(Cluster::found(world, seed)).await
@@ -128,7 +113,6 @@ impl Disaster<'_> {
         let survivors = cluster.zone_of(if random.chance(0.7) { leader } else { cluster.any_id() });
         let copy_bytes_per_second = cluster.running()[0].settings().copy_bytes_per_second;
         let name = cluster.running()[0].identity().cluster.clone();
-        let placement = cluster.running()[0].log().layout().placement.clone();
         let is_deposed = random.chance(0.6);
         self.write_until_the_end(leader, is_deposed).await;
         cluster.ids().into_iter().for_each(|id| world.crash(id));
@@ -207,18 +191,14 @@ impl Disaster<'_> {
             must_keep = must_keep.max(plan.commit);
         }
 
-        let rounds = rounds_of_copying(world, &survivors, &placement);
         cluster.ids().into_iter().filter(|id| !survivors.contains(id)).for_each(|id| world.disk(id).wipe());
         cluster.ids().into_iter().for_each(|id| cluster.start(id));
         // Some seeds copy only a few kilobytes a second, and two zones need all of the data.
         let files = survivors.iter().flat_map(|&id| world.disk(id).contents());
         let bytes: u64 = files.filter(|(name, _)| name.starts_with(STORES)).map(|it| it.1.len() as u64).sum();
-        let began = Instant::now();
-        self.wait_for_copying(began + Duration::from_secs(2 * bytes / copy_bytes_per_second)).await;
-        if rounds > 1 {
-            // This adds time only if the rounds and the slack do not fit into the above and the patience that follows.
-            let paced = Duration::from_secs(rounds * 2 * self.largest_node_bytes() / copy_bytes_per_second);
-            self.wait_for_copying(began + (paced + COPYING_SLACK).saturating_sub(PATIENCE)).await;
+        let copied_by = Instant::now() + Duration::from_secs(2 * bytes / copy_bytes_per_second);
+        while !cluster.is_whole() && Instant::now() < copied_by {
+            sleep(Duration::from_millis(100)).await;
         }
         eventually(cluster, "become whole after the recovery", async || cluster.is_whole()).await?;
         let kept = self.whole_writes().await?;
@@ -238,18 +218,6 @@ impl Disaster<'_> {
             count if count == writes.len() => Ok(()),
             count => Err(format!("{count} of {} writes are there after all were sent again", writes.len())),
         }
-    }
-
-    /// Returns early if the cluster is whole.
-    async fn wait_for_copying(&self, copied_by: Instant) {
-        while !self.cluster.is_whole() && Instant::now() < copied_by {
-            sleep(Duration::from_millis(100)).await;
-        }
-    }
-
-    fn largest_node_bytes(&self) -> u64 {
-        let bytes = |node: &Arc<Node>| node.status().replicas.iter().map(|it| it.disk_bytes).sum();
-        self.cluster.running().iter().map(bytes).max().unwrap_or(0)
     }
 
     /// Fails unless the disks show that no commit can be had whole, and that only damage to a store is to blame.

@@ -18,7 +18,7 @@ pub const STORM: Duration = Duration::from_secs(20);
 pub const WRITERS: usize = 3;
 pub const READERS: usize = 3;
 /// For each step of the recovery. Idempotency keys last ten minutes, and the whole run must not.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+const PATIENCE: Duration = Duration::from_secs(90);
 
 thread_local! {
     static BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };

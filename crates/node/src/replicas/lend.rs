@@ -3,8 +3,12 @@
 //! A loan pins the checkpoint's files, so that compaction cannot take them away in mid-copy. Pinned files hold
 //! disk space, so a loan lapses soon after its borrower stops reading. The staged files of a bulk load are lent
 //! too, at the same pace. They need no loan, since a node keeps them while a peer is behind.
+//!
+//! Borrowers share the lender's pace, so two would both finish late. One that has finished is a lender itself, and
+//! the replicas grow fastest if each serves one borrower at a time. A loan is therefore exclusive for as long as its
+//! borrower keeps up with the pace. Those that are turned away ask another replica, and then ask again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,17 +19,17 @@ use hexad_runtime::{Message, Pool, TrafficClass};
 use hexad_store::Checkpoint;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::pace::Pace;
 use super::{Shared, folders, upkeep};
 
 const CHUNK_BYTES: usize = 512 << 10;
 const LOANS_MAX: usize = 8;
-/// Borrowers share the lender's pace, so a crowd would all finish late while the shard's other replicas stood idle.
-/// Those that are turned away ask another, and the first to finish become lenders themselves. Two are allowed, so
-/// that a slow one cannot keep the rest waiting.
+/// A second is allowed beside one that is not exclusive, so that a slow borrower cannot keep the rest waiting.
 const LOANS_PER_SHARD_MAX: usize = 2;
+/// A loan stays exclusive for at most this long without a read.
+const EXCLUSIVE_IDLE_MAX: Duration = Duration::from_secs(1);
 const LOAN_IDLE_MAX: Duration = Duration::from_secs(20);
 
 /// Asks for a fresh checkpoint, in place of any that the caller has of this shard.
@@ -104,12 +108,16 @@ struct Lender {
     shared: Arc<Shared>,
     pace: Pace,
     loans: Mutex<BTreeMap<(NodeId, ShardId), Loan>>,
+    /// Only a node's first loan of a shard is exclusive, or one whose copies keep failing could starve the others.
+    ever_lent: Mutex<BTreeSet<(NodeId, ShardId)>>,
 }
 
 struct Loan {
     id: u64,
     checkpoint: Arc<Checkpoint>,
     last_read: Instant,
+    /// Until then, the shard is lent to no other node. `None` for a loan that is never exclusive.
+    exclusive_until: Option<Instant>,
 }
 
 impl Loan {
@@ -117,11 +125,28 @@ impl Loan {
     fn is_idle(&self) -> bool {
         Arc::strong_count(&self.checkpoint) == 1 && self.last_read.elapsed() >= LOAN_IDLE_MAX
     }
+
+    fn is_exclusive(&self) -> bool {
+        self.exclusive_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// Credits the borrower with a wait for the lender's pace. It keeps up if such waits are four fifths of its time.
+    /// Below that, two at a time would multiply the replicas faster.
+    fn note_wait(&mut self, ends_at: Instant) {
+        let credit = ends_at.saturating_duration_since(Instant::now()) * 5 / 4;
+        self.exclusive_until =
+            self.exclusive_until.map(|until| (until + credit).min(ends_at + EXCLUSIVE_IDLE_MAX));
+    }
 }
 
 pub(super) fn serve(shared: &Arc<Shared>) {
     let pace = Pace::new(shared.settings.copy_bytes_per_second);
-    let lender = Arc::new(Lender { shared: shared.clone(), pace, loans: Mutex::default() });
+    let lender = Arc::new(Lender {
+        shared: shared.clone(),
+        pace,
+        loans: Mutex::default(),
+        ever_lent: Mutex::default(),
+    });
     let this = lender.clone();
     shared.env.net.handle(move |from, request| this.clone().lend(from, request));
     let this = lender.clone();
@@ -139,7 +164,7 @@ impl Lender {
         let (shared, Borrow { shard, at_least, takes_damaged }) = (&self.shared, request);
         let key = (borrower, shard);
         // It is checked again below. Checking now spares a flush for a borrower that is turned away.
-        self.check_room(&self.loans.lock(), key)?;
+        self.check_room(&self.loans.lock(), key, takes_damaged)?;
         let is_out_of_service = shared.replica(shard).is_some_and(|replica| replica.store().is_none());
         let checkpoint = Arc::new(if takes_damaged && is_out_of_service {
             self.checkpoint_of_damaged(shard).await?
@@ -150,8 +175,10 @@ impl Lender {
         let id = shared.env.random.u64();
         let lent = Lent { loan: id, commit: checkpoint.commit(), files: checkpoint.files() };
         let mut loans = self.loans.lock();
-        self.check_room(&loans, key)?;
-        loans.insert(key, Loan { id, checkpoint, last_read: Instant::now() });
+        self.check_room(&loans, key, takes_damaged)?;
+        let now = Instant::now();
+        let exclusive_until = self.ever_lent.lock().insert(key).then_some(now + EXCLUSIVE_IDLE_MAX);
+        loans.insert(key, Loan { id, checkpoint, last_read: now, exclusive_until });
         shared.env.tasks.spawn(self.clone().end_when_idle(key, id)).detach();
         Ok(lent)
     }
@@ -182,11 +209,18 @@ impl Lender {
         newest.ok_or_else(|| self.shared.cannot_serve(shard, "nothing of it can be read"))
     }
 
-    /// Fails if there are too many loans beside the one that `key` names.
-    fn check_room(&self, loans: &BTreeMap<(NodeId, ShardId), Loan>, key: (NodeId, ShardId)) -> Result<()> {
-        let others = || loans.keys().filter(|&&other| other != key);
-        if others().count() >= LOANS_MAX || others().filter(|it| it.1 == key.1).count() >= LOANS_PER_SHARD_MAX
-        {
+    /// Fails if there are too many loans beside the one that `key` names, or an exclusive one of its shard. A repair
+    /// does not wait for that, since it may need this very replica's files.
+    fn check_room(
+        &self,
+        loans: &BTreeMap<(NodeId, ShardId), Loan>,
+        key: (NodeId, ShardId),
+        is_repair: bool,
+    ) -> Result<()> {
+        let others = || loans.iter().filter(|&(&other, _)| other != key);
+        let of_shard = || others().filter(|(other, _)| other.1 == key.1).map(|(_, loan)| loan);
+        let is_full = others().count() >= LOANS_MAX || of_shard().count() >= LOANS_PER_SHARD_MAX;
+        if is_full || (!is_repair && of_shard().any(Loan::is_exclusive)) {
             return Err(Error::Overloaded(format!(
                 "node {} is lending all that it can",
                 self.shared.env.node
@@ -208,7 +242,11 @@ impl Lender {
         let _memory = env.memory.reserve(Pool::Background, 2 * CHUNK_BYTES).await?;
         let (read, bytes) = (checkpoint.clone(), self.chunk_bytes() as usize);
         let chunk = env.tasks.blocking(move || read.read_at(&name, offset, bytes)).await?;
-        self.pace.spend(chunk.len() as u64).await;
+        let paid_at = self.pace.book(chunk.len() as u64);
+        if let Some(loan) = self.loans.lock().get_mut(&(borrower, shard)) {
+            loan.note_wait(paid_at);
+        }
+        sleep_until(paid_at).await;
         if let Some(loan) = self.loans.lock().get_mut(&(borrower, shard)) {
             loan.last_read = Instant::now();
         }

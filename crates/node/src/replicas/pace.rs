@@ -18,12 +18,14 @@ impl Pace {
 
     /// Waits for as long as `bytes` take at this pace, after those of earlier callers.
     pub async fn spend(&self, bytes: u64) {
+        sleep_until(self.book(bytes)).await;
+    }
+
+    /// As [`Pace::spend`], but the caller does the waiting, until the instant that is returned.
+    pub fn book(&self, bytes: u64) -> Instant {
         let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
-        let until = {
-            let mut paid_until = self.paid_until.lock();
-            *paid_until = (*paid_until).max(Instant::now()) + cost;
-            *paid_until
-        };
-        sleep_until(until).await;
+        let mut paid_until = self.paid_until.lock();
+        *paid_until = (*paid_until).max(Instant::now()) + cost;
+        *paid_until
     }
 }

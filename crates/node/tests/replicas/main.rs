@@ -17,6 +17,7 @@ mod fetch_faults;
 mod histories;
 mod lagging_zone;
 mod leftovers;
+mod lending;
 mod lost_runs;
 mod lost_sides;
 mod membership;
