@@ -29,6 +29,6 @@ When one disk fills, writes may stop once for 2 s. While it is nearly full, each
 Five more runs, with writes of 200 KB to 2 MB, filled the disks in a random order, up to 0.4 s apart, and killed the leader's zone while the writers went on. Each then read every acknowledged write, and took writes once there was room.
 With one full disk of three, the writers stopped once, for 2.07 s.
 
-**Attempts to break it.** One succeeded: [the room that was held could stop all writes](bug-held-room-fills-the-disks.md), which is fixed. In simulation, on three and six voters, a zone was killed, frozen or cut off between large writes, and no write took more than 1.1 s.
+**Attempts to break it.** One succeeded: [the room that was held could stop all writes](bug-held-room-fills-the-disks.md), which is fixed. Later, [a voter that does not hear the leader held all writes up](bug-writes-wait-for-a-deaf-voter.md), which is fixed too. In simulation, on three and six voters, a zone was killed, frozen or cut off between large writes, and no write took more than 1.1 s.
 One slow disk of three does slow large writes and bursts, as long as it does not call itself slow. With delays of up to 1 s, 30 large writes took 2.1 s in place of 0.5 s, and the longest 1.6 s. None was refused.
 With `fallocate` answering `EOPNOTSUPP`, real processes took small and large writes. Six real nodes took every write, within 0.8 s, while zones were frozen, killed and restarted, and then counted exactly those.

@@ -355,7 +355,10 @@ impl Voter {
                 at: Instant::now(),
             };
             self.heard.insert(message.from, heard);
-            self.leader.iter_mut().for_each(|leader| leader.note_disk(message.from, disk));
+            if let Some(leader) = &mut self.leader {
+                leader.note_disk(message.from, disk);
+                leader.room.note_message(&message);
+            }
         }
         // A follower whose disk has fallen behind drops entries; the leader sends them again.
         let unsynced_bytes = self.syncs.queued_bytes() + self.raw.raft.raft_log.unstable.entries_size;

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, NodeId, Result};
+use raft::prelude::{Message, MessageType};
 use tokio::time::Instant;
 
 use super::acknowledgement::SILENCE_MAX;
@@ -49,12 +50,33 @@ pub(super) struct RoomLedger {
     marks: VecDeque<(Commit, u64)>,
     /// When each voter was asked for room that it has not given yet.
     asked_at: BTreeMap<NodeId, Instant>,
+    /// When each follower, by its Raft id, last answered this leader.
+    answered_at: BTreeMap<u64, Instant>,
+    led_since: Instant,
 }
 
 impl RoomLedger {
     /// For a leader whose log ends at `last`.
     pub fn new(last: Commit) -> Self {
-        Self { proposed_bytes: 0, marks: [(last, 0)].into(), asked_at: BTreeMap::new() }
+        Self {
+            proposed_bytes: 0,
+            marks: [(last, 0)].into(),
+            asked_at: BTreeMap::new(),
+            answered_at: BTreeMap::new(),
+            led_since: Instant::now(),
+        }
+    }
+
+    /// Only an answer shows that the sender hears this leader. One that does not is still heard, as it asks for votes.
+    pub fn note_message(&mut self, message: &Message) {
+        let kind = message.get_msg_type();
+        if matches!(kind, MessageType::MsgHeartbeatResponse | MessageType::MsgAppendResponse) {
+            self.answered_at.insert(message.from, Instant::now());
+        }
+    }
+
+    fn has_answered_lately(&self, voter: NodeId) -> bool {
+        self.answered_at.get(&raft_id(voter)).unwrap_or(&self.led_since).elapsed() < SILENCE_MAX
     }
 
     pub fn note_proposal(&mut self, commit: Commit, payload_bytes: usize) {
@@ -129,9 +151,11 @@ impl Voter {
         Some((room, self.leader.as_ref()?.room.bytes_after(synced)?))
     }
 
+    /// Whether it can be asked for room.
     fn is_in_touch(&self, voter: NodeId) -> bool {
-        voter == self.shared.env.node
-            || self.heard.get(&raft_id(voter)).is_some_and(|heard| heard.at.elapsed() < SILENCE_MAX)
+        let is_heard = self.heard.get(&raft_id(voter)).is_some_and(|heard| heard.at.elapsed() < SILENCE_MAX);
+        let answers = self.leader.as_ref().is_some_and(|leader| leader.room.has_answered_lately(voter));
+        voter == self.shared.env.node || (is_heard && answers)
     }
 
     fn is_worth_waiting_for(&self, voter: NodeId) -> bool {

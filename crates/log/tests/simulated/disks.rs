@@ -314,6 +314,25 @@ fn one_disk_that_is_full_or_stalls_holds_large_writes_up_only_once() {
     }
 }
 
+#[test]
+fn writes_do_not_wait_for_the_room_of_a_voter_that_is_heard_but_hears_nothing() {
+    for (seed, voters) in (0..4).zip([3, 6].into_iter().cycle()) {
+        sim::run(seed, async |world| {
+            let cluster = with_large_memory(world, voters).await;
+            let leader = cluster.leader();
+            let (deaf, others): (Vec<_>, Vec<_>) =
+                cluster.ids().into_iter().partition(|node| node % 3 == (leader + 1) % 3);
+            others.iter().for_each(|&from| deaf.iter().for_each(|&to| cluster.world.cut(from, to)));
+            sleep(SECOND * 5 / 4).await;
+            for part in 0..6 {
+                let began = Instant::now();
+                cluster.commit(leader, large_write(part)).await;
+                assert!(began.elapsed() < SECOND / 2, "seed {seed}: {:?}", began.elapsed());
+            }
+        });
+    }
+}
+
 /// Its entry could take 30 MiB, and takes about a tenth of that.
 fn huge_write() -> Record {
     Record::Write(Write { inserts: (1..=250_000).map(quad).collect(), ..Write::default() })
