@@ -3,7 +3,8 @@
 Status: tried
 
 With the changes below, seeds 5005, 2003 and 1003 kept the limit once each. But seed 5005 broke it again in its next run, in 3 of 23 faults, so the bug is rarer and not cured.
-Two more causes have been mended since, [an outage's backlog](#the-backlog-of-an-outage) and [scans of small graphs](#scans-of-small-graphs), and the seed still fails.
+Two more causes have been mended since, [an outage's backlog](#the-backlog-of-an-outage) and [scans of small graphs](#scans-of-small-graphs), and the seed still failed after each.
+In [the latest runs](#the-latest-runs), seeds 5005 and 1003 passed once each. One pass shows no cure, so the bug stays open.
 
 **How it showed.** Seed 5005 of crates/checker/old-seeds.sh failed. Reads stopped for up to 2.9 s on 3cbfda1, and for up to 4.4 s on a8c96f9. Answers stayed right, and writes kept the limit.
 
@@ -138,3 +139,16 @@ Every block is still fetched, so the cost still grows with the store. The querie
 
 **Runs.** Seed 5005 **broke the limit** again, in 2 of 21 faults and for up to 3.38 s, and was stopped unchecked. [docs/checker.md](../docs/checker.md#the-runs) has the run.
 Both stops came in the fault after `hard-case`, among joins of 2 to 7 s and 429s. The two runs before broke it in 6 and 7 of 23, but one run does not show a gain.
+
+## The latest runs
+
+On `1b3696b`, built with LTO as a release is, seeds 5005 and 1003 **passed** once each, with CI running beside them. Shortly before, without LTO and at a load of 120 to 260, seed 5005 had **failed** three times, at up to 4.24 s, and 1003 once.
+The builds and the machine's load both differ, and 5005 has kept the limit once before and then broken it. So this shows no cure.
+
+Those runs led to [a stop of writes that needs no busy cores](bug-writes-wait-for-a-deaf-voter.md), which is fixed. It does not explain the stops of reads.
+
+**What was tried and not kept.**
+
+- *A leader that steps down after 0.6 s without answers,* where Raft takes 0.5 to 1 s. It gains at most 0.4 s, and only if the leader is heard but hears nothing. On full cores it could depose leaders that are only slow, and that risk was not measured.
+- *A case that tells the bug from overload,* by counting a stop only if one round before it and two after it, at the same rate and without a fault, stay under 1.5 s. On `1b3696b`, at a load of up to 265, it reported the bug in one run of two.
+  So did a copy without the fault, at 2.88 s. That is no better than the present case, which therefore stays, with [its known weakness](replaced-tests.md#the-case-of-i1). Neither outcome of it fails CI.
