@@ -21,3 +21,5 @@ graph is meant, so that its triples can still be changed.
 taken.
 
 Twenty-nine more had `EXISTS` in `GROUP BY` and `HAVING`, paths that may have no steps, subqueries under `GRAPH`, `WITH` beside `USING`, and `using-graph-uri`. Each was refused, or changed only what it named.
+
+`USING NAMED` alone has an empty default graph, as `FROM NAMED` has in a query. `SILENT` transfers, `EXISTS` deep in an expression, and a `DELETE DATA` of a triple that the same request had put in a named graph were refused.

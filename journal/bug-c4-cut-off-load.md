@@ -23,3 +23,10 @@ has a test, `a_file_that_changes_while_load_reads_it_is_refused`.
 
 Of sixteen kinds of response, two more left a part of a document. One had status 200 and a `Content-Range` that named a longer whole. The other had a second `Transfer-Encoding` that was not ASCII, which hexad passed over and
 its HTTP client did not. Both are now refused, and are cases of the first test, which fails without the change.
+
+Four more were committed. Two had a `Content-Range` whose whole was `*`. Two were a `CONSTRUCT` as Virtuoso sends it when it reaches its limit of time or of rows: with status 200, a length, and a header that `SERVICE` already
+heeded. All are now refused, and are cases of the first test, which fails without the change. The cost is that a graph with `X-SPARQL-MaxRows` is refused even if it just fitted. RDF/XML and JSON-LD without a length, plain and in gzip,
+and a chunked response with its head, were cut at every byte, and always refused.
+
+`DROP GRAPH g ; LOAD SILENT <url> INTO GRAPH g` emptied `g` if the update's own `timeout` passed while the document came. `SILENT` excused that, and the rest was sent to the log after the deadline, and got a 504. It now gets a 504 and sends
+nothing (`silent_does_not_excuse_the_timeout_of_the_update_itself`, which fails without that). A document that is refused is still a failure that `SILENT` hides, as the standard says.

@@ -24,3 +24,5 @@ is never closed cannot be told from a line that lacks its quote.
 
 **Independent check of the changed tests.** lenient.rs had dropped some texts along with the skipping: unclosed terms before a carriage return, a directive inside a
 string, and a cut after a dot in a string. They are back, and must be refused.
+
+Twenty-eight more documents in Turtle, TriG and RDF/XML had an invalid base, prefix, graph name, namespace or language, or an IRI or a tag that ran into the next token. Each failed, or gave exactly its valid triples.

@@ -49,4 +49,7 @@ A first form of this stopped at the writer of another file with the same name, w
 A folder was refused for a hidden file such as `.genes.nt.backup`. `rsync` lets only its owner read its file. So one that others may read, and whose ending is all small letters or all digits, is now passed over (a case of `a_folder_with_an_unfinished_download_does_not_replace_a_graph`, which fails without that).
 On a file system that keeps no modes, about one in 180 of `rsync`'s names is so missed.
 
+`DROP GRAPH g ; LOAD <file:…> INTO GRAPH g` still took 800 of a slow writer's 3,000 triples. In an update that can remove triples, a file must now also stay unchanged for a second after its last write
+(`a_file_replaces_a_graph_only_a_second_after_its_last_write` in `load_operation`, which fails without that). Such an update waits for up to that second. A node does not look for writers in `/proc`.
+
 What is left has [an entry of its own](bug-writer-that-cannot-be-seen.md).

@@ -3,7 +3,7 @@
 Status: beyond any fix
 
 **How it shows.** A program writes some whole statements to a file, and then dies, or closes the file for over a second. `hexad load --replace` takes what is there for the release, and exits with 0. So it does if the writer
-is on another machine or hidden from the command's user, or is the calling script itself.
+is on another machine or hidden from the command's user, or is the calling script itself. SPARQL's `LOAD` of a file sees a writer only by its next write, within a second.
 
 **Cause.** The file has the same bytes and metadata as a shorter release that is finished, and that one must load. [D7](bug-d7-file-that-changes.md) lists the writers that can be seen, and are refused.
 

@@ -1,6 +1,7 @@
 //! SPARQL's `LOAD` reads from allowed places, and from nowhere else.
 
 use std::io::Write;
+use std::time::{Duration, Instant};
 
 use hexad_tests::{Cluster, Visit, wait_until, web_server};
 
@@ -166,6 +167,10 @@ fn a_response_is_loaded_only_if_it_is_known_to_be_whole() {
         ("nt", format!("Transfer-Encoding: chunked\r\nTransfer-Encoding: é\r\n\r\n{triple}"), 400),
         ("nt", format!("Content-Range: bytes 0-25/26\r\nContent-Length: 26\r\n\r\n{triple}"), 204),
         ("nt", format!("Content-Range: bytes 0-25/52\r\nContent-Length: 26\r\n\r\n{triple}"), 400),
+        ("nt", format!("Content-Range: bytes 0-25/*\r\nContent-Length: 26\r\n\r\n{triple}"), 400),
+        ("nt", format!("Content-Range: bytes 26-51/*\r\nContent-Length: 26\r\n\r\n{triple}"), 400),
+        ("nt", format!("X-SQL-State: S1TAT\r\nContent-Length: 26\r\n\r\n{triple}"), 400),
+        ("nt", format!("X-SPARQL-MaxRows: 1\r\nContent-Length: 26\r\n\r\n{triple}"), 400),
         ("nt", chunk, 400),
         ("rdf", format!("\r\n{xml}"), 400),
         ("rdf", "\r\n<?xml version='1.0'?>\n".to_owned(), 400),
@@ -217,6 +222,52 @@ fn a_file_that_changes_while_load_reads_it_is_refused() {
         }
     });
     load().ok();
+}
+
+#[test]
+fn a_file_replaces_a_graph_only_a_second_after_its_last_write() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = format!("file://{}/", folder.path().canonicalize().unwrap().display());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{place}']")).start();
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1, 2 }").ok();
+    let mut file = std::fs::File::create(folder.path().join("a.nt")).unwrap();
+    let replace = || cluster.update(1, &format!("CLEAR ALL ; LOAD <{place}a.nt>"));
+    let mut write = || {
+        let began = Instant::now();
+        file.write_all(b"<urn:s> <urn:p> <urn:o> .\n").unwrap();
+        began
+    };
+    let mut writes = vec![write()];
+    let reply = std::thread::scope(|scope| {
+        let loading = scope.spawn(replace);
+        while !loading.is_finished() {
+            std::thread::sleep(Duration::from_millis(100));
+            writes.push(write());
+        }
+        loading.join().unwrap()
+    });
+    // A busy machine may have held the writer up for so long that it seemed to have finished.
+    writes.push(Instant::now());
+    if writes.windows(3).all(|times| times[2] - times[0] < Duration::from_millis(900)) {
+        assert!(reply.text().contains("changed while it was read"), "{}", reply.status);
+        assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 2);
+    }
+    replace().ok();
+    assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 1);
+}
+
+#[test]
+fn silent_does_not_excuse_the_timeout_of_the_update_itself() {
+    let mut unanswered = Vec::new();
+    let web = web_server(move |Visit { socket, .. }| unanswered.push(socket));
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    let update = format!("CLEAR ALL ; LOAD SILENT <{web}/slow.nt>");
+    let request = cluster.request(1, "POST", "/sparql?timeout=0.5");
+    assert_eq!(request.body("application/sparql-update", update).send().status, 504);
+    // This commits after whatever that has sent to the log.
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 2 }").ok();
+    assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 2);
 }
 
 #[test]

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use axum::http::{StatusCode, Version, header};
 use hexad_formats::{CONTEXT_MEDIA_TYPES, FileVersion, RemoteContext, alternate_context};
-use hexad_model::iri_of_url;
+use hexad_model::{Error, iri_of_url};
 use hexad_sparql::{Operation, Update};
 use oxrdfio::RdfFormat;
 use reqwest::{Response, Url, redirect};
 use spargebra::term::{GraphName, NamedNode};
 use tokio::io::AsyncReadExt;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Places;
+use super::service::is_marked_as_partial;
 use crate::documents::{Parsed, Stored};
 use crate::parameters::header_text;
 use crate::room::Room;
@@ -23,6 +24,8 @@ use crate::{Problem, Server, documents};
 const REDIRECTS_MAX: usize = 5;
 /// A document keeps its memory while it waits for a context, so it may not wait for as long as a request may run.
 const CONTEXT_TIME_MAX: Duration = Duration::from_secs(20);
+/// A file that replaces a graph must have been left alone for this long, or its writer may only be between two writes.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
 const READ_BYTES: usize = 64 << 10;
 const ACCEPT: &str =
     "application/n-triples, text/turtle, application/rdf+xml;q=0.8, application/ld+json;q=0.7";
@@ -44,7 +47,15 @@ pub async fn load_documents(
         let Operation::Load { silent, source, destination } = operation else { continue };
         let room = server.rooms.empty(client, deadline);
         let loaded = timeout_at(deadline, quads_of(server, source, destination, replaces_graph, room)).await;
-        let data = match loaded.unwrap_or_else(|_| Err(cannot_load(source, "it came too slowly"))) {
+        let loaded = match loaded {
+            Ok(loaded) => loaded,
+            // The document may be sound. To go on without it would commit the other operations, after the deadline.
+            Err(_) if *silent => {
+                return Err(Error::Timeout(format!("while {source} was loaded; nothing changed")).into());
+            }
+            Err(_) => Err(cannot_load(source, "it came too slowly")),
+        };
+        let data = match loaded {
             Ok(Parsed { quads, size_bytes, room }) => {
                 drop(room);
                 loaded_bytes += size_bytes;
@@ -74,7 +85,7 @@ async fn quads_of(
     let places = &server.settings.load_from;
     let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
     let waiting_room = room.another();
-    let mut document = Document::new(source, room);
+    let mut document = Document { replaces_graph, ..Document::new(source, room) };
     let declared = waiting_room.wait_for_server(document.fetch(&url, ACCEPT, places)).await?;
     let Document { moved_to, charset, bytes, room, is_end_marked, .. } = document;
     let unreadable = |error| cannot_load(source, error);
@@ -133,6 +144,7 @@ struct Document<'a> {
     bytes: Vec<u8>,
     /// False if it ended only with its connection, as it also does when its server dies.
     is_end_marked: bool,
+    replaces_graph: bool,
     room: Room,
 }
 
@@ -145,6 +157,7 @@ impl<'a> Document<'a> {
             charset: None,
             bytes: Vec::new(),
             is_end_marked: true,
+            replaces_graph: false,
             room,
         }
     }
@@ -170,12 +183,21 @@ impl<'a> Document<'a> {
             return Err(forbidden(self.source));
         }
         let (mut file, mut chunk) = (tokio::fs::File::open(path).await.map_err(failed)?, vec![0; READ_BYTES]);
-        let version = |metadata| FileVersion::of(&metadata);
-        let opened = file.metadata().await.map(version).map_err(failed)?;
+        let opened = file.metadata().await.map_err(failed)?;
         while let read @ 1.. = file.read(&mut chunk).await.map_err(failed)? {
             self.append(&chunk[..read])?;
         }
-        if file.metadata().await.map(version).map_err(failed)? != opened {
+        let mut has_changed =
+            FileVersion::of(&file.metadata().await.map_err(failed)?) != FileVersion::of(&opened);
+        if self.replaces_graph && !has_changed {
+            // A time in the future is that of another machine's clock, so the last write may have been just now.
+            let age = opened.modified().ok().and_then(|time| time.elapsed().ok()).unwrap_or_default();
+            sleep(SETTLING_TIME.saturating_sub(age)).await;
+            // It has been read, so by now it may have been renamed or removed.
+            let now = file.metadata().await.map_err(failed)?;
+            has_changed = (now.len(), now.modified().ok()) != (opened.len(), opened.modified().ok());
+        }
+        if has_changed {
             return Err(cannot_load(self.source, "it changed while it was read"));
         }
         Ok(())
@@ -212,8 +234,11 @@ impl<'a> Document<'a> {
         }
         // A cache that is at fault may give a part of the document with this status.
         let range = header_text(response.headers(), header::CONTENT_RANGE);
-        let whole_bytes = range.and_then(|range| range.rsplit_once('/')?.1.parse::<usize>().ok());
-        if whole_bytes.is_some_and(|whole_bytes| whole_bytes > self.bytes.len()) {
+        let is_whole =
+            |(_, whole_bytes): (_, &str)| whole_bytes.parse().is_ok_and(|it: usize| it <= self.bytes.len());
+        if !range.and_then(|range| range.rsplit_once('/')).is_none_or(is_whole)
+            || is_marked_as_partial(response.headers())
+        {
             return Err(cannot_load(self.source, "its server sent only a part of it"));
         }
         let coding = header_text(response.headers(), header::CONTENT_ENCODING).unwrap_or("identity");

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::sync::OnceLock;
 
 use async_stream::try_stream;
-use axum::http::{HeaderName, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Result};
@@ -111,6 +111,12 @@ impl Federation for Endpoints {
             yield last_piece;
         })
     }
+}
+
+/// Whether an endpoint says that a graph which it has constructed may lack triples. Its limit counts solutions, which a
+/// graph does not show.
+pub(super) fn is_marked_as_partial(headers: &HeaderMap) -> bool {
+    header_text(headers, SQL_STATE) == Some(SQL_STATE_TIMED_OUT) || headers.contains_key(MAX_ROWS)
 }
 
 fn failed(endpoint: &str, why: &dyn Display) -> Error {
