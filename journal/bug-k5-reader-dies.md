@@ -13,3 +13,6 @@ Status: fixed
 **Test.** `a_command_whose_reader_goes_away_fails` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** A dump and a query to `/dev/full`, and a streamed query whose reader went away, exited with 1.
+
+With standard output closed, or open only for reading, as after Python's `stdout=open("all.nq")`, a dump wrote nothing and exited with 0, since Rust's library hides both. `dump`, `query` and `generate` now look at the descriptor before
+the library does, and exit with 1 (`a_command_whose_output_is_not_open_for_writing_fails`, which fails without that). A dump to a named file needs no standard output.

@@ -92,6 +92,9 @@ fn run(command: Command) -> Result<ExitCode> {
     if matches!(command, Command::Load(_) | Command::Update(_)) {
         hexad_load::keep_ignored_hangup();
     }
+    if matches!(command, Command::Query(_) | Command::Generate(_)) {
+        hexad_load::check_standard_output()?;
+    }
     match command {
         Command::Demo(args) => block_on(demo::run(args))?,
         Command::Cluster(command) => block_on(command.run())?,

@@ -41,6 +41,7 @@ mod settings;
 mod signals;
 mod small;
 mod staging;
+mod standard_output;
 mod term_table;
 mod terms;
 
@@ -49,3 +50,4 @@ pub use command::{LoadArgs, OUTCOME_UNKNOWN, load};
 pub use export::backup::{BackupArgs, RestoreArgs, backup, restore};
 pub use export::dump::{DumpArgs, dump};
 pub use signals::{SIGNAL_SPREAD_TIME, Stream, block_interruptions, keep_ignored_hangup};
+pub use standard_output::check_standard_output;

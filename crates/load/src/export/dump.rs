@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::interruptibly;
+use crate::standard_output::check_standard_output;
 
 /// Ends the output of a dump that failed, so that a parser at the other end of a pipe fails too.
 const INCOMPLETE: &[u8] = b"\"<< this dump is incomplete\n";
@@ -30,6 +31,7 @@ pub async fn dump(connection: Connection, args: DumpArgs) -> Result<()> {
     let file = args.file.filter(|path| path.as_os_str() != "-");
     // No output at all would be a valid dump of an empty store, so this comes before anything can fail.
     if file.is_none() {
+        check_standard_output()?;
         print(DUMP_BEGINS)?;
     }
     let connected = Cluster::connect(connection).await;
