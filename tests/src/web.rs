@@ -5,6 +5,8 @@ use std::net::{TcpListener, TcpStream};
 
 pub struct Visit {
     pub path: String,
+    /// The request line, and the lines of the headers.
+    pub head: Vec<String>,
     pub body: Vec<u8>,
     pub socket: TcpStream,
 }
@@ -24,5 +26,5 @@ fn read(socket: TcpStream) -> Option<Visit> {
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     let mut body = vec![0; length.unwrap_or(0)];
     reader.read_exact(&mut body).ok()?;
-    Some(Visit { path: head.first()?.split(' ').nth(1)?.to_owned(), body, socket })
+    Some(Visit { path: head.first()?.split(' ').nth(1)?.to_owned(), head, body, socket })
 }

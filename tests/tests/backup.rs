@@ -194,7 +194,7 @@ fn of_backups_to_one_folder_at_once_one_succeeds_and_restores() {
 
 /// Serves `objects` as the bucket `b` of S3, which takes no notice of `If-None-Match`. Gives its URL.
 fn bucket_without_conditions(objects: Arc<Mutex<BTreeMap<String, Vec<u8>>>>) -> String {
-    web_server(move |Visit { path, body, mut socket }| {
+    web_server(move |Visit { path, body, mut socket, .. }| {
         let (mut objects, key) = (objects.lock().unwrap(), path.trim_start_matches("/b/"));
         let reply = if path.contains("list-type") {
             let entries = String::from_iter(objects.iter().map(|(key, bytes)| {

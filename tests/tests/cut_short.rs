@@ -190,6 +190,23 @@ fn a_command_whose_reader_goes_away_fails() {
 }
 
 #[test]
+fn a_command_whose_output_is_not_open_for_writing_fails() {
+    let cluster = Cluster::start(1);
+    let status = |command: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("exec \"$0\" {command}")]).arg(hexad().get_program());
+        shell.env("HEXAD_ENDPOINT", cluster.url(1)).current_dir(cluster.dir()).output().unwrap().status.code()
+    };
+    for command in ["dump", "query 'ASK {}'", "generate --triples=100k"] {
+        for (output, expected) in [(">&-", 1), ("<&- >&-", 1), ("1</dev/null", 1), ("1<>/dev/null", 0)] {
+            assert_eq!(status(&format!("{command} {output}")), Some(expected), "{command} {output}");
+        }
+    }
+    assert_eq!(status("dump all.nq >&-"), Some(0));
+    assert_eq!(status("load all.nq >&-"), Some(0));
+}
+
+#[test]
 fn a_backup_is_loaded_only_as_one_whole_stream() {
     let cluster = Cluster::builder().nodes(1).set("shards", "4").start();
     // Text that does not compress, so that there are several parts.
@@ -324,6 +341,39 @@ fn a_proxys_page_is_not_taken_for_the_commit_of_a_load() {
         finish(start(&proxy, &["load"]), triples(10).as_bytes(), 3);
     }
     assert_eq!(size(&cluster), 0);
+}
+
+#[test]
+fn every_sending_of_a_small_load_names_a_commit_from_before_the_first() {
+    let cluster = Cluster::start(1);
+    let commit = cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1 }").ok().commit();
+    let (sender, dates) = std::sync::mpsc::channel();
+    let mut writes = 0;
+    let proxy = web_server(move |mut visit| {
+        let Some(url) = visit.path.contains("/load/").then_some(&visit.path) else { return };
+        let body = Request::new("POST", url.clone()).bare_body(visit.body).send().body;
+        if url.ends_with(WriteQuads::PATH) {
+            let date = visit.head.iter().find_map(|line| line.strip_prefix("hexad-sent-after: "));
+            sender.send(date.map(|date| date.parse::<u64>().unwrap())).unwrap();
+            writes += 1;
+            // The first answer is lost.
+            if writes == 1 {
+                return;
+            }
+        }
+        let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+        let _ = visit.socket.write_all(&[head.as_bytes(), &body].concat());
+    });
+    let mut load = hexad();
+    load.args(["load", "--endpoint", cluster.url(1)]);
+    load.env("http_proxy", &proxy).env("HTTP_PROXY", &proxy).env_remove("no_proxy").env_remove("NO_PROXY");
+    let load = load.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    finish(load, triples(10).as_bytes(), 0);
+    let dates = Vec::from_iter(dates.try_iter());
+    assert!(
+        dates.len() >= 2 && dates.iter().all(|&date| date >= Some(commit) && date == dates[0]),
+        "{dates:?}"
+    );
 }
 
 #[test]

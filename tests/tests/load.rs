@@ -344,7 +344,7 @@ fn a_load_that_only_one_zone_could_hold_is_refused() {
 /// the outcome too, if it `stays_shut`.
 fn gateway_that_loses_the_commit(node_url: &str, stays_shut: bool) -> String {
     let (node_url, mut is_shut) = (node_url.to_owned(), false);
-    web_server(move |Visit { path, body, mut socket }| {
+    web_server(move |Visit { path, body, mut socket, .. }| {
         let is_commit = path == LoadRecord::PATH
             && matches!(postcard::from_bytes(&body), Ok(LoadRecord::Step(_, LoadStep::Commit(_))));
         let reply =

@@ -2,14 +2,15 @@
 //!
 //! The callers are plain threads, so everything here blocks.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hexad_model::{Commit, Error, Layout, NodeId, REFUSED_HEADER, Result, Shard, ShardId};
 use hexad_node::load::confined::{GRAPH_HEADER, PATH_PREFIX};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER, addressee,
+    ADDRESSEE_HEADER, Call, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER, ReadCommit,
+    SENT_AFTER_HEADER, addressee,
 };
 use parking_lot::Mutex;
 use reqwest::header::HeaderValue;
@@ -78,6 +79,8 @@ pub(crate) struct Cluster {
     /// The endpoint's. Only nodes of this history are listened to.
     history: History,
     layout: Mutex<Arc<Layout>>,
+    /// The value of [`SENT_AFTER_HEADER`].
+    sent_after: OnceLock<Commit>,
 }
 
 impl Cluster {
@@ -113,6 +116,7 @@ impl Cluster {
             liveness: Liveness::new(http),
             upload_turns: UploadTurns::default(),
             history,
+            sent_after: OnceLock::new(),
         })
     }
 
@@ -134,6 +138,13 @@ impl Cluster {
             *layout = Arc::new(fetched);
         }
         Ok(layout.clone())
+    }
+
+    /// Has all later calls name the commit that is the latest now, so that a node can tell their age.
+    pub fn date_calls(&self) -> Result<()> {
+        let commit = self.ask_anyone(&ReadCommit)?;
+        self.sent_after.get_or_init(|| commit);
+        Ok(())
     }
 
     /// After [`Error::Timeout`] some node may have carried the call out. After any other error none has.
@@ -219,7 +230,10 @@ impl Cluster {
     /// Sets `is_in_doubt` if there is an answer other than a node's refusal.
     async fn post_to<C: Call>(&self, node: NodeId, body: Bytes, is_in_doubt: &mut bool) -> Result<C::Reply> {
         let base = self.url_of(node)?;
-        let request = self.requests.call::<C>(&base, body).header(ADDRESSEE_HEADER, self.addressee(node));
+        let mut request = self.requests.call::<C>(&base, body).header(ADDRESSEE_HEADER, self.addressee(node));
+        if let Some(&commit) = self.sent_after.get() {
+            request = request.header(SENT_AFTER_HEADER, commit);
+        }
         let exchange = async {
             let reply = Reply::to(&base, request).await?;
             *is_in_doubt |= !reply.is_refusal;

@@ -141,6 +141,8 @@ fn parse(
 
 fn write(cluster: &Cluster, parsed: &Parsed, settings: &Settings) -> Result<Commit, Failure> {
     let write = small::as_write(parsed, settings.replaced_graph()).map_err(Failure::NothingChanged)?;
+    // A sending that arrives when the log has forgotten its key must not be applied again.
+    cluster.date_calls().map_err(Failure::NothingChanged)?;
     cluster.stop.check_signals().map_err(Failure::NothingChanged)?;
     cluster.ask_anyone(&write).map_err(|error| match error {
         Error::Timeout(_) => Failure::OutcomeUnknown(error),

@@ -35,7 +35,7 @@ pub(crate) use confined::answer_peers;
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
 pub use quotas::Grant;
 pub(crate) use quotas::Quotas;
-pub use small::WriteQuads;
+pub use small::{SENT_AFTER_HEADER, WriteQuads};
 pub use staging::Upload;
 pub(crate) use staging::{
     FOLDER, Partial, adopt, intact_files, list as list_staged, open_staged, remove_all_but,

@@ -13,6 +13,10 @@ use super::Call;
 use super::decode::at_most;
 use crate::{Node, WriteRequest};
 
+/// The header in which a client names a commit that was the latest before it first sent its [`WriteQuads`]. A node cannot
+/// see for how long a sending was held up on its way, or its client was suspended.
+pub const SENT_AFTER_HEADER: &str = "hexad-sent-after";
+
 /// Inserts quads in one commit. Repeating it gives the same commit, and changes nothing more.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct WriteQuads {

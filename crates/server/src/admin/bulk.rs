@@ -10,12 +10,12 @@ use axum::response::Response;
 use axum::routing::{post, put};
 use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
-use hexad_model::{Bucket, Error, ShardId};
+use hexad_model::{Bucket, Commit, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, Grant, History,
-    INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, Upload, WriteQuads, addressee,
-    knows_introducer,
+    INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, SENT_AFTER_HEADER, TermsOf, Upload,
+    WriteQuads, addressee, knows_introducer,
 };
 use hexad_runtime::{Pool, Reservation};
 use http_body::Body as _;
@@ -26,6 +26,7 @@ use crate::access::Client;
 use crate::arrival::SentAfter;
 use crate::body::TAIL_BYTES_MAX;
 use crate::connections::{BYTES_PER_SECOND_MIN, Connection};
+use crate::parameters::header_text;
 use crate::{Problem, Server};
 
 const FILES_PATH: &str = "/load/files/{load}/{start}/{end}/{name}";
@@ -56,6 +57,7 @@ pub fn confined_routes() -> Router<Arc<Server>> {
         .route(&path(GetHistory::PATH), post(answer_confined::<GetHistory>))
         .route(&path(GetIntroducer::PATH), post(answer_confined::<GetIntroducer>))
         .route(&path(GetLayout::PATH), post(answer_confined::<GetLayout>))
+        .route(&path(ReadCommit::PATH), post(answer_confined::<ReadCommit>))
         .route(&path(IdsOf::PATH), post(answer_confined::<IdsOf>))
         .route(&path(ListStaged::PATH), post(answer_confined::<ListStaged>))
         .route(&path(LoadRecord::PATH), post(append_confined))
@@ -102,26 +104,32 @@ async fn append_confined(
 
 async fn write(
     State(server): State<Arc<Server>>,
-    Extension(SentAfter(sent_after)): Extension<SentAfter>,
+    Extension(arrival): Extension<SentAfter>,
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let write = |write: WriteQuads| write.commit(&server.node, sent_after);
+    let write = |write: WriteQuads| write.commit(&server.node, first_sent_after(arrival, &headers));
     answer_with(&server, &connection, None, &headers, body, write).await
 }
 
 async fn write_confined(
     State(server): State<Arc<Server>>,
-    Extension(SentAfter(sent_after)): Extension<SentAfter>,
+    Extension(arrival): Extension<SentAfter>,
     Extension(connection): Extension<Connection>,
     Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
     let confined = confine(&client, &headers)?;
-    let write = |write: WriteQuads| confined.write(&server.node, write, sent_after);
+    let write = |write: WriteQuads| confined.write(&server.node, write, first_sent_after(arrival, &headers));
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, write).await
+}
+
+/// A commit from before the first sending of a small load, or at least from before the `arrival` of this one.
+fn first_sent_after(SentAfter(arrival): SentAfter, headers: &HeaderMap) -> Commit {
+    let named = header_text(headers, SENT_AFTER_HEADER).and_then(|commit| commit.parse().ok());
+    named.map_or(arrival, |named| arrival.min(named))
 }
 
 /// Refuses a call that was meant for another node or [`History`], or for a copy of the cluster, as if that node were down.
@@ -289,4 +297,12 @@ fn declared_bytes(body: &Body) -> Result<u64, Problem> {
 
 fn broke_off(error: axum::Error) -> Problem {
     Problem::bad_request(format!("the body broke off: {error}"))
+}
+
+#[test]
+fn a_small_load_is_as_old_as_its_first_sending() {
+    let headers = |commit: u64| HeaderMap::from_iter([(SENT_AFTER_HEADER.parse().unwrap(), commit.into())]);
+    assert_eq!(first_sent_after(SentAfter(900), &headers(5)), 5);
+    assert_eq!(first_sent_after(SentAfter(900), &headers(901)), 900);
+    assert_eq!(first_sent_after(SentAfter(900), &HeaderMap::new()), 900);
 }
