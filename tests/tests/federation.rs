@@ -447,3 +447,34 @@ fn values_that_endpoints_misread_are_not_sent() {
         assert!(sent.contains(row), "{sent}");
     }
 }
+
+#[test]
+fn a_string_finds_its_typed_spelling_at_an_endpoint_that_tells_the_two_apart() {
+    // It holds only `"a"^^xsd:string`, and gives it for each row that is spelled so.
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap().into_owned();
+        let xsd = "http://www.w3.org/2001/XMLSchema#";
+        let typed = format!(" \"a\"^^<{xsd}string>)");
+        let numbers = query.lines().filter_map(|row| row.strip_prefix('(')?.strip_suffix(&typed));
+        let solutions = numbers.map(|number| {
+            serde_json::json!({
+                "hexad_row_number": {"type": "literal", "value": number, "datatype": format!("{xsd}integer")},
+                "o": {"type": "literal", "value": "a", "datatype": format!("{xsd}string")},
+            })
+        });
+        let bindings = serde_json::to_string(&Vec::from_iter(solutions)).unwrap();
+        write!(socket, "{}", NO_SOLUTION.replace("[]}}", &format!("{bindings}}}}}"))).unwrap();
+    });
+    let allowed = format!("['{web}/', 'http://127.0.0.1:{{port}}/sparql']");
+    let cluster = Cluster::builder().nodes(1).set("http.services", &allowed).start();
+    let data = "<urn:0> <p> 'b' ; <q> 'b' ; <r> 'b' . <urn:1> <p> 'a' ; <q> 'c' ; <r> 'd' . <urn:2> <p> 'a' ; <q> 'c' ; <r> 'e'";
+    cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    let count = |pattern: &str| cluster.select(1, &format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}"));
+    assert_eq!(count(&format!("?s <p> ?o SERVICE <{web}/> {{ <urn:x> <urn:p> ?o }}")), [["2"]]);
+
+    // To hexad they are one term, which must be found once.
+    for (rest, expected) in [("<p> ?o", "5"), ("<p> ?o ; <q> ?u", "5"), ("<p> ?o ; <q> ?u ; <r> ?v", "3")] {
+        let pattern = format!("?s {rest} SERVICE <{}/sparql> {{ ?t {rest} }}", cluster.url(1));
+        assert_eq!(count(&pattern), [[expected]], "{pattern}");
+    }
+}

@@ -28,6 +28,9 @@ const REQUEST_TEXT_BYTES_MAX: usize = 1 << 20;
 const ROW_NUMBER: &str = "hexad_row_number";
 /// Is sent in the place of a blank node. Whatever an endpoint says of it does not join with that node.
 const STAND_IN: &str = "<urn:hexad:blank-node>";
+const XSD_STRING: &str = "<http://www.w3.org/2001/XMLSchema#string>";
+/// Each string doubles its row, since it has two spellings. Further ones are not sent.
+const ROW_STRINGS_MAX: usize = 2;
 
 /// The way to other SPARQL endpoints.
 pub trait Federation: Send + Sync + 'static {
@@ -108,8 +111,7 @@ fn require_endpoints(call: &Call, rows: &Batch) -> Result<()> {
 fn requests<'a>(call: &Call, terms: &RequestTerms, numbers: &'a [u32]) -> Vec<&'a [u32]> {
     let (mut requests, mut start, mut bytes) = (Vec::new(), 0, 0);
     for (position, &row) in numbers.iter().enumerate().filter(|_| !call.is_single_request) {
-        let texts = call.remote.columns.iter().filter_map(|column| terms.get(column.var, row as usize));
-        let row_bytes: usize = texts.map(|term| term.encoded().len()).sum();
+        let row_bytes = terms.sent_bytes(call.remote.columns.iter(), row);
         if position > start && bytes + row_bytes > REQUEST_TEXT_BYTES_MAX {
             requests.push(&numbers[start..position]);
             (start, bytes) = (position, 0);
@@ -157,6 +159,16 @@ impl RequestTerms {
 
     fn get(&self, var: Var, row: usize) -> Option<TermRef<'_>> {
         self.parts[self.parts.partition_point(|part| part.rows.end <= row)].get(var, row)
+    }
+
+    /// About how much text a row's terms make in a `VALUES` block.
+    fn sent_bytes<'a>(&self, keys: impl Iterator<Item = &'a RemoteColumn>, row: u32) -> usize {
+        let (mut bytes, mut strings) = (0, 0);
+        for term in keys.filter_map(|key| self.get(key.var, row as usize)) {
+            bytes += term.encoded().len();
+            strings += usize::from(matches!(term.parts(), TermParts::Simple(_)));
+        }
+        bytes << strings.min(ROW_STRINGS_MAX)
     }
 }
 
@@ -230,16 +242,17 @@ async fn request(
     let base =
         context.header.context.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     // A term is fetched once, but written out for each row that has it.
-    let texts =
-        numbers.iter().flat_map(|&row| keys.iter().filter_map(move |key| terms.get(key.var, row as usize)));
+    let text_bytes: usize = numbers.iter().map(|&row| terms.sent_bytes(keys.iter().copied(), row)).sum();
     let mut grant = context.grant();
-    grant.reserve_required(
-        REQUEST_COPIES * texts.map(|term| term.encoded().len()).sum::<usize>(),
-        "a request to a SERVICE",
-    )?;
+    grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
     let row_number = row_number_name(&remote.pattern);
-    let values = values_block(&row_number, &keys, rows, terms, numbers);
-    let query = format!("{base}SELECT * {{ {values}{{ {} }} }}", remote.pattern);
+    let (values, has_typed_strings) = values_block(&row_number, &keys, rows, terms, numbers);
+    // An endpoint for which both spellings are one term would give each solution twice.
+    let filter = match has_typed_strings {
+        true => format!("FILTER(?{row_number} >= 0 || !sameTerm(\"a\", \"a\"^^{XSD_STRING})) "),
+        false => String::new(),
+    };
+    let query = format!("{base}SELECT * {{ {values}{{ {} }} {filter}}}", remote.pattern);
     let names = remote.columns.iter().map(|column| column.name.clone()).chain([row_number]);
     let mut pieces = federation.select(endpoint, query, names.collect(), reserve);
 
@@ -287,47 +300,73 @@ fn row_number_name(pattern: &str) -> String {
 /// The row that a solution is for, as a slice of one.
 fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option<&'a [u32]> {
     let TermParts::Typed { value, .. } = answer.row(solution).last()??.parts() else { return None };
-    numbers.get(value.parse::<usize>().ok()?).map(std::slice::from_ref)
+    let number: isize = value.parse().ok()?;
+    let position = if number < 0 { -1 - number } else { number };
+    numbers.get(position as usize).map(std::slice::from_ref)
 }
 
 /// A blank node of ours is none of the endpoint's, so it joins only with solutions that leave its variable unbound.
 ///
 /// A value that is not sent is compared here, with the solutions that come back.
+///
+/// Engines that follow RDF 1.0 tell `"a"` from `"a"^^xsd:string`, and may hold either. So a row with strings is repeated
+/// in the other spellings, under the number `-1 - position`. The second result says whether any is.
 fn values_block(
     row_number: &str,
     keys: &[&RemoteColumn],
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
-) -> String {
+) -> (String, bool) {
     if keys.is_empty() {
-        return String::new();
+        return (String::new(), false);
     }
     let mut block =
         keys.iter().fold(format!("VALUES (?{row_number}"), |head, key| head + " ?" + &key.name) + ") {\n";
-    let head_bytes = block.len();
+    let (head_bytes, mut has_typed_strings) = (block.len(), false);
     for (position, &row) in numbers.iter().enumerate() {
         let id = |key: &RemoteColumn| rows.column(key.var)[row as usize];
         if keys.iter().any(|key| key.is_certain && id(key).kind() == Some(TermKind::Blank)) {
             continue;
         }
-        let cell = |key: &&RemoteColumn| match (Inline::from_id(id(key)), terms.get(key.var, row as usize)) {
-            (Some(value), _) => value.to_term().as_ref().to_rdf().to_string(),
-            (_, Some(term)) if term.kind() != TermKind::Blank => {
-                // The standard has `\u` expanded before a query is parsed, and some engines do so even after a backslash.
-                let text = term.to_rdf().to_string();
-                if has_code_point_escape(&text) { "UNDEF".to_owned() } else { text }
+        let (mut cells, mut strings) = (Vec::new(), Vec::new());
+        for key in keys {
+            let cell = match (Inline::from_id(id(key)), terms.get(key.var, row as usize)) {
+                (Some(value), _) => Some(value.to_term().as_ref().to_rdf().to_string()),
+                (_, Some(term)) if term.kind() != TermKind::Blank => {
+                    let (text, is_string) =
+                        (term.to_rdf().to_string(), matches!(term.parts(), TermParts::Simple(_)));
+                    // The standard has `\u` expanded before a query is parsed, and some engines do so even after a backslash.
+                    if has_code_point_escape(&text) || is_string && strings.len() == ROW_STRINGS_MAX {
+                        None
+                    } else {
+                        strings.extend(is_string.then_some(cells.len()));
+                        Some(text)
+                    }
+                }
+                _ => None,
+            };
+            cells.push(cell.unwrap_or_else(|| "UNDEF".to_owned()));
+        }
+        has_typed_strings |= !strings.is_empty();
+        // Each bit of `typed` says whether one of the strings is written with its datatype.
+        for typed in 0..1_usize << strings.len() {
+            let number = if typed == 0 { position as isize } else { -1 - position as isize };
+            write!(block, "({number}").expect("a string takes any text");
+            for (column, cell) in cells.iter().enumerate() {
+                block.extend([" ", cell]);
+                if strings.iter().position(|&it| it == column).is_some_and(|bit| typed >> bit & 1 == 1) {
+                    block.extend(["^^", XSD_STRING]);
+                }
             }
-            _ => "UNDEF".to_owned(),
-        };
-        writeln!(block, "({position} {})", keys.iter().map(cell).collect::<Vec<_>>().join(" "))
-            .expect("a string takes any text");
+            block += ")\n";
+        }
     }
     // Some engines fail on a block without rows. The request is made all the same, since `SILENT` depends on its outcome.
     if block.len() == head_bytes {
         block += &format!("(0 {})\n", vec![STAND_IN; keys.len()].join(" "));
     }
-    block + "}\n"
+    (block + "}\n", has_typed_strings)
 }
 
 fn has_code_point_escape(text: &str) -> bool {
