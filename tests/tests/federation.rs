@@ -478,3 +478,29 @@ fn a_string_finds_its_typed_spelling_at_an_endpoint_that_tells_the_two_apart() {
         assert_eq!(count(&pattern), [[expected]], "{pattern}");
     }
 }
+
+#[test]
+fn a_literal_with_a_language_is_sent_in_a_block_of_its_own() {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        queries.send(percent_encoding::percent_decode(&body).decode_utf8().unwrap().into_owned()).unwrap();
+        write!(socket, "{NO_SOLUTION}").unwrap();
+    });
+    let allowed = format!("['{web}/', 'http://127.0.0.1:{{port}}/sparql']");
+    let cluster = Cluster::builder().nodes(1).set("http.services", &allowed).start();
+    let labels: String = (0..600).map(|n| format!("<urn:{n}> <p> '{n}'@en ; <in> _:b{} . ", n % 3)).collect();
+    let others = "<a> <p> 1, 'a', 'NaN'^^<http://www.w3.org/2001/XMLSchema#double>";
+    cluster.update(1, &format!("INSERT DATA {{ {labels} {others} }}")).ok();
+    cluster.query(1, &format!("SELECT * {{ ?s <p> ?o SERVICE <{web}/> {{ ?t <p> ?o }} }}")).ok();
+    let sent: String = received.try_iter().collect();
+    let rows = sent.split("VALUES").filter(|block| block.contains("@en")).map(|it| it.matches("\n(").count());
+    assert_eq!(Vec::from_iter(rows), [1; 600]);
+    assert!(!sent.contains("NaN"));
+
+    // With blank nodes in the answers, all rows are sent again in one request.
+    for (pattern, counts) in [("?t <p> ?o", ["603", "0"]), ("?t <p> ?o ; <in> ?b", ["600", "3"])] {
+        let service = format!("SERVICE <{}/sparql> {{ {pattern} }}", cluster.url(1));
+        let query = format!("SELECT (COUNT(*) AS ?n) (COUNT(DISTINCT ?b) AS ?m) {{ ?s <p> ?o {service} }}");
+        assert_eq!(cluster.select(1, &query), [counts], "{pattern}");
+    }
+}

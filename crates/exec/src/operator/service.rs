@@ -5,7 +5,6 @@
 //! are, even where a value was `UNDEF`. The shards that hold the rows make the requests.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::sync::Arc;
 
 use async_stream::try_stream;
@@ -31,6 +30,8 @@ const STAND_IN: &str = "<urn:hexad:blank-node>";
 const XSD_STRING: &str = "<http://www.w3.org/2001/XMLSchema#string>";
 /// Each string doubles its row, since it has two spellings. Further ones are not sent.
 const ROW_STRINGS_MAX: usize = 2;
+/// About what a row takes for a `VALUES` block of its own, besides the names of its variables.
+const BRANCH_BYTES: usize = 64;
 
 /// The way to other SPARQL endpoints.
 pub trait Federation: Send + Sync + 'static {
@@ -162,11 +163,15 @@ impl RequestTerms {
     }
 
     /// About how much text a row's terms make in a `VALUES` block.
-    fn sent_bytes<'a>(&self, keys: impl Iterator<Item = &'a RemoteColumn>, row: u32) -> usize {
-        let (mut bytes, mut strings) = (0, 0);
-        for term in keys.filter_map(|key| self.get(key.var, row as usize)) {
+    fn sent_bytes<'a>(&self, keys: impl Iterator<Item = &'a RemoteColumn> + Clone, row: u32) -> usize {
+        let (mut bytes, mut strings, mut is_tagged) = (0, 0, false);
+        for term in keys.clone().filter_map(|key| self.get(key.var, row as usize)) {
             bytes += term.encoded().len();
             strings += usize::from(matches!(term.parts(), TermParts::Simple(_)));
+            is_tagged |= matches!(term.parts(), TermParts::Tagged { .. });
+        }
+        if is_tagged {
+            bytes += BRANCH_BYTES + keys.map(|key| key.name.len()).sum::<usize>();
         }
         bytes << strings.min(ROW_STRINGS_MAX)
     }
@@ -311,6 +316,9 @@ fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option
 ///
 /// Engines that follow RDF 1.0 tell `"a"` from `"a"^^xsd:string`, and may hold either. So a row with strings is repeated
 /// in the other spellings, under the number `-1 - position`. The second result says whether any is.
+///
+/// Virtuoso finds nothing for a literal with a language in a block of several rows. So such a row has a block of its own,
+/// in a `UNION`.
 fn values_block(
     row_number: &str,
     keys: &[&RemoteColumn],
@@ -321,52 +329,86 @@ fn values_block(
     if keys.is_empty() {
         return (String::new(), false);
     }
-    let mut block =
+    let head =
         keys.iter().fold(format!("VALUES (?{row_number}"), |head, key| head + " ?" + &key.name) + ") {\n";
-    let (head_bytes, mut has_typed_strings) = (block.len(), false);
+    let (mut shared, mut blocks, mut has_typed_strings) = (String::new(), Vec::new(), false);
     for (position, &row) in numbers.iter().enumerate() {
         let id = |key: &RemoteColumn| rows.column(key.var)[row as usize];
         if keys.iter().any(|key| key.is_certain && id(key).kind() == Some(TermKind::Blank)) {
             continue;
         }
-        let (mut cells, mut strings) = (Vec::new(), Vec::new());
+        let mut cells = Cells::default();
         for key in keys {
-            let cell = match (Inline::from_id(id(key)), terms.get(key.var, row as usize)) {
-                (Some(value), _) => Some(value.to_term().as_ref().to_rdf().to_string()),
-                (_, Some(term)) if term.kind() != TermKind::Blank => {
-                    let (text, is_string) =
-                        (term.to_rdf().to_string(), matches!(term.parts(), TermParts::Simple(_)));
-                    // The standard has `\u` expanded before a query is parsed, and some engines do so even after a backslash.
-                    if has_code_point_escape(&text) || is_string && strings.len() == ROW_STRINGS_MAX {
-                        None
-                    } else {
-                        strings.extend(is_string.then_some(cells.len()));
-                        Some(text)
-                    }
-                }
-                _ => None,
-            };
-            cells.push(cell.unwrap_or_else(|| "UNDEF".to_owned()));
-        }
-        has_typed_strings |= !strings.is_empty();
-        // Each bit of `typed` says whether one of the strings is written with its datatype.
-        for typed in 0..1_usize << strings.len() {
-            let number = if typed == 0 { position as isize } else { -1 - position as isize };
-            write!(block, "({number}").expect("a string takes any text");
-            for (column, cell) in cells.iter().enumerate() {
-                block.extend([" ", cell]);
-                if strings.iter().position(|&it| it == column).is_some_and(|bit| typed >> bit & 1 == 1) {
-                    block.extend(["^^", XSD_STRING]);
-                }
+            match Inline::from_id(id(key)) {
+                Some(value) => cells.push(Some(value.to_term().as_ref())),
+                None => cells.push(terms.get(key.var, row as usize)),
             }
-            block += ")\n";
+        }
+        has_typed_strings |= !cells.strings.is_empty();
+        for line in cells.spellings(position) {
+            match cells.is_tagged {
+                true => blocks.push(format!("{head}{line}}}\n")),
+                false => shared += &line,
+            }
         }
     }
     // Some engines fail on a block without rows. The request is made all the same, since `SILENT` depends on its outcome.
-    if block.len() == head_bytes {
-        block += &format!("(0 {})\n", vec![STAND_IN; keys.len()].join(" "));
+    if shared.is_empty() && blocks.is_empty() {
+        shared = format!("(0 {})\n", vec![STAND_IN; keys.len()].join(" "));
     }
-    (block + "}\n", has_typed_strings)
+    if !shared.is_empty() {
+        blocks.push(head + &shared + "}\n");
+    }
+    let values = match blocks.len() {
+        1 => blocks.remove(0),
+        _ => format!("{{ {}}}\n", blocks.join("} UNION { ")),
+    };
+    (values, has_typed_strings)
+}
+
+/// One row's values, as a query writes them.
+#[derive(Default)]
+struct Cells {
+    texts: Vec<String>,
+    /// The positions of the plain strings.
+    strings: Vec<usize>,
+    /// Whether any has a language.
+    is_tagged: bool,
+}
+
+impl Cells {
+    fn push(&mut self, term: Option<TermRef<'_>>) {
+        let sent = term.filter(|term| match term.parts() {
+            // Some engines match numbers by value, and this one equals none.
+            TermParts::Blank(_) | TermParts::Typed { value: "NaN", .. } => false,
+            TermParts::Simple(_) => self.strings.len() < ROW_STRINGS_MAX,
+            _ => true,
+        });
+        // The standard has `\u` expanded before a query is parsed, and some engines do so even after a backslash.
+        let text = sent.map(|term| term.to_rdf().to_string()).filter(|text| !has_code_point_escape(text));
+        match sent.filter(|_| text.is_some()).map(|term| term.parts()) {
+            Some(TermParts::Simple(_)) => self.strings.push(self.texts.len()),
+            Some(TermParts::Tagged { .. }) => self.is_tagged = true,
+            _ => {}
+        }
+        self.texts.push(text.unwrap_or_else(|| "UNDEF".to_owned()));
+    }
+
+    /// A line of a `VALUES` block for each way to write the strings with or without their datatype.
+    fn spellings(&self, position: usize) -> impl Iterator<Item = String> {
+        // Each bit of `typed` stands for one of the strings.
+        (0..1_usize << self.strings.len()).map(move |typed| {
+            let number = if typed == 0 { position as isize } else { -1 - position as isize };
+            let mut line = format!("({number}");
+            for (column, text) in self.texts.iter().enumerate() {
+                line.extend([" ", text]);
+                if self.strings.iter().position(|&it| it == column).is_some_and(|bit| typed >> bit & 1 == 1) {
+                    line.extend(["^^", XSD_STRING]);
+                }
+            }
+            line + ")\n"
+        })
+    }
 }
 
 fn has_code_point_escape(text: &str) -> bool {
