@@ -72,6 +72,21 @@ async function main(url, screenshots) {
   await run("CONSTRUCT WHERE { ?s ?p ?o } LIMIT 3");
   await shown(".yasr_response_chip", "3 results");
 
+  // An update that is sent twice, as a browser does when a kept connection closes, is applied once.
+  const answerOnce = (handler) => page.route(/\/sparql\?$/, handler, { times: 1 });
+  await answerOnce(async (route) => (await route.fetch(), route.fulfill({ response: await route.fetch() })));
+  await run("INSERT DATA { <urn:sample> <urn:aliquot> [] }");
+  await shown(".CodeMirror", "Committed.");
+  await run("ASK { <urn:sample> <urn:aliquot> ?one, ?other FILTER (?one != ?other) }");
+  await shown(".booleanResult", "False");
+  // Neither a proxy's own page nor a lost answer is taken for the outcome.
+  await answerOnce((route) => route.fulfill({ contentType: "text/html", body: "Please log in." }));
+  await run("INSERT DATA { <urn:sample> <urn:aliquot> [] }");
+  await shown(".errorMessage", /names no commit.*may or may not/s);
+  await answerOnce((route) => route.abort());
+  await run("INSERT DATA { <urn:sample> <urn:aliquot> [] }");
+  await shown(".errorMessage", /Failed to fetch.*may or may not/s);
+
   await run(chain(namespace));
   await shown(".yasr_response_chip", "20 results");
   await page.click("#analyze");

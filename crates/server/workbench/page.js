@@ -36,7 +36,8 @@ export async function ask(path, { headers, ...options } = {}) {
   const token = byId("token").value.trim();
   headers = { ...headers, ...(token && { Authorization: `Bearer ${token}` }) };
   // Without "omit", a 401 would make the browser ask for a password itself.
-  const response = await fetch(path, { ...options, headers, credentials: "omit" });
+  // A redirect could turn a POST into a GET, whose answer is to another question.
+  const response = await fetch(path, { ...options, headers, credentials: "omit", redirect: "error" });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
   throw Object.assign(new Error(problem.detail), problem);
@@ -44,5 +45,7 @@ export async function ask(path, { headers, ...options } = {}) {
 
 export function sparql(text, { kind = "query", accept = "application/json", parameters = "", signal } = {}) {
   const headers = { "Content-Type": `application/sparql-${kind}`, Accept: accept };
+  // A browser sends a POST again by itself, if a connection that it had kept closes before the answer.
+  if (kind === "update") headers["Idempotency-Key"] = crypto.getRandomValues(new Uint32Array(4)).join("-");
   return ask(`sparql?${parameters}`, { method: "POST", headers, body: text, signal });
 }

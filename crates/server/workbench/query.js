@@ -49,12 +49,26 @@ async function run(parameters) {
 async function send(yasqe, parameters, signal) {
   const kind = yasqe.getQueryMode();
   const accept = parameters ? "application/json" : "application/sparql-results+json, text/turtle";
-  const response = await sparql(yasqe.getValue(), { kind, accept, parameters, signal });
+  const request = sparql(yasqe.getValue(), { kind, accept, parameters, signal });
+  if (kind === "update") return outcomeOfUpdate(request);
+  const response = await request;
   const commit = response.headers.get("Hexad-Commit");
-  if (kind === "update") return { commit, contentType: "text/plain", data: "Committed." };
   const contentType = response.headers.get("Content-Type");
   const data = contentType.includes("json") ? await response.json() : (await response.text()) || "# No triples.";
   return { commit, contentType, data };
+}
+
+/** The browser may have sent the update twice, so only a refusal of the update itself shows that nothing changed. */
+async function outcomeOfUpdate(request) {
+  try {
+    const commit = (await request).headers.get("Hexad-Commit");
+    if (commit === null) throw new Error("The answer names no commit, so it is not from hexad.");
+    return { commit, contentType: "text/plain", data: "Committed." };
+  } catch (problem) {
+    const isRefused = problem.status < 500 && ![401, 403, 429].includes(problem.status);
+    if (!isRefused) problem.message += "\nThe update may or may not have been committed. Look before you run it again.";
+    throw problem;
+  }
 }
 
 function failure(yasqe, { status, title, message, line, column }) {
