@@ -24,7 +24,7 @@ has a test, `a_file_that_changes_while_load_reads_it_is_refused`.
 Of sixteen kinds of response, two more left a part of a document. One had status 200 and a `Content-Range` that named a longer whole. The other had a second `Transfer-Encoding` that was not ASCII, which hexad passed over and
 its HTTP client did not. Both are now refused, and are cases of the first test, which fails without the change.
 
-Four more were committed. Two had a `Content-Range` whose whole was `*`. Two were a `CONSTRUCT` as Virtuoso sends it when it reaches its limit of time or of rows: with status 200, a length, and a header that `SERVICE` already
+A developer who attacked the fix again found that four more were committed. Two had a `Content-Range` whose whole was `*`. Two were a `CONSTRUCT` as Virtuoso sends it when it reaches its limit of time or of rows: with status 200, a length, and a header that `SERVICE` already
 heeded. All are now refused, and are cases of the first test, which fails without the change. The cost is that a graph with `X-SPARQL-MaxRows` is refused even if it just fitted. RDF/XML and JSON-LD without a length, plain and in gzip,
 and a chunked response with its head, were cut at every byte, and always refused.
 

@@ -50,6 +50,8 @@ if three looks in a row found at most 32 KiB (`a_pipeline_that_never_fits_in_one
 Each of the four tests of pipelines was seen to fail with its own rule taken out: dating every read anew, ignoring short reads, ignoring the looks, and trusting a look at a full socket.
 
 A small load was still applied twice if a proxy held its first sending for twelve minutes. The command had meanwhile succeeded at another node and exited with 0, and the late sending then removed an acknowledged write. The same
+
+A developer who attacked the fix again found that a small load was still applied twice if a proxy held its first sending for twelve minutes. The command had meanwhile succeeded at another node and exited with 0, and the late sending then removed an acknowledged write. The same
 could follow, by reading, from a loader whose machine is suspended between two sendings. The command now asks for the latest commit first, and names it in every sending (`hexad-sent-after`), so their age no longer depends on
 when they arrive. That costs a small load one more round trip. With real processes, the late sending then got a 504 and the write stayed. Tests: cut_short: `every_sending_of_a_small_load_names_a_commit_from_before_the_first`, which fails
 without that, and server: `a_small_load_is_as_old_as_its_first_sending`, which uses a function that the fix adds.

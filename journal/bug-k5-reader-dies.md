@@ -14,5 +14,5 @@ Status: fixed
 
 **Attempts to break it.** A dump and a query to `/dev/full`, and a streamed query whose reader went away, exited with 1.
 
-With standard output closed, or open only for reading, as after Python's `stdout=open("all.nq")`, a dump wrote nothing and exited with 0, since Rust's library hides both. `dump`, `query` and `generate` now look at the descriptor before
+A developer who attacked the fix again found one more way. With standard output closed, or open only for reading, as after Python's `stdout=open("all.nq")`, a dump wrote nothing and exited with 0, since Rust's library hides both. `dump`, `query` and `generate` now look at the descriptor before
 the library does, and exit with 1 (`a_command_whose_output_is_not_open_for_writing_fails`, which fails without that). A dump to a named file needs no standard output.

@@ -504,3 +504,21 @@ fn a_literal_with_a_language_is_sent_in_a_block_of_its_own() {
         assert_eq!(cluster.select(1, &query), [counts], "{pattern}");
     }
 }
+
+#[test]
+fn an_endpoint_is_not_sent_more_blocks_than_it_takes_and_silent_does_not_hide_it() {
+    for (branches_max, status) in [(128, 200), (8, 400)] {
+        let web = web_server(move |Visit { body, mut socket, .. }| {
+            let branches = String::from_utf8_lossy(&body).matches("VALUES").count();
+            let refusal = "HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+            write!(socket, "{}", if branches > branches_max { refusal } else { NO_SOLUTION }).unwrap();
+        });
+        let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+        let labels: String = (0..200).map(|n| format!("<urn:{n}> <p> '{n}'@en ; <q> '{n}' . ")).collect();
+        cluster.update(1, &format!("INSERT DATA {{ {labels} }}")).ok();
+        let query = format!("ASK {{ ?s <p> ?o ; <q> ?u SERVICE SILENT <{web}/> {{ ?t <p> ?o ; <q> ?u }} }}");
+        let reply = cluster.query(1, &query);
+        assert_eq!(reply.status, status, "{}", reply.text());
+        assert!(!reply.text().contains("true"), "{}", reply.text());
+    }
+}

@@ -32,6 +32,8 @@ const XSD_STRING: &str = "<http://www.w3.org/2001/XMLSchema#string>";
 const ROW_STRINGS_MAX: usize = 2;
 /// About what a row takes for a `VALUES` block of its own, besides the names of its variables.
 const BRANCH_BYTES: usize = 64;
+/// The most such blocks in a request that may be cut in two. Virtuoso took 256, and refused 512.
+const REQUEST_BRANCHES_MAX: usize = 128;
 
 /// The way to other SPARQL endpoints.
 pub trait Federation: Send + Sync + 'static {
@@ -110,14 +112,17 @@ fn require_endpoints(call: &Call, rows: &Batch) -> Result<()> {
 /// Cuts the rows with these `numbers` into requests. A term is written out for each row that has it, so even a few
 /// hundred rows can make a request that is too large.
 fn requests<'a>(call: &Call, terms: &RequestTerms, numbers: &'a [u32]) -> Vec<&'a [u32]> {
-    let (mut requests, mut start, mut bytes) = (Vec::new(), 0, 0);
+    let (mut requests, mut start, mut bytes, mut branches) = (Vec::new(), 0, 0, 0);
     for (position, &row) in numbers.iter().enumerate().filter(|_| !call.is_single_request) {
-        let row_bytes = terms.sent_bytes(call.remote.columns.iter(), row);
-        if position > start && bytes + row_bytes > REQUEST_TEXT_BYTES_MAX {
+        let size = terms.sent_size(call.remote.columns.iter(), row);
+        let is_full =
+            bytes + size.bytes > REQUEST_TEXT_BYTES_MAX || branches + size.branches > REQUEST_BRANCHES_MAX;
+        if position > start && is_full {
             requests.push(&numbers[start..position]);
-            (start, bytes) = (position, 0);
+            (start, bytes, branches) = (position, 0, 0);
         }
-        bytes += row_bytes;
+        bytes += size.bytes;
+        branches += size.branches;
     }
     requests.push(&numbers[start..]);
     requests
@@ -162,8 +167,7 @@ impl RequestTerms {
         self.parts[self.parts.partition_point(|part| part.rows.end <= row)].get(var, row)
     }
 
-    /// About how much text a row's terms make in a `VALUES` block.
-    fn sent_bytes<'a>(&self, keys: impl Iterator<Item = &'a RemoteColumn> + Clone, row: u32) -> usize {
+    fn sent_size<'a>(&self, keys: impl Iterator<Item = &'a RemoteColumn> + Clone, row: u32) -> SentSize {
         let (mut bytes, mut strings, mut is_tagged) = (0, 0, false);
         for term in keys.clone().filter_map(|key| self.get(key.var, row as usize)) {
             bytes += term.encoded().len();
@@ -173,8 +177,17 @@ impl RequestTerms {
         if is_tagged {
             bytes += BRANCH_BYTES + keys.map(|key| key.name.len()).sum::<usize>();
         }
-        bytes << strings.min(ROW_STRINGS_MAX)
+        let spellings = 1 << strings.min(ROW_STRINGS_MAX);
+        SentSize { bytes: bytes * spellings, branches: if is_tagged { spellings } else { 0 } }
     }
+}
+
+/// What one row adds to a request.
+struct SentSize {
+    /// About how much text.
+    bytes: usize,
+    /// How many `VALUES` blocks of its own.
+    branches: usize,
 }
 
 /// After a request has failed for the reason `why`. If it was unusually large and the endpoint answers a small one,
@@ -187,10 +200,14 @@ async fn fail_if_too_large(
     numbers: &[u32],
     why: &str,
 ) -> Result<()> {
-    if numbers.len() <= REQUEST_ROWS_MAX {
+    // A `UNION` of many blocks may be too much for an endpoint, however few the rows are.
+    let has_branches = call.remote.takes_values
+        && numbers.iter().any(|&row| terms.sent_size(call.remote.columns.iter(), row).branches > 0);
+    let small_rows = if has_branches { 1 } else { REQUEST_ROWS_MAX };
+    if numbers.len() <= small_rows {
         return Ok(());
     }
-    match request_in_turn(context, call, rows, terms, &numbers[..REQUEST_ROWS_MAX]).await {
+    match request_in_turn(context, call, rows, terms, &numbers[..small_rows]).await {
         Ok(_) => Err(Error::Invalid(format!(
             "{why}. It had to be sent {} rows at once, and takes fewer",
             numbers.len()
@@ -247,7 +264,7 @@ async fn request(
     let base =
         context.header.context.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     // A term is fetched once, but written out for each row that has it.
-    let text_bytes: usize = numbers.iter().map(|&row| terms.sent_bytes(keys.iter().copied(), row)).sum();
+    let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
     let mut grant = context.grant();
     grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
     let row_number = row_number_name(&remote.pattern);
