@@ -82,10 +82,10 @@ async function main(url, screenshots) {
   // Neither a proxy's own page nor a lost answer is taken for the outcome.
   await answerOnce((route) => route.fulfill({ contentType: "text/html", body: "Please log in." }));
   await run("INSERT DATA { <urn:sample> <urn:aliquot> [] }");
-  await shown(".errorMessage", /names no commit.*may or may not/s);
+  await shown(".errorResult", /names no commit.*may or may not/s);
   await answerOnce((route) => route.abort());
   await run("INSERT DATA { <urn:sample> <urn:aliquot> [] }");
-  await shown(".errorMessage", /Failed to fetch.*may or may not/s);
+  await shown(".errorResult", /Failed to fetch.*may or may not/s);
 
   await run(chain(namespace));
   await shown(".yasr_response_chip", "20 results");
