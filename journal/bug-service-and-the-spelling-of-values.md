@@ -10,9 +10,9 @@ Found by: a developer who attacked the fix for [C7](bug-c7-service-values.md) wi
 numbers by value.
 
 **Fix.** In `crates/exec/src/operator/service.rs`, a string is sent in both spellings, with a filter that drops the second at an endpoint for which they are one term. A row with a language has a block of its own, in a `UNION`
-of at most 128, since Virtuoso refused 512. `NaN`, and any string after a row's second, is sent as `UNDEF` and compared here. If a request with such blocks fails and one of a single row does not, `SILENT` does not hide it.
+of at most 128, since Virtuoso refused 512. `NaN`, and any string after a row's second, is sent as `UNDEF` and compared here. If an endpoint refuses even those, [`SILENT` does not hide it](bug-silent-hides-a-refusal-of-our-values.md).
 
-**Cost.** Requests with strings are up to four times as long, and those with languages are more and slower: the 700 rows took 1.7 s in a development build, where the wrong answer had taken 0.3 s in a release build (one run each, on a busy machine).
+**Cost.** Requests with strings are up to four times as long, and those with languages are more and slower: the 700 rows took 1.0 s in a development build, where the wrong answer had taken 0.3 s in a release build (one run each, on a busy machine).
 
 **Tests.** In `federation`: `a_string_finds_its_typed_spelling_at_an_endpoint_that_tells_the_two_apart`, `a_literal_with_a_language_is_sent_in_a_block_of_its_own` and
 `an_endpoint_is_not_sent_more_blocks_than_it_takes_and_silent_does_not_hide_it`. Each fails without the fix. Against the real Virtuoso, 24 joins of 1, 5 and 700 rows now give the right counts; 1b3696b got 16 of them wrong.

@@ -522,3 +522,16 @@ fn an_endpoint_is_not_sent_more_blocks_than_it_takes_and_silent_does_not_hide_it
         assert!(!reply.text().contains("true"), "{}", reply.text());
     }
 }
+
+#[test]
+fn silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values() {
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        let reply = if body.len() > 2000 { "HTTP/1.0 413 Too Large\r\n\r\n" } else { NO_SOLUTION };
+        write!(socket, "{reply}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    cluster.update(1, &format!("INSERT DATA {{ <a> <sequence> '{}' }}", "ACGT".repeat(1000))).ok();
+    let reply =
+        cluster.query(1, &format!("ASK {{ ?s <sequence> ?o SERVICE SILENT <{web}/> {{ ?t <p> ?o }} }}"));
+    assert!(reply.status == 400 && reply.text().contains("answers without them"), "{}", reply.text());
+}

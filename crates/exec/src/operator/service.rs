@@ -79,7 +79,7 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
                     for numbers in by_endpoint.values().flat_map(|numbers| requests(call, &terms, numbers)) {
                         let joined = match request_in_turn(context, call, &rows, &terms, numbers).await {
                             Err(Error::Invalid(why)) if call.remote.is_silent => {
-                                fail_if_too_large(context, call, &rows, &terms, numbers, &why).await?;
+                                fail_if_caused_by_values(context, call, &rows, &terms, numbers, &why).await?;
                                 let unjoined = rows.take(numbers);
                                 let endpoints = unjoined.column(call.endpoint).to_vec();
                                 once(context, unjoined.bind([(call.failed_endpoint, endpoints)]))
@@ -190,9 +190,9 @@ struct SentSize {
     branches: usize,
 }
 
-/// After a request has failed for the reason `why`. If it was unusually large and the endpoint answers a small one,
-/// the failure is our doing, and `SILENT` must not hide it. Endpoints have no one status that says so.
-async fn fail_if_too_large(
+/// After a request has failed for the reason `why`. If the endpoint answers one without any value of ours, the failure
+/// may be our doing, and `SILENT` must not hide it. Endpoints have no one status for too many values, or an odd one.
+async fn fail_if_caused_by_values(
     context: &Context,
     call: &Call,
     rows: &Batch,
@@ -200,21 +200,58 @@ async fn fail_if_too_large(
     numbers: &[u32],
     why: &str,
 ) -> Result<()> {
-    // A `UNION` of many blocks may be too much for an endpoint, however few the rows are.
-    let has_branches = call.remote.takes_values
-        && numbers.iter().any(|&row| terms.sent_size(call.remote.columns.iter(), row).branches > 0);
-    let small_rows = if has_branches { 1 } else { REQUEST_ROWS_MAX };
-    if numbers.len() <= small_rows {
-        return Ok(());
-    }
-    match request_in_turn(context, call, rows, terms, &numbers[..small_rows]).await {
-        Ok(_) => Err(Error::Invalid(format!(
-            "{why}. It had to be sent {} rows at once, and takes fewer",
+    let keys = keys(&call.remote, rows);
+    let endpoint = terms.get(call.endpoint, numbers[0] as usize).map(|term| term.parts());
+    let (Some(TermParts::Iri(endpoint)), false) = (endpoint, keys.is_empty()) else { return Ok(()) };
+    let _permit = context.state.share.service_requests.acquire().await;
+    let mut grant = context.grant();
+    let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
+    let (query, names) = query(context, &call.remote, &keys, rows, terms, &[]);
+    let answer = federation(context)?.select(endpoint, query, names, reserve);
+    match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
+        Ok(()) => Err(Error::Invalid(format!(
+            "{why}. It was sent the values of {} rows at once, and answers without them",
             numbers.len()
         ))),
         Err(Error::Invalid(_)) => Ok(()),
         Err(error) => Err(error),
     }
+}
+
+fn federation(context: &Context) -> Result<&dyn Federation> {
+    context
+        .engine
+        .federation
+        .get()
+        .map(Box::as_ref)
+        .ok_or_else(|| context.engine.cannot("it is still starting"))
+}
+
+/// The columns whose values are sent.
+fn keys<'a>(remote: &'a Remote, rows: &Batch) -> Vec<&'a RemoteColumn> {
+    remote.columns.iter().filter(|column| remote.takes_values && rows.get(column.var).is_some()).collect()
+}
+
+/// The text of a request for the rows with these `numbers`, and the variables of its answer.
+fn query(
+    context: &Context,
+    remote: &Remote,
+    keys: &[&RemoteColumn],
+    rows: &Batch,
+    terms: &RequestTerms,
+    numbers: &[u32],
+) -> (String, Vec<String>) {
+    let base =
+        context.header.context.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
+    let row_number = row_number_name(&remote.pattern);
+    let (values, has_typed_strings) = values_block(&row_number, keys, rows, terms, numbers);
+    // An endpoint for which both spellings are one term would give each solution twice.
+    let filter = match has_typed_strings {
+        true => format!("FILTER(?{row_number} >= 0 || !sameTerm(\"a\", \"a\"^^{XSD_STRING})) "),
+        false => String::new(),
+    };
+    let query = format!("{base}SELECT * {{ {values}{{ {} }} {filter}}}", remote.pattern);
+    (query, remote.columns.iter().map(|column| column.name.clone()).chain([row_number]).collect())
 }
 
 /// Makes a [`request`] when few others of the attempt are under way on this node, so that hundreds of tasks do not
@@ -254,29 +291,13 @@ async fn request(
             "the variable after SERVICE is bound to something other than an IRI".into(),
         ));
     };
-    let federation =
-        context.engine.federation.get().ok_or_else(|| context.engine.cannot("it is still starting"))?;
-    let keys: Vec<&RemoteColumn> = remote
-        .columns
-        .iter()
-        .filter(|column| remote.takes_values && rows.get(column.var).is_some())
-        .collect();
-    let base =
-        context.header.context.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
+    let keys = keys(remote, rows);
     // A term is fetched once, but written out for each row that has it.
     let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
     let mut grant = context.grant();
     grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
-    let row_number = row_number_name(&remote.pattern);
-    let (values, has_typed_strings) = values_block(&row_number, &keys, rows, terms, numbers);
-    // An endpoint for which both spellings are one term would give each solution twice.
-    let filter = match has_typed_strings {
-        true => format!("FILTER(?{row_number} >= 0 || !sameTerm(\"a\", \"a\"^^{XSD_STRING})) "),
-        false => String::new(),
-    };
-    let query = format!("{base}SELECT * {{ {values}{{ {} }} {filter}}}", remote.pattern);
-    let names = remote.columns.iter().map(|column| column.name.clone()).chain([row_number]);
-    let mut pieces = federation.select(endpoint, query, names.collect(), reserve);
+    let (query, names) = query(context, remote, &keys, rows, terms, numbers);
+    let mut pieces = federation(context)?.select(endpoint, query, names, reserve);
 
     let (mut joined, mut piece_grant, batch_rows) =
         (context.buffer(), context.grant(), context.batch_rows(0));
