@@ -50,6 +50,8 @@ pub struct Endpoint {
 fn parse_endpoint(url: &str) -> Result<String> {
     let is_http = Url::parse(url).is_ok_and(|url| ["http", "https"].contains(&url.scheme()));
     ensure!(is_http, "it must be a URL, such as http://127.0.0.1:7878");
+    // Paths are appended to it, and would become a part of the last parameter.
+    ensure!(!url.contains(['?', '#']), "it cannot have parameters; name graphs with FROM or USING");
     Ok(url.into())
 }
 
@@ -186,4 +188,11 @@ async fn checked(response: Response, text: &str) -> Result<Response> {
         }
         Err(_) => bail!("the endpoint answered {status}"),
     }
+}
+
+#[test]
+fn an_endpoint_with_parameters_is_refused() {
+    assert!(parse_endpoint("http://host:7878/sparql").is_ok());
+    assert!(parse_endpoint("http://host:7878/sparql?default-graph-uri=http://e/g").is_err());
+    assert!(parse_endpoint("http://host:7878/#query").is_err());
 }
