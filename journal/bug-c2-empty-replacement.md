@@ -16,3 +16,6 @@ A stream that ends early between two statements cannot be told from a whole one;
 **Attempts to break it.** `<(false)`, `/dev/null`, a closed standard input and a failed `hexad query` as the producer were all refused.
 
 **Independent check of the changed tests.** releases.rs only adds the flag, and expects the same empty graph.
+
+A tester of the clients found that `false | gzip | curl -T - …/store?graph=G` still emptied `G`, with a 204: the check for a missing body came before the body was decompressed. A compressed document that is empty now gets a 400
+if it would replace triples, by `PUT` or by `LOAD` after `CLEAR` (load_operation: `a_compressed_document_that_is_empty_replaces_nothing`, which fails without that). A `PUT` of a compressed file costs one more look at the graph.

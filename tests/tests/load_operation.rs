@@ -291,3 +291,17 @@ fn a_write_that_waits_for_a_document_is_listed_and_can_be_cancelled() {
         assert!(sending.join().unwrap().text().contains("cancelled"));
     }
 }
+
+#[test]
+fn a_compressed_document_that_is_empty_replaces_nothing() {
+    let empty = zstd::encode_all(&b""[..], 1).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("empty.ttl.zst"), &empty).unwrap();
+    let place = format!("file://{}", folder.path().display());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{place}']")).start();
+    cluster.update(1, &format!("INSERT DATA {{ <urn:s> <urn:p> 1 }} ; LOAD <{place}/empty.ttl.zst>")).ok();
+    assert_eq!(cluster.update(1, &format!("CLEAR ALL ; LOAD <{place}/empty.ttl.zst>")).status, 400);
+    let put = cluster.request(1, "PUT", "/store?default").body("text/turtle", empty);
+    assert_eq!(put.send().status, 400);
+    assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["1"]]);
+}

@@ -274,6 +274,12 @@ impl Collector {
             // Twice, because the vector grows by doubling.
             self.reserve(WINDOW_BYTES_MAX + 2 * text.len())?;
         }
+        // A compressor gives this when the program before it in a pipe has failed.
+        if text.is_empty() && self.replaces_graph {
+            return Err(Error::Invalid(
+                "the compressed document is empty; to empty a graph, send an empty one uncompressed".into(),
+            ));
+        }
         self.held_bytes += text.len();
         Ok(text.into())
     }

@@ -249,9 +249,12 @@ impl Operation<'_> {
             _ => parameters::stable_iri(self.server, "/store")?,
         };
         let graph = self.graph.clone();
-        // Only XML can be RDF by chance, so only it is worth a further look at the graph.
-        let has_xml = documents.iter().any(|document| document.format == RdfFormat::RdfXml);
-        let replaces_graph = self.head.method == Method::PUT && has_xml && self.has_triples().await?;
+        // Only XML can be RDF by chance, and only a compressed document can be empty unseen. So only those are worth a
+        // further look at the graph.
+        let is_doubtful = documents.iter().any(|document| {
+            document.format == RdfFormat::RdfXml || hexad_formats::is_compressed(&document.bytes)
+        });
+        let replaces_graph = self.head.method == Method::PUT && is_doubtful && self.has_triples().await?;
         let Parsed { quads: data, room, .. } =
             documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
 
