@@ -155,6 +155,10 @@ impl ShardCounters {
         Self { shard, values: places.map(|(kind, bucket)| value(kind, bucket)).collect() }
     }
 
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
     /// Whether it has exactly one number for each place. One that a client sent may have any amount.
     pub fn is_well_formed(&self) -> bool {
         usize::from(self.shard.end) <= hexad_model::BUCKETS

@@ -8,6 +8,7 @@ mod datasets;
 mod expressions;
 mod heads;
 mod large_nodes;
+mod loads;
 mod nesting;
 mod sick_disk;
 mod stages;

@@ -9,9 +9,10 @@ use hexad_runtime::{Pool, Reservation};
 use hexad_store::Snapshot;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use super::{backlog, staging};
+use super::{backlog, quotas, staging};
 use crate::Node;
 
 /// An answer with terms ends early once it has this much.
@@ -24,6 +25,8 @@ const PAGE_QUADS: usize = 32 << 10;
 const INTRODUCERS_MAX: usize = 12;
 /// How long a node may take to find out whether a call was begun in its cluster, if it cannot tell at once.
 const INQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
+/// Every node holds every hub for ever, so loads declare none beyond this number. The replicas still find true ones.
+const DECLARED_HUBS_MAX: usize = 32 << 10;
 
 /// A request that is posted to [`Call::PATH`]. It and its reply are encoded with postcard.
 ///
@@ -58,7 +61,7 @@ impl Call for LoadRecord {
                 Err(reason) => return Ok(LoadOutcome::Wait(reason)),
             }
         }
-        match node.log().append(Record::Load(self), Instant::now() + Self::TIMEOUT).await? {
+        match append(node, self).await? {
             Outcome::Load(outcome) => {
                 if let (Some(turn), LoadOutcome::Committed(commit)) = (&mut turn, &outcome) {
                     **turn = Some((*commit, Instant::now()));
@@ -68,6 +71,34 @@ impl Call for LoadRecord {
             other => Err(Error::Internal(format!("a load's record had the outcome {other:?}"))),
         }
     }
+}
+
+async fn append(node: &Node, record: LoadRecord) -> Result<Outcome> {
+    let (log, deadline) = (node.log().clone(), Instant::now() + LoadRecord::TIMEOUT);
+    let buckets = quotas::counted_buckets(&record);
+    if buckets == 0 {
+        return log.append(Record::Load(record), deadline).await;
+    }
+    let room = node.load_quotas.for_counters(buckets).await?;
+    // The leader holds the counters until it answers, even if the client has hung up. So the room outlives this call.
+    let (reply, answer) = oneshot::channel();
+    let task = node.env().tasks.spawn(async move {
+        let _ = reply.send((log.append(Record::Load(record), deadline).await, room));
+    });
+    task.detach();
+    answer.await.map_err(|_| Error::Unavailable("this node is stopping".into()))?.0
+}
+
+/// Passes an administrator's record on to the log, unless it would have every node keep more than a loader's does.
+pub async fn append_for_admin(node: &Node, mut record: LoadRecord) -> Result<LoadOutcome> {
+    match &mut record {
+        LoadRecord::Step(_, LoadStep::PinHubs(objects)) => {
+            objects.truncate(DECLARED_HUBS_MAX.saturating_sub(node.log().layout().hubs.iter().len()));
+        }
+        LoadRecord::Open { .. } | LoadRecord::Step(..) => {}
+        _ => return Err(Error::Invalid("only a node sends this record".into())),
+    }
+    record.answer(node).await
 }
 
 /// A layout that includes every change up to the commit `at_least`.
@@ -279,6 +310,7 @@ impl Call for IdsOf {
 pub struct TermsOf {
     pub shard: ShardId,
     pub at: Commit,
+    #[serde(deserialize_with = "super::decode::at_most::<_, _, { IdsOf::TERMS_MAX }>")]
     pub ids: Vec<Id>,
 }
 

@@ -29,7 +29,7 @@ mod staging;
 pub(crate) use backlog::{CommitTurn, are_files_scarce, report_backlog};
 pub use calls::{
     ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
-    IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, knows_introducer,
+    IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, append_for_admin, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};

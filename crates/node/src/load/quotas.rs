@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use hexad_model::{Error, Result};
+use hexad_log::{LoadRecord, LoadStep};
+use hexad_model::{BUCKETS, Error, Result};
 use hexad_runtime::{Memory, Pool, Reservation};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -18,10 +19,16 @@ use crate::Node;
 
 /// Less than a loader waits before it takes the node for dead.
 const WAIT_MAX: Duration = Duration::from_secs(10);
+/// Twice this is less than a call to the log may take.
+const COUNTERS_WAIT_MAX: Duration = Duration::from_secs(2);
 /// Each request that waits holds a connection. This gives one client an eighth of the node's.
 const BUDGET_BYTES_PER_WAITER: usize = 2 << 20;
 /// A check of ids may meet the longest term, which it cannot know beforehand. So only a few run at once.
 const BUDGET_BYTES_PER_ID_CHECK: usize = 64 << 20;
+/// A short record can be answered with the counters of a whole shard, at up to 48 bytes for each bucket. A node has such
+/// answers under way for at most so many buckets, and one confined client for fewer.
+const COUNTED_BUCKETS_MAX: usize = 8 * BUCKETS;
+const COUNTED_BUCKETS_PER_CLIENT: usize = 2 * BUCKETS;
 
 /// The limits of one node.
 pub(crate) struct Quotas {
@@ -31,6 +38,7 @@ pub(crate) struct Quotas {
     by_owner: Mutex<BTreeMap<String, Weak<Share>>>,
     admin_uploads: Arc<Share>,
     admin_call_bodies: Arc<Share>,
+    counted_buckets: Arc<Semaphore>,
     pub(super) id_checks: Semaphore,
 }
 
@@ -39,6 +47,8 @@ struct Share {
     of_client_pool: Allowance,
     of_query_pool: Allowance,
     waiters: Semaphore,
+    /// Used only in the share of one confined client.
+    counted_buckets: Arc<Semaphore>,
 }
 
 struct Allowance {
@@ -62,6 +72,7 @@ impl Share {
             of_client_pool: allowance(Pool::Client, client_percent),
             of_query_pool: allowance(Pool::Query, query_percent),
             waiters: Semaphore::new(waiters),
+            counted_buckets: Arc::new(Semaphore::new(COUNTED_BUCKETS_PER_CLIENT)),
         })
     }
 
@@ -81,6 +92,24 @@ fn kibibytes(bytes: usize) -> u32 {
     u32::try_from(bytes.div_ceil(1024)).unwrap_or(u32::MAX)
 }
 
+/// For how many buckets the log's answer to `record` may hold counters.
+pub(super) fn counted_buckets(record: &LoadRecord) -> u32 {
+    let shard = match record {
+        LoadRecord::Describe(_, Some(shard)) | LoadRecord::Step(_, LoadStep::StartTerms(shard)) => *shard,
+        LoadRecord::Step(_, LoadStep::ReserveIds(counts)) => counts.shard(),
+        _ => return 0,
+    };
+    (shard.start..shard.end).len().min(BUCKETS) as u32
+}
+
+async fn take_buckets(allowance: &Arc<Semaphore>, buckets: u32) -> Result<OwnedSemaphorePermit> {
+    let taken = timeout(COUNTERS_WAIT_MAX, allowance.clone().acquire_many_owned(buckets)).await;
+    taken
+        .ok()
+        .and_then(Result::ok)
+        .ok_or_else(|| Error::Overloaded("too many loads are numbering terms".into()))
+}
+
 fn waiters_per_client(memory: &Memory) -> usize {
     memory.budget().div_ceil(BUDGET_BYTES_PER_WAITER)
 }
@@ -93,6 +122,7 @@ impl Quotas {
             by_owner: Mutex::default(),
             admin_uploads: Share::new(memory, 75, 0, 4 * waiters_per_client(memory)),
             admin_call_bodies: Share::new(memory, 15, 34, 4 * waiters_per_client(memory)),
+            counted_buckets: Arc::new(Semaphore::new(COUNTED_BUCKETS_MAX)),
             id_checks: Semaphore::new(memory.budget().div_ceil(BUDGET_BYTES_PER_ID_CHECK)),
         }
     }
@@ -112,6 +142,17 @@ impl Quotas {
     /// Memory for receiving a finished file.
     pub(super) async fn for_admin_upload(&self, bytes: usize) -> Result<Grant> {
         self.grant(std::slice::from_ref(&self.admin_uploads), Pool::Client, bytes).await
+    }
+
+    /// Room for an answer of the log that holds the counters of so many `buckets`.
+    pub(super) async fn for_counters(&self, buckets: u32) -> Result<OwnedSemaphorePermit> {
+        take_buckets(&self.counted_buckets, buckets).await
+    }
+
+    /// A confined client's turn to ask for that room, so that it waits behind its own calls.
+    pub(super) async fn turn_for_counters(&self, owner: &str, buckets: u32) -> Result<impl Send + use<>> {
+        let share = self.share_of(owner);
+        Ok((take_buckets(&share.counted_buckets, buckets).await?, share))
     }
 
     fn share_of(&self, owner: &str) -> Arc<Share> {

@@ -15,7 +15,7 @@ use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, Grant, History,
     INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, SENT_AFTER_HEADER, TermsOf, Upload,
-    WriteQuads, addressee, knows_introducer,
+    WriteQuads, addressee, append_for_admin, knows_introducer,
 };
 use hexad_runtime::{Pool, Reservation};
 use http_body::Body as _;
@@ -36,7 +36,7 @@ type FilePath = Path<(LoadId, Bucket, Bucket, String)>;
 /// The routes for a client with the admin role.
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
-        .route(LoadRecord::PATH, post(answer::<LoadRecord>))
+        .route(LoadRecord::PATH, post(append))
         .route(GetHistory::PATH, post(answer::<GetHistory>))
         .route(GetIntroducer::PATH, post(answer::<GetIntroducer>))
         .route(GetLayout::PATH, post(answer::<GetLayout>))
@@ -88,6 +88,16 @@ async fn answer_confined<C: Call>(
         call.answer(&server.node)
     })
     .await
+}
+
+async fn append(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let append = |record: LoadRecord| append_for_admin(&server.node, record);
+    answer_with(&server, &connection, None, &headers, body, append).await
 }
 
 async fn append_confined(

@@ -61,6 +61,14 @@ impl Extent {
         self.offset.saturating_add(self.len.into())
     }
 
+    fn check_length(self, bytes_max: usize) -> Result<()> {
+        if self.len as usize > bytes_max {
+            let reason = format!("a page has {} bytes, and this node's memory allows {bytes_max}", self.len);
+            return Err(Error::Invalid(reason));
+        }
+        Ok(())
+    }
+
     fn read(self, file: &File) -> Result<Vec<u8>> {
         let mut bytes = vec![0; self.len as usize];
         file.read_at(self.offset, &mut bytes)?;
@@ -155,6 +163,12 @@ pub(crate) fn unseal_before<T: for<'a> Deserialize<'a>>(file: &File, end: u64) -
 
 /// The bytes that are covered by the footer which ends at the offset `end`, and their checksum.
 pub(crate) fn body_before(file: &File, end: u64) -> Result<(Vec<u8>, u64)> {
+    let extent = body_extent(file, end)?;
+    Ok((extent.read(file)?, extent.checksum))
+}
+
+/// What the footer that ends at the offset `end` covers.
+fn body_extent(file: &File, end: u64) -> Result<Extent> {
     let damaged = || corrupt(file.path(), "its footer is missing or damaged");
     let footer_offset = end.checked_sub(FOOTER_BYTES as u64).ok_or_else(damaged)?;
     let mut footer = [0; FOOTER_BYTES];
@@ -173,12 +187,14 @@ pub(crate) fn body_before(file: &File, end: u64) -> Result<(Vec<u8>, u64)> {
     }
     let (len, checksum) = (field(0), checksum_in(&footer));
     let offset = footer_offset.checked_sub(len.into()).ok_or_else(damaged)?;
-    Ok((Extent { offset, len, checksum }.read(file)?, checksum))
+    Ok(Extent { offset, len, checksum })
 }
 
-/// Reads a whole run file and checks every checksum in it. A longer term is refused unread.
+/// Reads a whole run file and checks every checksum in it. A longer term is refused unread, and so is a longer page of
+/// any other kind.
 pub fn verify_file(disk: &Disk, path: impl AsRef<Path>, term_bytes_max: usize) -> Result<()> {
     let file = disk.open(path)?;
+    body_extent(&file, file.len()?)?.check_length(term_bytes_max)?;
     let directories = match unseal(&file)?.0 {
         Root::Index { entries, .. } => vec![entries],
         Root::Dictionary { terms, hashes, .. } => vec![terms, hashes],

@@ -102,6 +102,7 @@ impl Directory {
 
     /// Checks an index page and its blocks on disk. Returns the bytes read.
     pub fn verify_index_page(&self, file: &File, index: usize, term_bytes_max: usize) -> Result<u64> {
+        self.pages[index].0.check_length(term_bytes_max)?;
         let (blocks, _) = self.read_index_page(file, index)?;
         let bytes = blocks.longest_page_bytes();
         if bytes > term_bytes_max {

@@ -30,6 +30,7 @@ pub(super) use self::encoder::Encoder;
 use self::id_check::IdChecker;
 pub use self::lists::{ListKind, ListWriter};
 pub(super) use self::staged::TripleSum;
+use super::quotas::counted_buckets;
 use super::small::check_term;
 use super::staging::UPLOAD_BYTES;
 use super::{Call, Upload, WriteQuads};
@@ -86,7 +87,8 @@ impl ConfinedClient {
                     ended => return Ok(ended),
                 };
                 let graph = self.confinement_of_own(&description)?.graph;
-                LoadRecord::Step(load, harmless_step(node, load, graph, step).await?).answer(node).await
+                self.pass_on(node, LoadRecord::Step(load, harmless_step(node, load, graph, step).await?))
+                    .await
             }
             _ => Err(needs_admin()),
         }
@@ -101,10 +103,7 @@ impl ConfinedClient {
         name: &str,
         size_bytes: u64,
     ) -> Result<Upload> {
-        let LoadOutcome::Open(description) = LoadRecord::Describe(load, Some(shard)).answer(node).await?
-        else {
-            return Err(Error::Unavailable(format!("load {load} has ended")));
-        };
+        let description = self.describe(node, load, None).await?;
         let &Confinement { graph, hash_key, .. } = self.confinement_of_own(&description)?;
         let layout = node.log().layout_at_least(node.log().read_commit().await?.layout_version).await?;
         if layout.placement.shard(shard).is_none() {
@@ -120,10 +119,12 @@ impl ConfinedClient {
                 // They are also gone once the dictionary has been adopted, which a slow upload may find.
                 let no_ids =
                     || Error::Unavailable(format!("load {load} has no ids reserved in shard {shard}"));
-                let ids = description.reserved.ok_or_else(no_ids)?;
+                let ids = async || self.describe(node, load, Some(shard)).await?.reserved.ok_or_else(no_ids);
                 // No term is longer than its list.
                 let longest_bytes = size_bytes.min(ENCODED_TERM_BYTES_MAX) as usize;
-                let upload = begin(encoder::dictionary_bytes(shard, &ids, longest_bytes)).await?;
+                // The ids are large, so they are asked for again rather than held while the upload waits for memory.
+                let encoder_bytes = encoder::dictionary_bytes(shard, &ids().await?, longest_bytes);
+                let (upload, ids) = (begin(encoder_bytes).await?, ids().await?);
                 Ok(upload.encoded_by(|file| Encoder::of_terms(file, name, shard, ids, longest_bytes)))
             }
             ListKind::Triples(order) => {
@@ -135,6 +136,21 @@ impl ConfinedClient {
                 Ok(begin(encoder::RUN_BYTES).await?.encoded_by(|file| Encoder::of_triples(file, name, rules)))
             }
         }
+    }
+
+    async fn describe(&self, node: &Node, load: LoadId, shard: Option<ShardId>) -> Result<LoadDescription> {
+        match self.pass_on(node, LoadRecord::Describe(load, shard)).await? {
+            LoadOutcome::Open(description) => Ok(*description),
+            _ => Err(Error::Unavailable(format!("load {load} has ended"))),
+        }
+    }
+
+    async fn pass_on(&self, node: &Node, record: LoadRecord) -> Result<LoadOutcome> {
+        let _turn = match counted_buckets(&record) {
+            0 => None,
+            buckets => Some(node.load_quotas.turn_for_counters(&self.owner, buckets).await?),
+        };
+        record.answer(node).await
     }
 
     /// What the load was opened for, if this client opened it.
