@@ -1,7 +1,7 @@
 //! Keeping loads from outrunning the merges of the runs that they add.
 //!
 //! Each load adds a run to each list of each shard, however small it is, and each run is an open file. So a load's
-//! commit waits while a replica that would adopt it has too many.
+//! commit, and the adoption of its terms, wait while a replica that would adopt them has too many.
 //!
 //! Loads that ask at the same moment would all pass. So where the open loads could together use up a node's files, they
 //! commit in turns, each when the one before it has been adopted.
@@ -80,7 +80,9 @@ pub(crate) fn report_backlog(node: &Arc<Node>) {
                 || are_files_scarce && store.applied() < after
                 || is_crowded && store.is_compaction_overdue()
         });
-        ready(Ok(Backlog { busy: busy.map(|store| store.shard()).collect(), are_files_scarce }))
+        let busy = Vec::from_iter(busy.map(|store| store.shard()));
+        busy.iter().for_each(|&shard| replicas.wake_compaction(shard));
+        ready(Ok(Backlog { busy, are_files_scarce }))
     });
 }
 
@@ -92,6 +94,24 @@ pub(super) async fn admit<'a>(
     let not_its_turn = || "other loads are committing, and open files are scarce".to_owned();
     let last = *node.load_turn.0.try_lock().map_err(|_| not_its_turn())?;
     let after = last.filter(|(_, made)| made.elapsed() < ADOPTION_TIMEOUT).map_or(0, |(commit, _)| commit);
+    if !ask_holders(node, staged, after).await? {
+        return Ok(None);
+    }
+    // The answers are out of date if another load has had a turn meanwhile.
+    node.load_turn.0.try_lock().ok().filter(|turn| **turn == last).map(Some).ok_or_else(not_its_turn)
+}
+
+/// Lets a shard adopt a load's dictionaries, or says why it should not yet. They take no turns, since a load adopts those
+/// of many shards at once.
+pub(super) async fn admit_terms(node: &Node, staged: &Staged) -> Result<(), String> {
+    if !staged.files.is_empty() {
+        ask_holders(node, std::slice::from_ref(staged), 0).await?;
+    }
+    Ok(())
+}
+
+/// Fails if a holder of the files should take none yet, and otherwise says whether any is short of open files.
+async fn ask_holders(node: &Node, staged: &[Staged], after: Commit) -> Result<bool, String> {
     let placement = &node.log().layout().placement;
     // A further copy that is slow holds nobody up.
     let sets_pace =
@@ -109,9 +129,5 @@ pub(super) async fn admit<'a>(
         }
         needs_turn |= backlog.are_files_scarce;
     }
-    if !needs_turn {
-        return Ok(None);
-    }
-    // The answers are out of date if another load has had a turn meanwhile.
-    node.load_turn.0.try_lock().ok().filter(|turn| **turn == last).map(Some).ok_or_else(not_its_turn)
+    Ok(needs_turn)
 }

@@ -52,11 +52,16 @@ impl Call for LoadRecord {
 
     async fn answer(self, node: &Node) -> Result<LoadOutcome> {
         let mut turn = None;
-        if let Self::Step(load, LoadStep::Commit(staged)) = &self
+        if let Self::Step(load, step) = &self
             // One that has ended is told how.
             && node.log().layout().loads.contains(load)
         {
-            match backlog::admit(node, staged).await {
+            let admitted = match step {
+                LoadStep::Commit(staged) => backlog::admit(node, staged).await,
+                LoadStep::AdoptTerms(staged) => backlog::admit_terms(node, staged).await.map(|()| None),
+                _ => Ok(None),
+            };
+            match admitted {
                 Ok(admitted) => turn = admitted,
                 Err(reason) => return Ok(LoadOutcome::Wait(reason)),
             }

@@ -56,6 +56,11 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                     if store.needs_flush() {
                         replica.flush_wanted.notify_one();
                     }
+                    // Loads add runs without the flush that would otherwise start their merging.
+                    let has_load = tick.events.iter().any(|(_, it)| matches!(it, ShardEvent::Adopt { .. }));
+                    if has_load && store.is_compaction_urgent() {
+                        replica.compaction_wanted.notify_one();
+                    }
                 }
                 Ok(false) => {
                     // A large tick is fetched again, since other shards may be waiting for its memory.

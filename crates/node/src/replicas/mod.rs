@@ -205,6 +205,13 @@ impl Replicas {
         working.filter_map(|replica| replica.store()).collect()
     }
 
+    /// Has a replica begin the merges that are due, since a load is waiting for them.
+    pub(crate) fn wake_compaction(&self, shard: ShardId) {
+        if let Some(replica) = self.0.replica(shard) {
+            replica.compaction_wanted.notify_one();
+        }
+    }
+
     /// Whether some replica has lately kept failing to write its files.
     pub(crate) fn have_kept_failing(&self) -> bool {
         self.0.kept_failing_at.lock().is_some_and(|at| at.elapsed() < REFUSAL_TIME)

@@ -356,3 +356,22 @@ fn a_call_that_would_grow_as_it_is_decoded_or_answered_is_refused() {
     assert!(write(4 * WriteQuads::QUADS_MAX, WriteQuads::QUADS_MAX));
     assert!(!write(4 * WriteQuads::QUADS_MAX + 1, 1) && !write(1, WriteQuads::QUADS_MAX + 1));
 }
+
+#[test]
+fn dictionaries_that_one_client_keeps_adding_hold_up_no_other_load() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.flush_interval = Duration::from_secs(3600);
+        let cluster = TestCluster::start_with(world, config).await;
+        let (term, id) = (Term::iri("urn:term"), intern(&cluster.node(1), "urn:term").await);
+        for token in 0..40 {
+            let (loader, list) = (Loader::open(&cluster, "one", token).await, terms(&[term.as_ref()]));
+            loader.reserve(term.as_ref()).await;
+            loader.send(&list).await.unwrap();
+            loader.step(LoadStep::AdoptTerms(staged(&[&list]))).await.unwrap();
+            loader.step(LoadStep::Abort).await.unwrap();
+        }
+        let outcome = Loader::open(&cluster, "other", 40).await.commit([id; 3]).await;
+        assert!(matches!(outcome, Ok(LoadOutcome::Committed(_))), "{outcome:?}");
+    });
+}

@@ -483,6 +483,30 @@ fn loads_wait_for_the_merging_of_their_runs() {
 }
 
 #[test]
+fn terms_wait_for_the_merging_of_earlier_loads() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::with_three_voters(6);
+        config.settings.load_timeout = 3600 * SECOND;
+        let cluster = TestCluster::start_with(world, config).await;
+        let (node, disk, mut records) = (cluster.node(2), world.disk(4), Vec::new());
+        for token in 0..40 {
+            records.push(stage(&cluster, token, &[4, 5, 6]).await);
+        }
+        let run_bytes = disk.contents().values().map(Vec::len).max().unwrap() as u64;
+        disk.set_capacity(Some(disk.used_bytes() + 2 * run_bytes));
+        for record in records {
+            if let LoadOutcome::Wait(_) = record.clone().answer(&node).await.unwrap() {
+                let LoadRecord::Step(load, LoadStep::Commit(mut staged)) = record else { panic!() };
+                let terms = LoadRecord::Step(load, LoadStep::AdoptTerms(staged.remove(0)));
+                return assert!(matches!(terms.answer(&node).await, Ok(LoadOutcome::Wait(_))));
+            }
+            sleep(3 * SECOND).await;
+        }
+        panic!("no load has had to wait");
+    });
+}
+
+#[test]
 fn loads_commit_in_turns_if_together_they_could_use_up_the_open_files() {
     for_each_seed(async |world| {
         let mut config = TestConfig::with_three_voters(6);

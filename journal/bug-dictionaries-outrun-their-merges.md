@@ -1,0 +1,16 @@
+# The dictionaries of loads outrun their merges
+
+Status: fixed
+
+Found by: a developer hunting for breaches of the memory budget.
+
+**How it showed.** As a variant of [K6](bug-k6-small-loads-use-up-open-files.md). A confined client had forty loads add a dictionary each, and aborted them. Each dictionary stayed as a run, with its open file and its
+memory, and another client's commit was told to wait for merges that nobody had begun.
+
+**Cause.** Only a load's commit waited for a replica with too many runs, and a dictionary joins its shard before the commit. Besides, merges began after a flush or a move of the horizon, and adopting a load's files need bring neither.
+
+**Fix.** The adoption of a load's terms now waits as its commit does. A replica begins its merges when a load leaves it with many runs, and whenever it tells a load to wait.
+
+**Cost.** One more round trip for each shard in which a load has new terms, or a second if a holder of its files has just fallen silent.
+
+**Tests.** replicas: `dictionaries_that_one_client_keeps_adding_hold_up_no_other_load` and `terms_wait_for_the_merging_of_earlier_loads`. Both fail without the fix, and pass on eight seeds.
