@@ -29,6 +29,7 @@ mod patience;
 mod probes;
 mod problem;
 mod protocol;
+mod reports;
 mod resident;
 pub mod results;
 mod room;
@@ -76,6 +77,7 @@ pub struct Server {
     limits: limits::Limits,
     running: running::Running,
     metrics: metrics::Metrics,
+    cluster_report: reports::SharedReport,
     /// Cancelled when the node is asked to stop.
     draining: CancellationToken,
 }
@@ -117,6 +119,7 @@ impl Server {
             limits: limits::Limits::default(),
             running: running::Running::default(),
             metrics: metrics::Metrics::new(),
+            cluster_report: reports::SharedReport::new(),
             draining: stop,
             settings,
             node,

@@ -4,17 +4,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::http::StatusCode;
+use axum::response::Response;
 use hexad_node::{NodeState, ReplicaState};
 use hexad_runtime::Pool;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts, TextEncoder};
 
+use crate::connections::Connection;
 use crate::running::Kind;
-use crate::{Server, resident};
+use crate::{Server, reports, resident};
 
 const WELL_FORMED: &str = "metrics have valid names";
 const DURATION_BUCKETS_SECONDS: [f64; 14] =
@@ -53,7 +55,10 @@ impl Metrics {
     }
 }
 
-pub async fn scrape(State(server): State<Arc<Server>>) -> impl IntoResponse {
+pub async fn scrape(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+) -> Response {
     let Metrics { responses, jobs, durations, sent_bytes } = &server.metrics;
     let mut page =
         Page([responses.collect(), jobs.collect(), durations.collect(), sent_bytes.collect()].concat());
@@ -61,7 +66,7 @@ pub async fn scrape(State(server): State<Arc<Server>>) -> impl IntoResponse {
     add_resources(&mut page, &server);
     page.0.retain(|family| !family.get_metric().is_empty());
     let text = TextEncoder::new().encode_to_string(&page.0).expect(WELL_FORMED);
-    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+    reports::respond(&connection, "text/plain; version=0.0.4; charset=utf-8", text.into())
 }
 
 fn add_node(page: &mut Page, server: &Server) {

@@ -10,6 +10,7 @@ mod heads;
 mod large_nodes;
 mod loads;
 mod nesting;
+mod reports;
 mod sick_disk;
 mod stages;
 

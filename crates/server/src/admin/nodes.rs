@@ -9,7 +9,7 @@ use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
-use axum::{Json, Router};
+use axum::{Extension, Router};
 use futures::future::join_all;
 use hexad_model::{Error, Member, NodeId, Placement};
 use hexad_node::{NodeStatus, PlacementOrder, is_vote_stuck};
@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
+use crate::connections::Connection;
 use crate::running::JobSummary;
-use crate::{Problem, Server, resident_bytes};
+use crate::{Problem, Server, reports, resident_bytes};
 
 /// The header of a 202 for an order that goes no further until the operator does what the body says.
 pub const ORDER_STUCK: &str = "hexad-order-stuck";
@@ -92,8 +93,16 @@ async fn init(State(server): State<Arc<Server>>) -> Problem {
     )
 }
 
+async fn cluster(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+) -> Response {
+    let gather = async { reports::json_bytes(&describe_cluster(&server).await) };
+    reports::respond(&connection, reports::JSON, server.cluster_report.fresh(gather).await)
+}
+
 /// A node that does not answer has a `report` of null.
-async fn cluster(State(server): State<Arc<Server>>) -> Json<Value> {
+async fn describe_cluster(server: &Server) -> Value {
     let (net, layout) = (&server.node.env().net, server.node.log().layout());
     let ask = async |member: &Member| {
         let report = timeout(ANSWER_TIME_MAX, net.call(member.id, AskReport)).await.ok().and_then(Result::ok);
@@ -114,14 +123,14 @@ async fn cluster(State(server): State<Arc<Server>>) -> Json<Value> {
     let (shards, hubs) = (layout.placement.shards().len(), layout.hubs.iter().count());
     let epoch = server.node.identity().epoch;
     let copies = layout.placement.copies.wanted.to_string();
-    Json(json!({
+    json!({
         "cluster": net.cluster(),
         "epoch": epoch,
         "shards": shards,
         "copies": copies,
         "hubs": hubs,
         "nodes": nodes,
-    }))
+    })
 }
 
 fn node_id(text: &str) -> Result<NodeId, Problem> {

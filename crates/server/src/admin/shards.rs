@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Router};
 use hexad_model::{CopyCount, NodeId, Shard, ShardId};
 use hexad_node::PlacementOrder;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::Instant;
 
-use crate::{Problem, Server};
+use crate::connections::Connection;
+use crate::{Problem, Server, reports};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
@@ -21,7 +23,10 @@ pub fn routes() -> Router<Arc<Server>> {
         .route("/admin/copies/{count}", post(set_copies))
 }
 
-async fn shards(State(server): State<Arc<Server>>) -> Result<Json<Vec<Value>>, Problem> {
+async fn shards(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+) -> Result<Response, Problem> {
     let placement = server.confirmed_layout().await?.placement.clone();
     let describe = |shard: &Shard| {
         let nodes = |serving: bool| -> Vec<NodeId> {
@@ -42,7 +47,8 @@ async fn shards(State(server): State<Arc<Server>>) -> Result<Json<Vec<Value>>, P
             "splitting": placement.splitting.contains(&shard.id),
         })
     };
-    Ok(Json(placement.shards().iter().map(describe).collect()))
+    let shards = reports::json_bytes(&placement.shards().iter().map(describe).collect());
+    Ok(reports::respond(&connection, reports::JSON, shards))
 }
 
 /// 202 while copies are being built or given up; 204 once every zone has the number that was asked for. With `auto`
