@@ -22,6 +22,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::pace_clock::PaceClock;
+
 /// A client that sends or reads this fast does not fall behind.
 pub const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
 
@@ -29,6 +31,9 @@ pub const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
 const SOCKET_BYTES: u64 = 32 << 10;
 /// Buffers are counted by what is in them, but they grow by doubling.
 const BYTES_PER_BUFFERED_BYTE: u64 = 2;
+
+/// How often slow clients are looked for.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a stream waits for an unread one to make way, and how often it looks.
 const STREAM_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -83,6 +88,8 @@ pub struct Connections {
     /// A permit for each stream that may wait to begin.
     stream_waiters: Semaphore,
     open: Mutex<Open>,
+    /// Every instant in a connection's [`State`] is read from this.
+    clock: PaceClock,
 }
 
 #[derive(Default)]
@@ -140,7 +147,7 @@ impl Connections {
         Capacity { sockets, buffer_bytes, streams, spool_bytes }: Capacity,
         memory: &Memory,
     ) -> Arc<Self> {
-        let (totals, working, open) = Default::default();
+        let (totals, working, open, clock) = Default::default();
         let limits = [sockets, buffer_bytes, streams, spool_bytes];
         Arc::new(Self {
             limits,
@@ -149,6 +156,7 @@ impl Connections {
             working,
             stream_waiters: Semaphore::new(streams as usize),
             open,
+            clock,
         })
     }
 
@@ -159,7 +167,7 @@ impl Connections {
             busy: 0,
             blocked_reads: 0,
             is_write_blocked: false,
-            kept_pace_until: Instant::now(),
+            kept_pace_until: self.clock.now(),
             is_between_requests: true,
             body_began_at: None,
             is_closed: false,
@@ -195,6 +203,13 @@ impl Connections {
         self.open.lock().by_address.is_empty()
     }
 
+    /// Waits until it is time to [enforce the limits](Self::enforce_limits). If that takes much longer than it should, the
+    /// node has been held up, which is not held against its clients.
+    pub async fn next_sweep(&self) {
+        self.clock.tick(2 * SWEEP_INTERVAL);
+        sleep(SWEEP_INTERVAL).await;
+    }
+
     /// To be called a few times a second, since clients fall behind without anything happening.
     pub fn enforce_limits(&self) {
         Resource::ALL.into_iter().for_each(|resource| self.enforce_limit(resource));
@@ -211,7 +226,7 @@ impl Connections {
 
     /// Closes one connection that holds some of the resource. Returns false if none can be closed.
     pub fn close_slowest(&self, resource: Resource) -> bool {
-        let (open, now) = (self.open.lock(), Instant::now());
+        let (open, now) = (self.open.lock(), self.clock.now());
         let (mut held_by_waiting, mut senders) = (0, Vec::new());
         for connection in open.by_address.values().flat_map(HashMap::values) {
             let state = connection.0.state.lock();
@@ -322,7 +337,7 @@ impl Connection {
     /// Notes that some of a request's body has come. That of a request which has been refused does not count.
     pub fn note_body(&self) {
         self.change(|state| {
-            state.body_began_at = (state.busy > 0).then(|| state.body_began_at.unwrap_or_else(Instant::now));
+            state.body_began_at = (state.busy > 0).then(|| state.body_began_at.unwrap_or_else(|| self.now()));
         });
     }
 
@@ -335,7 +350,7 @@ impl Connection {
     pub fn count_received(&self, bytes: usize) {
         self.change(|state| {
             if std::mem::take(&mut state.is_between_requests) {
-                state.kept_pace_until = Instant::now();
+                state.kept_pace_until = self.now();
             }
         });
         self.count_progress(bytes);
@@ -345,7 +360,7 @@ impl Connection {
     pub fn count_progress(&self, bytes: usize) {
         let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         let mut state = self.0.state.lock();
-        state.kept_pace_until = Instant::now().min(state.kept_pace_until + earned);
+        state.kept_pace_until = self.now().min(state.kept_pace_until + earned);
     }
 
     /// What it holds stops counting at once, or others would be closed too while it winds down.
@@ -359,6 +374,10 @@ impl Connection {
             total.fetch_sub(held, Relaxed);
         }
         self.0.closing.cancel();
+    }
+
+    fn now(&self) -> Instant {
+        self.0.all.clock.now()
     }
 
     fn change(&self, change: impl FnOnce(&mut State)) {
@@ -409,7 +428,7 @@ impl Drop for Busy {
         // The time that the node took is not held against the client.
         self.0.change(|state| {
             state.busy -= 1;
-            state.kept_pace_until = Instant::now();
+            state.kept_pace_until = self.0.now();
             state.is_between_requests = state.busy == 0;
             state.body_began_at = None;
         });
@@ -589,6 +608,28 @@ pub(crate) mod tests {
                 senders.push(sender(&all).await);
             }
             assert!(!is_closed(&senders[before].0), "{before} came before it, and {after} after");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_of_the_node_is_not_held_against_a_prompt_client() {
+        for (stall_ms, sweeps_first) in [(1_500, false), (1_500, true), (600_000, false)] {
+            let all = Connections::new(CAPACITY, &Memory::new(128 << 20));
+            let (prompt, _busy, _blocked) = sender(&all).await;
+            all.next_sweep().await;
+            advance(Duration::from_millis(stall_ms)).await;
+            if sweeps_first {
+                all.next_sweep().await;
+            }
+            let crowd = [(); 8].map(|()| all.register([10, 0, 0, 1].into()));
+            assert!(!is_closed(&prompt) && crowd.iter().any(is_closed), "after {stall_ms} ms");
+
+            // The time in which the node runs still counts.
+            for _ in 0..10 {
+                all.next_sweep().await;
+            }
+            let _crowd = [(); 8].map(|()| all.register([10, 0, 0, 1].into()));
+            assert!(is_closed(&prompt));
         }
     }
 

@@ -24,6 +24,7 @@ mod limits;
 mod listen;
 mod metrics;
 mod outbound;
+mod pace_clock;
 mod parameters;
 mod patience;
 mod probes;

@@ -47,8 +47,7 @@ const NEW_TIME_MAX: Duration = Duration::from_secs(20);
 /// A backlog is empty if no client has been accepted for this long.
 const EMPTY_BACKLOG_TIME: Duration = Duration::from_millis(5);
 
-/// How often slow clients are looked for, and how often a stopping node looks whether all have gone.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a stopping node looks whether all its clients have gone.
 const DRAIN_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What a node's connections may hold before slow ones make way.
@@ -145,7 +144,7 @@ impl Listener {
         };
         let sweep = async {
             loop {
-                sleep(SWEEP_INTERVAL).await;
+                connections.next_sweep().await;
                 let is_ready =
                     !server.known_commits.is_starting() || server.node.status().state == NodeState::Ready;
                 server.known_commits.note(server.node.log().known_commit(), is_ready);
