@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_exec::{AnswerSink, Attempt, Stall};
+use hexad_exec::{AnswerSink, Attempt, CANNOT_SPILL, Stall};
 use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Error, Layout, NodeId, Result};
 use hexad_plan::Program;
@@ -21,7 +21,7 @@ use hexad_scheduler::{Admission, Job};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::routing::Router;
+use super::routing::{Router, needs_disk};
 use super::{Answer, QueryRequest};
 use crate::Node;
 
@@ -142,6 +142,10 @@ impl Query<'_> {
                     let is_streaming = streaming_attempt.get() == Some(&number);
                     let (node, reason) = match error {
                         Error::Unreachable { node, reason } if is_streaming => {
+                            // Its first rows may still be in a buffer, so the client may yet get this as the status.
+                            if reason.starts_with(CANNOT_SPILL) {
+                                return Err(needs_disk(node, &reason));
+                            }
                             let failure =
                                 format!("node {node} failed while the answer was being sent: {reason}");
                             return Err(Error::Unavailable(failure));
@@ -358,6 +362,31 @@ mod tests {
             let (rows, took) = tokio::join!(biased; rivals, export).1.unwrap();
             assert_eq!(rows, 200);
             assert!(took < Duration::from_secs(1), "{took:?}");
+        });
+    }
+
+    #[test]
+    fn a_spill_that_fails_after_the_first_rows_of_a_stream_is_no_outage() {
+        struct FailsDisk(sim::SimDisk);
+        impl AnswerSink for FailsDisk {
+            async fn rows(&mut self, _: AnswerRows) -> Result<()> {
+                self.0.fail_reads(sim::ReadFaults::Random(1.0));
+                Ok(())
+            }
+        }
+        sim::run(1, async |world| {
+            let mut config = TestConfig::new(1);
+            config.settings.operator_bytes_max = 64 << 10;
+            let cluster = TestCluster::start_with(&world, config).await;
+            let numbers: String = (0..300).map(|number| format!("{number} ")).collect();
+            let text = format!("SELECT * {{ VALUES ?a {{ {numbers} }} VALUES ?b {{ {numbers} }} }}");
+            let request =
+                QueryRequest { restartable: false, ..crate::testing::query_request(&cluster.node(1), &text) };
+            let outcome = cluster.node(1).query(request, || Ok(FailsDisk(world.disk(1)))).await.map(drop);
+            assert!(
+                matches!(&outcome, Err(Error::Overloaded(it)) if it.contains(CANNOT_SPILL)),
+                "{outcome:?}"
+            );
         });
     }
 }

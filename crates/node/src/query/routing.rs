@@ -63,6 +63,11 @@ enum Hopeless {
     Overloaded,
 }
 
+/// The error for a query that ends because `node` cannot spill, which is no outage.
+pub(super) fn needs_disk(node: NodeId, reason: &str) -> Error {
+    Error::Overloaded(format!("the query needs the disk of node {node}, but {reason}"))
+}
+
 /// The replicas for one attempt.
 pub(super) struct Route {
     /// One for each shard.
@@ -224,7 +229,7 @@ impl<'a> Router<'a> {
     fn refusal_for_spill(&self) -> Error {
         let last = self.failures.iter().rev().find_map(|it| Some((it.node, it.failed_spill.as_ref()?)));
         let (node, reason) = last.expect("the verdict rests on a failed spill");
-        Error::Overloaded(format!("the query needs the disk of node {node}, but {reason}"))
+        needs_disk(node, reason)
     }
 
     /// Gives the error for a query that `refusal` turns away. If a shard is out of reach, that is the news that the
