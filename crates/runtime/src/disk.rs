@@ -69,12 +69,24 @@ pub struct Disk {
     volume: Watched<Arc<dyn Volume>>,
     /// Where this handle's paths begin, within the volume.
     root: PathBuf,
+    /// What errors call the top of the volume, whose path within it is empty.
+    top: Arc<Path>,
     is_read_only: bool,
 }
 
 impl Disk {
     pub(crate) fn of(volume: impl Volume + 'static) -> Self {
-        Self { volume: Watched::new(Arc::new(volume)), root: PathBuf::new(), is_read_only: false }
+        let top = Path::new(".").into();
+        Self { volume: Watched::new(Arc::new(volume)), root: PathBuf::new(), top, is_read_only: false }
+    }
+
+    fn of_folder(folder: Folder) -> Self {
+        Self { top: folder.root.as_path().into(), ..Self::of(folder) }
+    }
+
+    /// The name of a folder in an error.
+    fn shown<'a>(&'a self, folder: &'a Path) -> &'a Path {
+        if folder.as_os_str().is_empty() { &self.top } else { folder }
     }
 
     pub(crate) fn health(&self) -> &Arc<Health> {
@@ -83,14 +95,14 @@ impl Disk {
 
     /// A real folder, which is made if it is missing.
     pub fn new(root: impl AsRef<Path>) -> Result<Self> {
-        Ok(Self::of(Folder::open(root.as_ref())?))
+        Ok(Self::of_folder(Folder::open(root.as_ref())?))
     }
 
     /// As [`Disk::new`], but it fails if the folder is locked, and locks it until the last clone is dropped.
     pub fn exclusive(root: impl AsRef<Path>) -> Result<Self> {
         let folder = Folder::open(root.as_ref())?;
         match folder.handle.try_lock() {
-            Ok(()) => Ok(Self::of(folder)),
+            Ok(()) => Ok(Self::of_folder(folder)),
             Err(TryLockError::WouldBlock) => {
                 Err(Error::Invalid(format!("{} is in use by another process", folder.root.display())))
             }
@@ -210,7 +222,7 @@ impl Disk {
     /// The names in a folder, sorted; none if it is missing. The root is `""`.
     pub fn list(&self, path: impl AsRef<Path>) -> Result<Vec<String>> {
         let path = self.root.join(path);
-        let mut names = unless_missing(self.volume.list(&path)).map_err(failed("list", &path))?;
+        let mut names = unless_missing(self.volume.list(&path)).map_err(failed("list", self.shown(&path)))?;
         names.sort();
         Ok(names)
     }
@@ -221,17 +233,17 @@ impl Disk {
         volume.create_dir(&path).map_err(failed("create", &path))?;
         path.ancestors()
             .skip(1)
-            .try_for_each(|parent| volume.sync_dir(parent).map_err(failed("sync", parent)))
+            .try_for_each(|parent| volume.sync_dir(parent).map_err(failed("sync", self.shown(parent))))
     }
 
     /// Makes the names in a folder durable.
     pub fn sync_dir(&self, path: impl AsRef<Path>) -> Result<()> {
         let path = self.root.join(path);
-        self.writable()?.sync_dir(&path).map_err(failed("sync", &path))
+        self.writable()?.sync_dir(&path).map_err(failed("sync", self.shown(&path)))
     }
 
     pub fn free_bytes(&self) -> Result<u64> {
-        self.volume.free_bytes().map_err(failed("measure", Path::new(".")))
+        self.volume.free_bytes().map_err(failed("measure", &self.top))
     }
 
     /// How many files and sockets the process may have open.

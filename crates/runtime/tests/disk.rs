@@ -134,3 +134,13 @@ fn a_real_folder_has_one_owner_at_a_time() {
     drop(first);
     assert!(Disk::exclusive(folder.path()).is_ok());
 }
+
+#[test]
+fn an_error_about_the_folder_itself_names_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("node");
+    let disk = Disk::new(&path).unwrap();
+    std::fs::remove_dir(&path).unwrap();
+    let error = disk.sync_dir("").unwrap_err().to_string();
+    assert!(error.contains(&format!("cannot sync {}: ", path.display())), "{error}");
+}
