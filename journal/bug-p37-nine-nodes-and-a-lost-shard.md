@@ -18,3 +18,16 @@ In a zone of three nodes on two machines, two votes can still share one. Its los
 
 A second attempt succeeded. The file's nodes were ordered by machine for the votes, but by id for the shards. So if one zone had two machines and the others one, a shard still got three votes. The votes are now dealt by id if that avoids it,
 though two may then share a machine (hexad: `no_shard_has_half_of_the_votes_where_zones_have_unlike_machines`, which fails without the fix). They can also share one in a zone of three nodes on one machine and one on another.
+
+A third attempt succeeded too. It founded 14,739 files with three or four zones of 3 to 12 nodes on machines of all kinds. A zone with fewer nodes than there are shards gives each node several, so votes still met on one shard,
+as with zones of 7, 6 and 12 nodes. If they do, votes are now moved within their zones, one at a time, and the result is used only if no shard is left with three (`spread_votes` in `crates/hexad/src/config.rs`). Those sizes, and a case with four zones, are now in the test above.
+
+| files with a shard that holds three votes | three zones, of 4,913 | four zones, of 9,826 |
+| --- | --- | --- |
+| default shards | 5, now 0 | 736, now 19 |
+| `shards = 8` | 1,099, now 124 | 3,308, now 400 |
+| `shards = 16` | 2,308, now 480 | 5,930, now 1,518 |
+| `copies = 2` | 4,732, now 3,537 | 9,798, now 8,458 |
+
+For some of the rest no choice exists. Zones of 3, 3 and 4 nodes have two votes each, so two voters of the small zones share their shards, and with 12 shards or more each node of the third has one of those too.
+The search is also left out above 64 nodes or shards. What remains is part of [the open bug](bug-p37-six-nodes-and-a-lost-shard.md). As before, `voter_memory` follows the new choice in a cluster that an older version founded.

@@ -13,7 +13,7 @@ and gives up riding out a restart while another voter is down. A log for each sh
 **Reads.** Any three of six voters include one that has noted each acknowledged write, so in principle a half could find a snapshot without a leader. It would have to prove that its voters are still the voters, that none
 of them is an old copy or a replaced process, and that no recovery has happened, all of which a majority's leader proves today. A mistake there gives a stale answer, in place of an explicit error. That was not attempted, and would leave the promise broken for writes.
 
-**What avoids it.** Only a shard whose replicas are fewer than half of the voters can be lost alone. A cluster that is founded with three nodes or more in each zone [now has that for every shard](bug-p37-nine-nodes-and-a-lost-shard.md).
+**What avoids it.** Only a shard whose replicas are fewer than half of the voters can be lost alone. A cluster that is founded with three equal zones of three nodes or more [now has that for every shard](bug-p37-nine-nodes-and-a-lost-shard.md), and so have most with unequal zones.
 
 **What is open in larger clusters.** Votes do not follow replicas. So a cluster that has grown from six nodes, or whose replicas or votes have since moved, can have a shard whose three nodes all vote. So has one of fewer than 18 nodes with `voters_max = 3`,
 and one whose shards have more than three replicas. A better choice of a vote's heir would not do: in a zone of three nodes there is only one, and a cluster that grows hands no vote over. The review would have to move votes away from nodes that are well,

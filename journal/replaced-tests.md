@@ -341,3 +341,7 @@ A second reader, who wrote none of these changes, read them and the fixes beside
 `lost_object_sides_are_not_guessed_while_a_hub_spreads` (replicas) demanded the refusal that [was the bug](bug-two-lost-object-sides-while-a-hub-spreads.md), so that no repair would guess where a hub's entries had been.
 Its case is that of `two_lost_object_sides_are_built_again_although_a_hub_spreads`, which is no longer expected to fail and is otherwise unchanged.
 `a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica` now guards against the guess: it keeps the other shard from a sound replica, and compares all six orderings.
+
+## Votes in unequal zones
+
+`no_shard_has_half_of_the_votes_where_zones_have_unlike_machines` (hexad) has two more cases. Its earlier cases and its demand are as before.

@@ -27,6 +27,8 @@ const DEFAULT_MEMORY: &str = "1GiB";
 /// By default a machine's peer ports begin this far above its HTTP ports.
 const PEER_PORT_OFFSET: u16 = 1000;
 const ADDRESSES_PER_OCTET: usize = 250;
+/// Better voters are looked for among at most this many nodes and shards, since every use of the file repeats the search.
+const SEARCHED_MAX: usize = 64;
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -206,6 +208,7 @@ impl Config {
         let mut founders: Vec<Member> = founders.into_iter().map(|entry| entry.member.clone()).collect();
         if has_history {
             hexad_node::choose_voters(&mut founders, self.node_settings().unwrap_or_default().voters_max);
+            self.spread_votes(&mut founders);
         }
         founders
     }
@@ -243,6 +246,7 @@ impl Config {
                 founders = by_id;
             }
         }
+        self.spread_votes(&mut founders);
         founders.iter().for_each(|founder| entries[founder.id as usize - 1].member.voter = founder.voter);
         // `check` has reported a size that does not parse.
         let budgets = [false, true].map(|is_voter| self.memory_bytes(is_voter).unwrap_or(MEMORY_BYTES_MIN));
@@ -250,6 +254,36 @@ impl Config {
             member.memory_bytes = budgets[usize::from(member.voter)];
         }
         entries
+    }
+
+    /// Moves votes within their zones, if that leaves no shard with three of six. A zone that has fewer nodes than there
+    /// are shards gives each several, so votes that were dealt out by position can meet on one.
+    fn spread_votes(&self, founders: &mut [Member]) {
+        let mut voters: Vec<&Member> = founders.iter().filter(|founder| founder.voter).collect();
+        if voters.len() != 6 || founders.len().max(self.shards.unwrap_or(0)) > SEARCHED_MAX {
+            return;
+        }
+        let copies = self.copy_count().unwrap_or_default();
+        let Ok(placement) = hexad_node::initial_placement(founders, self.shards, copies) else { return };
+        let excess = |voters: &Vec<&Member>| -> usize {
+            let is_voter = |&node: &NodeId| voters.iter().any(|voter| voter.id == node);
+            let votes = placement.shards().iter().map(|shard| shard.serving().filter(is_voter).count());
+            votes.map(|votes| votes.saturating_sub(2)).sum()
+        };
+        while excess(&voters) > 0 {
+            let mut choices = Vec::new();
+            for heir in founders.iter().filter(|founder| !voters.contains(founder)) {
+                for seat in (0..voters.len()).filter(|&seat| voters[seat].zone == heir.zone) {
+                    choices.push([&voters[..seat], &[heir], &voters[seat + 1..]].concat());
+                }
+            }
+            match choices.into_iter().min_by_key(excess) {
+                Some(better) if excess(&better) < excess(&voters) => voters = better,
+                _ => return,
+            }
+        }
+        let ids: Vec<NodeId> = voters.iter().map(|voter| voter.id).collect();
+        founders.iter_mut().for_each(|founder| founder.voter = ids.contains(&founder.id));
     }
 }
 
@@ -321,7 +355,13 @@ mod tests {
             let (zone, host) = (zone.into(), format!("10.0.0.{at}"));
             Machine { zone, host, nodes: Some(nodes), ..Machine::default() }
         };
-        for sizes in [&[("a", 3), ("b", 2), ("b", 1), ("c", 3)], &[("a", 4), ("b", 2), ("b", 2), ("c", 4)]] {
+        let cases: [&[_]; _] = [
+            &[("a", 3), ("b", 2), ("b", 1), ("c", 3)],
+            &[("a", 4), ("b", 2), ("b", 2), ("c", 4)],
+            &[("a", 7), ("b", 6), ("c", 4), ("c", 4), ("c", 4)],
+            &[("a", 3), ("b", 3), ("c", 7), ("d", 2), ("d", 2)],
+        ];
+        for sizes in cases {
             let machines = sizes.iter().copied().enumerate().map(machine).collect();
             let founders = Config { machines, ..Config::default() }.founders();
             assert!(!has_shard_with_half_of_the_votes(&founders), "{sizes:?}");
