@@ -129,7 +129,7 @@ impl Bootstrap {
             self.repair_identity(identity.clone()).await;
             self.wait_for_survivors(identity.epoch, &survivors).await;
             // Before any peer is told of the epoch, since that is when they compare histories.
-            let mut histories = env.retry_io(crate::replicas::folders::histories).await?;
+            let mut histories = crate::replicas::folders::histories(env).await?;
             histories.extend(env.retry_io(hexad_log::saved_history).await?);
             histories.iter().try_for_each(|history| env.net.forks().learn_from_folder(history))?;
             hexad_log::learn_from_entries(env).await?;

@@ -6,7 +6,8 @@
 //! A generation that is damaged or cannot be read is set aside simply by staying where it is. It is removed once
 //! another has caught up with the log and synced, and until then it can be tried again.
 
-use hexad_model::{History, Result, ShardId};
+use futures::future::join_all;
+use hexad_model::{Error, History, Result, ShardId};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, Lineage, ShardStore};
 
@@ -62,10 +63,23 @@ pub(crate) fn list(disk: &Disk) -> Result<Vec<Folder>> {
     Ok(folders)
 }
 
-/// The history of each whole folder whose manifest can be read. This blocks, and changes nothing.
-pub(crate) fn histories(disk: &Disk) -> Result<Vec<History>> {
-    let lineages = list(disk)?.into_iter().filter_map(|folder| Lineage::read(disk, &folder.path()).ok()?);
-    Ok(lineages.map(|(lineage, durable)| History::new(&lineage.terms, durable)).collect())
+/// The history of each whole folder whose manifest can be read. This changes nothing.
+pub(crate) async fn histories(env: &Env) -> Result<Vec<History>> {
+    let read_all =
+        |disk: &Disk| Ok(Vec::from_iter(list(disk)?.into_iter().map(|it| (it, history(disk, it)))));
+    // A replica may be the only witness of commits that every log has lost, so a passing error must not hide it.
+    let try_again = async |(folder, read)| match read {
+        Err(Error::Disk(_)) => env.retry_io(move |disk| history(disk, folder)).await,
+        read => read,
+    };
+    let reads = join_all(env.retry_io(read_all).await?.into_iter().map(try_again)).await;
+    Ok(reads.into_iter().filter_map(|read| read.ok()?).collect())
+}
+
+/// This blocks.
+fn history(disk: &Disk, folder: Folder) -> Result<Option<History>> {
+    let lineage = Lineage::read(disk, &folder.path())?;
+    Ok(lineage.map(|(lineage, durable)| History::new(&lineage.terms, durable)))
 }
 
 /// Removes the folders, whole or not, for which `is_unwanted` holds.

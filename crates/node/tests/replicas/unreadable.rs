@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use hexad_model::{Error, NodeId};
-use hexad_node::testing::{TestCluster, count_rows};
+use hexad_node::testing::{TestCluster, count_rows, try_count_rows};
 use hexad_runtime::sim::{ReadFaults, World};
 use tokio::time::sleep;
 
@@ -11,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::damage::runs_of;
 use crate::for_each_seed;
+use crate::lagging_zone::{recover, start_and_read, write, written};
 
 const TRIPLES: usize = 2000;
 
@@ -84,6 +86,36 @@ fn a_replica_that_cannot_be_read_is_not_given_up_for_an_older_copy() {
         world.disk(1).fail_reads(ReadFaults::None);
         cluster.wait_ready().await;
         assert_eq!(count_rows(&cluster.node(3), "?s ?p ?o").await, TRIPLES + 4000);
+    });
+}
+
+/// Every log has gone back to before the last write, and so has every replica but node 1's.
+#[test]
+fn a_passing_read_error_does_not_hide_the_only_replica_that_has_a_write() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 0..2).await;
+        let (mut old_log, images) = (world.disk(1).contents(), [2, 3].map(|id| (id, world.disk(id).image())));
+        write(&cluster, 2..3).await;
+        (1..=3).for_each(|node| world.crash(node));
+        images.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+        let disk = world.start(1).disk;
+        disk.remove_dir("log/voter").and_then(|()| disk.create_dir("log/voter")).unwrap();
+        old_log.retain(|path, _| path.starts_with("log/voter/"));
+        old_log.iter().for_each(|(path, bytes)| disk.write_atomically(path, bytes).unwrap());
+
+        world.disk(1).fail_reads(ReadFaults::File(file_ending_with(world, 1, "manifest")));
+        let mend = async {
+            sleep(Duration::from_millis(1500)).await;
+            world.disk(1).fail_reads(ReadFaults::None);
+        };
+        tokio::join!(join_all([1, 2, 3].map(|node| cluster.launch(node))), mend);
+        sleep(Duration::from_secs(10)).await;
+        assert!(try_count_rows(&cluster.node(2), "?s ?p ?o").await.is_err(), "it went on without the write");
+
+        (1..=3).for_each(|node| world.crash(node));
+        recover(&cluster, &[1, 2, 3]);
+        assert_eq!(start_and_read(&cluster, &[1, 2, 3]).await, written(0..3));
     });
 }
 
