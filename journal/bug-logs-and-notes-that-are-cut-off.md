@@ -13,7 +13,7 @@ Status: fixed
 **Fix.** If the note is lost and the log is seen to be cut, the voter claims that any number of entries may have followed (`UNBOUNDED` in `crates/log/src/storage/scan.rs`). A start writes such a note before it changes a segment.
 
 **What no fix can do.** If the note is cut exactly between two writes, or the log exactly between two entries and after all that the note still shows, the files are those of a power cut, or of damage to one file alone.
-They then count as [older copies](../docs/promises.md#the-faults).
+They then count as [older copies](../docs/promises.md#the-faults), which has [an entry of its own](bug-cuts-that-leave-no-trace.md).
 
 **Cost.** If most voters have such files, [the log waits for an operator](bug-most-voters-lose-both-ends.md) even if another has everything. Fewer are repaired as before. Such a start writes the note once more.
 
@@ -26,5 +26,16 @@ Its report now names an end that is unknown as damage, which the first test chec
 Somebody else found two more, by reading. In each, the voter claimed too few lost entries, so a voter that lagged could have vouched for it. Both are fixed, and their tests (log) fail without that:
 
 - The log was cut between two entries, and a start ended after it had set the note aside and before it had replaced it. The next took that file as the explanation of the short log.
-  Now only a segment counts as one (`a_start_that_is_cut_short_does_not_forget_a_log_that_was_cut_between_two_entries`).
+  Then only a segment counted as one (`a_start_that_is_cut_short_does_not_forget_a_log_that_was_cut_between_two_entries`).
 - A segment that was cut to nothing hid the cut in the one before it (`segments_that_are_cut_to_nothing_do_not_hide_a_cut_in_the_one_before`).
+
+A third reader found three more. In each the log was cut between two entries, before the last one that the damaged note still showed, and the voter claimed only what the note showed:
+
+- The note was cut within a record. That passed for a power cut, although beside a log that is cut within an entry it does not. With real processes, the cluster answered 200 without the write, and it now refuses
+  (`a_cut_note_is_no_bound_on_a_log_that_was_cut_between_two_entries`).
+- An earlier entry was damaged too, and its bytes were taken as the bound (`other_damage_does_not_hide_that_a_log_was_cut_between_two_entries`).
+- A segment that had been set aside for the torn write of an earlier power cut was taken as the explanation (`the_torn_write_of_an_earlier_power_cut_does_not_hide_that_a_log_was_cut`).
+
+If the log has no bytes for an entry that the note shows, and the note's end is damaged, the voter now claims that any number of entries may have followed. The three tests (log) fail without that, and each also stops a start at every one of its writes.
+The one exception is a sound log beside a segment that was set aside, with only the note's last write torn. A power cut during a repair leaves that, and a first version without the exception failed `a_mending_can_be_cut_short_at_any_write`.
+The cost is that a voter makes the same claim if its log alone was cut between two entries, and a power cut tears its note before it has caught up. That stops the log only if most voters are in that state, or empty.

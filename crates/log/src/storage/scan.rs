@@ -59,7 +59,7 @@ pub(crate) struct Scan {
     written: Position,
     /// The last entry that the damaged end of a segment can have held.
     unreadable_through: Commit,
-    /// Whether the last segment that is not empty ends within a frame.
+    /// Whether the last segment that is not empty ends within a frame, or has no bytes for an entry that the note shows.
     is_end_cut: bool,
     /// Whether an earlier start has set files aside.
     has_set_aside: bool,
@@ -212,17 +212,25 @@ impl Scan {
             && self.unless_damaged(is_synced_note_intact(disk).map(Some))? != Some(true)
         {
             self.is_note_lost |= self.written.index > self.tail.last;
-            // A start may have been cut short after it had set this very note aside, so only segments count.
-            let mut set_aside = names.iter().filter_map(|name| name_before_set_aside(name));
-            let is_explained = set_aside.any(|name| Segment::named(name).is_some());
-            // A log that is cut between two frames has no damaged file of its own to keep.
-            if is_short && !is_explained && is_intact_before_last_write(disk) == Ok(false) {
-                (self.is_note_lost, self.is_end_cut) =
-                    (true, self.is_end_cut || self.unreadable_through == 0);
+            // The note may have gone on beyond its damage, and a log that ends before it shows nothing of how far.
+            if is_short && !self.fits_interrupted_repair(disk, names)? {
+                self.is_note_lost = true;
+                self.is_end_cut |= self.synced.index > self.unreadable_through;
+                // A log that is cut between two frames has no damaged file of its own to keep.
                 self.damaged_files.push(NOTE_FILE.into());
             }
         }
         Ok(())
+    }
+
+    /// Whether the files are as a power cut leaves them while the log is being repaired: a segment has been set aside and
+    /// replaced, and only the note's last write is torn. This blocks.
+    fn fits_interrupted_repair(&mut self, disk: &Disk, names: &[String]) -> Result<bool> {
+        // A start may have been cut short after it had set this very note aside, so only segments count.
+        let mut set_aside = names.iter().filter_map(|name| name_before_set_aside(name));
+        Ok(!self.is_note_lost
+            && set_aside.any(|name| Segment::named(name).is_some())
+            && self.unless_damaged(is_intact_before_last_write(disk).map(Some))? == Some(true))
     }
 
     /// The last entry that the records which are missing from the note's end can have been about. This blocks.

@@ -500,3 +500,58 @@ fn segments_that_are_cut_to_nothing_do_not_hide_a_cut_in_the_one_before() {
         assert!(store.synced_at_start >= Position { term: 2, index: 9 }, "{:?}", store.synced_at_start);
     });
 }
+
+/// Damages the files of a [`deposed_leader`]. No start may then claim fewer than its nine entries, even after one that was cut short.
+fn assert_claims_every_entry(segment_bytes: u64, damage: impl Fn(&World)) {
+    let is_cut_after = |&writes: &u64| {
+        sim::run(0, async |world| {
+            deposed_leader(&world, segment_bytes);
+            world.crash(1);
+            damage(&world);
+            let disk = world.start(1).disk;
+            world.disk(1).stop_process_after(writes);
+            let is_cut = open(&disk, OnDamage::SetAside).is_err();
+            world.kill(1);
+            let claim = open(&world.start(1).disk, OnDamage::SetAside).unwrap().store.synced_at_start;
+            assert!(claim >= Position { term: 2, index: 9 }, "{claim:?} after {writes} writes");
+            is_cut
+        })
+    };
+    assert!((0..).take_while(is_cut_after).count() > 0);
+}
+
+/// The note ends with entry 7, and a part of a record.
+#[test]
+fn a_cut_note_is_no_bound_on_a_log_that_was_cut_between_two_entries() {
+    for kept_entries in [0, 5] {
+        assert_claims_every_entry(u64::MAX, |world| {
+            edit_segment(world, |bytes| bytes.truncate(bytes.len() / 8 * kept_entries));
+            world.disk(1).edit(NOTE, |note| note.truncate(note.len() - 2 * WRITE_BYTES + 20));
+        });
+    }
+}
+
+#[test]
+fn other_damage_does_not_hide_that_a_log_was_cut_between_two_entries() {
+    for segment_bytes in [1, u64::MAX] {
+        assert_claims_every_entry(segment_bytes, |world| {
+            if segment_bytes == 1 {
+                (7..=9).for_each(|first| assert!(world.disk(1).edit(Segment::new(first).path(), Vec::clear)));
+            } else {
+                edit_segment(world, |bytes| bytes.truncate(bytes.len() / 8 * 5));
+            }
+            edit_segment(world, |bytes| bytes[20] ^= 1);
+            world.disk(1).edit(NOTE, |note| zero_end(note, 2 * WRITE_BYTES));
+        });
+    }
+}
+
+#[test]
+fn the_torn_write_of_an_earlier_power_cut_does_not_hide_that_a_log_was_cut() {
+    assert_claims_every_entry(u64::MAX, |world| {
+        let set_aside = format!("{}.1.damaged", Segment::new(FOUNDING_COMMIT + 1).path());
+        world.start(1).disk.write_atomically(set_aside, b"\xF8hx").unwrap();
+        edit_segment(world, |bytes| bytes.truncate(bytes.len() / 8 * 5));
+        world.disk(1).edit(NOTE, |note| zero_end(note, 2 * WRITE_BYTES));
+    });
+}
