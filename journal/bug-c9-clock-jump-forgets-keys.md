@@ -22,3 +22,4 @@ By reading, that left the second step: a fast leader ran through it at once, so 
 (`a_leader_whose_clock_runs_fast_keeps_pace_with_a_majority`, in which the earlier code is 10 s ahead). The cost is that late reports hold the time back a little more often, so that keys live longer.
 
 That was checked by reading: a lone voter needs no reports, and no step can stall while a majority reports. No fault was found.
+That test was later run against the earlier code, and fails there, with 70 s where it demands 61.6.

@@ -25,3 +25,7 @@ Two attempts on writes succeeded, both after a restart, which forgets how much r
   It does so only once 4 MiB are free, since it could otherwise lose the reserve that elections need. Until then the disk counts as full.
 - With 16 to 20 MiB free, two restarted followers refused even the smallest write, since the reserve that they already held would not have left 16 MiB. The usual reserve now needs no margin
   (`restarted_followers_take_small_writes_with_little_more_than_the_least_free_room`).
+
+Somebody else tried those two fixes, and broke neither. Three real nodes on file systems of 100 MiB were all killed and started with 16.2, 17, 19.9 and 21 MiB free, and took a write each time. After a large write they were started with 2 MiB free,
+and answered reads, and then with 8 MiB, when they gave 12 MiB back and took writes. Their disks were then filled and the leader killed, and reads went on, so the reserve had been taken again.
+By reading, the one try is used up even if an I/O error makes it fail. The room then stays held until the voter's next start, or until the disk has room for writes, which use it up.

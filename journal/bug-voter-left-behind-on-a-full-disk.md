@@ -15,6 +15,11 @@ So the wait ends after 2 s: without an end, one full disk would stop all writes.
 **What was not built.** Reads could in principle go on at the highest commit that the remaining voters have noted. But a commit is shown only once a majority has noted it, so that neither a later leader nor a recovery takes it back,
 and a voter notes only what it holds. The full voter would have to vouch for entries that it lacks, in a way that outlives an old copy of its disk. A mistake there gives a stale answer in place of an explicit error.
 
+**Why the voter that has the entries cannot serve reads by itself.** Let it have noted a commit that the full voter lacks, and let the leader die before its next message. There are two ways to get there, and both voters have the same
+files and have heard the same in each. In one, the leader had noted the commit too, and acknowledged it, so every read must show it. In the other it had not. A recovery from the leader and the full voter, which are a majority, then leaves that commit out,
+as it [must leave out](bug-l1-refused-write-returns.md) what no note vouches for, and so would take back what a read had shown. No snapshot is right in both. So no change to the reads alone cures this.
+Either the full voter's note gets that new meaning, in every scan and recovery, or the leader notes each commit before it tells anybody, which puts a third sync in the way of every write.
+
 **What shortens it.** While the leader lives, a full node [loses its vote](bug-a-node-that-cannot-write.md) after `dead_after`, if another node of its zone has room.
 
 **Two narrower limits,** which were found by reading. A voter that must remove a deposed leader's entries gives up its reserve for a moment, in which another program can take it.

@@ -17,3 +17,6 @@ So a voter with a few megabytes left also kept its vote for ever beside a node w
 **Attempts to break it.** Three simulated newcomers with 18 MiB free still got votes and stopped the writes, since a new log sets 4 MiB aside and so took them below the limit.
 A node now needs 32 MiB to be given a vote, and that is the figure for the cost above (replicas: `newcomers_whose_logs_would_leave_their_disks_nearly_full_stop_no_write`, which fails without that).
 Newcomers that fill up later, with the log's entries or with replicas, are full voters like any others: if they are half of the voters, writes are refused meanwhile.
+
+Somebody else gave three real newcomers 34 MiB each. Beside a small log they got votes, and every write was taken. Beside a log of 28 MiB they were such full voters: one write got a 503 that named them,
+and the next, 4 s later, was taken, since the log had been trimmed. By reading, a full voter is replaced only if another node of its zone has 128 MiB, so the higher limit cannot leave its vote without an heir.

@@ -356,6 +356,59 @@ fn logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other() 
     });
 }
 
+/// Two voters lose the last write from their logs and their notes, exactly between two records. Their files are then, byte for
+/// byte, those from before it. The third voter took the write too, or it was down. Gives that one.
+async fn cut_off_the_last_write(world: sim::World, is_on_third: bool) -> (Cluster, NodeId) {
+    let cluster = Cluster::start(world, 3, 3).await;
+    cluster.write(0, insert(0)).await;
+    let [third, first, second] = [1, 2, 3].map(|step| (cluster.leader() + step) % 3);
+    if !is_on_third {
+        cluster.world.crash(third);
+    }
+    sleep(SECOND).await;
+    let before = [first, second].map(|node| (node, cluster.world.disk(node).contents()));
+    cluster.write(first, insert(1)).await;
+    sleep(SECOND).await;
+    (0..3).for_each(|node| cluster.world.kill(node));
+    for (node, files) in before {
+        let (disk, hint) = (cluster.world.disk(node), "log/voter/committed");
+        for path in [last_segment(&cluster, node), NOTE.into()] {
+            disk.edit(&path, |bytes| bytes.truncate(files[&path].len()));
+        }
+        // It is not synced, nor written while the log is busy.
+        disk.edit(hint, |bytes| bytes.clone_from(&files[hint]));
+        assert!(disk.contents() == files, "something shows the cut");
+    }
+    (cluster, third)
+}
+
+#[test]
+fn a_write_that_is_cut_off_two_voters_without_a_trace_comes_back_from_the_third() {
+    sim::run(1, async |world| {
+        let (mut cluster, third) = cut_off_the_last_write(world, true).await;
+        let others = [1, 2].map(|step| (third + step) % 3);
+        for node in others {
+            cluster.restart(node).await;
+        }
+        assert_only_errors(&cluster, &others).await;
+        cluster.restart(third).await;
+        cluster.settle().await;
+        assert_eq!(cluster.inserted(others[0]).await, [0, 1].map(quad));
+    });
+}
+
+/// A known issue. Had the write never been made, the files would be the same, and the log would have to go on.
+#[test]
+#[should_panic(expected = "the log goes on without the write")]
+fn a_write_that_is_cut_off_all_its_voters_without_a_trace_is_reported_as_lost() {
+    sim::run(1, async |world| {
+        let (mut cluster, third) = cut_off_the_last_write(world, false).await;
+        restart_all(&mut cluster).await;
+        sleep(10 * SECOND).await;
+        assert!(cluster.log(third).read_commit().await.is_err(), "the log goes on without the write");
+    });
+}
+
 #[test]
 fn voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries() {
     sim::run(1, async |world| {
