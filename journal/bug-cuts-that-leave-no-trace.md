@@ -2,6 +2,8 @@
 
 Status: beyond any fix
 
+Found by: a developer attacking an earlier fix, on real processes
+
 **How it showed.** With real processes. Two voters took a write that the third missed, and were killed before any replica had synced it. On both, the last segment and `log/voter/synced` were cut back to their earlier lengths,
 and the hint `log/voter/committed` was removed. The cluster answered 200 without the write. No copy of it was left, so promise 1 holds, but [the cluster should say so](bug-a10-last-entry-after-a-power-cut.md).
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer attacking an earlier fix
+
 **How it showed.** On a failing disk, a node stopped with "cannot sync : Input/output error".
 
 **Cause.** Errors give paths within the node's folder, and that of the folder itself is empty.

@@ -29,7 +29,7 @@ Somebody else found two more, by reading. In each, the voter claimed too few los
   Then only a segment counted as one (`a_start_that_is_cut_short_does_not_forget_a_log_that_was_cut_between_two_entries`).
 - A segment that was cut to nothing hid the cut in the one before it (`segments_that_are_cut_to_nothing_do_not_hide_a_cut_in_the_one_before`).
 
-A third reader found three more. In each the log was cut between two entries, before the last one that the damaged note still showed, and the voter claimed only what the note showed:
+A developer attacking the earlier fix found three more. In each the log was cut between two entries, before the last one that the damaged note still showed, and the voter claimed only what the note showed:
 
 - The note was cut within a record. That passed for a power cut, although beside a log that is cut within an entry it does not. With real processes, the cluster answered 200 without the write, and it now refuses
   (`a_cut_note_is_no_bound_on_a_log_that_was_cut_between_two_entries`).

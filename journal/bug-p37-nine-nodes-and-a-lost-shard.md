@@ -19,7 +19,7 @@ In a zone of three nodes on two machines, two votes can still share one. Its los
 A second attempt succeeded. The file's nodes were ordered by machine for the votes, but by id for the shards. So if one zone had two machines and the others one, a shard still got three votes. The votes are now dealt by id if that avoids it,
 though two may then share a machine (hexad: `no_shard_has_half_of_the_votes_where_zones_have_unlike_machines`, which fails without the fix). They can also share one in a zone of three nodes on one machine and one on another.
 
-A third attempt succeeded too. It founded 14,739 files with three or four zones of 3 to 12 nodes on machines of all kinds. A zone with fewer nodes than there are shards gives each node several, so votes still met on one shard,
+A third attempt, by a developer attacking the earlier fix, succeeded too. It founded 14,739 files with three or four zones of 3 to 12 nodes on machines of all kinds. A zone with fewer nodes than there are shards gives each node several, so votes still met on one shard,
 as with zones of 7, 6 and 12 nodes. If they do, votes are now moved within their zones, one at a time, and the result is used only if no shard is left with three (`spread_votes` in `crates/hexad/src/config.rs`). Those sizes, and a case with four zones, are now in the test above.
 
 | files with a shard that holds three votes | three zones, of 4,913 | four zones, of 9,826 |

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer attacking an earlier fix, on real processes
+
 **How it showed.** With real processes. Every log had gone back to before an acknowledged write, and only one node's replica still had it. That replica's manifest could not be opened in the first second of the node's start.
 The cluster answered 200 without the write, and gave its commit number to another. The node then read the manifest, and stopped because its folder was of another history.
 
@@ -16,4 +18,4 @@ To wait for it would let one bad sector keep the whole cluster from starting, al
 
 **Test.** replicas: `a_passing_read_error_does_not_hide_the_only_replica_that_has_a_write`, which fails without the fix. The case with real processes now holds.
 
-**Attempts to break it.** Only by its author.
+**Attempts to break it.** Only by its author. Another developer read it, and found no fault.
