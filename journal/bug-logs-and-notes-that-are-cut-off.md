@@ -13,7 +13,7 @@ Status: fixed
 **Fix.** If the note is lost and the log is seen to be cut, the voter claims that any number of entries may have followed (`UNBOUNDED` in `crates/log/src/storage/scan.rs`). A start writes such a note before it changes a segment.
 
 **What no fix can do.** If the note is cut exactly between two writes, or the log exactly between two entries and after all that the note still shows, the files are those of a power cut, or of damage to one file alone.
-They then count as [older copies](../docs/promises.md#the-faults), which has [an entry of its own](bug-cuts-that-leave-no-trace.md).
+They then count as [older copies](../docs/promises.md#the-faults), which has [an entry of its own](bug-cuts-that-leave-no-trace.md). A note that is gone, or has plainly lost more, [is no longer among them](bug-note-that-is-gone.md).
 
 **Cost.** If most voters have such files, [the log waits for an operator](bug-most-voters-lose-both-ends.md) even if another has everything. Fewer are repaired as before. Such a start writes the note once more.
 

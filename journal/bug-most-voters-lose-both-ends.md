@@ -4,6 +4,7 @@ Status: beyond any fix
 
 **How it showed.** Two of three voters have their last segment and `log/voter/synced` cut off. The third has every entry. The log stops with a 503 until `hexad recover --roll-back`, which keeps everything. No answer is wrong, and nothing is lost.
 The same happens if the ends are overwritten and not cut, the two have voted since their last entry, and the third does not know its own last entry to be committed.
+It also happens if most voters have [lost their notes](bug-note-that-is-gone.md), since nothing then shows that their logs are whole.
 
 **Why no fix can keep the promise.** Let the two take one more write without the third, and then cut their files at the same places. Every file is as before, but going on would now
 [lose an acknowledged write without an error](bug-logs-and-notes-that-are-cut-off.md). In the other case, the overwritten bytes may have been the entries of a leader that the two had elected, in place of the third's last ones.

@@ -345,3 +345,9 @@ Its case is that of `two_lost_object_sides_are_built_again_although_a_hub_spread
 ## Votes in unequal zones
 
 `no_shard_has_half_of_the_votes_where_zones_have_unlike_machines` (hexad) has two more cases. Its earlier cases and its demand are as before.
+
+## A log that is founded without a note
+
+The tests in `crates/log/src/storage/tests.rs` wrote the founding's Raft snapshot into an empty folder, and then opened it. No voter does that, and it now counts as [a lost note](bug-note-that-is-gone.md).
+They now open the folder first, as a voter does. Their faults and their demands are as before.
+The note so has one more write, and `a_cut_note_hides_a_commit_only_if_a_power_cut_leaves_the_very_same_files` found a gap with it. The scan was fixed, and not the test.

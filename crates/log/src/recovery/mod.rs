@@ -145,7 +145,9 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     let (layout, saved_history) = saved.map(|saved| (saved.layout, saved.history)).unzip();
     layouts.extend(layout);
     let intact = Frames::find(disk)?.summarize()?;
-    let is_noted = scan.is_ballot_intact() && storage::is_synced_note_intact(disk)?;
+    // A note that a start has written in place of a lost one says no more than that did.
+    let is_noted =
+        scan.is_ballot_intact() && !scan.has_lost_witness() && storage::is_synced_note_intact(disk)?;
     // The record may have said that the last entries are committed, and here no other voter may be left to say so.
     let doubted = scan.doubted.max(if storage::is_last_record_cut(disk)? { entries.last } else { 0 });
     let has_log_files = disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
@@ -154,13 +156,13 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     let synced_max = scan.synced_max();
     // A start has since made the files look sound.
     let is_end_unknown = synced_max.index > scan.synced.index.max(scan.hard_state.lost_through);
-    let unknown_end = (is_end_unknown && scan.damage.is_empty()).then(|| {
+    let unknown_end = (is_end_unknown && !scan.has_lost_witness() && scan.damage.is_empty()).then(|| {
         format!("damage to the commit log and its note may have taken entries after {}", entries.last)
     });
     Ok(LogReport {
         has_never_voted: saved_history.is_some() && !has_voter_files,
         has_discarded_log: disk.exists(storage::DISCARDED_FOLDER)? && !has_log_files,
-        has_note: is_noted || scan.fits_unfinished_note(disk)?,
+        has_note: is_noted || (!scan.has_lost_witness() && scan.fits_unfinished_note(disk)?),
         entries: scan.state.is_some().then_some(entries),
         term: intact.pieces.iter().map(|piece| piece.term).fold(scan.hard_state.term, u64::max),
         known_committed: scan.known_committed.max(scan.hard_state.lost_through),

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::files::{COMMIT_INDEX_FILE, SNAPSHOT_FILE};
 use super::scan::{Scan, ScanOptions, Scanned};
 use super::segment::Segment;
-use super::synced::{Synced, SyncedNote, is_last_record_cut};
+use super::synced::{NOTE_FILE, Synced, SyncedNote, is_last_record_cut};
 use super::writer::RESERVE_BYTES;
 use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
 use crate::state::State;
@@ -81,7 +81,14 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
     let last = scan.tail.last;
     let has_lost_snapshot =
         scan.state.is_none() && (!scan.segments.is_empty() || disk.exists(SNAPSHOT_FILE)?);
-    if scan.known_committed > last || has_lost_snapshot || scan.has_lost_synced_entries() {
+    if scan.is_end_unwitnessed {
+        scan.damage.push(format!("{NOTE_FILE} is missing or damaged, so nothing shows where the log ended"));
+    }
+    if scan.known_committed > last
+        || has_lost_snapshot
+        || scan.has_lost_synced_entries()
+        || scan.is_end_unwitnessed
+    {
         let details: String = scan.damage.iter().map(|damage| format!(" ({damage})")).collect();
         let damage = format!("the commit log is damaged from commit {} on{details}", last + 1);
         if on_damage == OnDamage::Refuse {
@@ -173,6 +180,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         noted_commit,
         doubted,
         is_note_lost,
+        is_end_unwitnessed,
         ..
     } = scan;
     // Files are about to be removed on the word of the Raft snapshot, and of the names that were set aside.
@@ -191,7 +199,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     let committed = noted_commit.min(end.index).max(applied);
     let noted = Synced { last: synced.max(end), ballot, committed, doubted };
     // Once the log's damaged end is gone, a damaged note would pass for a crash's doing.
-    if is_note_lost && has_shared_files {
+    if (is_note_lost && has_shared_files) || is_end_unwitnessed {
         SyncedNote::open(disk, noted, end, true)?;
     }
     if state.is_none() {

@@ -17,14 +17,17 @@ use super::open::name_before_set_aside;
 use super::salvage::list_stretches;
 use super::segment::{Frame, Segment, damaged_frames_max, is_unfinished_frame, read_frame};
 use super::synced::{
-    NOTE_FILE, Synced, highest_noted, is_intact_before_last_write, is_synced_note_intact, last_intact_doubt,
+    NOTE_FILE, Synced, has_intact_record, highest_noted, is_intact_before_last_write, is_synced_note_intact,
+    last_intact_doubt,
 };
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
 use crate::entry::effect_of;
-use crate::state::{FOUNDING_COMMIT, Generation, State};
+use crate::state::{Generation, State};
 
 /// Stands for the last entry of a log that is cut off, if the note is damaged too. Any number of entries may have followed.
 const UNBOUNDED: Commit = Commit::MAX - 1;
+/// The same for a log that shows no cut, but whose note is too damaged to show one. A log that has lost whole entries looks sound.
+const UNWITNESSED: Commit = Commit::MAX - 2;
 
 /// What a voter's files hold.
 pub(crate) struct Scan {
@@ -61,6 +64,12 @@ pub(crate) struct Scan {
     unreadable_through: Commit,
     /// Whether the last segment that is not empty ends within a frame, or has no bytes for an entry that the note shows.
     is_end_cut: bool,
+    /// Whether the last segment ends in bytes that are no frame.
+    is_end_garbled: bool,
+    /// Whether the last segment has no bytes at all.
+    is_last_segment_empty: bool,
+    /// Whether this scan has found that nothing is left to show where the log ended.
+    pub(super) is_end_unwitnessed: bool,
     /// Whether an earlier start has set files aside.
     has_set_aside: bool,
     /// Whether the log has been mended so far that it is as long as the segments which were set aside.
@@ -125,6 +134,9 @@ impl Scan {
             written: Position::default(),
             unreadable_through: 0,
             is_end_cut: false,
+            is_end_garbled: false,
+            is_last_segment_empty: false,
+            is_end_unwitnessed: false,
             has_set_aside: false,
             is_refilled: false,
             is_note_lost: false,
@@ -164,10 +176,15 @@ impl Scan {
             }
             scan.segments.push(segment);
         }
+        let is_note_outrun = scan.is_note_lost || scan.is_note_behind;
         if note == Synced::LOST {
             scan.is_note_lost = true;
         } else {
             scan.compare_ends(disk, &names)?;
+        }
+        // A voter writes its note before any other file, so only an empty folder has none to lose.
+        if names.iter().any(|name| !name.ends_with(".tmp")) {
+            scan.look_for_witness_of_end(disk, is_note_outrun)?;
         }
         // Then nothing shows that a damaged end of the log was never acknowledged.
         if scan.is_note_lost {
@@ -194,7 +211,7 @@ impl Scan {
         } else if !scan.has_lost_synced_entries() {
             scan.apply_through(committed, &mut observe)?;
         }
-        if scan.synced_max() > scan.synced && scan.damaged_files.is_empty() && scan.doubted != UNBOUNDED {
+        if scan.synced_max() > scan.synced && scan.damaged_files.is_empty() && !scan.is_end_unbounded() {
             scan.is_refilled = scan.is_as_long_as_set_aside(disk, &names) == Ok(true);
         }
         if scan.has_lost_synced_entries() && scan.tail.last < options.through {
@@ -223,6 +240,34 @@ impl Scan {
         Ok(())
     }
 
+    /// Finds out whether the note has lost more than a power cut takes. The log then proves nothing by looking sound.
+    /// `is_note_outrun` says that the log holds entries which needed later records than the note has. This blocks.
+    fn look_for_witness_of_end(&mut self, disk: &Disk, is_note_outrun: bool) -> Result<()> {
+        let mut note_is = |test: fn(&Disk) -> Result<bool>| -> Result<bool> {
+            Ok(self.unless_damaged(test(disk).map(Some))? == Some(true))
+        };
+        let is_gone = !note_is(has_intact_record)?;
+        let is_torn = is_gone || !note_is(is_synced_note_intact)?;
+        let is_beyond_crash =
+            is_gone || (is_torn && (is_note_outrun || !note_is(is_intact_before_last_write)?));
+        // A crash can leave a new segment empty, but the note is not written between its creation and its first entry.
+        let is_emptied = self.is_last_segment_empty && (is_torn || is_note_outrun);
+        self.is_note_lost |= is_beyond_crash || is_emptied;
+        self.is_end_cut |= is_emptied;
+        // Bytes that were overwritten bound the number of lost entries, but only the ballot bounds their term.
+        let is_ballot_lost = self.hard_state.term < self.synced.term.max(self.written.term);
+        self.is_end_unwitnessed = is_gone
+            || is_emptied
+            || if self.is_end_garbled { self.is_note_lost && is_ballot_lost } else { is_beyond_crash };
+        if self.is_end_unwitnessed
+            && !self.damaged_files.iter().any(|path| path == NOTE_FILE)
+            && disk.exists(NOTE_FILE)?
+        {
+            self.damaged_files.push(NOTE_FILE.into());
+        }
+        Ok(())
+    }
+
     /// Whether the files are as a power cut leaves them while the log is being repaired: a segment has been set aside and
     /// replaced, and only the note's last write is torn. This blocks.
     fn fits_interrupted_repair(&mut self, disk: &Disk, names: &[String]) -> Result<bool> {
@@ -240,6 +285,9 @@ impl Scan {
         }
         let in_log = self.last_frame.max(self.synced.index).max(self.unreadable_through);
         let noted = last_intact_doubt(disk).unwrap_or_default();
+        if self.is_end_unwitnessed {
+            return Ok(noted.max(UNWITNESSED));
+        }
         // Files that were set aside count only if the record which says what they hold may be lost too. They may be
         // no more than the torn write of an earlier power cut.
         let set_aside = if is_intact_before_last_write(disk) == Ok(true) && !self.is_note_lost {
@@ -255,9 +303,23 @@ impl Scan {
         self.synced > Position { term: self.tail.term(self.tail.last), index: self.tail.last }
     }
 
+    /// Whether any number of entries may have followed the log's last. That lasts until the voter has caught up.
+    pub(super) fn is_end_unbounded(&self) -> bool {
+        self.doubted >= UNWITNESSED
+    }
+
+    /// Whether that is only because the note was lost, now or before an earlier start.
+    pub fn has_lost_witness(&self) -> bool {
+        self.doubted == UNWITNESSED
+    }
+
     /// The last entry that the voter can have acknowledged. If damage has taken the ends of both the note and the log, that is
     /// only a bound. It holds for as long as the damaged files are kept, unless the log has been refilled.
     pub fn synced_max(&self) -> Position {
+        if self.is_end_unbounded() {
+            // The ballot is no bound on their term. It may be lost too, and on a full disk the note takes its place.
+            return Position { term: u64::MAX, index: self.doubted };
+        }
         if self.has_damaged_files()
             && !self.is_refilled
             && self.doubted > self.synced.index.max(self.tail.last)
@@ -350,6 +412,7 @@ impl Scan {
         observe: &mut impl FnMut(Scanned<'_>) -> Result<()>,
     ) -> Result<()> {
         let path = segment.path();
+        (self.is_end_garbled, self.is_last_segment_empty) = (false, false);
         let Some(bytes) = self.unless_damaged(disk.read(&path))?.map(Bytes::from) else {
             self.has_ended = true;
             self.damaged_files.push(path);
@@ -384,6 +447,7 @@ impl Scan {
             }
             (offset, intact_end) = (end, end);
         }
+        (self.is_end_garbled, self.is_last_segment_empty) = (intact_end < bytes.len(), bytes.is_empty());
         if !bytes.is_empty() {
             self.is_end_cut = intact_end < bytes.len() && is_unfinished_frame(&bytes, intact_end);
         }
@@ -422,10 +486,9 @@ impl Scan {
         // The note is lowered before an entry that it covers is replaced.
         let has_replaced_noted = (frame.index < noted.index && frame.term > noted.term)
             || (frame.index == noted.index && frame.term != noted.term);
-        // A leader's Raft snapshot is noted before any entry after it is written.
-        let follows_unnoted_snapshot = snapshot.index > self.noted_commit.max(FOUNDING_COMMIT)
-            && snapshot.index >= noted.index
-            && snapshot != noted;
+        // A Raft snapshot is noted before any entry after it is written.
+        let follows_unnoted_snapshot =
+            snapshot.index > self.noted_commit && snapshot.index >= noted.index && snapshot != noted;
         // A job writes to one segment. Frames that were noted once are no job's: they were about to be removed.
         let is_of_second_job =
             frame > self.highest_noted && *self.unnoted_segment.get_or_insert(segment) != segment;

@@ -84,6 +84,12 @@ pub(crate) fn is_synced_note_intact(disk: &Disk) -> Result<bool> {
         && last_copies.any(|it| Synced::decode(it).is_some()))
 }
 
+/// Whether anything is left of the note. Its first write is atomic, so no crash takes that. This blocks.
+pub(super) fn has_intact_record(disk: &Disk) -> Result<bool> {
+    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+    Ok(bytes.as_chunks().0.iter().any(|it| Synced::decode(it).is_some()))
+}
+
 /// Whether the note ends within the first copy of a record. Damage can cut one there that was finished. This blocks.
 pub(crate) fn is_last_record_cut(disk: &Disk) -> Result<bool> {
     let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
@@ -138,8 +144,11 @@ impl SyncedNote {
             highest: current.last,
         };
         if !is_shared && disk.exists(NOTE_FILE)? {
-            // A part of a write at its end would put all the later ones out of step.
-            note.open = Some(note.open_file()?).filter(|(_, len)| len.is_multiple_of(WRITE_BYTES as u64));
+            // A part of a write at its end would put all the later ones out of step. And a garbled one would look like
+            // damage, if a second power cut garbled the next.
+            let may_append = is_synced_note_intact(disk) != Ok(false) || !note.has_room_to_begin_again();
+            note.open = Some(note.open_file()?)
+                .filter(|(_, len)| may_append && len.is_multiple_of(WRITE_BYTES as u64));
         } else {
             note.settle()?;
         }

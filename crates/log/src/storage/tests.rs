@@ -15,6 +15,13 @@ fn snapshot_at(position: Position) -> RaftSnapshot {
     RaftSnapshot { position, state: State::founding(&Placement::new(Vec::new(), vec![shard])) }
 }
 
+/// Begins a log as a voter does: it opens the empty folder, writes the founding's Raft snapshot, and starts again.
+fn found(disk: &Disk) -> Arc<Store> {
+    open(disk, OnDamage::Refuse).unwrap();
+    snapshot_at(Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT }).write(disk).unwrap();
+    open(disk, OnDamage::Refuse).unwrap().store
+}
+
 fn job(term: u64, index: Commit, committed: Commit) -> Job {
     let previous_term = if index == FOUNDING_COMMIT + 1 { FOUNDING_TERM } else { 2 };
     Job {
@@ -32,9 +39,7 @@ fn deposed_leader(world: &World, segment_bytes: u64) -> Writer {
 
 fn open_deposed_leader(world: &World, segment_bytes: u64) -> (Arc<Store>, Writer) {
     let disk = world.start(1).disk;
-    disk.create_dir(FOLDER).unwrap();
-    snapshot_at(Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT }).write(&disk).unwrap();
-    let store = open(&disk, OnDamage::Refuse).unwrap().store;
+    let store = found(&disk);
     let mut writer = Writer::new(store.clone(), segment_bytes);
     (2..=9).for_each(|index| writer.run(&job(2, index, index.max(5) - 4)).unwrap());
     (store, writer)
@@ -215,9 +220,7 @@ fn random_jobs(random: &Random) -> Vec<Job> {
 /// Runs `jobs` on the empty disk of `node`, and gives the length of the note after each.
 fn run_all(world: &World, node: NodeId, segment_bytes: u64, jobs: &[Job]) -> Vec<usize> {
     let disk = world.start(node).disk;
-    disk.create_dir(FOLDER).unwrap();
-    snapshot_at(Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT }).write(&disk).unwrap();
-    let store = open(&disk, OnDamage::Refuse).unwrap().store;
+    let store = found(&disk);
     let mut writer = Writer::new(store.clone(), segment_bytes);
     let run = |job: &Job| {
         job.snapshot.iter().for_each(|snapshot| store.reset(snapshot.position));
@@ -373,9 +376,7 @@ fn a_power_cut_that_leaves_the_note_intact_is_no_doubt() {
                     }
                 }
                 let disk = world.start(1).disk;
-                disk.create_dir(FOLDER).unwrap();
-                snapshot_at(Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT }).write(&disk).unwrap();
-                let store = open(&disk, OnDamage::Refuse).unwrap().store;
+                let store = found(&disk);
                 let mut writer = Writer::new(store.clone(), segment_bytes);
                 world.disk(1).stop_process_after(writes);
                 let is_cut = jobs.iter().any(|job| {
@@ -553,5 +554,146 @@ fn the_torn_write_of_an_earlier_power_cut_does_not_hide_that_a_log_was_cut() {
         world.start(1).disk.write_atomically(set_aside, b"\xF8hx").unwrap();
         edit_segment(world, |bytes| bytes.truncate(bytes.len() / 8 * 5));
         world.disk(1).edit(NOTE, |note| zero_end(note, 2 * WRITE_BYTES));
+    });
+}
+
+/// What can become of a file.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fate {
+    Intact,
+    Missing,
+    Empty,
+    /// It is cut between two entries of the segment, or two writes of the note.
+    CutBetween,
+    CutWithin,
+    Overwritten,
+    EndOverwritten,
+}
+
+impl Fate {
+    fn befall(self, world: &World, path: &str) {
+        let edit = |bytes: &mut Vec<u8>| {
+            let unit = if path == NOTE { WRITE_BYTES } else { bytes.len() / 8 };
+            let kept = if path == NOTE { bytes.len() - 4 * unit } else { 3 * unit };
+            match self {
+                Self::Intact | Self::Missing => {}
+                Self::Empty => bytes.clear(),
+                Self::CutBetween => bytes.truncate(kept + if path == NOTE { unit } else { 2 * unit }),
+                Self::CutWithin => bytes.truncate(kept + unit / 2 - 1),
+                Self::Overwritten => bytes.fill(0xAA),
+                Self::EndOverwritten => bytes[kept..].fill(0xAA),
+            }
+        };
+        assert!(world.disk(1).edit(path, edit));
+        if self == Self::Missing {
+            let disk = world.start(1).disk;
+            disk.remove(path).and_then(|()| disk.sync_dir(FOLDER)).unwrap();
+        }
+    }
+}
+
+/// The voter has acknowledged entry 10, the only one of term 3. Whatever is left of its files, it must have that or claim it.
+#[test]
+fn no_damage_to_a_voters_files_makes_it_forget_how_far_its_log_went() {
+    use Fate::*;
+    let every = [Intact, Missing, Empty, CutBetween, CutWithin, Overwritten, EndOverwritten];
+    let of_small_files = [Intact, Missing, Empty, CutWithin, Overwritten];
+    let pairs =
+        |fates: &[Fate]| Vec::from_iter(fates.iter().flat_map(|&a| fates.iter().map(move |&b| (a, b))));
+    let mut forgetful = Vec::new();
+    for ((note, segment), (ballot, base)) in pairs(&every)
+        .into_iter()
+        .flat_map(|logs| pairs(&of_small_files).into_iter().map(move |it| (logs, it)))
+    {
+        // Such a note is an older copy, with no sign of damage.
+        let is_older_copy = note == CutBetween && segment != Intact;
+        // Such a voter is a stand-in, which counts as having had every entry.
+        let is_empty_folder = [note, segment, ballot, base] == [Missing; 4];
+        if is_older_copy || is_empty_folder {
+            continue;
+        }
+        let is_cut_after = |&writes: &u64| {
+            sim::run(writes, async |world| {
+                let hard_state = Some(HardState { term: 3, ..HardState::default() });
+                deposed_leader(&world, u64::MAX).run(&Job { hard_state, ..job(3, 10, 5) }).unwrap();
+                world.crash(1);
+                note.befall(&world, NOTE);
+                segment.befall(&world, &Segment::new(FOUNDING_COMMIT + 1).path());
+                ballot.befall(&world, files::HARD_STATE_FILE);
+                base.befall(&world, files::SNAPSHOT_FILE);
+                let disk = world.start(1).disk;
+                world.disk(1).stop_process_after(writes);
+                let is_cut = open(&disk, OnDamage::SetAside).is_err();
+                for _ in 0..2 {
+                    if writes % 2 == 0 {
+                        world.kill(1)
+                    } else {
+                        world.crash(1)
+                    }
+                    let store = open(&world.start(1).disk, OnDamage::SetAside).unwrap().store;
+                    if store.synced_at_start < (Position { term: 3, index: 10 }) {
+                        forgetful.push(format!("{:?} after {writes} writes", [note, segment, ballot, base]));
+                        return false;
+                    }
+                }
+                is_cut
+            })
+        };
+        // A start does the same for every kind of damage to a small file, so one kind is enough for cutting it short.
+        let first =
+            if [ballot, base].iter().all(|fate| [Intact, Overwritten].contains(fate)) { 0 } else { 1000 };
+        (first..).take_while(is_cut_after).for_each(drop);
+    }
+    assert!(forgetful.is_empty(), "note, segment, ballot and base: {forgetful:#?}");
+}
+
+/// The power goes at any write of a voter's life, from its empty folder on, and again at a write of each of its next starts.
+#[test]
+fn power_cuts_alone_never_leave_the_end_of_a_log_unknown() {
+    for seed in 0..1000 {
+        sim::run(seed, async |world| {
+            let (random, segment_bytes) = (world.random(), if seed % 2 == 0 { 1 } else { u64::MAX });
+            let disk = world.start(1).disk;
+            world.disk(1).stop_process_after(random.below(120));
+            let live = || {
+                open(&disk, OnDamage::Refuse)?;
+                snapshot_at(Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT }).write(&disk)?;
+                let store = open(&disk, OnDamage::Refuse)?.store;
+                let mut writer = Writer::new(store.clone(), segment_bytes);
+                random_jobs(random).iter().try_for_each(|job| {
+                    job.snapshot.iter().for_each(|snapshot| store.reset(snapshot.position));
+                    writer.run(job)
+                })
+            };
+            let _ = live();
+            for _ in 0..4 {
+                world.crash(1);
+                let disk = world.start(1).disk;
+                let options = ScanOptions { is_unreadable_damaged: false, through: Commit::MAX };
+                assert!(!Scan::run(&disk, options, |_| Ok(())).unwrap().is_end_unbounded(), "seed {seed}");
+                world.disk(1).stop_process_after(random.below(30));
+                let _ = open(&disk, OnDamage::SetAside)
+                    .and_then(|opened| Writer::new(opened.store, segment_bytes).run(&Job::default()));
+            }
+        });
+    }
+}
+
+#[test]
+fn two_power_cuts_that_each_garble_the_note_are_not_taken_for_damage() {
+    sim::run(0, async |world| {
+        deposed_leader(&world, u64::MAX);
+        world.crash(1);
+        world.disk(1).edit(NOTE, |note| note.extend([0; WRITE_BYTES]));
+        let before = world.disk(1).contents()[NOTE].clone();
+        let store = open(&world.start(1).disk, OnDamage::SetAside).unwrap().store;
+        Writer::new(store, u64::MAX).run(&Job::default()).unwrap();
+        world.crash(1);
+        // Only a write that was appended can be garbled.
+        world.disk(1).edit(NOTE, |note| {
+            let appended_bytes = note.strip_prefix(&before[..]).map_or(0, <[u8]>::len);
+            zero_end(note, appended_bytes);
+        });
+        assert!(!claims_lost_entries(&world));
     });
 }

@@ -344,7 +344,56 @@ fn a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off() {
     }
 }
 
-/// A known issue. The files are the same as in the test above, where going on would lose a write.
+/// Removes the note of `node` and its hint, and keeps only so many bytes of its segment, or not even the file.
+fn lose_note_and_entries(cluster: &Cluster, node: NodeId, kept_bytes: Option<usize>) {
+    let (disk, segment) = (cluster.world.start(node).disk, last_segment(cluster, node));
+    match kept_bytes {
+        Some(kept) => assert!(cluster.world.disk(node).edit(segment, |bytes| bytes.truncate(kept))),
+        None => disk.remove(segment).unwrap(),
+    }
+    [NOTE, "log/voter/committed"].into_iter().for_each(|path| disk.remove(path).unwrap());
+    disk.sync_dir("log/voter").unwrap();
+    cluster.world.crash(node);
+}
+
+/// Nothing in what is left of such a log fails a checksum.
+#[test]
+fn a_voter_that_lagged_does_not_vouch_for_short_logs_whose_notes_are_gone() {
+    for (case, is_on_both) in (0..3).flat_map(|case| [(case, false), (case, true)]) {
+        sim::run(1, async |world| {
+            let (mut cluster, holders, offset) = crash_after_more_writes(world, 1).await;
+            let kept_bytes = [Some(0), Some(offset), None][case];
+            lose_note_and_entries(&cluster, holders[0], kept_bytes);
+            match is_on_both {
+                true => lose_note_and_entries(&cluster, holders[1], kept_bytes),
+                false => cut_ends(&cluster, holders[1], offset + 20),
+            }
+            for _ in 0..2 {
+                restart_all(&mut cluster).await;
+                sleep(10 * SECOND).await;
+                assert_only_errors(&cluster, &[0]).await;
+            }
+            let report = hexad_log::recovery::inspect(&cluster.world.start(holders[0]).disk).unwrap();
+            assert!(!report.has_note || !report.damage.is_empty(), "a recovery must warn of it");
+        });
+    }
+}
+
+/// Each is repaired before the next, and so claims no loss any more.
+#[test]
+fn voters_that_lose_their_notes_one_after_another_are_repaired() {
+    sim::run(1, async |world| {
+        let (mut cluster, _, offset) = crash_after_more_writes(world, 0).await;
+        for (node, kept_bytes) in (0..3).zip([Some(offset), Some(0), None]) {
+            (0..3).for_each(|node| cluster.world.crash(node));
+            lose_note_and_entries(&cluster, node, kept_bytes);
+            restart_all(&mut cluster).await;
+            assert_comes_back(&cluster, node).await;
+        }
+    });
+}
+
+/// A known issue. The files are the same as in the tests above, where going on would lose a write.
 #[test]
 #[should_panic(expected = "the log waits although a voter has everything")]
 fn logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other() {
