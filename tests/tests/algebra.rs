@@ -196,3 +196,18 @@ fn joins_with_no_variable_that_is_always_shared_do_not_compare_all_pairs() {
     let query = format!("SELECT (SUM(?k) AS ?sum) {{ {left} MINUS {{ {right} }} }}");
     assert_eq!(cluster.select(1, &query), [["1250000"]]);
 }
+
+#[test]
+fn having_and_order_by_sample_a_variable_that_is_not_grouped() {
+    let cluster = Cluster::start(1);
+    let people =
+        "<urn:a> <age> 30 ; <visit> 1 . <urn:b> <age> 70 ; <visit> 1, 2 . <urn:c> <age> 50 ; <visit> 1, 2, 3";
+    cluster.update(1, &format!("INSERT DATA {{ {people} }}")).ok();
+    let grouped = "{ ?s <age> ?age ; <visit> ?v } GROUP BY ?s";
+    let visits =
+        |clause: &str| cluster.select(1, &format!("SELECT (COUNT(?v) AS ?n) {grouped} {clause}")).concat();
+    assert_eq!(visits("HAVING (?age > 60)"), ["2"]);
+    assert_eq!(visits("ORDER BY DESC(?age)"), ["2", "3", "1"]);
+    assert_eq!(visits("HAVING (BOUND(?age) && !BOUND(?other) && ?n > 1) ORDER BY ?age"), ["3", "2"]);
+    assert_eq!(cluster.query(1, &format!("SELECT ?age {grouped} ORDER BY ?age")).status, 400);
+}

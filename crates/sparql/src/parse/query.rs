@@ -8,7 +8,9 @@ use std::mem::take;
 use hexad_model::Result;
 use oxrdf::{NamedNode, Variable};
 use spargebra::Query;
-use spargebra::algebra::{AggregateExpression, Expression, GraphPattern, OrderExpression, QueryDataset};
+use spargebra::algebra::{
+    AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression, QueryDataset,
+};
 use spargebra::term::TriplePattern;
 
 use super::Parser;
@@ -321,15 +323,20 @@ impl<'a> Parser<'a, '_> {
         mut clauses: Box<Clauses<'a>>,
     ) -> Result<GraphPattern> {
         let is_grouped = !clauses.keys.is_empty() || !self.level.aggregates.is_empty();
+        let mut samples = Vec::new();
         if is_grouped {
             if let Some(star) = selection.star {
                 return Err(self
                     .tokens
                     .error(star.at, "SELECT * cannot be used with GROUP BY or aggregates"));
             }
+            samples = self.sample_ungrouped(&selection, &pattern, &clauses)?;
             pattern = self.grouped(pattern, clauses.keys)?;
         }
         let variables = self.projection(&selection, is_grouped, &pattern, clauses.values.as_ref())?;
+        for (variable, sample) in samples {
+            pattern = self.extend(pattern, variable, sample.into())?;
+        }
 
         // The specification computes aliases after HAVING, which would find them unbound. Like Jena, we let it
         // see them, by computing first the columns up to the last that it names.
@@ -366,6 +373,42 @@ impl<'a> Parser<'a, '_> {
             pattern = GraphPattern::Slice { inner: Box::new(pattern), start, length: clauses.limit };
         }
         Ok(pattern)
+    }
+
+    /// Adds a `SAMPLE` for each variable of the pattern that `HAVING` or `ORDER BY` reads and the grouping would drop
+    /// ([18.2.4.1](https://www.w3.org/TR/sparql11-query/#sparqlGroupAggregate)). Returns each with its aggregate.
+    fn sample_ungrouped(
+        &mut self,
+        selection: &Selection<'a>,
+        pattern: &GraphPattern,
+        clauses: &Clauses<'a>,
+    ) -> Result<Vec<(Variable, Variable)>> {
+        let (reads, mut samples) = (take(&mut self.level.unaggregated), Vec::new());
+        if reads.is_empty() {
+            return Ok(samples);
+        }
+        let mut kept: HashSet<_> = selection.columns.iter().map(|column| column.variable.clone()).collect();
+        clauses.values.iter().for_each(|values| add_to_scope(values, &mut kept));
+        for key in &clauses.keys {
+            match (&key.expression, key.alias) {
+                (_, Some(alias)) => kept.insert(Variable::new_unchecked(&alias.text[1..])),
+                (Expression::Variable(variable), None) => kept.insert(variable.clone()),
+                _ => false,
+            };
+        }
+        let scope = in_scope(pattern);
+        for read in reads {
+            let variable = self.variable_of(read)?;
+            if scope.contains(&variable) && kept.insert(variable.clone()) {
+                self.limits.count_operators(1)?;
+                let (sample, expr) = (self.hidden_variable("aggregate"), variable.clone().into());
+                let name = AggregateFunction::Sample;
+                let aggregate = AggregateExpression::FunctionCall { name, expr, distinct: false };
+                self.level.aggregates.push((sample.clone(), aggregate));
+                samples.push((variable, sample));
+            }
+        }
+        Ok(samples)
     }
 
     /// Checks the selection against the variables in scope, and returns those that it projects.
