@@ -551,3 +551,20 @@ fn a_repeat_gets_the_first_answer_whatever_has_changed_since() {
     assert!((400..500).contains(&too_large("new")));
     assert_eq!(too_large("replace"), 504);
 }
+
+#[test]
+fn a_proxy_can_neither_keep_an_answer_nor_mistake_a_broken_stream_for_a_whole_one() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.request(1, "GET", GRAPH).send().header("cache-control"), Some("no-cache"));
+    put(&cluster, 1, 1).send().ok();
+    for path in [GRAPH, "/sparql?query=ASK%7B%7D", "/ready"] {
+        assert_eq!(cluster.request(1, "GET", path).send().ok().header("cache-control"), Some("no-cache"));
+    }
+
+    // Without chunks, only a length can tell the end of an answer from the death of its node.
+    let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+    write!(socket, "GET {GRAPH}&stream=true HTTP/1.0\r\n\r\n").unwrap();
+    let mut reply = String::new();
+    socket.read_to_string(&mut reply).unwrap();
+    assert!(reply.starts_with("HTTP/1.0 200") && reply.contains("Content-Length:"), "{reply}");
+}

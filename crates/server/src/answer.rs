@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::request::Parts;
-use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use hexad_log::IdempotencyKey;
@@ -74,7 +74,9 @@ impl Question {
         // `stream` is off by default. With it, rows come as they are found and the answer needs no spool; the gain was
         // not measured. It is off because a failure then comes after the status 200, as a broken connection. Turn it on
         // for a very large answer, in a client that notices that. See journal/result-writers.md.
-        let streams = parameters.take_flag("stream")?.unwrap_or(false) && explain == Explain::No;
+        let wants_stream = parameters.take_flag("stream")?.unwrap_or(false);
+        // HTTP/1.0, which proxies often speak, has no chunks. A stream that broke off would look like a whole one.
+        let streams = wants_stream && explain == Explain::No && head.version >= Version::HTTP_11;
         let accept =
             if explain == Explain::No { header_list(&head.headers, header::ACCEPT) } else { String::new() };
         let format = Format::negotiate(&shape, &accept).ok_or_else(|| not_acceptable(&shape))?;

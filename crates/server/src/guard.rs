@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
@@ -60,7 +60,7 @@ pub async fn admit(
 /// Stands before every route. It is a plain function, because each layer of a router is copied for every request.
 pub async fn handle(server: &Server, router: &Router, request: Request) -> Response {
     let list = request.headers().get(header::ACCESS_CONTROL_REQUEST_HEADERS);
-    let response = if list.is_some_and(|list| list.len() > PREFLIGHT_LIST_BYTES_MAX) {
+    let mut response = if list.is_some_and(|list| list.len() > PREFLIGHT_LIST_BYTES_MAX) {
         let detail = format!("Access-Control-Request-Headers may have {PREFLIGHT_LIST_BYTES_MAX} bytes");
         Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail).into_response()
     } else if server.hosts.lets_in(request.headers()) {
@@ -76,6 +76,8 @@ pub async fn handle(server: &Server, router: &Router, request: Request) -> Respo
     } else {
         hosts::refuse(request).await
     };
+    // A cache may otherwise keep an answer for as long as it likes, and give it out after a later write.
+    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));
     server.metrics.count_response(response.status());
     response
 }
