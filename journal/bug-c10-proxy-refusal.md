@@ -24,3 +24,7 @@ dumps and backups: the commands refuse a node that does not repeat them. A proxy
 empty 201 (`a_proxys_page_is_not_taken_for_the_receipt_of_a_file`, which fails without that).
 
 Small and staged loads, a backup, a restore and a dump all worked through nginx with compression on, both as the endpoint and as the proxy of every call.
+
+A tester of the clients found two more wrong exit statuses. `hexad token revoke` and `hexad query` took a proxy's own page, with status 200, for success. They now need a 204 or `Hexad-Commit`, as do the commands that wait for an order.
+And a repeat of a committed update with `--timeout 0` exited with 1, since a node refuses that timeout before it looks the key up; it now exits with 3. Neither change costs anything. The tests, in cut_short, fail without them:
+`a_proxys_page_is_taken_neither_for_an_answer_nor_for_a_revocation` and `a_repeat_that_has_no_time_left_is_not_told_that_nothing_changed`.

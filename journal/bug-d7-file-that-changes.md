@@ -51,7 +51,7 @@ On a file system that keeps no modes, about one in 180 of `rsync`'s names is so 
 
 `DROP GRAPH g ; LOAD <file:…> INTO GRAPH g` still took 800 of a slow writer's 3,000 triples. In an update that can remove triples, a file must now also stay unchanged for a second after its last write
 
-A developer who attacked the fix again found that `DROP GRAPH g ; LOAD <file:…> INTO GRAPH g` still took 800 of a slow writer's 3,000 triples. In an update that can remove triples, a file must now also stay unchanged for a second after its last write
+A developer who attacked the fix again, and a tester of the clients, each found that `DROP GRAPH g ; LOAD <file:…> INTO GRAPH g` still took 800 of a slow writer's 3,000 triples. In an update that can remove triples, a file must now also stay unchanged for a second after its last write
 (`a_file_replaces_a_graph_only_a_second_after_its_last_write` in `load_operation`, which fails without that). Such an update waits for up to that second. A node does not look for writers in `/proc`.
 
 What is left has [an entry of its own](bug-writer-that-cannot-be-seen.md).

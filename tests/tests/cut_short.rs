@@ -414,3 +414,21 @@ fn a_proxys_page_is_not_taken_for_the_receipt_of_a_file() {
     assert!(finish(load, triples(1000).as_bytes(), 1).contains("does not answer like a node"));
     assert_eq!(size(&cluster), 0);
 }
+
+#[test]
+fn a_proxys_page_is_taken_neither_for_an_answer_nor_for_a_revocation() {
+    let proxy = web_server(|mut visit| {
+        write!(visit.socket, "HTTP/1.0 200 OK\r\nContent-Length: 14\r\n\r\nPlease log in.").unwrap();
+    });
+    for args in [&["query", "ASK {}"][..], &["token", "revoke", "ann"]] {
+        assert!(finish(start(&proxy, args), b"", 1).contains("is it hexad?"));
+    }
+}
+
+#[test]
+fn a_repeat_that_has_no_time_left_is_not_told_that_nothing_changed() {
+    let (cluster, text) = (Cluster::start(1), "INSERT DATA { <urn:s> <urn:p> 1 }");
+    run(&cluster, &["update", "--idempotency-key=K"], text, 0);
+    run(&cluster, &["update", "--idempotency-key=K", "--timeout=0"], text, 3);
+    run(&cluster, &["update", "--timeout=0"], text, 1);
+}

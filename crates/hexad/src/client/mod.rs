@@ -126,7 +126,7 @@ impl Endpoint {
         loop {
             let response = self.call(method.clone(), path).await?;
             if response.status() != StatusCode::ACCEPTED {
-                return Ok(());
+                return confirmed(&response);
             }
             let is_stuck = response.headers().contains_key(ORDER_STUCK);
             let waits = response.text().await.unwrap_or_default();
@@ -170,6 +170,13 @@ struct Problem {
     detail: String,
     line: Option<usize>,
     column: Option<usize>,
+}
+
+/// A node says with a 204 that an order has been carried out. A 200 is a proxy's own page.
+fn confirmed(response: &Response) -> Result<()> {
+    let status = response.status();
+    ensure!(status == StatusCode::NO_CONTENT, "the endpoint answered {status}, not 204; is it hexad?");
+    Ok(())
 }
 
 /// Turns a refusal into an error, which points at the place in `text` if the node named one.

@@ -73,6 +73,11 @@ async fn print_answer(args: &Args, text: String) -> Result<()> {
     .query(&[("explain", &args.explain)])
     .query(&[("stream", args.stream)]);
     let mut response = checked(request.send().await?, &text).await?;
+    // A proxy's own page must not be printed as the answer.
+    anyhow::ensure!(
+        response.headers().contains_key("hexad-commit"),
+        "the answer names no commit; is it hexad?"
+    );
     let mut out = std::io::stdout().lock();
     if args.explain.is_some() {
         return Ok(writeln!(out, "{:#}", response.json::<serde_json::Value>().await?)?);

@@ -69,7 +69,7 @@ impl Command {
                 writeln!(stdout(), "{}", table(["name", "role"]).add_rows(tokens.iter().map(row)))?;
             }
             Self::Revoke { name, endpoint } => {
-                endpoint.call(Method::DELETE, &format!("/admin/tokens/{name}")).await?;
+                super::confirmed(&endpoint.call(Method::DELETE, &format!("/admin/tokens/{name}")).await?)?;
             }
         }
         Ok(())

@@ -30,12 +30,17 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         tokio::time::sleep(SIGNAL_SPREAD_TIME).await;
     }
     let may_be_repeat = args.idempotency_key.is_some();
+    let has_no_time = args.text.timeout.is_some_and(|seconds| seconds <= 0.0 || seconds.is_nan());
     let key = args.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
     let doubt = match args.endpoint.attend(send(request.header("Idempotency-Key", &key), &text)).await {
         Ok(Outcome::Committed(commit)) => {
             println!("Committed as {commit}.");
             return Ok(ExitCode::SUCCESS);
+        }
+        // A node refuses such a timeout before it looks the key up.
+        Ok(Outcome::NothingChanged(error)) if may_be_repeat && has_no_time => {
+            error.context("an earlier sending with this key may have committed")
         }
         Ok(Outcome::TurnedAway(error)) if may_be_repeat => {
             error.context("this sending changed nothing, but an earlier one with its key may have committed")
