@@ -19,3 +19,4 @@ A stream that ends early between two statements cannot be told from a whole one;
 
 A tester of the clients found that `false | gzip | curl -T - …/store?graph=G` still emptied `G`, with a 204: the check for a missing body came before the body was decompressed. A compressed document that is empty now gets a 400
 if it would replace triples, by `PUT` or by `LOAD` after `CLEAR` (load_operation: `a_compressed_document_that_is_empty_replaces_nothing`, which fails without that). A `PUT` of a compressed file costs one more look at the graph.
+The same tester suspected that a plain empty file would do as much after `CLEAR`. It did, and now gets a 400 too (`an_empty_file_replaces_nothing`, which fails without that).

@@ -305,3 +305,14 @@ fn a_compressed_document_that_is_empty_replaces_nothing() {
     assert_eq!(put.send().status, 400);
     assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["1"]]);
 }
+
+#[test]
+fn an_empty_file_replaces_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("empty.nt"), "").unwrap();
+    let place = format!("file://{}", folder.path().display());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{place}']")).start();
+    cluster.update(1, &format!("INSERT DATA {{ <urn:s> <urn:p> 1 }} ; LOAD <{place}/empty.nt>")).ok();
+    assert_eq!(cluster.update(1, &format!("CLEAR ALL ; LOAD <{place}/empty.nt>")).status, 400);
+    assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["1"]]);
+}
