@@ -314,6 +314,56 @@ fn undoing_a_recovery_brings_back_every_folder_and_drops_later_writes_only_when_
     assert!(cluster.data_dir(1).join("undone-recovery/1/log").is_dir());
 }
 
+/// Each folder stands for a machine of its own.
+#[test]
+fn no_machine_undoes_a_recovery_unasked_unless_it_can_tell_that_there_was_no_write() {
+    for takes_writes in [true, false] {
+        let cluster = Cluster::builder().nodes(6).set("review_interval", "200ms").start();
+        write(&cluster, 1, 0);
+        let (survivors, _) = zones(&cluster);
+        cluster.kill_all(&cluster.ids());
+        let flags = ["--zone", &survivors[0].zone, "--single-copy"];
+        recover(&cluster, &flags[..if takes_writes { 3 } else { 2 }]).unwrap();
+        survivors.iter().for_each(|node| cluster.restart(node.id));
+        cluster.wait_ready();
+        if takes_writes {
+            write(&cluster, survivors[0].id, 1);
+        }
+        cluster.down();
+
+        let file = cluster.dir().join("cluster.toml");
+        for node in &survivors {
+            let [dir, file] = [cluster.data_dir(node.id), &file].map(|path| path.to_str().unwrap());
+            let undo = |flags: &[&str]| {
+                cluster.hexad(&[&["recover", "--dir", dir, "--config", file, "--undo"], flags].concat())
+            };
+            let (before, output) = (contents(cluster.data_dir(node.id)), undo(&[]));
+            let said = String::from_utf8(output.stderr).unwrap();
+            assert_eq!(output.status.success(), !takes_writes, "node {}: {said}", node.id);
+            if takes_writes {
+                assert!(said.contains("--roll-back"), "{said}");
+                assert!(contents(cluster.data_dir(node.id)) == before);
+                assert!(undo(&["--roll-back"]).status.success());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_recovery_that_could_take_writes_is_undone_unasked_if_all_the_logs_show_none() {
+    let cluster = Cluster::builder().nodes(3).set("review_interval", "200ms").start();
+    write(&cluster, 1, 0);
+    let (survivors, _) = zones(&cluster);
+    cluster.down();
+    recover(&cluster, &["--zone", &survivors[0].zone, "--single-copy"]).unwrap();
+    cluster.restart(survivors[0].id);
+    cluster.wait_ready();
+    cluster.down();
+    recover(&cluster, &["--undo"]).unwrap();
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0]);
+}
+
 #[test]
 fn logs_that_are_damaged_in_different_places_are_joined_unless_the_recovery_is_refused() {
     let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();

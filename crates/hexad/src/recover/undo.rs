@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use hexad_node::Identity;
-use hexad_node::recovery::undo::{Undo, latest_epoch, write_since};
+use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, write_since};
 use hexad_runtime::Disk;
 
 use super::{Args, set_aside};
@@ -24,6 +24,15 @@ pub fn run(args: &Args, folders: &[PathBuf], number: Option<u32>) -> Result<()> 
     for (path, disk) in &disks {
         let step = check(args, disk, number);
         steps.push(step.with_context(|| format!("in {}; nothing was changed", path.display()))?);
+    }
+    if !args.roll_back
+        && let Some(node) = may_hold_writes(&Vec::from_iter(disks.iter().map(|(_, disk)| disk)), number)?
+    {
+        bail!(
+            "node {node} has run since the recovery, and may hold writes that the cluster has taken since. Only the logs \
+             of all the voters could tell, and they are not all here; nothing was changed. Add --roll-back to drop any \
+             such writes"
+        );
     }
 
     for ((path, disk), step) in disks.iter().zip(steps) {

@@ -3,8 +3,10 @@
 //! A survivor gets its files from `before-recovery` again, and keeps those of the recovered epoch in `undone-recovery`.
 //! As in a recovery, `recovery.json` keeps its node from starting meanwhile, so this too can be cut short and repeated.
 
-use hexad_log::LastWrite;
-use hexad_model::{Commit, Error, Result};
+use std::collections::BTreeSet;
+
+use hexad_log::{LastWrite, saved_layout};
+use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::Disk;
 
 use super::apply::{
@@ -43,6 +45,33 @@ pub fn write_since(disk: &Disk, number: u32) -> Result<Option<Commit>> {
         return Ok(None);
     }
     Ok(LastWrite::read(disk)?.map(|write| write.commit).filter(|&commit| commit > recovery.commit))
+}
+
+/// The first of these folders' nodes that has run in epoch `number`, unless they prove that it has taken no write.
+/// Call it if no log [shows one](write_since). This blocks.
+///
+/// Most folders have no log, and a voter's may lag. So the proof takes the logs of all the voters, or layouts in which
+/// the cluster still refuses writes.
+pub fn may_hold_writes(disks: &[&Disk], number: u32) -> Result<Option<NodeId>> {
+    let (mut in_doubt, mut logs, mut layouts) = (None, BTreeSet::new(), Vec::new());
+    for disk in disks {
+        let Some(identity) = Identity::read(disk)?.filter(|it| it.epoch.number == number) else { continue };
+        let Some(recovery) = &identity.recovery else { continue };
+        if original_files(disk)?.is_some() {
+            continue;
+        }
+        let layout = saved_layout(disk)?.filter(|layout| layout.version > recovery.commit);
+        if !layout.as_ref().is_some_and(|layout| layout.awaits_second_zone) {
+            in_doubt.get_or_insert(identity.node);
+        }
+        if !identity.has_lost_log && LastWrite::read(disk)?.is_some() {
+            logs.insert(identity.node);
+        }
+        layouts.extend(layout);
+    }
+    let newest = layouts.iter().max_by_key(|layout| layout.version);
+    let has_every_log = newest.is_some_and(|it| it.placement.voters().all(|voter| logs.contains(&voter.id)));
+    Ok(in_doubt.filter(|_| !has_every_log))
 }
 
 impl Undo {
