@@ -105,3 +105,62 @@ fn a_write_is_not_refused_for_want_of_a_core() {
         is_over.store(true, Relaxed);
     });
 }
+
+/// Replayed in the order of their commits, the writes must get the statuses that they got. None may be refused for the race.
+#[test]
+fn racing_writes_to_one_graph_get_the_statuses_of_their_commits() {
+    let cluster = Cluster::start(1);
+    let client = |client: usize| {
+        let mut commits = Vec::new();
+        for turn in 0..60 {
+            let method = ["PUT", "DELETE", "POST", "DELETE", "PUT"][(client + turn) % 5];
+            let (key, has_key) = (format!("{client}-{turn}"), method != "DELETE" && client.is_multiple_of(2));
+            let send = || {
+                let request = cluster.request(1, method, "/store?graph=urn:g");
+                let request = if has_key { request.header("Idempotency-Key", &key) } else { request };
+                match method {
+                    "DELETE" => request.send(),
+                    _ => request.body("text/turtle", format!("_:s{turn} <urn:p> {client} .")).send(),
+                }
+            };
+            let reply = send();
+            if (method, reply.status) == ("DELETE", 404) {
+                continue;
+            }
+            let reply = reply.ok();
+            if has_key {
+                let repeat = send().ok();
+                assert_eq!((repeat.status, repeat.commit()), (reply.status, reply.commit()));
+            }
+            commits.push((reply.commit(), method, reply.status));
+        }
+        commits
+    };
+    let mut commits = thread::scope(|scope| {
+        let clients = [0, 1, 2, 3, 4, 5].map(|number| scope.spawn(move || client(number)));
+        clients.map(|it| it.join().unwrap()).concat()
+    });
+    commits.sort_unstable();
+    let mut exists = false;
+    for (commit, method, status) in commits {
+        assert!(exists || method != "DELETE", "commit {commit} deleted no graph");
+        assert_eq!(status, if exists { 204 } else { 201 }, "{method} in commit {commit}");
+        exists = method != "DELETE";
+    }
+}
+
+#[test]
+fn xml_that_may_be_an_error_page_does_not_replace_a_graph_that_has_just_come() {
+    let cluster = Cluster::start(1);
+    for round in 0..40 {
+        let path = format!("/store?graph=urn:g{round}");
+        let put = |content_type, text: &str| {
+            cluster.request(1, "PUT", &path).body(content_type, text).send().status
+        };
+        let statuses = thread::scope(|scope| {
+            let data = scope.spawn(|| put("text/turtle", "<urn:s> <urn:p> 1 ."));
+            (put("application/rdf+xml", "<e:A xmlns:e='urn:e:'><e:p>x</e:p></e:A>"), data.join().unwrap())
+        });
+        assert!(matches!(statuses, (201, 204) | (400, 201)), "{statuses:?}");
+    }
+}

@@ -47,8 +47,8 @@ pub use loads::{
     Staged,
 };
 pub use record::{
-    IdempotencyKey, KeyState, Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed,
-    Write,
+    IdempotencyKey, KeyState, Outcome, ReadPattern, ReadPoint, Reads, Record, SeenGraph, ShardEvent, Tick,
+    Trimmed, Witness, Write,
 };
 pub use sequencer::ClearRoom;
 pub use state::StoreId;

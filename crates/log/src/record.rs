@@ -131,6 +131,7 @@ pub struct Write {
     pub deletes: Vec<Quad>,
     pub inserts: Vec<Quad>,
     pub reads: Option<Reads>,
+    pub seen_graph: Option<SeenGraph>,
 }
 
 /// What the log remembers of an `Idempotency-Key`: which key it is, and which request it came with.
@@ -190,6 +191,33 @@ impl ReadPattern {
     pub fn map_ids(self, map: impl Fn(Id) -> Id) -> Self {
         let [subject, predicate, object] = [self.subject, self.predicate, self.object].map(|id| id.map(&map));
         Self { subject, predicate, object, graph: self.graph.map_ids(map) }
+    }
+}
+
+/// Whether a graph held a triple at `snapshot`. The write commits only if the same is true just before its commit.
+///
+/// Unlike [`Reads`] of the graph, this lets other writes add to it, or replace it, meanwhile.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeenGraph {
+    pub snapshot: Commit,
+    pub graph: Id,
+    /// `None` if the graph was empty.
+    pub witness: Option<Witness>,
+}
+
+/// Parts of one triple of a graph, which cannot become empty unless a triple like it is removed. `None` matches anything.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub subject: Option<Id>,
+    pub predicate: Option<Id>,
+}
+
+impl SeenGraph {
+    pub fn map_ids(self, map: impl Fn(Id) -> Id) -> Self {
+        let witness = self
+            .witness
+            .map(|it| Witness { subject: it.subject.map(&map), predicate: it.predicate.map(&map) });
+        Self { graph: map(self.graph), witness, ..self }
     }
 }
 

@@ -39,5 +39,5 @@ pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_st
 pub use query::{Answer, QueryRequest};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
-pub use update::{GraphDigest, GraphVersions, Precondition, UpdateRequest, writer_name};
+pub use update::{Existence, GraphDigest, GraphVersions, Precondition, UpdateRequest, Updated, writer_name};
 pub use write::{Placeholders, WriteRequest};

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use hexad_log::IdempotencyKey;
 use hexad_model::{AnswerRows, Commit, Error};
-use hexad_node::{AnswerSink, Explain, GraphDigest, Precondition, QueryRequest, UpdateRequest};
+use hexad_node::{AnswerSink, Explain, GraphDigest, QueryRequest, UpdateRequest};
 use hexad_sparql::Update;
 use spargebra::Query;
 use tokio::sync::mpsc;
@@ -231,27 +231,23 @@ fn not_acceptable(shape: &Shape) -> Problem {
     Problem::new(StatusCode::NOT_ACCEPTABLE, format!("this answer can be had as {}", offers.join(", ")))
 }
 
-/// Runs an update, if its `precondition` holds and its `key` is new. The `rooms` hold its memory.
-pub async fn commit(
-    server: &Server,
+/// The request to run an update, if its `key` is new. The `rooms` hold its memory.
+pub fn update_request(
     job: &Job,
     update: Update,
     rooms: &[Room],
     key: Option<IdempotencyKey>,
-    precondition: Option<Precondition>,
-    union_default_graph: bool,
-) -> Result<Commit, Problem> {
-    let request = UpdateRequest {
+) -> UpdateRequest {
+    UpdateRequest {
         id: job.id,
         update,
         key,
-        precondition,
-        union_default_graph,
+        precondition: None,
+        union_default_graph: false,
         client: job.client.clone(),
         deadline: job.deadline,
         held_bytes: rooms.iter().map(Room::query_pool_bytes).sum(),
-    };
-    Ok(server.node.update(request).await?)
+    }
 }
 
 /// Runs all of a write as `job`, so that it is listed and can be cancelled while it still reads its documents.

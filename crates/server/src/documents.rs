@@ -1,6 +1,7 @@
 //! RDF documents that come by the Graph Store protocol or by `LOAD`, parsed within a [`Room`] of memory.
 //! A bulk load uses the same reader, `hexad_formats`, but in its client.
 
+use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::io::Read;
 
@@ -17,6 +18,11 @@ use tokio_util::sync::CancellationToken;
 use crate::parameters::{self, header_text};
 use crate::room::Room;
 use crate::{Problem, Server, outbound};
+
+const MAY_BE_ERROR_PAGE: &str = "nothing in this XML is in RDF's namespace, so it may be an error page, and replaces no \
+                                 graph; if it is data, put it in an rdf:RDF";
+const MAY_BE_LOST_INPUT: &str =
+    "the compressed document is empty; to empty a graph, send an empty one uncompressed";
 
 /// What a parsed quad takes besides the text of its terms, and how many copies of that text are made.
 const QUAD_BYTES: usize = 2 * size_of::<Quad>();
@@ -139,6 +145,8 @@ pub struct Parsed {
     pub size_bytes: usize,
     /// Covers that, and what it took to read them.
     pub room: Room,
+    /// Why a document would have been refused if it replaced a graph.
+    pub doubt: Option<&'static str>,
 }
 
 /// The triples of `documents`, put in `graph`.
@@ -168,6 +176,7 @@ pub async fn parse(
         quads: Vec::new(),
         graph,
         replaces_graph,
+        doubt: Cell::new(None),
         room,
         held_bytes,
         reader_bytes: 0,
@@ -190,6 +199,7 @@ pub async fn parse(
                     quads: collector.quads,
                     size_bytes: collector.held_bytes,
                     room: collector.room,
+                    doubt: collector.doubt.get(),
                 });
             };
             let places = &server.settings.load_from;
@@ -214,6 +224,7 @@ struct Collector {
     quads: Vec<Quad>,
     graph: GraphName,
     replaces_graph: bool,
+    doubt: Cell<Option<&'static str>>,
     room: Room,
     /// The documents, their contexts, and the quads so far.
     held_bytes: usize,
@@ -275,10 +286,11 @@ impl Collector {
             self.reserve(WINDOW_BYTES_MAX + 2 * text.len())?;
         }
         // A compressor gives this when the program before it in a pipe has failed.
-        if text.is_empty() && self.replaces_graph {
-            return Err(Error::Invalid(
-                "the compressed document is empty; to empty a graph, send an empty one uncompressed".into(),
-            ));
+        if text.is_empty() {
+            if self.replaces_graph {
+                return Err(Error::Invalid(MAY_BE_LOST_INPUT.into()));
+            }
+            self.doubt.set(Some(MAY_BE_LOST_INPUT));
         }
         self.held_bytes += text.len();
         Ok(text.into())
@@ -313,6 +325,8 @@ impl Sink for Collector {
     }
 
     fn replaces_graph(&self) -> bool {
+        // The reader asks only about such XML.
+        self.doubt.set(Some(MAY_BE_ERROR_PAGE));
         self.replaces_graph
     }
 

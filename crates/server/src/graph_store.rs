@@ -1,8 +1,8 @@
 //! `/store`: the [Graph Store Protocol](https://www.w3.org/TR/sparql11-http-rdf-update/).
 //!
 //! Each request becomes the query or update that the specification says it is equal to, and so has the same
-//! promises. Empty graphs are not recorded: a named graph exists while it holds a triple. Whether it existed
-//! is asked just before a write, and chooses only the status. [Conditions](conditions) are part of the commit.
+//! promises. Empty graphs are not recorded: a named graph exists while it holds a triple. Whether it
+//! [existed](Existence) chooses a write's status, and is checked with the commit, as [conditions] are.
 //!
 //! A `PUT` or a `DELETE` destroys a whole graph, so a write that holds anything we do not understand is refused.
 
@@ -17,7 +17,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
 use hexad_model::{AnswerRows, Error};
-use hexad_node::{AnswerSink, Explain, QueryRequest, despite_overload, writer_name};
+use hexad_node::{
+    AnswerSink, Existence, Explain, QueryRequest, UpdateRequest, Updated, despite_overload, writer_name,
+};
 use hexad_sparql::Update;
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
@@ -226,13 +228,19 @@ impl Operation<'_> {
     async fn delete(&self, key: Option<&RequestKey>) -> Result<Written, Problem> {
         let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
         // With a key this may be a second sending, which must get the first one's answer.
-        if key.is_none() && precondition.is_none() && !self.exists().await? {
-            return Err(self.not_found());
-        }
+        let must_exist = key.is_none() && precondition.is_none() && self.graph != GraphName::DefaultGraph;
+        let existence = must_exist.then(|| Existence {
+            graph: self.graph.clone(),
+            refusal_if_empty: Some(Error::PreconditionFailed),
+            refusal_unless_empty: None,
+            key_if_empty: None,
+        });
         let update = Update { operations: vec![self.drop_graph()] };
-        let key = key.map(|key| key.for_log(false));
-        let commit = answer::commit(self.server, &self.job, update, &[], key, precondition, false).await?;
-        Ok(Written { commit, has_created_graph: false })
+        let request = answer::update_request(&self.job, update, &[], key.map(|key| key.for_log(false)));
+        match self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await {
+            Err(Error::PreconditionFailed) if must_exist => Err(self.not_found()),
+            outcome => Ok(Written { commit: outcome?.commit, has_created_graph: false }),
+        }
     }
 
     /// `is_minted` says that we chose the graph's name.
@@ -254,18 +262,28 @@ impl Operation<'_> {
         let is_doubtful = documents.iter().any(|document| {
             document.format == RdfFormat::RdfXml || hexad_formats::is_compressed(&document.bytes)
         });
-        let replaces_graph = self.head.method == Method::PUT && is_doubtful && self.has_triples().await?;
-        let Parsed { quads: data, room, .. } =
+        let is_put = self.head.method == Method::PUT;
+        let replaces_graph = is_put && is_doubtful && self.has_triples().await?;
+        let Parsed { quads: data, room, doubt, .. } =
             documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
 
-        let is_new = is_minted || !self.exists().await?;
-        let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
+        // The default graph always exists, and one whose name we chose is always new.
+        let may_be_new = !is_minted && self.graph != GraphName::DefaultGraph;
+        // Another write may fill the graph after the look above.
+        let doubt = doubt.filter(|_| is_put);
+        let existence = (may_be_new || doubt.is_some()).then(|| Existence {
+            graph: self.graph.clone(),
+            refusal_if_empty: None,
+            refusal_unless_empty: doubt.map(|reason| Error::Invalid(reason.into())),
+            key_if_empty: key.map(|key| key.for_log(may_be_new)),
+        });
+        let replaced = is_put.then(|| self.drop_graph());
         let operations = replaced.into_iter().chain([hexad_sparql::Operation::InsertData { data }]).collect();
-        let update = Update { operations };
-        let key = key.map(|key| key.for_log(is_new));
-        let commit =
-            answer::commit(self.server, &self.job, update, &[room], key, precondition, false).await?;
-        Ok(Written { commit, has_created_graph: is_new })
+        let (rooms, key) = ([room], key.map(|key| key.for_log(is_minted)));
+        let request = answer::update_request(&self.job, Update { operations }, &rooms, key);
+        let Updated { commit, was_graph_empty } =
+            self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await?;
+        Ok(Written { commit, has_created_graph: is_minted || may_be_new && was_graph_empty })
     }
 
     fn drop_graph(&self) -> hexad_sparql::Operation {

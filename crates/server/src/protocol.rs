@@ -9,6 +9,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
+use hexad_node::UpdateRequest;
 use hexad_sparql::{Operation, Update, parse_query_within, parse_update_within};
 use spargebra::Query;
 use spargebra::algebra::QueryDataset;
@@ -96,8 +97,12 @@ async fn handle(
                     let loaded =
                         outbound::load_documents(&server, &client.name, &mut update, deadline).await?;
                     let key = key.as_ref().map(|key| key.for_log(false));
-                    let commit =
-                        answer::commit(&server, &job, update, &[room, loaded], key, None, is_union).await?;
+                    let rooms = [room, loaded];
+                    let request = answer::update_request(&job, update, &rooms, key);
+                    let commit = server
+                        .node
+                        .update(UpdateRequest { union_default_graph: is_union, ..request })
+                        .await?;
                     Ok(Written { commit, has_created_graph: false })
                 };
                 Ok(write_once(&server, key.as_ref(), deadline, write).await?.into_response())

@@ -1,7 +1,7 @@
 //! The quads that were written lately, against which reads are checked.
 //!
-//! The newest commits are kept exactly. Of older ones there is only when each predicate was last written,
-//! so a slow update still commits under heavy traffic if that traffic is about other predicates. Every
+//! The newest commits are kept exactly. Of older ones there is only when each predicate and each graph was
+//! last written, so a slow update still commits under heavy traffic if that traffic is about others. Every
 //! doubt counts as a conflict.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use hexad_model::{Commit, GraphTarget, Id, Quad};
 use rustc_hash::FxHashSet;
 
-use crate::record::ReadPattern;
+use crate::record::{ReadPattern, SeenGraph, Witness};
 
-const PREDICATE_SLOT_BITS: u32 = 12;
+const SLOT_BITS: u32 = 12;
 
 pub(super) struct Window {
     commits: VecDeque<Written>,
@@ -19,11 +19,16 @@ pub(super) struct Window {
     bytes_max: usize,
     /// Nothing at all is known of the commits up to this one.
     unknown_through: Commit,
+    /// The last forgotten commit that cleared a graph, and the last that cleared more than one.
+    forgotten_clear: Commit,
+    forgotten_wide_clear: Commit,
     /// The last commit that is no longer kept exactly, and the last of those that deleted a quad.
     forgotten_write: Commit,
     forgotten_delete: Commit,
     /// For each hash of a predicate, the last forgotten commit that wrote it.
     forgotten_predicates: Vec<Commit>,
+    /// The same for each hash of a graph's name.
+    forgotten_graphs: Vec<Commit>,
 }
 
 struct Written {
@@ -49,9 +54,12 @@ impl Window {
             bytes: 0,
             bytes_max,
             unknown_through,
+            forgotten_clear: 0,
+            forgotten_wide_clear: 0,
             forgotten_write: 0,
             forgotten_delete: 0,
-            forgotten_predicates: vec![0; 1 << PREDICATE_SLOT_BITS],
+            forgotten_predicates: vec![0; 1 << SLOT_BITS],
+            forgotten_graphs: vec![0; 1 << SLOT_BITS],
         }
     }
 
@@ -90,11 +98,16 @@ impl Window {
         if !written.deletes.is_empty() {
             self.forgotten_delete = written.commit;
         }
-        if !written.clears.is_empty() {
-            self.unknown_through = self.unknown_through.max(written.commit);
+        for target in &written.clears {
+            self.forgotten_clear = written.commit;
+            match *target {
+                GraphTarget::One(graph) => self.forgotten_graphs[slot(graph)] = written.commit,
+                GraphTarget::Named | GraphTarget::All => self.forgotten_wide_clear = written.commit,
+            }
         }
         for quad in written.deletes.iter().chain(&written.inserts) {
-            self.forgotten_predicates[predicate_slot(quad.predicate)] = written.commit;
+            self.forgotten_predicates[slot(quad.predicate)] = written.commit;
+            self.forgotten_graphs[slot(quad.graph)] = written.commit;
         }
     }
 
@@ -106,10 +119,10 @@ impl Window {
     pub fn may_have_changed(&self, snapshot: Commit, patterns: impl Iterator<Item = ReadPattern>) -> bool {
         let mut index = PatternIndex::default();
         for pattern in patterns {
-            let forgotten = pattern.predicate.map_or(self.forgotten_write, |predicate| {
-                self.forgotten_predicates[predicate_slot(predicate)]
-            });
-            if snapshot < forgotten.max(self.unknown_through) {
+            let forgotten = pattern
+                .predicate
+                .map_or(self.forgotten_write, |predicate| self.forgotten_predicates[slot(predicate)]);
+            if snapshot < forgotten.max(self.forgotten_clear).max(self.unknown_through) {
                 return true;
             }
             index.insert(pattern);
@@ -120,10 +133,26 @@ impl Window {
         })
     }
 
+    /// Whether the graph is certain to hold a triple now if it held one when it was `seen`, and to be empty if it was.
+    pub fn is_still_as_seen(&self, seen: SeenGraph) -> bool {
+        let SeenGraph { snapshot, graph, witness } = seen;
+        let forgotten = self.forgotten_graphs[slot(graph)].max(self.forgotten_wide_clear);
+        let known_from = snapshot.max(forgotten).max(self.unknown_through);
+        let mut contents = match witness {
+            _ if known_from > snapshot => Contents::Unknown,
+            Some(witness) => Contents::Holds(witness),
+            None => Contents::Empty,
+        };
+        for written in self.since(known_from) {
+            contents = contents.after(written, graph);
+        }
+        matches!((contents, witness), (Contents::Holds(_), Some(_)) | (Contents::Empty, None))
+    }
+
     /// Whether one of `quads` may have been deleted or cleared after `snapshot`.
     pub fn may_have_been_removed(&self, snapshot: Commit, quads: &[Quad]) -> bool {
         let wanted: FxHashSet<&Quad> = quads.iter().collect();
-        snapshot < self.forgotten_delete.max(self.unknown_through)
+        snapshot < self.forgotten_delete.max(self.forgotten_clear).max(self.unknown_through)
             || self.since(snapshot).any(|written| {
                 written.deletes.iter().any(|quad| wanted.contains(quad))
                     || written
@@ -134,8 +163,41 @@ impl Window {
     }
 }
 
-fn predicate_slot(predicate: Id) -> usize {
-    (predicate.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - PREDICATE_SLOT_BITS)) as usize
+/// What is known of one graph.
+#[derive(Clone, Copy)]
+enum Contents {
+    Empty,
+    Holds(Witness),
+    Unknown,
+}
+
+impl Contents {
+    fn after(mut self, written: &Written, graph: Id) -> Self {
+        if written.clears.iter().any(|target| target.contains(graph)) {
+            self = Self::Empty;
+        }
+        if let Self::Holds(Witness { subject, predicate }) = self {
+            let may_be_witness = |quad: &Quad| {
+                quad.graph == graph
+                    && subject.is_none_or(|id| id == quad.subject)
+                    && predicate.is_none_or(|id| id == quad.predicate)
+            };
+            if !written.deletes.iter().any(may_be_witness) {
+                return self;
+            }
+            self = Self::Unknown;
+        }
+        match written.inserts.iter().find(|quad| quad.graph == graph) {
+            Some(quad) => {
+                Self::Holds(Witness { subject: Some(quad.subject), predicate: Some(quad.predicate) })
+            }
+            None => self,
+        }
+    }
+}
+
+fn slot(id: Id) -> usize {
+    (id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - SLOT_BITS)) as usize
 }
 
 /// Patterns grouped by which columns they fix, so that a quad is tested once for each group.

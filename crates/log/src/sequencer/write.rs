@@ -29,12 +29,15 @@ impl Sequencer {
         }
 
         let known: Vec<Option<Id>> = write.terms.iter().map(|term| self.terms.get(term)).collect();
+        // A slot that is still unknown stays a temporary id, which no written quad matches.
+        let resolve = |id: Id| match known.get(id.counter() as usize) {
+            Some(&Some(known)) if id.is_temporary() => known,
+            _ => id,
+        };
+        if write.seen_graph.is_some_and(|seen| !self.window.is_still_as_seen(seen.map_ids(resolve))) {
+            return Err(Outcome::Conflict);
+        }
         if let Some(reads) = &write.reads {
-            // A slot that is still unknown stays a temporary id, which no written quad matches.
-            let resolve = |id: Id| match known.get(id.counter() as usize) {
-                Some(&Some(known)) if id.is_temporary() => known,
-                _ => id,
-            };
             let patterns = reads.patterns.iter().map(|pattern| pattern.map_ids(resolve));
             if self.window.may_have_changed(reads.snapshot, patterns) {
                 return Err(Outcome::Conflict);

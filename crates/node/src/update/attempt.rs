@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::changes::{Allowance, Changes};
 use super::template::{self, Templates};
 use super::view::View;
-use super::{GraphDigest, UpdateRequest, reads, union};
+use super::{Existence, GraphDigest, UpdateRequest, Updated, reads, union};
 use crate::lowering::CancelOnDrop;
 use crate::{Node, WriteRequest};
 
@@ -31,7 +31,11 @@ struct Seen {
     patterns: Vec<ReadPattern>,
 }
 
-pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Result<Commit> {
+pub(super) async fn run(
+    node: &Arc<Node>,
+    request: &Arc<UpdateRequest>,
+    existence: Option<&Existence>,
+) -> Result<Updated> {
     let operations = &request.update.operations;
     // Small plain writes keep out of the queries' pool, so that heavy queries cannot hold them up.
     let pool = if operations.iter().all(is_small) { Pool::Client } else { Pool::Query };
@@ -41,6 +45,15 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
     let mut seen = Seen::default();
     // When the client hangs up, this future is dropped, and that stops the work on other threads too.
     let cancel = CancelOnDrop::default();
+
+    let (mut key, mut seen_graph) = (request.key, None);
+    if let Some(existence) = existence {
+        let graph = existence.see(node, request, &mut changes).await?;
+        if graph.witness.is_none() {
+            key = existence.key_if_empty.or(key);
+        }
+        seen_graph = Some(graph);
+    }
 
     if let Some(precondition) = &request.precondition {
         // The graph counts as read, so the commit goes through only if it is still as it was found here.
@@ -71,15 +84,17 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
 
     let Changes { terms, clears, deletes, inserts, allowance: _held_until_committed, .. } = changes;
     let write = WriteRequest {
-        key: request.key,
+        key,
         terms,
         clears: clears.into_iter().collect(),
         deletes: deletes.into_iter().collect(),
         inserts: inserts.into_iter().collect(),
         reads: seen.snapshot.map(|snapshot| Reads { snapshot, patterns: seen.patterns }),
+        seen_graph,
         deadline: request.deadline,
     };
-    node.write(write).await
+    let was_graph_empty = seen_graph.is_some_and(|graph| graph.witness.is_none());
+    Ok(Updated { commit: node.write(write).await?, was_graph_empty })
 }
 
 /// Adds the operation at `index` to the `changes`.

@@ -11,6 +11,7 @@
 
 mod attempt;
 mod changes;
+mod existence;
 mod precondition;
 mod reads;
 mod template;
@@ -27,6 +28,7 @@ use hexad_runtime::Pool;
 use hexad_sparql::Update;
 use tokio::time::{Instant, sleep};
 
+pub use self::existence::Existence;
 pub use self::precondition::{GraphDigest, GraphVersions, Precondition};
 use crate::{Node, WriteRequest};
 
@@ -58,6 +60,13 @@ pub struct UpdateRequest {
     pub held_bytes: usize,
 }
 
+/// What an update did.
+pub struct Updated {
+    pub commit: Commit,
+    /// Whether the graph of its [`Existence`], if it has one, was empty just before that commit.
+    pub was_graph_empty: bool,
+}
+
 /// The name under which the queries of a client's writes are scheduled. They have a queue of their own, so that the
 /// client's flood of queries does not hold them up.
 pub fn writer_name(client: &str) -> String {
@@ -66,7 +75,16 @@ pub fn writer_name(client: &str) -> String {
 
 impl Node {
     /// Only after [`Error::Timeout`] may a failed update have taken effect.
-    pub async fn update(self: &Arc<Self>, mut request: UpdateRequest) -> Result<Commit> {
+    pub async fn update(self: &Arc<Self>, request: UpdateRequest) -> Result<Commit> {
+        Ok(self.update_graph(request, None).await?.commit)
+    }
+
+    /// As [`Node::update`], for one that may depend on the `existence` of a graph.
+    pub async fn update_graph(
+        self: &Arc<Self>,
+        mut request: UpdateRequest,
+        existence: Option<Existence>,
+    ) -> Result<Updated> {
         transfer::expand(&mut request.update);
         if request.union_default_graph {
             union::refuse_default_graph(&request.update)?;
@@ -89,7 +107,8 @@ impl Node {
                         .into(),
                 ))
             } else {
-                self.unless_log_is_late(attempt::run(self, &request).await, request.deadline).await
+                let outcome = attempt::run(self, &request, existence.as_ref()).await;
+                self.unless_log_is_late(outcome, request.deadline).await
             };
             let ran_out =
                 matches!(outcome, Err(Error::Overloaded(_))) && memory.refusals(Pool::Query) != refusals;
@@ -100,7 +119,8 @@ impl Node {
                 Err(error @ Error::Overloaded(_)) => refusal = error,
                 // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.
                 Err(error @ (Error::Invalid(_) | Error::OverBudget(_) | Error::PreconditionFailed)) => {
-                    return self.earlier_commit(request.key, request.deadline).await?.ok_or(error);
+                    let commit = self.earlier_commit(request.key, request.deadline).await?.ok_or(error)?;
+                    return Ok(Updated { commit, was_graph_empty: false });
                 }
                 outcome => return outcome,
             }

@@ -55,6 +55,11 @@ impl<'a> View<'a> {
         Ok(Self { node, request, dataset, base_iri: None, at, overlay })
     }
 
+    /// The snapshot `at`, with nothing laid over it.
+    pub fn unchanged(node: &'a Arc<Node>, request: &'a UpdateRequest, at: ReadPoint) -> Self {
+        Self { node, request, dataset: None, base_iri: None, at, overlay: None }
+    }
+
     /// Sets the base against which `IRI()` resolves.
     pub fn with_base(self, base_iri: Option<&'a Iri<String>>) -> Self {
         Self { base_iri, ..self }

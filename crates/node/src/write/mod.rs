@@ -151,6 +151,7 @@ fn record(request: &WriteRequest, found: &Found) -> Write {
         inserts: quads(&request.inserts),
         terms: unknown,
         reads,
+        seen_graph: request.seen_graph.map(|seen| seen.map_ids(resolved)),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
-use hexad_log::{IdempotencyKey, Reads};
+use hexad_log::{IdempotencyKey, Reads, SeenGraph};
 use hexad_model::{GraphTarget, Id, Inline, Quad, TermList, TermRef};
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
@@ -21,6 +21,8 @@ pub struct WriteRequest {
     pub inserts: Vec<Quad>,
     /// What the changes were computed from; the write fails with a conflict if that was overwritten.
     pub reads: Option<Reads>,
+    /// It also fails with a conflict if this graph may have come or gone.
+    pub seen_graph: Option<SeenGraph>,
     pub deadline: Instant,
 }
 
@@ -34,6 +36,7 @@ impl WriteRequest {
             deletes: Vec::new(),
             inserts: Vec::new(),
             reads: None,
+            seen_graph: None,
             deadline,
         }
     }

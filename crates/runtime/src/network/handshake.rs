@@ -15,7 +15,7 @@ use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
 use super::{Shared, TrafficClass};
 
 /// Travels in the header, where every later format can find it.
-const FORMAT_VERSION: u32 = 7;
+const FORMAT_VERSION: u32 = 8;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 /// Follows a refusal, so that a copy of the cluster does not flood the original, and its log, with greetings.
 const HEARSAY_PAUSE: Duration = Duration::from_millis(200);

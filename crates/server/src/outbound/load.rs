@@ -56,7 +56,7 @@ pub async fn load_documents(
             Err(_) => Err(cannot_load(source, "it came too slowly")),
         };
         let data = match loaded {
-            Ok(Parsed { quads, size_bytes, room }) => {
+            Ok(Parsed { quads, size_bytes, room, .. }) => {
                 drop(room);
                 loaded_bytes += size_bytes;
                 loaded_room.cover(loaded_bytes)?;
