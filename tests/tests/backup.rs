@@ -363,3 +363,13 @@ fn long_lines_in_many_files_are_loaded_backed_up_and_restored_in_bounded_memory(
     assert!(load.max(backup).max(restore) < 320, "{load}, {backup} and {restore} MiB");
     assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["16"]]);
 }
+
+/// No output at all would be a valid dump of an empty store.
+#[test]
+fn a_dump_that_cannot_even_try_to_connect_ends_in_an_invalid_line() {
+    let cluster = Cluster::start(1);
+    let missing = cluster.dir().join("missing.pem");
+    let output = cluster.hexad(&["dump", "--ca", missing.to_str().unwrap()]);
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("missing.pem"));
+    assert!(output.stdout.ends_with(b"this dump is incomplete\n"));
+}

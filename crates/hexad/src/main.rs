@@ -103,7 +103,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Query(args) => block_on(client::query::run(args))?,
         Command::Update(args) => return block_on(client::update::run(args)),
         Command::Load(bulk) => return Ok(block_on(bulk.run(hexad_load::load)?)),
-        Command::Dump(bulk) => block_on(bulk.run(hexad_load::dump)?)?,
+        Command::Dump(bulk) => block_on(bulk.dump())?,
         Command::Backup(bulk) => block_on(bulk.run(hexad_load::backup)?)?,
         Command::Restore(bulk) => return Ok(block_on(bulk.run(hexad_load::restore)?)),
         Command::Generate(args) => args.run()?,

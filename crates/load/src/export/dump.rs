@@ -27,14 +27,14 @@ pub struct DumpArgs {
 }
 
 /// Writes one snapshot of the store as N-Quads.
-pub async fn dump(connection: Connection, args: DumpArgs) -> Result<()> {
+pub async fn dump(connection: Result<Connection>, args: DumpArgs) -> Result<()> {
     let file = args.file.filter(|path| path.as_os_str() != "-");
     // No output at all would be a valid dump of an empty store, so this comes before anything can fail.
     if file.is_none() {
         check_standard_output()?;
         print(DUMP_BEGINS)?;
     }
-    let connected = Cluster::connect(connection).await;
+    let connected = async { Cluster::connect(connection?).await }.await;
     if connected.is_err() && file.is_none() {
         mark_incomplete();
     }
