@@ -314,6 +314,28 @@ fn undoing_a_recovery_brings_back_every_folder_and_drops_later_writes_only_when_
     assert!(cluster.data_dir(1).join("undone-recovery/1/log").is_dir());
 }
 
+#[test]
+fn undoing_a_recovery_brings_back_the_nodes_that_were_retired_since() {
+    let mut cluster = Cluster::builder().nodes(3).set("review_interval", "200ms").start();
+    write(&cluster, 1, 0);
+    let zone = cluster.status().remove(0).zone;
+    cluster.kill(1);
+    write(&cluster, 2, 1);
+    cluster.down();
+    recover(&cluster, &["--zone", &zone]).unwrap();
+    cluster.grow_to(6);
+    let output = cluster.hexad(&["cluster", "retire", "--dir", cluster.dir().to_str().unwrap(), "2", "3"]);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    cluster.down();
+
+    for _ in 0..2 {
+        recover(&cluster, &["--undo", "--roll-back"]).unwrap();
+    }
+    assert!(!cluster.dir().join("node-2.before-epoch-2").exists());
+    cluster.up();
+    assert_eq!(writes(&cluster, 2), [0, 1]);
+}
+
 /// Each folder stands for a machine of its own.
 #[test]
 fn no_machine_undoes_a_recovery_unasked_unless_it_can_tell_that_there_was_no_write() {

@@ -213,7 +213,8 @@ impl Config {
         founders
     }
 
-    fn all_entries(&self) -> Vec<Entry<'_>> {
+    /// Every node of the file, retired or not.
+    pub fn all_entries(&self) -> Vec<Entry<'_>> {
         let scheme = if self.certificates.is_some() { "https" } else { "http" };
         let mut entries = Vec::new();
         let mut founders = Vec::new();

@@ -87,8 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     let _launcher = (args.config.is_none() && !args.report).then(|| folder.lock()).transpose()?;
     let (paths, lost) = sort_folders(&args, &folder, &config)?;
     if let Some(number) = args.undo {
-        let all: Vec<PathBuf> = config.entries().iter().map(|it| folder.data_dir(it.member.id)).collect();
-        return undo::run(&args, if args.config.is_some() { &paths } else { &all }, number);
+        return undo::run(&args, &folder, config, number);
     }
     let in_folder = |path: &Path| format!("in {}; nothing was changed", path.display());
     let envs = paths.iter().map(|path| lock_folder(path).with_context(|| in_folder(path)));

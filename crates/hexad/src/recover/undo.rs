@@ -8,12 +8,19 @@ use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, write_sinc
 use hexad_runtime::Disk;
 
 use super::{Args, set_aside};
+use crate::cluster::Folder;
+use crate::config::Config;
 
 /// The epoch that a cluster's first recovery begins.
 const FIRST_RECOVERED: u32 = 2;
 
-/// Undoes the recovery into epoch `number` in `folders`, which need not all exist. It checks all before it changes any.
-pub fn run(args: &Args, folders: &[PathBuf], number: Option<u32>) -> Result<()> {
+/// Undoes the recovery into epoch `number` in this machine's folders. It checks all before it changes any.
+pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>) -> Result<()> {
+    // A node that has been retired since the recovery is a member of the cluster that comes back.
+    let folders: Vec<PathBuf> = match args.config {
+        Some(_) => vec![args.dir.clone()],
+        None => config.all_entries().iter().map(|it| folder.data_dir(it.member.id)).collect(),
+    };
     let mut disks = Vec::new();
     for path in folders.iter().filter(|path| path.is_dir()) {
         disks.push((path, Disk::exclusive(path).with_context(|| format!("in {}", path.display()))?));
@@ -35,6 +42,22 @@ pub fn run(args: &Args, folders: &[PathBuf], number: Option<u32>) -> Result<()> 
         );
     }
 
+    // First, since the folders no longer show who comes back if this is cut short and repeated.
+    if args.config.is_none() {
+        for node in config.retired.clone() {
+            let path = folder.data_dir(node);
+            let is_restored =
+                disks.iter().zip(&steps).any(|(it, step)| *it.0 == path && matches!(step, Undo::Restore(_)));
+            if is_restored || folder_set_aside(&path, number)?.is_some() {
+                config.retired.remove(&node);
+                folder.save(&config, None)?;
+                eprintln!(
+                    "Node {node} is no longer retired. Take it off `retired` in every copy of the cluster's file."
+                );
+            }
+        }
+    }
+
     for ((path, disk), step) in disks.iter().zip(steps) {
         if let Some(kept) =
             step.apply(disk).with_context(|| format!("in {}; run this again", path.display()))?
@@ -50,6 +73,12 @@ pub fn run(args: &Args, folders: &[PathBuf], number: Option<u32>) -> Result<()> 
     }
     println!("Nothing here is in epoch {number} any more, and whatever was written in it is dropped.");
     println!("Do the same on every other machine before you start any node.");
+    if !config.retired.is_empty() {
+        println!(
+            "The cluster's file has retired = {:?}. Take off any node that was retired after the recovery.",
+            Vec::from_iter(config.retired)
+        );
+    }
     Ok(())
 }
 
@@ -76,10 +105,12 @@ fn check(args: &Args, disk: &Disk, number: u32) -> Result<Undo> {
     Ok(step)
 }
 
-/// Puts back the folder that `--zone` set aside, unless a node's data is in its place.
-fn bring_back(path: &Path, number: u32) -> Result<()> {
-    let holds_data =
-        |path: &Path| Ok::<_, anyhow::Error>(path.is_dir() && Identity::read(&Disk::new(path)?)?.is_some());
+fn holds_data(path: &Path) -> Result<bool> {
+    Ok(path.is_dir() && Identity::read(&Disk::new(path)?)?.is_some())
+}
+
+/// The folder with data that `--zone` moved away from `path`, if any.
+fn folder_set_aside(path: &Path, number: u32) -> Result<Option<PathBuf>> {
     let first = path.with_extension(format!("before-epoch-{number}"));
     let asides = std::iter::successors(Some(first), |aside| Some(aside.with_added_extension("again")));
     // A recovery that was repeated may have set an empty folder aside after the real one.
@@ -87,7 +118,12 @@ fn bring_back(path: &Path, number: u32) -> Result<()> {
     for aside in asides.take_while(|aside| aside.exists()) {
         newest = if holds_data(&aside)? { Some(aside) } else { newest };
     }
-    let Some(aside) = newest else { return Ok(()) };
+    Ok(newest)
+}
+
+/// Puts back the folder that `--zone` set aside, unless a node's data is in its place.
+fn bring_back(path: &Path, number: u32) -> Result<()> {
+    let Some(aside) = folder_set_aside(path, number)? else { return Ok(()) };
     if holds_data(path)? {
         eprintln!("{} stays where it is, since {} is not empty.", aside.display(), path.display());
         return Ok(());
