@@ -24,8 +24,8 @@ has a test, `a_file_that_changes_while_load_reads_it_is_refused`.
 Of sixteen kinds of response, two more left a part of a document. One had status 200 and a `Content-Range` that named a longer whole. The other had a second `Transfer-Encoding` that was not ASCII, which hexad passed over and
 its HTTP client did not. Both are now refused, and are cases of the first test, which fails without the change.
 
-A developer who attacked the fix again found that four more were committed. Two had a `Content-Range` whose whole was `*`. Two were a `CONSTRUCT` as Virtuoso sends it when it reaches its limit of time or of rows: with status 200, a length, and a header that `SERVICE` already
-heeded. All are now refused, and are cases of the first test, which fails without the change. The cost is that a graph with `X-SPARQL-MaxRows` is refused even if it just fitted. RDF/XML and JSON-LD without a length, plain and in gzip,
+A developer who attacked the fix again found that four more were committed. Two had a `Content-Range` whose whole was `*`. Two had status 200, a length, and one of Virtuoso's headers for a partial answer, which `SERVICE` already
+heeded. (A tester of this change found that the real Virtuoso 7.2.5 does not mark a `CONSTRUCT` that it cuts at its limit of rows. No client can tell that from a whole one.) All are now refused, and are cases of the first test, which fails without the change. The cost is that a graph with `X-SPARQL-MaxRows` is refused even if it just fitted. RDF/XML and JSON-LD without a length, plain and in gzip,
 and a chunked response with its head, were cut at every byte, and always refused.
 
 `DROP GRAPH g ; LOAD SILENT <url> INTO GRAPH g` emptied `g` if the update's own `timeout` passed while the document came. `SILENT` excused that, and the rest was sent to the log after the deadline, and got a 504. It now gets a 504 and sends

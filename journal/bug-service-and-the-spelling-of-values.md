@@ -16,3 +16,8 @@ of at most 128, since Virtuoso refused 512. `NaN`, and any string after a row's 
 
 **Tests.** In `federation`: `a_string_finds_its_typed_spelling_at_an_endpoint_that_tells_the_two_apart`, `a_literal_with_a_language_is_sent_in_a_block_of_its_own` and
 `an_endpoint_is_not_sent_more_blocks_than_it_takes_and_silent_does_not_hide_it`. Each fails without the fix. Against the real Virtuoso, 24 joins of 1, 5 and 700 rows now give the right counts; 1b3696b got 16 of them wrong.
+
+**Attempts to break it.** A tester of the fix found that it brought a new bug: in a block of several rows, Virtuoso matches a string of 256 bytes or more under both spellings, so each row came twice. Such a string now has blocks of its own.
+The same tester found that Virtuoso gives a literal back as an IRI if another branch of the `UNION` has an IRI for that variable. Rows that differ so now go in different requests
+(`a_long_string_has_a_block_of_its_own_and_no_union_mixes_iris_with_literals`, which fails without these). Then 1,750 random joins with the real Virtuoso, on one to three variables with eight kinds of term, all gave the right count.
+Of the first 250, 1b3696b got 148 wrong, and the first fix 49. Where all rows must go in one request, for blank nodes in the answer, they cannot be parted, and Virtuoso's own wrong answer to that valid query is still believed.

@@ -535,3 +535,21 @@ fn silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values() {
         cluster.query(1, &format!("ASK {{ ?s <sequence> ?o SERVICE SILENT <{web}/> {{ ?t <p> ?o }} }}"));
     assert!(reply.status == 400 && reply.text().contains("answers without them"), "{}", reply.text());
 }
+
+#[test]
+fn a_long_string_has_a_block_of_its_own_and_no_union_mixes_iris_with_literals() {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        queries.send(percent_encoding::percent_decode(&body).decode_utf8().unwrap().into_owned()).unwrap();
+        write!(socket, "{NO_SOLUTION}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    let long = "x".repeat(256);
+    cluster.update(1, &format!("INSERT DATA {{ <a> <p> '{long}', 'b'@en, <urn:c>, <urn:d> }}")).ok();
+    cluster.query(1, &format!("SELECT * {{ ?s <p> ?o SERVICE <{web}/> {{ ?t <p> ?o }} }}")).ok();
+    let sent: Vec<String> = received.try_iter().collect();
+    assert!(!sent.iter().any(|query| query.contains("UNION") && query.contains("<urn:c>")), "{sent:?}");
+    let all = sent.concat();
+    let rows = all.split("VALUES").filter(|block| block.contains(&long)).map(|it| it.matches("\n(").count());
+    assert_eq!(Vec::from_iter(rows), [1, 1]);
+}

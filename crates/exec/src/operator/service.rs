@@ -30,6 +30,8 @@ const STAND_IN: &str = "<urn:hexad:blank-node>";
 const XSD_STRING: &str = "<http://www.w3.org/2001/XMLSchema#string>";
 /// Each string doubles its row, since it has two spellings. Further ones are not sent.
 const ROW_STRINGS_MAX: usize = 2;
+/// From this length on, Virtuoso matches a string under both spellings in a block of several rows.
+const LONG_STRING_BYTES: usize = 256;
 /// About what a row takes for a `VALUES` block of its own, besides the names of its variables.
 const BRANCH_BYTES: usize = 64;
 /// The most such blocks in a request that may be cut in two. Virtuoso took 256, and refused 512.
@@ -73,10 +75,12 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
                 let mut start = 0;
                 while start < rows.len {
                     let terms = RequestTerms::fetch(context, call, &rows, start).await?;
-                    let (endpoints, mut by_endpoint) = (rows.column(call.endpoint), BTreeMap::<Id, Vec<u32>>::new());
-                    (start..terms.end).for_each(|row| by_endpoint.entry(endpoints[row]).or_default().push(row as u32));
+                    let (endpoints, mut groups) = (rows.column(call.endpoint), BTreeMap::<_, Vec<u32>>::new());
+                    for (row, &endpoint) in endpoints.iter().enumerate().take(terms.end).skip(start) {
+                        groups.entry((endpoint, shape(call, &rows, &terms, row))).or_default().push(row as u32);
+                    }
                     start = terms.end;
-                    for numbers in by_endpoint.values().flat_map(|numbers| requests(call, &terms, numbers)) {
+                    for numbers in groups.values().flat_map(|numbers| requests(call, &terms, numbers)) {
                         let joined = match request_in_turn(context, call, &rows, &terms, numbers).await {
                             Err(Error::Invalid(why)) if call.remote.is_silent => {
                                 fail_if_caused_by_values(context, call, &rows, &terms, numbers, &why).await?;
@@ -107,6 +111,19 @@ fn require_endpoints(call: &Call, rows: &Batch) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+/// Only rows of one shape share a request, unless there must be a single one. If a `UNION` has both IRIs and literals
+/// for a variable, or leaves it out in places, Virtuoso may give the literals back as IRIs.
+fn shape(call: &Call, rows: &Batch, terms: &RequestTerms, row: usize) -> Vec<(Option<u8>, bool)> {
+    let keys = keys(&call.remote, rows);
+    let term = |key: &RemoteColumn| terms.get(key.var, row);
+    if call.is_single_request || !keys.iter().any(|key| term(key).is_some_and(needs_own_block)) {
+        return Vec::new();
+    }
+    let kind = |key: &RemoteColumn| rows.column(key.var)[row].kind().map(|kind| kind as u8);
+    let is_string = |key| term(key).is_some_and(|term| matches!(term.parts(), TermParts::Simple(_)));
+    keys.into_iter().map(|key| (kind(key), is_string(key))).collect()
 }
 
 /// Cuts the rows with these `numbers` into requests. A term is written out for each row that has it, so even a few
@@ -168,17 +185,17 @@ impl RequestTerms {
     }
 
     fn sent_size<'a>(&self, keys: impl Iterator<Item = &'a RemoteColumn> + Clone, row: u32) -> SentSize {
-        let (mut bytes, mut strings, mut is_tagged) = (0, 0, false);
+        let (mut bytes, mut strings, mut is_apart) = (0, 0, false);
         for term in keys.clone().filter_map(|key| self.get(key.var, row as usize)) {
             bytes += term.encoded().len();
             strings += usize::from(matches!(term.parts(), TermParts::Simple(_)));
-            is_tagged |= matches!(term.parts(), TermParts::Tagged { .. });
+            is_apart |= needs_own_block(term);
         }
-        if is_tagged {
+        if is_apart {
             bytes += BRANCH_BYTES + keys.map(|key| key.name.len()).sum::<usize>();
         }
         let spellings = 1 << strings.min(ROW_STRINGS_MAX);
-        SentSize { bytes: bytes * spellings, branches: if is_tagged { spellings } else { 0 } }
+        SentSize { bytes: bytes * spellings, branches: if is_apart { spellings } else { 0 } }
     }
 }
 
@@ -355,8 +372,7 @@ fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option
 /// Engines that follow RDF 1.0 tell `"a"` from `"a"^^xsd:string`, and may hold either. So a row with strings is repeated
 /// in the other spellings, under the number `-1 - position`. The second result says whether any is.
 ///
-/// Virtuoso finds nothing for a literal with a language in a block of several rows. So such a row has a block of its own,
-/// in a `UNION`.
+/// Some rows have [a block of their own](needs_own_block), in a `UNION`.
 fn values_block(
     row_number: &str,
     keys: &[&RemoteColumn],
@@ -384,7 +400,7 @@ fn values_block(
         }
         has_typed_strings |= !cells.strings.is_empty();
         for line in cells.spellings(position) {
-            match cells.is_tagged {
+            match cells.is_apart {
                 true => blocks.push(format!("{head}{line}}}\n")),
                 false => shared += &line,
             }
@@ -410,8 +426,8 @@ struct Cells {
     texts: Vec<String>,
     /// The positions of the plain strings.
     strings: Vec<usize>,
-    /// Whether any has a language.
-    is_tagged: bool,
+    /// Whether any [needs a block of its own](needs_own_block).
+    is_apart: bool,
 }
 
 impl Cells {
@@ -424,10 +440,9 @@ impl Cells {
         });
         // The standard has `\u` expanded before a query is parsed, and some engines do so even after a backslash.
         let text = sent.map(|term| term.to_rdf().to_string()).filter(|text| !has_code_point_escape(text));
-        match sent.filter(|_| text.is_some()).map(|term| term.parts()) {
-            Some(TermParts::Simple(_)) => self.strings.push(self.texts.len()),
-            Some(TermParts::Tagged { .. }) => self.is_tagged = true,
-            _ => {}
+        if let Some(term) = sent.filter(|_| text.is_some()) {
+            self.strings.extend(matches!(term.parts(), TermParts::Simple(_)).then_some(self.texts.len()));
+            self.is_apart |= needs_own_block(term);
         }
         self.texts.push(text.unwrap_or_else(|| "UNDEF".to_owned()));
     }
@@ -446,6 +461,15 @@ impl Cells {
             }
             line + ")\n"
         })
+    }
+}
+
+/// In a block of several rows, Virtuoso finds nothing for a literal with a language, and a long string twice.
+fn needs_own_block(term: TermRef<'_>) -> bool {
+    match term.parts() {
+        TermParts::Tagged { .. } => true,
+        TermParts::Simple(text) => text.len() >= LONG_STRING_BYTES,
+        _ => false,
     }
 }
 
