@@ -208,6 +208,10 @@ fn having_and_order_by_sample_a_variable_that_is_not_grouped() {
         |clause: &str| cluster.select(1, &format!("SELECT (COUNT(?v) AS ?n) {grouped} {clause}")).concat();
     assert_eq!(visits("HAVING (?age > 60)"), ["2"]);
     assert_eq!(visits("ORDER BY DESC(?age)"), ["2", "3", "1"]);
+    assert_eq!(visits("ORDER BY ?age"), ["1", "3", "2"]);
+    assert_eq!(visits("HAVING (?age > 60) VALUES ?age { 70 }"), ["2"]);
+    // The pattern of an `EXISTS` does not see the sample.
+    assert_eq!(visits("HAVING (EXISTS { ?s <visit> ?age }) ORDER BY ASC(?age)"), ["1", "3", "2"]);
     assert_eq!(visits("HAVING (BOUND(?age) && !BOUND(?other) && ?n > 1) ORDER BY ?age"), ["3", "2"]);
     assert_eq!(cluster.query(1, &format!("SELECT ?age {grouped} ORDER BY ?age")).status, 400);
 }

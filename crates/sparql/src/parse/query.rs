@@ -323,20 +323,16 @@ impl<'a> Parser<'a, '_> {
         mut clauses: Box<Clauses<'a>>,
     ) -> Result<GraphPattern> {
         let is_grouped = !clauses.keys.is_empty() || !self.level.aggregates.is_empty();
-        let mut samples = Vec::new();
         if is_grouped {
             if let Some(star) = selection.star {
                 return Err(self
                     .tokens
                     .error(star.at, "SELECT * cannot be used with GROUP BY or aggregates"));
             }
-            samples = self.sample_ungrouped(&selection, &pattern, &clauses)?;
+            self.sample_ungrouped(&selection, &pattern, &mut clauses)?;
             pattern = self.grouped(pattern, clauses.keys)?;
         }
         let variables = self.projection(&selection, is_grouped, &pattern, clauses.values.as_ref())?;
-        for (variable, sample) in samples {
-            pattern = self.extend(pattern, variable, sample.into())?;
-        }
 
         // The specification computes aliases after HAVING, which would find them unbound. Like Jena, we let it
         // see them, by computing first the columns up to the last that it names.
@@ -375,40 +371,43 @@ impl<'a> Parser<'a, '_> {
         Ok(pattern)
     }
 
-    /// Adds a `SAMPLE` for each variable of the pattern that `HAVING` or `ORDER BY` reads and the grouping would drop
-    /// ([18.2.4.1](https://www.w3.org/TR/sparql11-query/#sparqlGroupAggregate)). Returns each with its aggregate.
+    /// In `HAVING` and `ORDER BY`, replaces each variable of the pattern that the grouping would drop with its `SAMPLE`
+    /// ([18.2.4.1](https://www.w3.org/TR/sparql11-query/#sparqlGroupAggregate)).
     fn sample_ungrouped(
         &mut self,
         selection: &Selection<'a>,
         pattern: &GraphPattern,
-        clauses: &Clauses<'a>,
-    ) -> Result<Vec<(Variable, Variable)>> {
-        let (reads, mut samples) = (take(&mut self.level.unaggregated), Vec::new());
+        clauses: &mut Clauses<'a>,
+    ) -> Result<()> {
+        let order = clauses.order.iter_mut().map(|(OrderExpression::Asc(it) | OrderExpression::Desc(it))| it);
+        let reads = variables_mut(clauses.having.iter_mut().chain(order).collect());
         if reads.is_empty() {
-            return Ok(samples);
+            return Ok(());
         }
-        let mut kept: HashSet<_> = selection.columns.iter().map(|column| column.variable.clone()).collect();
-        clauses.values.iter().for_each(|values| add_to_scope(values, &mut kept));
+        let mut dropped = in_scope(pattern);
+        for column in &selection.columns {
+            dropped.remove(&column.variable);
+        }
         for key in &clauses.keys {
             match (&key.expression, key.alias) {
-                (_, Some(alias)) => kept.insert(Variable::new_unchecked(&alias.text[1..])),
-                (Expression::Variable(variable), None) => kept.insert(variable.clone()),
+                (_, Some(alias)) => dropped.remove(&Variable::new_unchecked(&alias.text[1..])),
+                (Expression::Variable(variable), None) => dropped.remove(variable),
                 _ => false,
             };
         }
-        let scope = in_scope(pattern);
-        for read in reads {
-            let variable = self.variable_of(read)?;
-            if scope.contains(&variable) && kept.insert(variable.clone()) {
+        let mut samples = HashMap::new();
+        for read in reads.into_iter().filter(|read| dropped.contains(*read)) {
+            if !samples.contains_key(read) {
                 self.limits.count_operators(1)?;
-                let (sample, expr) = (self.hidden_variable("aggregate"), variable.clone().into());
+                let (sample, expr) = (self.hidden_variable("aggregate"), read.clone().into());
                 let name = AggregateFunction::Sample;
                 let aggregate = AggregateExpression::FunctionCall { name, expr, distinct: false };
                 self.level.aggregates.push((sample.clone(), aggregate));
-                samples.push((variable, sample));
+                samples.insert(read.clone(), sample);
             }
+            *read = samples[read].clone();
         }
-        Ok(samples)
+        Ok(())
     }
 
     /// Checks the selection against the variables in scope, and returns those that it projects.
@@ -523,6 +522,28 @@ impl<'a> Parser<'a, '_> {
         }
         Ok(pattern)
     }
+}
+
+/// The variables that these expressions read, outside the patterns of `EXISTS`.
+fn variables_mut(mut unread: Vec<&mut Expression>) -> Vec<&mut Variable> {
+    use Expression as E;
+    let mut variables = Vec::new();
+    while let Some(expression) = unread.pop() {
+        match expression {
+            E::Variable(variable) | E::Bound(variable) => variables.push(variable),
+            E::NamedNode(_) | E::Literal(_) | E::Exists(_) => {}
+            E::UnaryPlus(a) | E::UnaryMinus(a) | E::Not(a) => unread.push(a),
+            E::Or(a, b) | E::And(a, b) | E::Equal(a, b) | E::SameTerm(a, b) => unread.extend([&mut **a, b]),
+            E::Greater(a, b) | E::GreaterOrEqual(a, b) => unread.extend([&mut **a, b]),
+            E::Less(a, b) | E::LessOrEqual(a, b) => unread.extend([&mut **a, b]),
+            E::Add(a, b) | E::Subtract(a, b) => unread.extend([&mut **a, b]),
+            E::Multiply(a, b) | E::Divide(a, b) => unread.extend([&mut **a, b]),
+            E::If(a, b, c) => unread.extend([&mut **a, b, c]),
+            E::In(a, list) => unread.extend(list.iter_mut().chain([&mut **a])),
+            E::Coalesce(list) | E::FunctionCall(_, list) => unread.extend(list),
+        }
+    }
+    variables
 }
 
 /// The names of the variables in a piece of a request, including those inside `EXISTS` but not those inside aggregates.
