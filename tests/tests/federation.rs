@@ -526,7 +526,8 @@ fn an_endpoint_is_not_sent_more_blocks_than_it_takes_and_silent_does_not_hide_it
 #[test]
 fn silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values() {
     let web = web_server(move |Visit { body, mut socket, .. }| {
-        let reply = if body.len() > 2000 { "HTTP/1.0 413 Too Large\r\n\r\n" } else { NO_SOLUTION };
+        let has_values = String::from_utf8_lossy(&body).contains("VALUES");
+        let reply = if has_values { "HTTP/1.0 413 Too Large\r\n\r\n" } else { NO_SOLUTION };
         write!(socket, "{reply}").unwrap();
     });
     let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();

@@ -207,7 +207,7 @@ struct SentSize {
     branches: usize,
 }
 
-/// After a request has failed for the reason `why`. If the endpoint answers one without any value of ours, the failure
+/// After a request has failed for the reason `why`. If the endpoint answers the pattern without our `VALUES`, the failure
 /// may be our doing, and `SILENT` must not hide it. Endpoints have no one status for too many values, or an odd one.
 async fn fail_if_caused_by_values(
     context: &Context,
@@ -223,8 +223,8 @@ async fn fail_if_caused_by_values(
     let _permit = context.state.share.service_requests.acquire().await;
     let mut grant = context.grant();
     let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
-    let (query, names) = query(context, &call.remote, &keys, rows, terms, &[]);
-    let answer = federation(context)?.select(endpoint, query, names, reserve);
+    let (query, names) = query(context, &call.remote, &[], rows, terms, &[]);
+    let answer = federation(context)?.select(endpoint, query + " LIMIT 1", names, reserve);
     match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
         Ok(()) => Err(Error::Invalid(format!(
             "{why}. It was sent the values of {} rows at once, and answers without them",
