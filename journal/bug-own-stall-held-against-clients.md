@@ -15,3 +15,5 @@ read many sockets before it sweeps. The prompt client was then served in ten rou
 **Cost.** A node that is starved of cores takes longer to close a stream that is not read, or a slow client that holds spool space. Sockets and buffers keep their limits.
 
 **Test.** `a_stall_of_the_node_is_not_held_against_a_prompt_client` in `crates/server/src/connections.rs`, which fails without the fix.
+
+**Attempts to break it.** A tester's prompt client was served through 8 pauses of 8, against 3 of 8 before the fix.

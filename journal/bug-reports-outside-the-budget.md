@@ -14,3 +14,5 @@ connections' buffers until they are sent, so clients that do not read them make 
 **Cost.** While a node is silent and more than four clients ask at once, `/admin/cluster` takes up to 3 s instead of 1.5 s.
 
 **Tests.** memory: `many_clients_that_ask_about_a_cluster_with_a_silent_node_stay_within_the_budget`, and `a_report_counts_as_a_buffer_until_it_has_been_sent` in `crates/server/src/reports.rs`. Both fail without the fix.
+
+**Attempts to break it.** With 400 clients that never read and a paused peer, a tester saw a peak of 59 MiB, against 128 MiB before. With 900 clients, which is over the limit on sockets, and 512 shards it was 87 MiB; 39 of 211 writes then got a 429, and one was reset.

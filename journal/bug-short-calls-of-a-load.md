@@ -22,3 +22,5 @@ term, a fiftieth of the budget. An administrator may open a load and take its st
 
 **Tests.** memory: `uploads_that_wait_for_memory_do_not_hold_the_ids_of_their_load`, `a_call_for_the_terms_of_millions_of_ids_is_refused`, `a_file_with_a_huge_root_is_refused_unread` and
 `an_administrator_cannot_have_the_log_keep_long_owners_or_any_number_of_hubs`. All four fail without the fix. The limits on counters and on index pages have no tests of their own.
+
+**Attempts to break it.** A tester ran 100 loads, 20 to 40 at once, on paused and resumed nodes of 128 MiB. All committed with exact counts, and the peak was 72 MiB.

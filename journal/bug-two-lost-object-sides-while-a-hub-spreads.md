@@ -22,7 +22,11 @@ A machine's repair cannot know that the plan will keep no such replica from anot
 No file of a node and no message has changed, so their format numbers stay. A report has one more field. One from an older build is refused as "not a report", and has to be written again.
 
 **Tests.** replicas: `two_lost_object_sides_are_built_again_although_a_hub_spreads`, `a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica`, `a_lost_object_side_is_built_again_without_a_layout` and
-`a_shard_is_not_built_again_from_the_log_across_a_recovery_that_spread_a_hub`. All four fail without the fix. It has not been run on real processes.
+`a_shard_is_not_built_again_from_the_log_across_a_recovery_that_spread_a_hub`. All four fail without the fix.
+
+**Attempts to break it.** A tester killed every node while hubs spread among inserts and deletes, emptied the runs of the object side, and recovered: on real processes, with 2 to 8 shards, trimmed and missing logs, a lagging node, and
+recoveries that were killed, undone or repeated. In 16 of 17 runs, up to 226,000 quads matched a model in five shapes of query. The other had lost every `log` folder, and was refused unchanged. 1b3696b refused the same folders in two runs of two.
+A recovery during a split was not reached.
 
 **Attempts to break it.** Two simulations in `wreckage.rs` hold up a hub on two to eight shards, among deletions and clears and sometimes with a lagging node, and then empty the object side of most shards. They stop the recovery after a random number of writes, run it again, and compare all six orderings of every replica with what was written.
 With no other damage, all of 60 recoveries kept everything, and 20 of them spread the hubs. In 80 seeds with random damage to other files too, and then a second history and recovery, 157 recoveries went ahead, and 46 of them spread the hubs.

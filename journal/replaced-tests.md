@@ -341,6 +341,7 @@ A second reader, who wrote none of these changes, read them and the fixes beside
 `lost_object_sides_are_not_guessed_while_a_hub_spreads` (replicas) demanded the refusal that [was the bug](bug-two-lost-object-sides-while-a-hub-spreads.md), so that no repair would guess where a hub's entries had been.
 Its case is that of `two_lost_object_sides_are_built_again_although_a_hub_spreads`, which is no longer expected to fail and is otherwise unchanged.
 `a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica` now guards against the guess: it keeps the other shard from a sound replica, and compares all six orderings.
+A second reader, who did not run them, found the old test wrong and its replacement at least as strict.
 
 ## Votes in unequal zones
 

@@ -16,6 +16,7 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
@@ -27,6 +28,8 @@ const DEFAULT_MEMORY: &str = "1GiB";
 /// By default a machine's peer ports begin this far above its HTTP ports.
 const PEER_PORT_OFFSET: u16 = 1000;
 const ADDRESSES_PER_OCTET: usize = 250;
+/// Durations are added to the clock, which a far longer one would overflow.
+const DURATION_MAX: Duration = Duration::from_secs(10_000 * 31_557_600);
 /// Better voters are looked for among at most this many nodes and shards, since every use of the file repeats the search.
 const SEARCHED_MAX: usize = 64;
 
@@ -144,9 +147,29 @@ impl Config {
         // Once nodes have been retired, the file may list too few for the copies that the cluster was founded with.
         let copies = Some(self.copy_count()?).filter(|_| self.retired.is_empty()).unwrap_or_default();
         hexad_node::initial_placement(&self.founders(), self.shards, copies)?;
+        self.check_durations()?;
         let is_hash = |hash: String| hash.len() == 64 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
         let hash = self.http_settings()?.admin_token_sha256;
         ensure!(hash.is_none_or(is_hash), "admin_token_sha256 is the hash that `hexad token first` prints");
+        Ok(())
+    }
+
+    fn check_durations(&self) -> Result<()> {
+        let (node, http) = (self.node_settings()?, self.http_settings()?);
+        for (name, duration) in [
+            ("query_time_max", node.query_time_max),
+            ("dead_after", node.dead_after),
+            ("flush_interval", node.flush_interval),
+            ("load_timeout", node.load_timeout),
+            ("confined_load_time_max", node.confined_load_time_max),
+            ("review_interval", node.review_interval),
+            ("founding_delay", node.founding_delay),
+            ("http.timeout", http.timeout),
+            ("http.patience", http.patience),
+            ("http.drain_time_max", http.drain_time_max),
+        ] {
+            ensure!(duration <= DURATION_MAX, "{name} may be at most 10,000 years");
+        }
         Ok(())
     }
 
@@ -398,6 +421,16 @@ mod tests {
             }
         }
         assert!(sockets.contains("http://127.0.0.1:7878"));
+    }
+
+    #[test]
+    fn a_duration_that_would_overflow_the_clock_is_refused() {
+        let machines = vec![Machine::local(0, "a".into(), DEFAULT_PORT)];
+        let mut config = Config { cluster: "c".into(), machines, ..Config::default() };
+        config.set("query_time_max=10000y").unwrap();
+        config.check().unwrap();
+        config.set("query_time_max=500000000000y").unwrap();
+        assert!(config.check().unwrap_err().to_string().contains("query_time_max"));
     }
 
     #[test]
