@@ -91,7 +91,7 @@ impl Node {
             let is_ready = this.is_fit_to_serve();
             Health { is_ready, is_outrun: !is_ready && this.is_only_outrun(), lag }
         });
-        tasks.spawn(check_disk(node.env.clone())).detach();
+        tasks.spawn(check_disk(node.env.clone(), node.replicas.clone())).detach();
         tasks.spawn(watch_for_sick_disk(node.env.clone())).detach();
         tasks.spawn(placement::control(node.clone())).detach();
         crate::load::answer_peers(&node);
@@ -135,10 +135,14 @@ impl Node {
     }
 }
 
-async fn check_disk(env: Env) {
+async fn check_disk(env: Env, replicas: Replicas) {
     loop {
-        let disk = env.disk.clone();
-        env.tasks.blocking(move || disk.check_health()).await;
+        let (disk, replicas) = (env.disk.clone(), replicas.clone());
+        let check = move || {
+            disk.check_health();
+            replicas.quarantine_those_without_folder();
+        };
+        env.tasks.blocking(check).await;
         sleep(DISK_CHECK_INTERVAL).await;
     }
 }

@@ -15,7 +15,7 @@ mod watched;
 use std::fs::{DirBuilder, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,6 +26,19 @@ pub(crate) use self::health::{Access, Call, Health};
 pub use self::lock::DiskMutex;
 use self::watched::Watched;
 
+/// Tells one file from all others, for as long as it is open or has a name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FileId {
+    pub device: u64,
+    pub inode: u64,
+}
+
+impl From<std::fs::Metadata> for FileId {
+    fn from(metadata: std::fs::Metadata) -> Self {
+        Self { device: metadata.dev(), inode: metadata.ino() }
+    }
+}
+
 /// What a real or a simulated disk must do.
 pub(crate) trait Volume: Send + Sync {
     fn create(&self, path: &Path) -> io::Result<Box<dyn OpenFile>>;
@@ -33,6 +46,7 @@ pub(crate) trait Volume: Send + Sync {
     fn open_read_only(&self, path: &Path) -> io::Result<Box<dyn OpenFile>>;
     /// Fails with [`ErrorKind::NotFound`] if nothing has that name.
     fn is_dir(&self, path: &Path) -> io::Result<bool>;
+    fn file_id(&self, path: &Path) -> io::Result<FileId>;
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
@@ -57,6 +71,7 @@ pub(crate) trait OpenFile: Send + Sync {
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     fn len(&self) -> io::Result<u64>;
+    fn id(&self) -> io::Result<FileId>;
     fn truncate(&self, len: u64) -> io::Result<()>;
     fn allocate(&self, _len: u64) -> io::Result<()> {
         Ok(())
@@ -155,6 +170,30 @@ impl Disk {
     pub fn exists(&self, path: impl AsRef<Path>) -> Result<bool> {
         let path = self.root.join(path);
         unless_missing(self.volume.is_dir(&path).map(|_| true)).map_err(failed("look for", &path))
+    }
+
+    /// Fails with [`Error::Corrupt`] if a file that must always be there is not.
+    pub fn check_is_there(&self, path: impl AsRef<Path>) -> Result<()> {
+        self.expected_file_id(&self.root.join(path)).map(drop)
+    }
+
+    /// Fails with [`Error::Corrupt`] unless `file` still has the name that it was opened by. Writes and syncs of an
+    /// open file go on succeeding after it has been removed, moved or replaced, but no restart would find them.
+    pub fn check_is_in_place(&self, file: &File) -> Result<()> {
+        if self.expected_file_id(&file.path)? != file.open.id().map_err(failed("look at", &file.path))? {
+            return Err(Error::Corrupt(format!("{} was replaced while in use", file.path.display())));
+        }
+        Ok(())
+    }
+
+    /// `path` begins at the top of the volume.
+    fn expected_file_id(&self, path: &Path) -> Result<FileId> {
+        self.volume.file_id(path).map_err(|error| match error.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => {
+                Error::Corrupt(format!("{} was removed or moved while in use", path.display()))
+            }
+            _ => failed("look for", path)(error),
+        })
     }
 
     /// The whole of a small file, or `None` if there is no such file.
@@ -383,6 +422,10 @@ impl Volume for Folder {
         Ok(std::fs::metadata(self.root.join(path))?.is_dir())
     }
 
+    fn file_id(&self, path: &Path) -> io::Result<FileId> {
+        Ok(std::fs::metadata(self.root.join(path))?.into())
+    }
+
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         std::fs::rename(self.root.join(from), self.root.join(to))
     }
@@ -465,6 +508,10 @@ impl OpenFile for std::fs::File {
 
     fn len(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        Ok(self.metadata()?.into())
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {

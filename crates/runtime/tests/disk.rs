@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::IoSliceMut;
 
-use hexad_model::Result;
+use hexad_model::{Error, Result};
 use hexad_runtime::Disk;
 use hexad_runtime::sim::World;
 use proptest::prelude::*;
@@ -143,4 +143,24 @@ fn an_error_about_the_folder_itself_names_it() {
     std::fs::remove_dir(&path).unwrap();
     let error = disk.sync_dir("").unwrap_err().to_string();
     assert!(error.contains(&format!("cannot sync {}: ", path.display())), "{error}");
+}
+
+#[test]
+fn an_open_file_is_in_place_only_while_its_name_leads_to_it() {
+    let (folder, world) = (tempfile::tempdir().unwrap(), World::new(0));
+    for disk in [Disk::new(folder.path()).unwrap(), world.start(1).disk] {
+        disk.create_dir("d").unwrap();
+        let file = disk.within("d").create("f").unwrap();
+        let is_lost = || matches!(disk.check_is_in_place(&file), Err(Error::Corrupt(_)));
+        disk.hard_link("d/f", "second-name").unwrap();
+        disk.check_is_in_place(&file).unwrap();
+        disk.rename("d", "moved").unwrap();
+        assert!(is_lost() && disk.check_is_there("d/f").is_err());
+        disk.rename("moved", "d").unwrap();
+        disk.check_is_in_place(&file).unwrap();
+        disk.write_atomically("d/f", b"").unwrap();
+        assert!(is_lost() && disk.check_is_there("d/f").is_ok());
+        disk.remove("d/f").unwrap();
+        assert!(is_lost());
+    }
 }

@@ -119,6 +119,11 @@ impl ShardStore {
         self.on_disk.lock().manifest.remove_unlisted_runs(&self.disk, &self.dir)
     }
 
+    /// The file that is there for as long as the store's folder is.
+    pub fn manifest_path(&self) -> String {
+        format!("{}/{MANIFEST_FILE}", self.dir)
+    }
+
     /// Opens the store in `dir` without writing anything. If there is none, that is [`Error::Corrupt`].
     pub fn open_existing(env: &Env, dir: &str, shard: ShardId, cache: &Cache) -> Result<Self> {
         let manifest = Manifest::expect_of_shard(Manifest::read(&env.disk, dir)?, dir, shard)?;

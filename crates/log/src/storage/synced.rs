@@ -190,6 +190,14 @@ impl SyncedNote {
         self.write(Synced { ballot: (term, vote), ..self.current })
     }
 
+    /// Fails if the file that it appends to has been removed, moved or replaced.
+    pub fn check_is_in_place(&self) -> Result<()> {
+        match &self.open {
+            Some((file, _)) => self.disk.check_is_in_place(file),
+            None => Ok(()),
+        }
+    }
+
     fn write(&mut self, synced: Synced) -> Result<()> {
         let records = synced.encode().repeat(COPIES);
         // A failure may tear the file, and the log must not be written until that is mended.

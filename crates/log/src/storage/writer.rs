@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Result};
+use hexad_model::{Commit, Error, Result};
 use hexad_runtime::File;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,8 @@ pub(crate) struct Writer {
     file: Option<File>,
     /// Whether a write to the last segment has failed, and may have left a part of itself.
     is_torn: bool,
+    /// Says which of its open files has lost its name. No job succeeds after that, whatever takes the file's place.
+    lost_file: Option<Error>,
     /// The length for which the last segment's file is known to have its room.
     allocated_bytes: u64,
     /// See [`Room::refused_bytes`].
@@ -104,6 +106,7 @@ impl Writer {
             segment_bytes,
             file: None,
             is_torn: false,
+            lost_file: None,
             allocated_bytes: 0,
             refused_bytes: None,
             free_bytes_min: 0,
@@ -118,6 +121,27 @@ impl Writer {
 
     /// Returns once all of the job is durable. This blocks.
     pub fn run(&mut self, job: &Job) -> Result<()> {
+        if let Some(error) = &self.lost_file {
+            return Err(error.clone());
+        }
+        let written = self.write(job);
+        // After the syncs, since they succeed on a file that has been removed. A lost file explains any other error.
+        let checked = self.check_files_are_in_place();
+        if let Err(error @ Error::Corrupt(_)) = checked {
+            self.lost_file = Some(error.clone());
+            return Err(self.store.note_damage(error));
+        }
+        written.and(checked)
+    }
+
+    fn check_files_are_in_place(&self) -> Result<()> {
+        if let Some(file) = &self.file {
+            self.store.disk.check_is_in_place(file)?;
+        }
+        self.store.note.lock().check_is_in_place()
+    }
+
+    fn write(&mut self, job: &Job) -> Result<()> {
         let store = self.store.clone();
         // First, since it makes room on a full disk.
         while let Some(oldest) = self.first_segment().filter(|oldest| oldest.last <= job.trimmed_through)

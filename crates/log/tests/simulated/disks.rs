@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 use hexad_log::{IdempotencyKey, LogConfig, Outcome, Record, Write};
-use hexad_model::{Commit, Error, Member, NodeId, Placement};
-use hexad_runtime::sim;
+use hexad_model::{Commit, Error, Member, NodeId, Placement, Result};
+use hexad_runtime::{Disk, sim};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, SECOND, assert_only_errors, followers, insert, placement, quad};
@@ -104,6 +104,36 @@ fn a_write_is_not_acknowledged_while_a_majority_cannot_sync() {
         cluster.write(leader, keyed).await;
         assert_eq!(cluster.inserted(leader).await, [quad(1)]);
     });
+}
+
+#[test]
+fn a_voter_whose_open_files_lose_their_names_acknowledges_nothing_from_them() {
+    let mishaps: [fn(&Disk, &str) -> Result<()>; 5] = [
+        |disk, _| disk.remove_dir("log"),
+        |disk, _| disk.rename("log/voter", "moved"),
+        |disk, _| disk.remove("log/voter/synced"),
+        |disk, segment| disk.remove(segment),
+        |disk, segment| disk.write_atomically(segment, &disk.read(segment)?.unwrap()),
+    ];
+    for (mishap, is_of_leader) in mishaps.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        sim::run(1, async |world| {
+            let mut cluster = Cluster::start(world, 3, 3).await;
+            let (leader, [follower, down]) = (cluster.leader(), followers(&cluster));
+            let (struck, sound) = if is_of_leader { (leader, follower) } else { (follower, leader) };
+            cluster.write(leader, insert(0)).await;
+            cluster.world.kill(down);
+            sleep(SECOND).await;
+            mishap(&cluster.nodes[&struck].0.disk, &first_segment(&cluster, struck)).unwrap();
+            let keyed = Write { key: Some(IdempotencyKey::new("k", 0)), ..insert(1) };
+            let outcome = cluster.append(sound, Record::Write(keyed.clone())).await;
+            assert!(outcome.is_err(), "only one disk has the write: {outcome:?}");
+
+            cluster.restart(down).await;
+            cluster.settle().await;
+            cluster.write(sound, keyed).await;
+            assert_eq!(cluster.inserted(struck).await, [quad(0), quad(1)]);
+        });
+    }
 }
 
 #[test]

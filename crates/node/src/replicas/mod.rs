@@ -186,6 +186,23 @@ impl Replicas {
         }
     }
 
+    /// Takes the replicas out of service whose folders have been removed or moved. Their open files can still be read,
+    /// so until its next scrub each would count as a copy that no restart finds. This blocks.
+    pub(crate) fn quarantine_those_without_folder(&self) {
+        let replicas: Vec<_> = self.0.held.read().values().map(|held| held.replica.clone()).collect();
+        for replica in replicas {
+            let manifest_path = || replica.store().map(|store| store.manifest_path());
+            let Some(path) = manifest_path() else { continue };
+            // The node itself removes a folder once another has taken its place, or the replica is no longer held.
+            if let Err(error @ Error::Corrupt(_)) = self.0.env.disk.check_is_there(&path)
+                && manifest_path() == Some(path)
+                && self.0.replica(replica.shard).is_some_and(|held| Arc::ptr_eq(&held, &replica))
+            {
+                replica.quarantine(&error);
+            }
+        }
+    }
+
     /// How long a writer should wait for this shard's sake. An error if it cannot take writes at all.
     pub(crate) fn writers_pause(&self, shard: ShardId) -> Result<Duration> {
         let Some(replica) = self.0.replica(shard) else { return Ok(Duration::ZERO) };

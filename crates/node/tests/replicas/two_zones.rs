@@ -404,3 +404,32 @@ fn an_idle_cluster_makes_no_commits() {
         assert_eq!(cluster.node(1).log().read_commit().await.unwrap(), before);
     });
 }
+
+#[test]
+fn a_zone_whose_files_are_removed_while_it_runs_counts_for_no_write_until_it_has_them_again() {
+    for removed in [&["shards"][..], &["log", "shards"]] {
+        for_each_seed(async |world| {
+            let mut config = TestConfig::new(3);
+            // So that no flush or scrub comes upon the loss.
+            config.settings.flush_interval = Duration::from_secs(60);
+            let cluster = TestCluster::start_with(world, config).await;
+            write(&cluster, 0..5).await;
+            world.kill(3);
+            sleep(Duration::from_secs(3)).await;
+            let disk = cluster.node(2).env().disk.clone();
+            removed.iter().for_each(|folder| disk.remove_dir(folder).unwrap());
+            sleep(Duration::from_secs(2)).await;
+            let is_rebuilt = world.disk(2).files().iter().any(|file| file.ends_with("/manifest"));
+            assert!(is_rebuilt || !cluster.node(2).is_ready(), "{removed:?}");
+            match write_round(&cluster, 5).await {
+                Ok(commit) => assert_eq!(zones_that_recover(&cluster, commit).len(), 2, "{removed:?}"),
+                Err(_) => {
+                    cluster.restart(3).await.unwrap();
+                    cluster.wait_ready().await;
+                    let commit = write_round(&cluster, 5).await.unwrap();
+                    assert!(zones_that_recover(&cluster, commit).len() >= 2, "{removed:?}");
+                }
+            }
+        });
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use super::{File, OpenFile};
+use super::{File, FileId, OpenFile};
 use crate::Reservation;
 
 struct InMemory {
@@ -34,6 +34,10 @@ impl OpenFile for InMemory {
 
     fn len(&self) -> io::Result<u64> {
         Ok(self.bytes.len() as u64)
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        Err(ErrorKind::Unsupported.into())
     }
 
     fn truncate(&self, _len: u64) -> io::Result<()> {

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::health::{Access, Health};
-use super::{OpenFile, Volume};
+use super::{FileId, OpenFile, Volume};
 use crate::threads::without_stalling_sockets;
 
 /// A volume or an open file, with the health of its disk.
@@ -48,6 +48,10 @@ impl Volume for Watched<Arc<dyn Volume>> {
 
     fn is_dir(&self, path: &Path) -> io::Result<bool> {
         self.call(Access::Read, |volume| volume.is_dir(path))
+    }
+
+    fn file_id(&self, path: &Path) -> io::Result<FileId> {
+        self.call(Access::Read, |volume| volume.file_id(path))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -117,6 +121,10 @@ impl OpenFile for Watched<Box<dyn OpenFile>> {
 
     fn len(&self) -> io::Result<u64> {
         self.call(Access::Read, |file| file.len())
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        self.call(Access::Read, |file| file.id())
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {

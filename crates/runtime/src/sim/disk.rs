@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::Delays;
 use super::inode::Inode;
-use crate::disk::{Access, Call, Health, OpenFile, Volume};
+use crate::disk::{Access, Call, FileId, Health, OpenFile, Volume};
 use crate::{Disk, Random, Tasks};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
@@ -415,6 +415,10 @@ impl Mount {
     }
 }
 
+fn id_of(inode: &Arc<Mutex<Inode>>) -> FileId {
+    FileId { device: 0, inode: Arc::as_ptr(inode).addr() as u64 }
+}
+
 fn io_error() -> io::Error {
     io::Error::other("input/output error")
 }
@@ -436,6 +440,11 @@ impl Volume for Mount {
 
     fn is_dir(&self, path: &Path) -> io::Result<bool> {
         Ok(matches!(self.to_read()?.entry(path)?, Entry::Folder(_)))
+    }
+
+    /// No read fault strikes this, since a kernel has the names of files that are in use in its cache.
+    fn file_id(&self, path: &Path) -> io::Result<FileId> {
+        Ok(id_of(&self.if_alive()?.file(path)?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -556,6 +565,10 @@ impl OpenFile for Handle {
     fn len(&self) -> io::Result<u64> {
         let _state = self.mount.to_read()?;
         Ok(self.inode.lock().bytes.len() as u64)
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        Ok(id_of(&self.inode))
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
