@@ -373,7 +373,8 @@ impl<'a> Survivors<'a> {
             .filter(|report| !report.stores.is_empty() || !report.damaged_stores.is_empty())
             .filter(|report| !report.log.has_never_voted || is_founding_voter(report.identity.node))
             .filter(|report| !report.log.has_discarded_log)
-            .partition(|report| report.log.has_note);
+            // A start writes a new note into a folder that has lost its log, and that says nothing of the old one.
+            .partition(|report| report.log.has_note && !report.identity.has_lost_log);
         let zone = &lost.first()?.identity.zone;
         let is_in_zone = |report: &&Report| report.identity.zone == *zone;
         (!lost.iter().all(is_in_zone) || noted.iter().all(is_in_zone)).then(|| {

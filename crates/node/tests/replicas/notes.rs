@@ -74,6 +74,26 @@ fn a_founding_voter_without_its_log_and_its_incarnation_is_a_doubt() {
     });
 }
 
+/// A start gives each a new note, which says nothing of the write that node 3 has missed.
+#[test]
+fn voters_that_have_lost_their_logs_are_still_a_doubt_after_a_start() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 0..2).await;
+        world.kill(3);
+        let commit = cluster.insert(1, &Vec::from_iter(written(2..3))).await.unwrap();
+        (1..=2).for_each(|node| world.crash(node));
+        (1..=2).for_each(|node| world.start(node).disk.remove_dir("log/voter").unwrap());
+        for node in 1..=3 {
+            cluster.launch(node).await.unwrap();
+        }
+        sleep(Duration::from_secs(10)).await;
+        (1..=3).for_each(|node| world.crash(node));
+        let plan = Plan::new(&reports(&cluster, &[1, 2, 3]).unwrap()).unwrap();
+        assert!(plan.commit >= commit || !plan.keeps_everything(), "the write is dropped without a word");
+    });
+}
+
 /// The power goes after node 6 has saved the layout that gives it a vote, and before it has begun a log.
 #[test]
 fn a_node_that_has_just_been_given_a_vote_has_no_note_to_lose() {

@@ -1,0 +1,19 @@
+# `hexad recover` asked for no `--roll-back`, once voters without their logs had been started
+
+Status: fixed
+
+Found by: a tester of the fix for [a note that is gone](bug-note-that-is-gone.md), on real processes.
+
+**How it showed.** Of three voters, one lagged. One of the two that had the last write lost `log/voter`, and the other lost that or its note. All were started, and the log rightly stopped and named `hexad recover`.
+That command then exited with 0 and no warning, and the cluster answered without the write. If the nodes had not been started first, it asked for `--roll-back`.
+
+**Cause.** A start writes a new, intact note into an empty `log/voter`. The recovery took that for the voter's own witness of how far the log went.
+
+**Fix.** The folder's identity already says that it was found without its log, until a quorum has answered the node. While it does, the recovery counts the note as lost (`doubt_about_lost_notes` in `crates/node/src/recovery/plan.rs`).
+
+**What is left.** Once a quorum has answered, the voter counts as one that lags, even before it has caught up. And the lost notes of one zone are still excused if another zone's are at hand, as
+[operations.md](../docs/operations.md) says: if the write's second holder is an absent or empty folder, it is dropped with only the general warning about absent folders.
+
+**Cost.** A recovery can ask for `--roll-back` without need, if a node lost power just as it was given a vote, and was started again but reached no quorum.
+
+**Test.** replicas: `voters_that_have_lost_their_logs_are_still_a_doubt_after_a_start`, which fails without the fix.
