@@ -22,6 +22,7 @@ use futures::future::BoxFuture;
 use hexad_model::{Error, Result};
 use hexad_runtime::{Env, File, Pool, Reservation};
 use tokio::time::timeout;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::connections::{Connection, Hold, Resource};
 
@@ -80,6 +81,7 @@ impl Spools {
             writing: None,
             unwritten: Vec::new(),
             file_bytes: 0,
+            checksums: None,
             len_bytes: 0,
         }
     }
@@ -138,10 +140,19 @@ pub struct Spool {
     /// Chunks that go to the file with the next write, each with its memory.
     unwritten: Vec<(Vec<u8>, Reservation)>,
     file_bytes: u64,
+    /// Boxed, since most spools have no file.
+    checksums: Option<Box<Checksums>>,
     len_bytes: u64,
     /// How much of the file has been read back.
     read_bytes: u64,
     sent_chunk_bytes: usize,
+}
+
+/// Of what has been written to a spool's file, and of what has been read back.
+#[derive(Default)]
+struct Checksums {
+    written: Xxh3Default,
+    read: Xxh3Default,
 }
 
 impl Spool {
@@ -201,6 +212,8 @@ impl Spool {
         let mut chunks = std::mem::take(&mut self.unwritten);
         chunks.push((chunk, self.spools.env.memory.empty(Pool::Client)));
         let bytes = chunks.iter().map(|(chunk, _)| chunk.len() as u64).sum();
+        let checksums = self.checksums.get_or_insert_default();
+        chunks.iter().for_each(|(chunk, _)| checksums.written.update(chunk));
         let (spools, file) = (self.spools.clone(), self.file.take());
         let check_disk = self.file_bytes % DISK_CHECK_INTERVAL_BYTES + bytes >= DISK_CHECK_INTERVAL_BYTES;
         self.file_bytes += bytes;
@@ -259,18 +272,29 @@ impl Spool {
         let offset = self.read_bytes;
         let mut chunk = vec![0; (self.file_bytes - offset).min(piece_bytes as u64) as usize];
         self.read_bytes += chunk.len() as u64;
-        let read = move || file.read_at(offset, &mut chunk).map(|()| Some(chunk));
-        let env = &self.spools.env;
+        let read = move || file.read_at(offset, &mut chunk).map(|()| chunk);
+        let spools = self.spools.clone();
+        let env = &spools.env;
         let mut reading = pin!(env.tasks.blocking(read));
         // An answer is read back after its request's timeout has ceased to count, so nothing else would end this wait.
         loop {
             if let Ok(chunk) = timeout(READ_PATIENCE, reading.as_mut()).await {
-                return chunk.map_err(blame_node);
+                return chunk.and_then(|chunk| self.checked(chunk)).map(Some).map_err(blame_node);
             }
             if let Some(sickness) = env.disk.sickness() {
                 return Err(blame_node(Error::Disk(sickness.reason)));
             }
         }
+    }
+
+    /// Holds the file's last piece back if any of it has changed. An answer then falls short of its `Content-Length`.
+    fn checked(&mut self, piece: Vec<u8>) -> Result<Vec<u8>> {
+        let checksums = self.checksums.get_or_insert_default();
+        checksums.read.update(&piece);
+        if self.read_bytes == self.file_bytes && checksums.read.digest() != checksums.written.digest() {
+            return Err(Error::Corrupt("its disk gave back other bytes than were written".into()));
+        }
+        Ok(piece)
     }
 
     /// Memory is given back as the client reads.
@@ -355,6 +379,28 @@ mod tests {
             spool.read_bytes = spool.file_bytes;
             spool.file_bytes += 1;
             assert_eq!(crate::Problem::from(spool.next_chunk().await.unwrap_err()).status, 429);
+        });
+    }
+
+    #[test]
+    fn a_file_that_has_changed_is_not_read_back_whole() {
+        sim::run(1, async |world| {
+            let spools = Spools::new(&world.start_with_memory(1, 128 << 20), u64::MAX).unwrap();
+            let mut spool = spools.open(&lone_connection());
+            let mut bytes = vec![0; 16 << 20];
+            spool.push(bytes.clone(), true).await.unwrap();
+            bytes[1] = 1;
+            let changed = spools.nameless_file().unwrap();
+            changed.append(&bytes).unwrap();
+            spool.file = Some(Arc::new(changed));
+            let mut read_bytes = 0;
+            let error = loop {
+                match spool.next_chunk().await {
+                    Ok(chunk) => read_bytes += chunk.expect("the change was not noticed").len(),
+                    Err(error) => break error,
+                }
+            };
+            assert!(read_bytes < bytes.len() && crate::Problem::from(error).status == 429);
         });
     }
 
