@@ -554,3 +554,27 @@ fn a_long_string_has_a_block_of_its_own_and_no_union_mixes_iris_with_literals() 
     let rows = all.split("VALUES").filter(|block| block.contains(&long)).map(|it| it.matches("\n(").count());
     assert_eq!(Vec::from_iter(rows), [1, 1]);
 }
+
+#[test]
+fn no_union_mixes_the_types_of_a_variable_even_in_a_single_request() {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap().into_owned();
+        // After a failure under `SILENT`, each endpoint is asked again in a single request.
+        queries.send(query).unwrap();
+        write!(socket, "HTTP/1.0 500 Internal Server Error\r\n\r\n").unwrap();
+    });
+    let allowed = format!("['{web}/', 'http://127.0.0.1:{{port}}/sparql']");
+    let cluster = Cluster::builder().nodes(1).set("http.services", &allowed).start();
+    let data = "<a> <p> 'a'@en ; <q> 1.5 ; <in> [] . <b> <p> 'b'@en ; <q> 5 ; <in> [] . <c> <p> 'b'@en ; <q> <urn:x> ; <in> []";
+    cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    let service = format!("VALUES ?at {{ <{web}/> }} SERVICE SILENT ?at {{ ?t <p> ?o ; <q> ?u }}");
+    cluster.query(1, &format!("SELECT * {{ ?s <p> ?o ; <q> ?u {service} }}")).ok();
+    let unions: Vec<String> = received.try_iter().filter(|query| query.contains("UNION")).collect();
+    assert!(!unions.is_empty() && !unions.iter().any(|it| it.contains("#decimal")), "{unions:?}");
+
+    // What was not sent is compared here.
+    let service = format!("SERVICE <{}/sparql> {{ ?t <p> ?o ; <q> ?u ; <in> ?b }}", cluster.url(1));
+    let query = format!("SELECT (COUNT(?b) AS ?n) {{ ?s <p> ?o ; <q> ?u {service} }}");
+    assert_eq!(cluster.select(1, &query), [["3"]]);
+}

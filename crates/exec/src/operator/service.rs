@@ -13,6 +13,7 @@ use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Rows, once, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
@@ -113,17 +114,63 @@ fn require_endpoints(call: &Call, rows: &Batch) -> Result<()> {
     Ok(())
 }
 
-/// Only rows of one shape share a request, unless there must be a single one. If a `UNION` has both IRIs and literals
-/// for a variable, or leaves it out in places, Virtuoso may give the literals back as IRIs.
-fn shape(call: &Call, rows: &Batch, terms: &RequestTerms, row: usize) -> Vec<(Option<u8>, bool)> {
+/// What Virtuoso needs a variable's values to have in common in the branches of a `UNION`. Otherwise it gives literals
+/// back as IRIs, or drops an integer that stands beside a decimal.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ValueType {
+    Unbound,
+    Iri,
+    Blank,
+    Text,
+    /// The hash of the datatype.
+    Typed(u64),
+}
+
+impl ValueType {
+    fn of(key: &RemoteColumn, rows: &Batch, terms: &RequestTerms, row: usize) -> Self {
+        let inline = Inline::from_id(rows.column(key.var)[row]).map(Inline::to_term);
+        let term = inline.as_ref().map(|term| term.as_ref()).or_else(|| terms.get(key.var, row));
+        match term.map(|term| term.parts()) {
+            None => Self::Unbound,
+            Some(TermParts::Iri(_)) => Self::Iri,
+            Some(TermParts::Blank(_)) => Self::Blank,
+            Some(TermParts::Simple(_) | TermParts::Tagged { .. }) => Self::Text,
+            Some(TermParts::Typed { datatype, .. }) => Self::Typed(xxh3_64(datatype.as_bytes())),
+        }
+    }
+}
+
+/// Only rows of one shape share a request, unless there must be a single one. Rows of the shared block have none. The
+/// flags mark the strings, of which only the first are sent.
+fn shape(call: &Call, rows: &Batch, terms: &RequestTerms, row: usize) -> Vec<(ValueType, bool)> {
     let keys = keys(&call.remote, rows);
     let term = |key: &RemoteColumn| terms.get(key.var, row);
     if call.is_single_request || !keys.iter().any(|key| term(key).is_some_and(needs_own_block)) {
         return Vec::new();
     }
-    let kind = |key: &RemoteColumn| rows.column(key.var)[row].kind().map(|kind| kind as u8);
     let is_string = |key| term(key).is_some_and(|term| matches!(term.parts(), TermParts::Simple(_)));
-    keys.into_iter().map(|key| (kind(key), is_string(key))).collect()
+    keys.into_iter().map(|key| (ValueType::of(key, rows, terms, row), is_string(key))).collect()
+}
+
+/// The [`keys`] that are sent for the rows with these `numbers`. A `UNION` leaves out those whose values differ in type,
+/// which only a single request can have. They are compared here instead.
+fn sent_keys<'a>(
+    remote: &'a Remote,
+    rows: &Batch,
+    terms: &RequestTerms,
+    numbers: &[u32],
+) -> Vec<&'a RemoteColumn> {
+    let (mut keys, numbers) = (keys(remote, rows), numbers.iter().map(|&row| row as usize));
+    let is_apart = |row| keys.iter().any(|key| terms.get(key.var, row).is_some_and(needs_own_block));
+    if numbers.clone().any(is_apart) {
+        keys.retain(|key| {
+            let types = numbers.clone().map(|row| ValueType::of(key, rows, terms, row));
+            // A row with a blank node is not sent, unless the pattern may leave that variable unbound.
+            let mut types = types.filter(|it| *it != ValueType::Blank || !key.is_certain);
+            types.next().is_none_or(|first| types.all(|other| other == first))
+        });
+    }
+    keys
 }
 
 /// Cuts the rows with these `numbers` into requests. A term is written out for each row that has it, so even a few
@@ -308,7 +355,7 @@ async fn request(
             "the variable after SERVICE is bound to something other than an IRI".into(),
         ));
     };
-    let keys = keys(remote, rows);
+    let keys = sent_keys(remote, rows, terms, numbers);
     // A term is fetched once, but written out for each row that has it.
     let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
     let mut grant = context.grant();
