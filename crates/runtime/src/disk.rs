@@ -15,7 +15,7 @@ mod watched;
 use std::fs::{DirBuilder, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -33,9 +33,10 @@ pub(crate) struct FileId {
     pub inode: u64,
 }
 
-impl From<std::fs::Metadata> for FileId {
-    fn from(metadata: std::fs::Metadata) -> Self {
-        Self { device: metadata.dev(), inode: metadata.ino() }
+impl From<rustix::fs::Stat> for FileId {
+    fn from(stat: rustix::fs::Stat) -> Self {
+        // The types of these fields differ between platforms.
+        Self { device: stat.st_dev as _, inode: stat.st_ino as _ }
     }
 }
 
@@ -422,8 +423,14 @@ impl Volume for Folder {
         Ok(std::fs::metadata(self.root.join(path))?.is_dir())
     }
 
+    /// A folder that is moved as a whole has lost nothing, and a repair would write into whatever has taken its place.
+    /// So this looks into the folder that was opened, wherever that is now, and only then where it was.
     fn file_id(&self, path: &Path) -> io::Result<FileId> {
-        Ok(std::fs::metadata(self.root.join(path))?.into())
+        let stat = match rustix::fs::statat(&self.handle, path, rustix::fs::AtFlags::empty()) {
+            Err(rustix::io::Errno::NOENT) => rustix::fs::stat(self.root.join(path)),
+            found => found,
+        };
+        Ok(stat?.into())
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -511,7 +518,7 @@ impl OpenFile for std::fs::File {
     }
 
     fn id(&self) -> io::Result<FileId> {
-        Ok(self.metadata()?.into())
+        Ok(rustix::fs::fstat(self)?.into())
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {

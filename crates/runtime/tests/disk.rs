@@ -164,3 +164,16 @@ fn an_open_file_is_in_place_only_while_its_name_leads_to_it() {
         assert!(is_lost());
     }
 }
+
+#[test]
+fn a_file_stays_in_place_if_its_whole_folder_is_moved_but_not_if_that_is_removed() {
+    let parent = tempfile::tempdir().unwrap();
+    let (path, moved) = (parent.path().join("node"), parent.path().join("moved"));
+    let disk = Disk::new(&path).unwrap();
+    let file = disk.create("f").unwrap();
+    std::fs::rename(&path, &moved).unwrap();
+    Disk::new(&path).unwrap().create("f").unwrap();
+    disk.check_is_in_place(&file).unwrap();
+    std::fs::remove_dir_all(&moved).unwrap();
+    assert!(matches!(disk.check_is_in_place(&file), Err(Error::Corrupt(_))));
+}
