@@ -8,10 +8,10 @@ Found by: a tester of the clients, with real processes behind nginx.
 
 **Cause.** Only a request of more than 256 rows was suspected of having been too large. Fewer rows can be too long, and one value can be refused.
 
-**Fix.** Whenever a request with values fails under `SILENT`, the endpoint is asked once more, for one solution of the pattern alone (`fail_if_caused_by_values` in `crates/exec/src/operator/service.rs`). If it answers that, the query gets a 400.
+**Fix.** Whenever a request with values fails under `SILENT`, the endpoint is asked again: with a row that joins with nothing, and then for one solution of the pattern alone (`fail_if_caused_by_values` in `crates/exec/src/operator/service.rs`). If it answers either, the query gets a 400.
 
-**Cost.** One more request to an endpoint that fails. An endpoint that fails and recovers at once gives a 400 where `SILENT` used to hide it.
+**Cost.** Two more requests to an endpoint that fails. An endpoint that fails and recovers at once gives a 400 where `SILENT` used to hide it.
 
 **Test.** federation: `silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values`, which fails without the fix.
 
-**Attempts to break it.** At first the second request still had a `VALUES` block. A tester of the fix showed that `SILENT` then hid an endpoint that refuses the keyword itself, as one for SPARQL 1.0 does. The test's endpoint now does that.
+**Attempts to break it.** Testers of the fix showed, with stand-ins, that either request alone is not enough. One for SPARQL 1.0 refuses the keyword `VALUES`, and another may refuse a pattern that nothing narrows. The test has an endpoint of each kind.

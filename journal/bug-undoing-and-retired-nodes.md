@@ -14,3 +14,6 @@ that is named by `--config`, so it prints the line that is left and says what to
 **Cost.** None.
 
 **Test.** recover: `undoing_a_recovery_brings_back_the_nodes_that_were_retired_since`, which fails without the fix.
+
+**Attempts to break it.** A tester of the fix found that the damaged folder of a node that was retired before the recovery now stops `--undo`, and that the error named no folder. It still stops it, since a folder that cannot be read
+may belong to the cluster that comes back. But the error names the folder, which can then be moved aside (`an_undoing_names_the_folder_that_it_cannot_read`, which fails without that).

@@ -525,16 +525,19 @@ fn an_endpoint_is_not_sent_more_blocks_than_it_takes_and_silent_does_not_hide_it
 
 #[test]
 fn silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values() {
-    let web = web_server(move |Visit { body, mut socket, .. }| {
+    let web = web_server(move |Visit { path, body, mut socket, .. }| {
         let has_values = String::from_utf8_lossy(&body).contains("VALUES");
-        let reply = if has_values { "HTTP/1.0 413 Too Large\r\n\r\n" } else { NO_SOLUTION };
-        write!(socket, "{reply}").unwrap();
+        let refuses = if path == "/no-values" { has_values } else { body.len() > 2000 || !has_values };
+        write!(socket, "{}", if refuses { "HTTP/1.0 413 Too Large\r\n\r\n" } else { NO_SOLUTION }).unwrap();
     });
-    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    let endpoints = ["no-values", "short-values"].map(|path| format!("{web}/{path}"));
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("{endpoints:?}")).start();
     cluster.update(1, &format!("INSERT DATA {{ <a> <sequence> '{}' }}", "ACGT".repeat(1000))).ok();
-    let reply =
-        cluster.query(1, &format!("ASK {{ ?s <sequence> ?o SERVICE SILENT <{web}/> {{ ?t <p> ?o }} }}"));
-    assert!(reply.status == 400 && reply.text().contains("answers without them"), "{}", reply.text());
+    for endpoint in endpoints {
+        let query = format!("ASK {{ ?s <sequence> ?o SERVICE SILENT <{endpoint}> {{ ?t <p> ?o }} }}");
+        let reply = cluster.query(1, &query);
+        assert!(reply.status == 400 && reply.text().contains("answers without them"), "{}", reply.text());
+    }
 }
 
 #[test]

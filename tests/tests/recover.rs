@@ -336,6 +336,17 @@ fn undoing_a_recovery_brings_back_the_nodes_that_were_retired_since() {
     assert_eq!(writes(&cluster, 2), [0, 1]);
 }
 
+#[test]
+fn an_undoing_names_the_folder_that_it_cannot_read() {
+    let cluster = Cluster::start(3);
+    cluster.down();
+    for name in ["identity.json", "identity.copy"] {
+        fs::write(cluster.data_dir(2).join(name), [0; 64]).unwrap();
+    }
+    let refusal = recover(&cluster, &["--undo"]).unwrap_err();
+    assert!(refusal.contains("node-2; nothing was changed"), "{refusal}");
+}
+
 /// Each folder stands for a machine of its own.
 #[test]
 fn no_machine_undoes_a_recovery_unasked_unless_it_can_tell_that_there_was_no_write() {

@@ -254,7 +254,7 @@ struct SentSize {
     branches: usize,
 }
 
-/// After a request has failed for the reason `why`. If the endpoint answers the pattern without our `VALUES`, the failure
+/// After a request has failed for the reason `why`. If the endpoint answers the pattern without our values, the failure
 /// may be our doing, and `SILENT` must not hide it. Endpoints have no one status for too many values, or an odd one.
 async fn fail_if_caused_by_values(
     context: &Context,
@@ -268,18 +268,24 @@ async fn fail_if_caused_by_values(
     let endpoint = terms.get(call.endpoint, numbers[0] as usize).map(|term| term.parts());
     let (Some(TermParts::Iri(endpoint)), false) = (endpoint, keys.is_empty()) else { return Ok(()) };
     let _permit = context.state.share.service_requests.acquire().await;
-    let mut grant = context.grant();
-    let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
-    let (query, names) = query(context, &call.remote, &[], rows, terms, &[]);
-    let answer = federation(context)?.select(endpoint, query + " LIMIT 1", names, reserve);
-    match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
-        Ok(()) => Err(Error::Invalid(format!(
-            "{why}. It was sent the values of {} rows at once, and answers without them",
-            numbers.len()
-        ))),
-        Err(Error::Invalid(_)) => Ok(()),
-        Err(error) => Err(error),
+    // An endpoint may refuse the keyword `VALUES`, or a pattern that nothing narrows, so both are tried.
+    for (keys, limit) in [(&keys[..], ""), (&[], " LIMIT 1")] {
+        let mut grant = context.grant();
+        let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
+        let (query, names) = query(context, &call.remote, keys, rows, terms, &[]);
+        let answer = federation(context)?.select(endpoint, query + limit, names, reserve);
+        match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
+            Ok(()) => {
+                return Err(Error::Invalid(format!(
+                    "{why}. It was sent the values of {} rows at once, and answers without them",
+                    numbers.len()
+                )));
+            }
+            Err(Error::Invalid(_)) => {}
+            Err(error) => return Err(error),
+        }
     }
+    Ok(())
 }
 
 fn federation(context: &Context) -> Result<&dyn Federation> {

@@ -84,7 +84,10 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
 
 /// The recovery that is meant, if the folders know of only one. Otherwise a repeated command would undo the one before.
 fn only_recovery(disks: &[(&PathBuf, Disk)]) -> Result<u32> {
-    let epochs = disks.iter().map(|(_, disk)| latest_epoch(disk)).collect::<Result<Vec<_>, _>>()?;
+    let epoch = |(path, disk): &(&PathBuf, Disk)| {
+        latest_epoch(disk).with_context(|| format!("in {}; nothing was changed", path.display()))
+    };
+    let epochs = disks.iter().map(epoch).collect::<Result<Vec<_>>>()?;
     let latest = epochs.into_iter().fold(FIRST_RECOVERED, u32::max);
     ensure!(latest == FIRST_RECOVERED, "name the epoch to leave; the latest here is `--undo {latest}`");
     Ok(latest)

@@ -105,7 +105,10 @@ async fn quads_of(
     moved_to.iter().chain([&url]).try_for_each(|url| documents::refuse_if_cut_off(url.path(), &bytes))?;
     // This is what a failed download or export leaves, and nothing here stands for `--allow-empty`.
     if replaces_graph && bytes.is_empty() {
-        return Err(cannot_load(source, "it is empty, and the update removes triples; leave the LOAD out"));
+        return Err(cannot_load(
+            source,
+            "it is empty, and the update may remove triples; leave the LOAD out",
+        ));
     }
     // After a redirect, the base is [the last URL](https://www.rfc-editor.org/rfc/rfc3986#section-5.1.3).
     let base =
