@@ -12,8 +12,8 @@ Likewise, XML that may be an error page could replace a graph that had just been
 **Fix.** Each try of the update looks for one triple of the graph, and tells the log what it saw (`SeenGraph`). The log follows the later commits, and takes the write only if the graph is still certain to hold a triple, or
 to be empty. Otherwise the update runs again. To count the whole graph as read would have been simpler, but all writers of one graph would then conflict. The idempotency key remembers the status of the try that committed.
 
-**Cost.** A write has one more field on the wire, so the format's version is 8, and nodes of the two versions refuse each other. Folders are unchanged. The leader keeps 32 KiB more. A write to a named graph runs again if, while it ran,
-the graph came or went, the triple that it saw was deleted and none added, a bulk load committed, or the log forgot a commit that may be about the graph. After 40 such tries, or at its deadline, it gets a 409 and changes nothing.
+**Cost.** A write has one more field on the wire, so the format's version is 8, and nodes of the two versions refuse each other. Folders are unchanged. The leader keeps 64 KiB more. A write to a named graph runs again if, while it ran,
+the graph came or went, or [may have](bug-graph-writes-starved-by-deleters.md). After 40 such tries, or at its deadline, it gets a 409 and changes nothing.
 
 **Left as it was.** A `DELETE` with an `Idempotency-Key` or a condition gets no 404.
 

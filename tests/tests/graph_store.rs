@@ -164,3 +164,31 @@ fn xml_that_may_be_an_error_page_does_not_replace_a_graph_that_has_just_come() {
         assert!(matches!(statuses, (201, 204) | (400, 201)), "{statuses:?}");
     }
 }
+
+/// The triples differ only in their objects, and the deleters take them in the order in which they were written.
+#[test]
+fn deleters_do_not_starve_a_write_to_a_graph_that_never_gets_empty() {
+    let cluster = Cluster::start(1);
+    let member = |number: usize| format!("<urn:cohort> <urn:member> <urn:m{number}> .\n");
+    let post = |numbers: std::ops::Range<usize>| {
+        let text: String = numbers.map(member).collect();
+        cluster.request(1, "POST", "/store?graph=urn:g").body("text/turtle", text).send().status
+    };
+    assert_eq!(post(0..30_000), 201);
+    let is_over = AtomicBool::new(false);
+    let delete = |first: usize| {
+        for number in (first..29_000).step_by(4).take_while(|_| !is_over.load(Relaxed)) {
+            let update = format!("DELETE DATA {{ GRAPH <urn:g> {{ {} }} }}", member(number));
+            cluster.request(1, "POST", "/sparql").body("application/sparql-update", update).send();
+        }
+    };
+    let statuses = thread::scope(|scope| {
+        for first in 0..4 {
+            scope.spawn(move || delete(first));
+        }
+        let statuses = [3, 4, 5].map(|round| post(round * 10_000..(round + 1) * 10_000));
+        is_over.store(true, Relaxed);
+        statuses
+    });
+    assert_eq!(statuses, [204; 3]);
+}

@@ -205,18 +205,26 @@ pub struct SeenGraph {
     pub witness: Option<Witness>,
 }
 
-/// Parts of one triple of a graph, which cannot become empty unless a triple like it is removed. `None` matches anything.
+/// Two proofs that a graph is not empty, either of which is enough: parts of one of its triples, and a count of them.
+///
+/// To empty the graph, writes must delete a triple with these parts, and `triples_min` different triples in all.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
-    pub subject: Option<Id>,
-    pub predicate: Option<Id>,
+    /// The subject, the predicate and the object. `None` matches anything.
+    pub parts: [Option<Id>; 3],
+    pub triples_min: usize,
+}
+
+impl Witness {
+    pub(crate) fn may_be(&self, quad: &Quad) -> bool {
+        let ids = [quad.subject, quad.predicate, quad.object];
+        self.parts.iter().zip(ids).all(|(part, id)| part.is_none_or(|part| part == id))
+    }
 }
 
 impl SeenGraph {
     pub fn map_ids(self, map: impl Fn(Id) -> Id) -> Self {
-        let witness = self
-            .witness
-            .map(|it| Witness { subject: it.subject.map(&map), predicate: it.predicate.map(&map) });
+        let witness = self.witness.map(|it| Witness { parts: it.parts.map(|part| part.map(&map)), ..it });
         Self { graph: map(self.graph), witness, ..self }
     }
 }

@@ -153,7 +153,7 @@ impl Sequencer {
         draft.effect.load = Some(record.clone());
         if effects.changes_quads {
             draft.effect.is_write = true;
-            self.window.record_unknown(draft.commit);
+            self.window.record_load(draft.commit, effects.cleared_graph);
         }
         let (hubs, open) = (self.new_hubs(&effects.hubs, draft.commit), self.state.loads.open());
         if !hubs.is_empty() || open != self.state.layout.loads {

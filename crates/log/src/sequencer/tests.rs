@@ -47,7 +47,8 @@ fn a_graph_is_never_taken_to_be_as_it_was_seen_unless_it_is() {
         let kinds = [0, 1, 2, 3, 4].map(|step| history / 7usize.pow(step) % 7);
         let (mut window, mut held, mut seen) = (Window::new(0, bytes_max), Vec::<Quad>::new(), Vec::new());
         for (snapshot, kind) in (0..).zip(kinds) {
-            let witness = held.first().map(|it| Witness { subject: Some(it.subject), predicate: None });
+            let witness =
+                held.first().map(|it| Witness { parts: [Some(it.subject), None, None], triples_min: 1 });
             seen.push(SeenGraph { snapshot, graph, witness });
             let (clears, deletes, inserts) = writes[kind].clone();
             held.retain(|quad| !clears.iter().any(|it| it.contains(graph)) && !deletes.contains(quad));
@@ -60,6 +61,43 @@ fn a_graph_is_never_taken_to_be_as_it_was_seen_unless_it_is() {
             let is_certain =
                 kinds[step..].iter().all(|&kind| kind == 4 || kind < 5 && bytes_max == usize::MAX);
             assert!(is_taken == is_same || !is_taken && !is_certain, "{kinds:?} from {step} in {bytes_max}");
+        }
+    }
+}
+
+/// Each history is of five writes or loads. Its graph is seen before each, and its triples are counted.
+#[test]
+fn deletes_and_loads_leave_no_doubt_about_a_graph_that_outlasts_them() {
+    let id = |number| Id::stored(TermKind::ALL[0], 0, number);
+    let graph = id(1);
+    let quad = |object| Quad { subject: id(2), predicate: id(3), object: id(object), graph };
+    for (history, bytes_max) in (0..9usize.pow(5)).flat_map(|it| [(it, 300), (it, usize::MAX)]) {
+        let kinds = [0, 1, 2, 3, 4].map(|step| history / 9usize.pow(step) % 9);
+        let (mut window, mut held) = (Window::new(0, bytes_max), vec![quad(4), quad(5)]);
+        let mut seen = Vec::new();
+        for (snapshot, kind) in (0..).zip(kinds) {
+            let witness = held.first().map(|_| Witness { parts: [None; 3], triples_min: held.len() });
+            seen.push(SeenGraph { snapshot, graph, witness });
+            let (commit, changed) = (snapshot + 1, quad(4 + kind as u64 % 2));
+            match kind {
+                0 | 1 => window.record(commit, vec![], vec![changed], vec![]),
+                2 | 3 => window.record(commit, vec![], vec![], vec![changed]),
+                // Loads: of another graph, into this one, in its place, and of nothing in its place.
+                4 | 5 => window.record_load(commit, None),
+                6 | 7 => window.record_load(commit, Some(graph)),
+                _ => window.record(commit, vec![GraphTarget::One(graph)], vec![], vec![]),
+            }
+            held.retain(|it| kind == 4 || kind < 6 && *it != changed);
+            held.extend(matches!(kind, 2 | 3 | 5 | 6).then_some(changed));
+        }
+        for (step, seen) in seen.into_iter().enumerate() {
+            let is_taken = window.is_still_as_seen(seen);
+            assert!(!is_taken || seen.witness.is_none() == held.is_empty(), "{kinds:?} from {step}");
+            let deleted = [0, 1].iter().filter(|kind| kinds[step..].contains(kind)).count();
+            let outlasts = seen.witness.is_some_and(|it| deleted < it.triples_min)
+                && kinds[step..].iter().all(|&kind| kind < 6)
+                && (bytes_max == usize::MAX || kinds[..].iter().all(|&kind| kind > 1 && kind < 6));
+            assert!(is_taken || !outlasts, "{kinds:?} from {step} in {bytes_max}");
         }
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hexad_model::{Commit, GraphTarget, Id, Quad};
 use rustc_hash::FxHashSet;
 
-use crate::record::{ReadPattern, SeenGraph, Witness};
+use crate::record::{ReadPattern, SeenGraph};
 
 const SLOT_BITS: u32 = 12;
 
@@ -19,6 +19,8 @@ pub(super) struct Window {
     bytes_max: usize,
     /// Nothing at all is known of the commits up to this one.
     unknown_through: Commit,
+    /// The last bulk load, which may have inserted any quad.
+    last_load: Commit,
     /// The last forgotten commit that cleared a graph, and the last that cleared more than one.
     forgotten_clear: Commit,
     forgotten_wide_clear: Commit,
@@ -27,8 +29,9 @@ pub(super) struct Window {
     forgotten_delete: Commit,
     /// For each hash of a predicate, the last forgotten commit that wrote it.
     forgotten_predicates: Vec<Commit>,
-    /// The same for each hash of a graph's name.
-    forgotten_graphs: Vec<Commit>,
+    /// For each hash of a graph's name, the last forgotten commit that inserted into it, and the last that removed from it.
+    forgotten_graph_inserts: Vec<Commit>,
+    forgotten_graph_removals: Vec<Commit>,
 }
 
 struct Written {
@@ -54,12 +57,14 @@ impl Window {
             bytes: 0,
             bytes_max,
             unknown_through,
+            last_load: 0,
             forgotten_clear: 0,
             forgotten_wide_clear: 0,
             forgotten_write: 0,
             forgotten_delete: 0,
             forgotten_predicates: vec![0; 1 << SLOT_BITS],
-            forgotten_graphs: vec![0; 1 << SLOT_BITS],
+            forgotten_graph_inserts: vec![0; 1 << SLOT_BITS],
+            forgotten_graph_removals: vec![0; 1 << SLOT_BITS],
         }
     }
 
@@ -70,6 +75,17 @@ impl Window {
     /// Notes a commit that may have changed any quad.
     pub fn record_unknown(&mut self, commit: Commit) {
         self.unknown_through = commit;
+    }
+
+    /// Notes a bulk load, which removes no quad outside its `cleared_graph`.
+    pub fn record_load(&mut self, commit: Commit, cleared_graph: Option<Id>) {
+        self.last_load = commit;
+        self.record(
+            commit,
+            cleared_graph.map(GraphTarget::One).into_iter().collect(),
+            Vec::new(),
+            Vec::new(),
+        );
     }
 
     pub fn record(
@@ -101,17 +117,22 @@ impl Window {
         for target in &written.clears {
             self.forgotten_clear = written.commit;
             match *target {
-                GraphTarget::One(graph) => self.forgotten_graphs[slot(graph)] = written.commit,
+                GraphTarget::One(graph) => self.forgotten_graph_removals[slot(graph)] = written.commit,
                 GraphTarget::Named | GraphTarget::All => self.forgotten_wide_clear = written.commit,
             }
         }
         for quad in written.deletes.iter().chain(&written.inserts) {
             self.forgotten_predicates[slot(quad.predicate)] = written.commit;
-            self.forgotten_graphs[slot(quad.graph)] = written.commit;
+        }
+        for quad in &written.deletes {
+            self.forgotten_graph_removals[slot(quad.graph)] = written.commit;
+        }
+        for quad in &written.inserts {
+            self.forgotten_graph_inserts[slot(quad.graph)] = written.commit;
         }
     }
 
-    fn since(&self, snapshot: Commit) -> impl Iterator<Item = &Written> {
+    fn since(&self, snapshot: Commit) -> impl DoubleEndedIterator<Item = &Written> {
         self.commits.range(self.commits.partition_point(|written| written.commit <= snapshot)..)
     }
 
@@ -122,7 +143,7 @@ impl Window {
             let forgotten = pattern
                 .predicate
                 .map_or(self.forgotten_write, |predicate| self.forgotten_predicates[slot(predicate)]);
-            if snapshot < forgotten.max(self.forgotten_clear).max(self.unknown_through) {
+            if snapshot < forgotten.max(self.forgotten_clear).max(self.last_load).max(self.unknown_through) {
                 return true;
             }
             index.insert(pattern);
@@ -136,23 +157,39 @@ impl Window {
     /// Whether the graph is certain to hold a triple now if it held one when it was `seen`, and to be empty if it was.
     pub fn is_still_as_seen(&self, seen: SeenGraph) -> bool {
         let SeenGraph { snapshot, graph, witness } = seen;
-        let forgotten = self.forgotten_graphs[slot(graph)].max(self.forgotten_wide_clear);
-        let known_from = snapshot.max(forgotten).max(self.unknown_through);
-        let mut contents = match witness {
-            _ if known_from > snapshot => Contents::Unknown,
-            Some(witness) => Contents::Holds(witness),
-            None => Contents::Empty,
-        };
-        for written in self.since(known_from) {
-            contents = contents.after(written, graph);
+        // Its name has never been given an id, so neither a write nor a load has put anything in it.
+        if graph.is_temporary() {
+            return witness.is_none();
         }
-        matches!((contents, witness), (Contents::Holds(_), Some(_)) | (Contents::Empty, None))
+        // Newest first, so that an insert is known to have lasted if it is not among the deletes so far.
+        let mut deleted = FxHashSet::<&Quad>::default();
+        for written in self.since(snapshot.max(self.unknown_through)).rev() {
+            if written.inserts.iter().any(|quad| quad.graph == graph && !deleted.contains(quad)) {
+                return witness.is_some();
+            }
+            if written.clears.iter().any(|target| target.contains(graph)) {
+                return witness.is_none() && self.last_load < written.commit;
+            }
+            deleted.extend(written.deletes.iter().filter(|quad| quad.graph == graph));
+        }
+        if snapshot < self.unknown_through {
+            return false;
+        }
+        match witness {
+            None => snapshot >= self.forgotten_graph_inserts[slot(graph)].max(self.last_load),
+            Some(witness) => {
+                snapshot >= self.forgotten_graph_removals[slot(graph)].max(self.forgotten_wide_clear)
+                    && (deleted.len() < witness.triples_min
+                        || !deleted.iter().any(|quad| witness.may_be(quad)))
+            }
+        }
     }
 
     /// Whether one of `quads` may have been deleted or cleared after `snapshot`.
     pub fn may_have_been_removed(&self, snapshot: Commit, quads: &[Quad]) -> bool {
         let wanted: FxHashSet<&Quad> = quads.iter().collect();
-        snapshot < self.forgotten_delete.max(self.forgotten_clear).max(self.unknown_through)
+        snapshot
+            < self.forgotten_delete.max(self.forgotten_clear).max(self.last_load).max(self.unknown_through)
             || self.since(snapshot).any(|written| {
                 written.deletes.iter().any(|quad| wanted.contains(quad))
                     || written
@@ -160,39 +197,6 @@ impl Window {
                         .iter()
                         .any(|target| quads.iter().any(|quad| target.contains(quad.graph)))
             })
-    }
-}
-
-/// What is known of one graph.
-#[derive(Clone, Copy)]
-enum Contents {
-    Empty,
-    Holds(Witness),
-    Unknown,
-}
-
-impl Contents {
-    fn after(mut self, written: &Written, graph: Id) -> Self {
-        if written.clears.iter().any(|target| target.contains(graph)) {
-            self = Self::Empty;
-        }
-        if let Self::Holds(Witness { subject, predicate }) = self {
-            let may_be_witness = |quad: &Quad| {
-                quad.graph == graph
-                    && subject.is_none_or(|id| id == quad.subject)
-                    && predicate.is_none_or(|id| id == quad.predicate)
-            };
-            if !written.deletes.iter().any(may_be_witness) {
-                return self;
-            }
-            self = Self::Unknown;
-        }
-        match written.inserts.iter().find(|quad| quad.graph == graph) {
-            Some(quad) => {
-                Self::Holds(Witness { subject: Some(quad.subject), predicate: Some(quad.predicate) })
-            }
-            None => self,
-        }
     }
 }
 

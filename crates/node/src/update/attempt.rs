@@ -35,6 +35,7 @@ pub(super) async fn run(
     node: &Arc<Node>,
     request: &Arc<UpdateRequest>,
     existence: Option<&Existence>,
+    conflicts: usize,
 ) -> Result<Updated> {
     let operations = &request.update.operations;
     // Small plain writes keep out of the queries' pool, so that heavy queries cannot hold them up.
@@ -48,7 +49,7 @@ pub(super) async fn run(
 
     let (mut key, mut seen_graph) = (request.key, None);
     if let Some(existence) = existence {
-        let graph = existence.see(node, request, &mut changes).await?;
+        let graph = existence.see(node, request, conflicts, &mut changes).await?;
         if graph.witness.is_none() {
             key = existence.key_if_empty.or(key);
         }

@@ -6,17 +6,31 @@
 use std::sync::Arc;
 
 use hexad_log::{IdempotencyKey, SeenGraph, Witness};
-use hexad_model::{Error, Id, Result, TermList};
+use hexad_model::{AnswerRows, Error, Id, Result, TermList};
 use spargebra::term::GraphName;
 
 use super::UpdateRequest;
 use super::attempt::{any_triple_of, triple_variables};
 use super::changes::Changes;
 use super::view::View;
-use crate::{Node, despite_overload};
+use crate::{AnswerSink, Node, despite_overload};
 
-/// A longer term is left out of the witness, so that it takes no room from the update's own.
-const WITNESS_TERM_BYTES_MAX: usize = 512;
+/// How much a try finds out about a graph that is not empty.
+struct Effort {
+    /// How many of the first triple's subject, predicate and object it asks for.
+    parts: usize,
+    /// A longer term is left out of the witness, so that it takes little room from the update's own.
+    term_bytes_max: usize,
+    counted_triples_max: usize,
+}
+
+/// By the number of conflicts so far. The first is cheap, and enough unless somebody is deleting from the graph.
+const EFFORTS: [Effort; 4] = [
+    Effort { parts: 2, term_bytes_max: 512, counted_triples_max: 1 },
+    Effort { parts: 3, term_bytes_max: 512, counted_triples_max: 1 << 12 },
+    Effort { parts: 3, term_bytes_max: 512, counted_triples_max: 1 << 16 },
+    Effort { parts: 3, term_bytes_max: 64 << 10, counted_triples_max: 1 << 20 },
+];
 
 /// How an update depends on whether `graph` holds a triple just before its commit.
 pub struct Existence {
@@ -34,23 +48,30 @@ impl Existence {
         &self,
         node: &Arc<Node>,
         request: &UpdateRequest,
+        conflicts: usize,
         changes: &mut Changes,
     ) -> Result<SeenGraph> {
         let at = node.read_commit(request.deadline).await?;
         let view = View::unchanged(node, request, at);
         let (pattern, variables) = (any_triple_of(&self.graph), triple_variables());
-        let select = || view.select(&pattern, &variables[..2], false, Some(1));
+        let effort = &EFFORTS[conflicts.min(EFFORTS.len() - 1)];
+        let select = || view.select(&pattern, &variables[..effort.parts], false, Some(1));
         let solutions = despite_overload(request.deadline, select).await?;
-        let witness = solutions.batches().iter().find(|batch| batch.rows > 0).map(|batch| {
+        let mut witness = solutions.batches().iter().find(|batch| batch.rows > 0).map(|batch| {
             let mut ids = batch.row(0).map(|term| {
-                term.filter(|term| term.encoded().len() <= WITNESS_TERM_BYTES_MAX)
+                term.filter(|term| term.encoded().len() <= effort.term_bytes_max)
                     .map(|term| changes.terms.id(term))
             });
-            Witness { subject: ids.next().flatten(), predicate: ids.next().flatten() }
+            Witness { parts: std::array::from_fn(|_| ids.next().flatten()), triples_min: 1 }
         });
         let refusal = if witness.is_some() { &self.refusal_unless_empty } else { &self.refusal_if_empty };
         if let Some(refusal) = refusal {
             return Err(refusal.clone());
+        }
+        if let Some(witness) = witness.as_mut().filter(|_| effort.counted_triples_max > 1) {
+            let limit = Some(effort.counted_triples_max);
+            let count = || view.select_into(&pattern, &[], false, limit, || Ok(RowCount(0)));
+            witness.triples_min = despite_overload(request.deadline, count).await?.0;
         }
         let graph = match &self.graph {
             GraphName::NamedNode(iri) => {
@@ -61,5 +82,14 @@ impl Existence {
             GraphName::DefaultGraph => Id::DEFAULT_GRAPH,
         };
         Ok(SeenGraph { snapshot: at.commit, graph, witness })
+    }
+}
+
+struct RowCount(usize);
+
+impl AnswerSink for RowCount {
+    async fn rows(&mut self, rows: AnswerRows) -> Result<()> {
+        self.0 += rows.rows;
+        Ok(())
     }
 }

@@ -93,7 +93,7 @@ impl Node {
         let conflict = || {
             Error::Conflict("other writes kept changing what this update reads; nothing was changed".into())
         };
-        let mut refusal = conflict();
+        let (mut refusal, mut conflicts) = (conflict(), 0);
         let (memory, mut lone_failures) = (&self.env().memory, 0);
         for number in 1..=ATTEMPTS_MAX {
             let (began, refusals) = (Instant::now(), memory.refusals(Pool::Query));
@@ -107,14 +107,14 @@ impl Node {
                         .into(),
                 ))
             } else {
-                let outcome = attempt::run(self, &request, existence.as_ref()).await;
+                let outcome = attempt::run(self, &request, existence.as_ref(), conflicts).await;
                 self.unless_log_is_late(outcome, request.deadline).await
             };
             let ran_out =
                 matches!(outcome, Err(Error::Overloaded(_))) && memory.refusals(Pool::Query) != refusals;
             lone_failures = if is_alone && ran_out { lone_failures + 1 } else { 0 };
             match outcome {
-                Err(Error::Conflict(_)) => refusal = conflict(),
+                Err(Error::Conflict(_)) => (refusal, conflicts) = (conflict(), conflicts + 1),
                 // Writers are slowed, not dropped.
                 Err(error @ Error::Overloaded(_)) => refusal = error,
                 // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.

@@ -103,7 +103,12 @@ impl Node {
     ) -> BoxFuture<'a, Result<()>> {
         let (terms, layout) = (request.terms.terms(), self.log().layout());
         let mut by_shard: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
-        for position in (0..terms.len()).filter(|&position| found.ids[position].is_none()) {
+        // While a graph's name has no id, the log knows that no load has filled it.
+        let graph = request.seen_graph.map(|seen| seen.graph).filter(|id| id.is_temporary());
+        let is_graph = |position: usize| graph.is_some_and(|id| id.counter() == position as u64);
+        for position in
+            (0..terms.len()).filter(|&position| found.ids[position].is_none() && !is_graph(position))
+        {
             by_shard
                 .entry(layout.placement.index_of(terms.get(position).bucket()))
                 .or_default()
