@@ -174,9 +174,15 @@ impl SyncedNote {
     /// The commit index stays. Committed entries go only for a later Raft snapshot, and until that is written, they *are* lost.
     ///
     /// A note that is ahead of its log stays so. Otherwise its commit index would vouch for the entries that are to be removed.
+    ///
+    /// A doubt that reaches beyond the log stays too, until the voter has [caught up](Self::narrow_doubt). It is about
+    /// entries that were lost to damage, and not about those that are removed.
     pub fn lower(&mut self, end: Position) -> Result<()> {
-        let last = if self.is_ahead_of_log { self.current.last } else { end };
-        self.write(Synced { last, doubted: self.current.doubted.min(end.index), ..self.current })
+        let Synced { last, committed, doubted, .. } = self.current;
+        let may_have_lost_entries = self.is_ahead_of_log || doubted > last.index.max(committed);
+        let doubted = if may_have_lost_entries { doubted } else { doubted.min(end.index) };
+        let last = if self.is_ahead_of_log { last } else { end };
+        self.write(Synced { last, doubted, ..self.current })
     }
 
     /// Notes that no entry beyond those that it knows of is in doubt any more.

@@ -557,6 +557,38 @@ fn the_torn_write_of_an_earlier_power_cut_does_not_hide_that_a_log_was_cut() {
     });
 }
 
+/// A leader sends a Raft snapshot, or replaces an entry, or a job is run again after a failure. Each lowers the note.
+#[test]
+fn a_voter_claims_what_it_may_have_lost_until_it_has_caught_up() {
+    let snapshot = || Job { snapshot: Some(snapshot_at(Position { term: 2, index: 7 })), ..Job::default() };
+    let removals: [fn() -> Job; 3] = [snapshot, || job(3, 6, 5), || job(2, 6, 5)];
+    for (removal, note) in removals.into_iter().flat_map(|it| [(it, Fate::Missing), (it, Fate::CutWithin)]) {
+        let is_cut_after = |&writes: &u64| {
+            sim::run(writes, async |world| {
+                deposed_leader(&world, u64::MAX);
+                world.crash(1);
+                edit_segment(&world, |bytes| bytes.truncate(bytes.len() / 8 * 5 + 20));
+                note.befall(&world, NOTE);
+                let start = || open(&world.start(1).disk, OnDamage::SetAside).unwrap().store;
+                let mut writer = Writer::new(start(), u64::MAX);
+                world.disk(1).stop_process_after(writes);
+                let is_cut = writer.run(&removal()).is_err();
+                world.crash(1);
+                let store = start();
+                let claim = store.synced_at_start;
+                assert!(store.is_end_unknown && claim.index >= 9, "{claim:?} after {writes} writes");
+
+                let caught_up = Job { has_caught_up: true, ..Job::default() };
+                Writer::new(store, u64::MAX).run(&caught_up).unwrap();
+                world.crash(1);
+                assert!(!start().is_end_unknown, "after {writes} writes");
+                is_cut
+            })
+        };
+        assert!((0..).take_while(is_cut_after).count() > 0);
+    }
+}
+
 /// What can become of a file.
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Fate {

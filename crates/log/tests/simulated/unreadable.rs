@@ -8,7 +8,9 @@ use raft::prelude::Entry;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cluster::{Cluster, SECOND, assert_only_errors, insert, placement, quad};
+use crate::cluster::{
+    ALL_BUCKETS, Cluster, SECOND, assert_only_errors, followers, insert, inserted_by, placement, quad,
+};
 
 const WRITES: u64 = 20;
 const SNAPSHOT: &str = "log/voter/base";
@@ -377,6 +379,52 @@ fn a_voter_that_lagged_does_not_vouch_for_short_logs_whose_notes_are_gone() {
             assert!(!report.has_note || !report.damage.is_empty(), "a recovery must warn of it");
         });
     }
+}
+
+/// A follower loses its note, and so much of its log that it needs a Raft snapshot. The power fails at each step of its repair
+/// in turn, and the leader then loses the last write too. The third voter, which the leader could not reach, never had it.
+#[test]
+fn a_voter_that_is_being_repaired_does_not_vouch_for_a_second_loss() {
+    let waits_after = |&writes: &u64| {
+        sim::run(1, async |world| {
+            let config = LogConfig { segment_bytes: 1000, ..LogConfig::new(placement(3, 3)) };
+            let mut cluster = Cluster::start_with(world, config, 128 << 20).await;
+            let (leader, [repaired, lagging]) = (cluster.leader(), followers(&cluster));
+            let short_log = cluster.world.disk(repaired).image();
+            for number in 0..WRITES {
+                cluster.write(leader, insert(number)).await;
+            }
+            let now = cluster.now(leader).await;
+            (0..3).for_each(|node| cluster.log(node).report_durable(ALL_BUCKETS, now));
+            sleep(6 * SECOND).await;
+            cluster.world.cut(leader, lagging);
+            let (segment, offset) = (last_segment(&cluster, leader), log_bytes(&cluster, leader));
+            cluster.write(leader, insert(WRITES)).await;
+
+            cluster.world.crash(repaired);
+            cluster.world.disk(repaired).restore(&short_log);
+            lose_note_and_entries(&cluster, repaired, Some(usize::MAX));
+            cluster.restart(repaired).await;
+            cluster.world.disk(repaired).stop_process_after(writes);
+            sleep(5 * SECOND).await;
+            (0..3).for_each(|node| cluster.world.crash(node));
+            assert_eq!(last_segment(&cluster, leader), segment);
+            lose_note_and_entries(&cluster, leader, Some(offset));
+
+            cluster.world.heal();
+            restart_all(&mut cluster).await;
+            sleep(10 * SECOND).await;
+            if cluster.log(lagging).read_commit().await.is_err() {
+                return true;
+            }
+            let events = cluster.events(lagging, ALL_BUCKETS, now).await;
+            let inserted = Vec::from_iter(events.iter().flat_map(|(_, event)| inserted_by(event)));
+            assert_eq!(inserted, [quad(WRITES)], "after {writes} writes");
+            false
+        })
+    };
+    let steps = (0..100).take_while(waits_after).count();
+    assert!((1..100).contains(&steps), "the log waits until the repair is over, and no longer: {steps}");
 }
 
 /// Each is repaired before the next, and so claims no loss any more.
