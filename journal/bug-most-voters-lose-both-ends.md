@@ -3,14 +3,14 @@
 Status: beyond any fix
 
 **How it showed.** Two of three voters have their last segment and `log/voter/synced` cut off. The third has every entry. The log stops with a 503 until `hexad recover --roll-back`, which keeps everything. No answer is wrong, and nothing is lost.
-The same happens if the ends are overwritten and not cut, the two have voted since their last entry, and the third does not know its own last entry to be committed.
+The same happens if the ends are overwritten, since nothing shows that they were not cut as well.
 It also happens if most voters have [lost their notes](bug-note-that-is-gone.md), since nothing then shows that their logs are whole.
 
 **Why no fix can keep the promise.** Let the two take one more write without the third, and then cut their files at the same places. Every file is as before, but going on would now
-[lose an acknowledged write without an error](bug-logs-and-notes-that-are-cut-off.md). In the other case, the overwritten bytes may have been the entries of a leader that the two had elected, in place of the third's last ones.
+[lose an acknowledged write without an error](bug-logs-and-notes-that-are-cut-off.md).
 The cluster must do the same in both, and a wrong answer is worse than a wait. A further witness, in a place that a cut does not reach, would narrow this, and was not tried. It could be damaged too.
 
-**What was narrowed.** Having voted was enough to stop the log, even if the third voter knew all of its entries to be committed. No leader can have replaced those. So a voter that lends entries now says how far they are committed,
-and committed entries that fill the damaged bytes end the doubt (log: `voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries`, which fails without that).
+**What was tried.** For a while, overwritten ends were repaired if the third voter's entries filled the damaged bytes. That [lost a write without an error](bug-log-that-is-shortened-and-overwritten.md) if the files had been shortened too.
 
-**Test.** log: `logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other`, which is expected to fail.
+**Tests.** log: `logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other`, `logs_and_notes_that_are_overwritten_on_most_voters_are_repaired_from_the_other` and
+`voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries`, which are expected to fail.

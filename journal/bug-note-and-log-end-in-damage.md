@@ -16,6 +16,8 @@ header that is left, and one for each 36 bytes of the rest. The voter claims tha
 
 That bound alone stopped the log even if the third voter had every entry. So such a voter now [mends](bug-a9-logs-damaged-in-different-places.md) its log from the others', and drops the bound once their entries fill as many bytes as it has set aside.
 
+That bound has since been [given up](bug-log-that-is-shortened-and-overwritten.md) for a log whose end is overwritten, since the file may have been shortened too.
+
 If both files are *cut*, nothing says how many entries followed the one that was cut through. That has [a fix of its own](bug-logs-and-notes-that-are-cut-off.md).
 
 **Cost.** If most voters have such damage over several entries, the log stops for some seconds while they mend. In [some cases](bug-most-voters-lose-both-ends.md) it needs `hexad recover --roll-back`, even if another voter has everything. A start reads the note once more.

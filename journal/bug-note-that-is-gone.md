@@ -18,13 +18,12 @@ A second cause was found by reading. A claim has a term, which came from the bal
 - its last two writes are damaged, or its last is and the log holds entries that needed further records;
 - its last write is damaged, or it lacks such records, beside a last segment of 0 bytes.
 
-The voter then claims any number of entries, of any term, until it has caught up. A start writes that into a new note before it changes a segment. As before, a log whose end is overwritten is bounded by its length,
-but now only if the ballot and some record of the note are left. A start also replaces a note whose last write is garbled, where it used to append, so that two power cuts do not add up to damage.
+The voter then claims any number of entries, of any term, until it has caught up. A start writes that into a new note before it changes a segment. A log whose end was overwritten was at first still bounded by its length,
+which was [a bug of its own](bug-log-that-is-shortened-and-overwritten.md). A start also replaces a note whose last write is garbled, where it used to append, so that two power cuts do not add up to damage.
 
 The same work showed that a note which is cut back to its very first write passed for a power cut beside the first entries of a log. That is now a doubt, as it was for every later Raft snapshot.
 
 **What is left.** A note that is cut exactly between two writes, or within one that could have been its last, beside a log that is cut to match, is [an older copy](bug-cuts-that-leave-no-trace.md).
-A log whose end is both shortened and overwritten, beside a note whose end is damaged, is still bounded by the bytes that are left.
 
 **Cost.** If most voters lose their notes at once, the log now [waits for `hexad recover`](bug-most-voters-lose-both-ends.md), even if their logs are whole. It used to go on. A lone voter without its note refuses to start.
 Fewer such voters are repaired without an operator. No format changes.

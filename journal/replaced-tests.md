@@ -352,3 +352,11 @@ A second reader, who did not run them, found the old test wrong and its replacem
 The tests in `crates/log/src/storage/tests.rs` wrote the founding's Raft snapshot into an empty folder, and then opened it. No voter does that, and it now counts as [a lost note](bug-note-that-is-gone.md).
 They now open the folder first, as a voter does. Their faults and their demands are as before.
 The note so has one more write, and `a_cut_note_hides_a_commit_only_if_a_power_cut_leaves_the_very_same_files` found a gap with it. The scan was fixed, and not the test.
+
+## Overwritten ends on most voters
+
+Two tests (log) demanded that a sound voter repairs two whose logs and notes end in zeros. Going on from such files [can lose a write without an error](bug-log-that-is-shortened-and-overwritten.md), so the log now waits.
+Their faults and their demands are as before, but they are now expected to fail, as a part of [P60](bug-most-voters-lose-both-ends.md):
+
+- `voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries`;
+- the two cases of `a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries` in which no write was missed. They are now `logs_and_notes_that_are_overwritten_on_most_voters_are_repaired_from_the_other`. Its other two cases still pass.

@@ -24,7 +24,7 @@ use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_comm
 use crate::entry::effect_of;
 use crate::state::{Generation, State};
 
-/// Stands for the last entry of a log that is cut off, if the note is damaged too. Any number of entries may have followed.
+/// Stands for the last entry of a log that is cut off or overwritten, if the note is damaged too. Any number of entries may have followed.
 const UNBOUNDED: Commit = Commit::MAX - 1;
 /// The same for a log that shows no cut, but whose note is too damaged to show one. A log that has lost whole entries looks sound.
 const UNWITNESSED: Commit = Commit::MAX - 2;
@@ -254,11 +254,7 @@ impl Scan {
         let is_emptied = self.is_last_segment_empty && (is_torn || is_note_outrun);
         self.is_note_lost |= is_beyond_crash || is_emptied;
         self.is_end_cut |= is_emptied;
-        // Bytes that were overwritten bound the number of lost entries, but only the ballot bounds their term.
-        let is_ballot_lost = self.hard_state.term < self.synced.term.max(self.written.term);
-        self.is_end_unwitnessed = is_gone
-            || is_emptied
-            || if self.is_end_garbled { self.is_note_lost && is_ballot_lost } else { is_beyond_crash };
+        self.is_end_unwitnessed = is_gone || is_emptied || (is_beyond_crash && !self.is_end_garbled);
         if self.is_end_unwitnessed
             && !self.damaged_files.iter().any(|path| path == NOTE_FILE)
             && disk.exists(NOTE_FILE)?
@@ -287,6 +283,10 @@ impl Scan {
         let noted = last_intact_doubt(disk).unwrap_or_default();
         if self.is_end_unwitnessed {
             return Ok(noted.max(UNWITNESSED));
+        }
+        // Bytes that were overwritten are no bound on the lost entries, since the file may have been shortened too.
+        if self.is_note_lost && self.is_end_garbled {
+            return Ok(UNBOUNDED);
         }
         // Files that were set aside count only if the record which says what they hold may be lost too. They may be
         // no more than the torn write of an earlier power cut.
