@@ -22,6 +22,8 @@ A single request, for blank nodes in the answer, has as many blocks as rows: wit
 The same tester found that Virtuoso gives a literal back as an IRI if another branch of the `UNION` has an IRI for that variable. Rows that differ so now go in different requests
 (`a_long_string_has_a_block_of_its_own_and_no_union_mixes_iris_with_literals`, which fails without these). Then 1,750 random joins with the real Virtuoso, on one to three variables with eight kinds of term, all gave the right count.
 Of the first 250, 1b3696b got 148 wrong, and the first fix 49. 
-The tester's own 3,774 joins then showed two more: an integer was dropped beside a decimal, and rows that must go in one request, for blank nodes in the answer, could not be parted. Rows are now parted by datatype too. A single request
-with a `UNION` leaves out the variables whose values differ in type, and they are compared here (`no_union_mixes_the_types_of_a_variable_even_in_a_single_request`, which fails without that). That can make its answer much larger: the whole
-pattern, if no variable is left. These are all ways around one engine's wrong answers to valid queries. Another engine may have others, which hexad would believe.
+The tester's own 3,774 joins then showed two more: an integer was dropped beside a decimal, and rows that must go in one request, for blank nodes in the answer, could not be parted. A request
+with a `UNION` leaves out the variables with typed literals and those whose values differ in type, and they are compared here (`no_union_mixes_the_types_of_a_variable_even_in_a_single_request`, which fails without that). That can make its answer much larger: the whole
+pattern, if no variable is left.
+A third tester found that Virtuoso matches a variable's only value by value, and gives that back in place of the stored one: `1` found the subject of `true`, also on 1b3696b. A block with a typed literal now has a further row that
+joins with nothing (`a_typed_literal_is_never_the_only_value_of_its_block`, which fails without that). These are all ways around one engine's wrong answers to valid queries. Another engine may have others, which hexad would believe.

@@ -581,3 +581,28 @@ fn no_union_mixes_the_types_of_a_variable_even_in_a_single_request() {
     let query = format!("SELECT (COUNT(?b) AS ?n) {{ ?s <p> ?o ; <q> ?u {service} }}");
     assert_eq!(cluster.select(1, &query), [["3"]]);
 }
+
+#[test]
+fn a_typed_literal_is_never_the_only_value_of_its_block() {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        queries.send(percent_encoding::percent_decode(&body).decode_utf8().unwrap().into_owned()).unwrap();
+        write!(socket, "{NO_SOLUTION}").unwrap();
+    });
+    let allowed = format!("['{web}/', 'http://127.0.0.1:{{port}}/sparql']");
+    let cluster = Cluster::builder().nodes(1).set("http.services", &allowed).start();
+    cluster.update(1, "INSERT DATA { <a> <n> 1 ; <label> 'a'@en . <b> <m> 1, <urn:hexad:blank-node> }").ok();
+    let sent = |pattern: &str| {
+        cluster.query(1, &format!("SELECT * {{ ?s {pattern} SERVICE <{web}/> {{ ?t {pattern} }} }}")).ok();
+        received.try_recv().unwrap()
+    };
+    assert_eq!(sent("<n> ?n").matches("\n(").count(), 2);
+    assert!(!sent("<n> ?n ; <label> ?label").contains("#integer"));
+
+    // Whatever the padding finds is for no row.
+    let query = format!(
+        "SELECT (COUNT(*) AS ?c) {{ ?s <n> ?n SERVICE <{}/sparql> {{ ?t <m> ?n }} }}",
+        cluster.url(1)
+    );
+    assert_eq!(cluster.select(1, &query), [["1"]]);
+}

@@ -13,7 +13,6 @@ use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Rows, once, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
@@ -115,15 +114,14 @@ fn require_endpoints(call: &Call, rows: &Batch) -> Result<()> {
 }
 
 /// What Virtuoso needs a variable's values to have in common in the branches of a `UNION`. Otherwise it gives literals
-/// back as IRIs, or drops an integer that stands beside a decimal.
+/// back as IRIs.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum ValueType {
     Unbound,
     Iri,
     Blank,
     Text,
-    /// The hash of the datatype.
-    Typed(u64),
+    Typed,
 }
 
 impl ValueType {
@@ -135,7 +133,7 @@ impl ValueType {
             Some(TermParts::Iri(_)) => Self::Iri,
             Some(TermParts::Blank(_)) => Self::Blank,
             Some(TermParts::Simple(_) | TermParts::Tagged { .. }) => Self::Text,
-            Some(TermParts::Typed { datatype, .. }) => Self::Typed(xxh3_64(datatype.as_bytes())),
+            Some(TermParts::Typed { .. }) => Self::Typed,
         }
     }
 }
@@ -152,8 +150,8 @@ fn shape(call: &Call, rows: &Batch, terms: &RequestTerms, row: usize) -> Vec<(Va
     keys.into_iter().map(|key| (ValueType::of(key, rows, terms, row), is_string(key))).collect()
 }
 
-/// The [`keys`] that are sent for the rows with these `numbers`. A `UNION` leaves out those whose values differ in type,
-/// which only a single request can have. They are compared here instead.
+/// The [`keys`] that are sent for the rows with these `numbers`. A `UNION` leaves out those with typed literals, which
+/// Virtuoso would match by value, and those whose values differ in type. They are compared here instead.
 fn sent_keys<'a>(
     remote: &'a Remote,
     rows: &Batch,
@@ -167,7 +165,7 @@ fn sent_keys<'a>(
             let types = numbers.clone().map(|row| ValueType::of(key, rows, terms, row));
             // A row with a blank node is not sent, unless the pattern may leave that variable unbound.
             let mut types = types.filter(|it| *it != ValueType::Blank || !key.is_certain);
-            types.next().is_none_or(|first| types.all(|other| other == first))
+            types.next().is_none_or(|first| first != ValueType::Typed && types.all(|other| other == first))
         });
     }
     keys
@@ -415,7 +413,8 @@ fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option
     let TermParts::Typed { value, .. } = answer.row(solution).last()??.parts() else { return None };
     let number: isize = value.parse().ok()?;
     let position = if number < 0 { -1 - number } else { number };
-    numbers.get(position as usize).map(std::slice::from_ref)
+    // The number after the last is that of the padding.
+    numbers.get(position as usize..).map(|rest| &rest[..rest.len().min(1)])
 }
 
 /// A blank node of ours is none of the endpoint's, so it joins only with solutions that leave its variable unbound.
@@ -460,8 +459,14 @@ fn values_block(
         }
     }
     // Some engines fail on a block without rows. The request is made all the same, since `SILENT` depends on its outcome.
+    let stand_ins = vec![STAND_IN; keys.len()].join(" ");
     if shared.is_empty() && blocks.is_empty() {
-        shared = format!("(0 {})\n", vec![STAND_IN; keys.len()].join(" "));
+        shared = format!("(0 {stand_ins})\n");
+    }
+    // Virtuoso matches a variable's only value by value, and gives that back in place of what it holds.
+    let is_typed = |key, row| ValueType::of(key, rows, terms, row as usize) == ValueType::Typed;
+    if keys.iter().any(|key| numbers.iter().any(|&row| is_typed(key, row))) {
+        shared += &format!("({} {stand_ins})\n", numbers.len());
     }
     if !shared.is_empty() {
         blocks.push(head + &shared + "}\n");
