@@ -22,7 +22,10 @@ pub(crate) const COPY_FILE: &str = "identity.copy";
 /// The version of a cluster's first layout.
 pub(crate) const FOUNDING_VERSION: Commit = 1;
 /// The version of everything in the folder. A node reads only its own.
-const FORMAT: u32 = 11;
+///
+/// It rises with the handshake's too. Nodes that cannot greet each other must not share a cluster, since a recovery by
+/// one could not stop the others.
+const FORMAT: u32 = 12;
 
 /// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -297,6 +300,9 @@ mod tests {
 
         disk.write_atomically(FILE, br#"{"format": 99}"#).unwrap();
         assert!(refusal(&config).contains("format 99"));
+        // The last whose nodes had another handshake.
+        disk.write_atomically(FILE, br#"{"format": 11}"#).unwrap();
+        assert!(refusal(&config).contains("format 11"));
 
         disk.remove(FILE).unwrap();
         disk.create_dir("shards").unwrap();
