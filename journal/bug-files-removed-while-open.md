@@ -12,7 +12,7 @@ the node stayed `ready`, and its zone whole, for 60 s.
 **Fix.** After the syncs of each job, and before anybody is told of it, the log's writer checks that the names of both files still lead to the files that it has open (`Disk::check_is_in_place`). If one was removed, moved or
 replaced, that is damage: the job fails for good, and the voter starts again and catches up from the others. The check is not part of every sync, since other files are rightly removed while they are open.
 
-A node also looks for the manifest of each replica once a second, when it checks its disk, and quarantines a replica that has none.
+A node also looks for the manifest of each replica once a second, when it checks its disk, and quarantines a replica whose folder is gone or empty.
 
 **Limits.** A zone can count for about a second after only its replicas' folders have gone. A single older segment, snapshot or run that is removed is found as other damage is, on reading or by a scrub.
 A node's folder that is moved as a whole is not taken for lost, since its files are still durable in their new place. The first version of the fix did take it so, and the node then rebuilt its replicas in the
@@ -23,3 +23,6 @@ folder that had taken its place (membership: `a_second_process_cannot_take_the_n
 
 **Test.** log: `a_voter_whose_open_files_lose_their_names_acknowledges_nothing_from_them`; replicas: `a_zone_whose_files_are_removed_while_it_runs_counts_for_no_write_until_it_has_them_again`. Both fail without the fix.
 runtime: `an_open_file_is_in_place_only_while_its_name_leads_to_it` holds the real and the simulated disk to the same behaviour.
+
+**Attempts to break it.** At first a replica was quarantined as soon as its manifest was gone. A tester of the fix showed that a shard's last replica then lost its data, with an explicit error, where the next flush used to write the manifest again.
+It does so again (replicas: `a_replica_that_has_lost_only_its_manifest_writes_it_again`, which fails without that).

@@ -432,3 +432,8 @@ fn a_repeat_that_has_no_time_left_is_not_told_that_nothing_changed() {
     run(&cluster, &["update", "--idempotency-key=K", "--timeout=0"], text, 3);
     run(&cluster, &["update", "--timeout=0"], text, 1);
 }
+
+#[test]
+fn a_timeout_of_billions_of_years_is_as_good_as_none() {
+    run(&Cluster::start(1), &["query", "--timeout=1e19"], "ASK {}", 0);
+}

@@ -147,8 +147,9 @@ impl Endpoint {
     ) -> Result<RequestBuilder> {
         // The node refuses a timeout that is no duration.
         let timeout = timeout_seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-        let request =
-            self.request(Method::POST, "/sparql", timeout.map(|it| it.saturating_add(TIMEOUT_GRACE)))?;
+        // One of more than a century is as good as none, and could overflow the clock.
+        let timeout = timeout.filter(|it| it.as_secs() <= u32::MAX.into());
+        let request = self.request(Method::POST, "/sparql", timeout.map(|it| it + TIMEOUT_GRACE))?;
         Ok(request
             .query(&[("timeout", timeout_seconds)])
             .header(CONTENT_TYPE, content_type)

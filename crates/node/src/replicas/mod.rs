@@ -193,8 +193,14 @@ impl Replicas {
         for replica in replicas {
             let manifest_path = || replica.store().map(|store| store.manifest_path());
             let Some(path) = manifest_path() else { continue };
+            // While its runs are there, the next flush writes a lost manifest again, from the only copy that is left.
+            let has_files = || {
+                let folder = path.rsplit_once('/').map_or("", |(folder, _)| folder);
+                self.0.env.disk.list(folder).is_ok_and(|files| !files.is_empty())
+            };
             // The node itself removes a folder once another has taken its place, or the replica is no longer held.
             if let Err(error @ Error::Corrupt(_)) = self.0.env.disk.check_is_there(&path)
+                && !has_files()
                 && manifest_path() == Some(path)
                 && self.0.replica(replica.shard).is_some_and(|held| Arc::ptr_eq(&held, &replica))
             {

@@ -433,3 +433,30 @@ fn a_zone_whose_files_are_removed_while_it_runs_counts_for_no_write_until_it_has
         });
     }
 }
+
+#[test]
+fn a_replica_that_has_lost_only_its_manifest_writes_it_again() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        // Two flushes come before the next scrub, which would quarantine it.
+        config.settings.flush_interval = Duration::from_secs(60);
+        let cluster = TestCluster::start_with(world, config).await;
+        let files = |is_wanted: fn(&String) -> bool| {
+            Vec::from_iter(
+                world.disk(1).files().into_iter().filter(|it| it.starts_with("shards/") && is_wanted(it)),
+            )
+        };
+        let manifests = || files(|it| it.ends_with("/manifest"));
+        write(&cluster, 0..5).await;
+        while files(|it| it.ends_with(".run")).is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+        write(&cluster, 5..6).await;
+        let removed = manifests();
+        removed.iter().for_each(|path| cluster.node(1).env().disk.remove(path).unwrap());
+        sleep(Duration::from_secs(60)).await;
+        // A replica that had been built again would be in another folder.
+        assert_eq!(manifests(), removed);
+    });
+}
