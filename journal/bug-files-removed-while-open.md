@@ -10,7 +10,7 @@ the node stayed `ready`, and its zone whole, for 60 s.
 **Cause.** The log appends to its last segment and its note through files that it holds open, and those writes and syncs succeed after the name has gone. A replica reads its runs in the same way. Only the scrubs looked for them by name.
 
 **Fix.** After the syncs of each job, and before anybody is told of it, the log's writer checks that the names of both files still lead to the files that it has open (`Disk::check_is_in_place`). If one was removed, moved or
-replaced, that is damage: the job fails for good, and the voter starts again and catches up from the others. The check is not part of every sync, since other files are rightly removed while they are open.
+replaced, that is damage: the job fails for good, and the voter starts again and catches up from the others, [as a stand-in](bug-log-lost-while-running.md) if its whole log is gone. The check is not part of every sync, since other files are rightly removed while they are open.
 
 A node also looks for the manifest of each replica once a second, when it checks its disk, and quarantines a replica whose folder is gone or empty.
 

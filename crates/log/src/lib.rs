@@ -52,4 +52,5 @@ pub use record::{
 };
 pub use sequencer::ClearRoom;
 pub use state::StoreId;
+pub use storage::is_log_gone;
 pub use voter::refuse_oversized_entries;

@@ -10,7 +10,7 @@ mod read;
 pub(crate) mod standing;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -81,8 +81,12 @@ pub(crate) struct Shared {
     pub tick_room: TickRoom,
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
-    /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit.
+    /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit, until the log is lost.
     pub is_folder_new: AtomicBool,
+    /// How often the voter's log has gone from its folder while this process ran.
+    pub logs_lost: AtomicU64,
+    /// Whether the voter waits for [`Log::go_on_after_loss`].
+    pub is_loss_unsaved: watch::Sender<bool>,
     /// Whether a quorum has confirmed a commit to this process. It is then no old copy that has yet to hear of the rest.
     pub has_met_quorum: AtomicBool,
     pub reporter: Reporter,
@@ -104,6 +108,8 @@ impl Log {
             tick_room: TickRoom::new(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
             is_folder_new: AtomicBool::new(config.is_folder_new),
+            logs_lost: AtomicU64::new(0),
+            is_loss_unsaved: watch::Sender::new(false),
             has_met_quorum: AtomicBool::new(false),
             reporter: Reporter::default(),
             env,
@@ -152,6 +158,17 @@ impl Log {
     /// request was sent. It fails with [`Error::Timeout`] if keys that the request may repeat have expired since.
     pub async fn look_up_key(&self, name: &str, sent_after: Commit, deadline: Instant) -> Result<KeyState> {
         append::look_up_key(&self.0, IdempotencyKey::new(name, 0), sent_after, deadline).await
+    }
+
+    /// Completes when the voter has found its log gone from its folder. If the node [has replicas](LogConfig::has_replicas),
+    /// the voter begins no new log until [`Log::go_on_after_loss`] is called.
+    pub async fn log_is_lost(&self) {
+        let _ = self.0.is_loss_unsaved.subscribe().wait_for(|&is_unsaved| is_unsaved).await;
+    }
+
+    /// Says that the loss is on the disk, so that a restart would set [`LogConfig::is_folder_new`].
+    pub fn go_on_after_loss(&self) {
+        self.0.is_loss_unsaved.send_replace(false);
     }
 
     /// The most that [`Record::size_bytes`] may be.

@@ -122,11 +122,15 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 callers.retain(|caller| !caller.is_closed());
                 if !callers.is_empty() {
                     rounds.push(async {
+                        let logs_lost = shared.logs_lost.load(Ordering::SeqCst);
                         let point = round(&shared).await;
                         if let Ok(point) = &point {
                             shared.expect(point.commit);
-                            shared.is_folder_new.store(false, Ordering::Relaxed);
-                            shared.has_met_quorum.store(true, Ordering::Relaxed);
+                            // A log that has been lost since may have been part of that quorum.
+                            if shared.logs_lost.load(Ordering::SeqCst) == logs_lost {
+                                shared.is_folder_new.store(false, Ordering::Relaxed);
+                                shared.has_met_quorum.store(true, Ordering::Relaxed);
+                            }
                             shared.end_outage();
                         }
                         callers.into_iter().for_each(|caller| drop(caller.send(point.clone())));

@@ -45,6 +45,16 @@ pub(crate) enum OnDamage {
     SetAsideUnreadable,
 }
 
+/// Whether the folder has no note, Raft snapshot or segment, so that opening it would begin a new log. Other files do
+/// not count, since a voter may write them after its log has been removed and before it notices. This blocks.
+pub fn is_log_gone(disk: &Disk) -> Result<bool> {
+    let is_of_log = |name: &String| {
+        Segment::named(name).is_some()
+            || [NOTE_FILE, SNAPSHOT_FILE].contains(&format!("{FOLDER}/{name}").as_str())
+    };
+    Ok(!disk.list(FOLDER)?.iter().any(is_of_log))
+}
+
 /// Opens the log for a voter. This blocks.
 pub(crate) fn open(disk: &Disk, on_damage: OnDamage) -> Result<Opened> {
     let scan = scan_and_set_aside(disk, on_damage)?;

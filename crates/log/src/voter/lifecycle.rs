@@ -2,7 +2,7 @@
 //!
 //! A voter that meets damage is not mended in place. It stops and starts again, which sets the damaged files
 //! aside; it then catches up as from any old disk. After an I/O error it tries again, and bytes of an unknown format
-//! stop the node.
+//! stop the node. If its whole log has gone, it starts again as a stand-in, as it would in a new process.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -50,8 +50,29 @@ pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
     Ok(())
 }
 
-/// Opens the log. `failed_starts` counts the I/O errors in a row.
-async fn open(shared: &Shared, failed_starts: &mut usize) -> Result<Opened> {
+/// Makes the voter a stand-in if its log is gone. The node must save that first: opening the folder writes a new note,
+/// and nothing would then tell a restart or a recovery that another log was there, with commits that this one lacks.
+async fn note_if_log_is_gone(shared: &Shared) -> Result<()> {
+    let disk = shared.env.disk.clone();
+    if !shared.env.tasks.blocking(move || storage::is_log_gone(&disk)).await? {
+        return Ok(());
+    }
+    tracing::error!(
+        "the commit log has gone from {FOLDER}, so this voter counts as one with an empty folder"
+    );
+    shared.logs_lost.fetch_add(1, Ordering::SeqCst);
+    if shared.config.has_replicas {
+        shared.is_loss_unsaved.send_replace(true);
+        let _ = shared.is_loss_unsaved.subscribe().wait_for(|&is_unsaved| !is_unsaved).await;
+    }
+    shared.is_folder_new.store(true, Ordering::Relaxed);
+    shared.has_met_quorum.store(false, Ordering::Relaxed);
+    Ok(())
+}
+
+/// Opens the log. `failed_starts` counts the I/O errors in a row. `is_restart` says that the voter has started, or
+/// tried to, since the process began or the node got its vote.
+async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: bool) -> Result<Opened> {
     let on_damage = if shared.layouts.voters().len() == 1 {
         OnDamage::Refuse
     } else if *failed_starts >= FAILED_STARTS_MAX && shared.read_commit().await.is_ok() {
@@ -61,14 +82,18 @@ async fn open(shared: &Shared, failed_starts: &mut usize) -> Result<Opened> {
         OnDamage::SetAside
     };
     let disk = shared.env.disk.clone();
-    let opened = shared.env.tasks.blocking(move || storage::open(&disk, on_damage)).await;
+    let noted = if is_restart { note_if_log_is_gone(shared).await } else { Ok(()) };
+    let opened = match noted {
+        Ok(()) => shared.env.tasks.blocking(move || storage::open(&disk, on_damage)).await,
+        Err(error) => Err(error),
+    };
     *failed_starts = if matches!(opened, Err(Error::Disk(_))) { *failed_starts + 1 } else { 0 };
     *shared.voter_failure.lock() = opened.as_ref().err().cloned();
     opened
 }
 
 async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
-    let mut failed_starts = 0;
+    let (mut failed_starts, mut is_restart) = (0, false);
     loop {
         let has_vote = |layout: &Arc<Layout>| voters(layout).contains(&shared.env.node);
         if !has_vote(&shared.layouts.current()) {
@@ -76,9 +101,10 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             let discarded = shared.env.tasks.spawn(async move { discard_log(&cleaner).await });
             let _ = layouts.wait_for(has_vote).await.map(drop);
             discarded.await;
+            is_restart = false;
         }
         let (disk, config) = (shared.env.disk.clone(), shared.config.clone());
-        let result = match run(&shared, opened.take(), &mut failed_starts).await {
+        let result = match run(&shared, opened.take(), &mut failed_starts, is_restart).await {
             Stop::Found => {
                 tracing::info!("founding the commit log");
                 let position = Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT };
@@ -92,6 +118,7 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             Stop::Mend(entries) => mending::mend(&shared, entries).await,
             Stop::Failed(error) => Err(error),
         };
+        is_restart = true;
         match result {
             Ok(()) => {}
             Err(error @ Error::UnknownFormat(_)) => return shared.env.halt(error),
@@ -143,10 +170,15 @@ async fn while_without_vote<T>(shared: &Shared, wait: impl Future<Output = T>) -
     }
 }
 
-async fn run(shared: &Arc<Shared>, opened: Option<Opened>, failed_starts: &mut usize) -> Stop {
+async fn run(
+    shared: &Arc<Shared>,
+    opened: Option<Opened>,
+    failed_starts: &mut usize,
+    is_restart: bool,
+) -> Stop {
     let opened = match opened {
         Some(opened) => Ok(opened),
-        None => open(shared, failed_starts).await,
+        None => open(shared, failed_starts, is_restart).await,
     };
     let set_aside = opened.as_ref().map(|opened| opened.set_aside.clone()).unwrap_or_default();
     let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);

@@ -167,7 +167,7 @@ impl Bootstrap {
         let is_voter = self.layout().is_some_and(|it| it.placement.voters().any(|it| it.id == identity.node));
         let is_founder = identity.founding.members.iter().any(|it| it.id == identity.node);
         let is_gone = move |disk: &Disk| match (is_voter, is_founder) {
-            (true, _) => Ok(disk.list(hexad_log::recovery::VOTER_FOLDER)?.is_empty()),
+            (true, _) => hexad_log::is_log_gone(disk),
             // Without `log` the layout is gone too, and so is any sign that the node had been given a vote.
             (false, false) => Ok(disk.list("log")?.is_empty()),
             // The founding's layout is not saved, so here an empty `log` is what an old copy would have.

@@ -7,10 +7,11 @@ use std::time::Duration;
 use hexad_model::{Error, Layout, Member, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Bootstrap;
 use super::discovery::Census;
+use super::{Bootstrap, Identity};
 use crate::node::confirmed_layout;
 use crate::{Node, PlacementOrder};
 
@@ -43,15 +44,24 @@ impl Introduce {
     }
 }
 
+/// The identity as a running node keeps it on its disk.
+struct SavedIdentity {
+    identity: Identity,
+    /// Whether the log has been lost while the node ran, and no quorum has answered since.
+    is_loss_new: bool,
+}
+
 impl Bootstrap {
     /// Runs for as long as the node does.
     pub(super) async fn supervise(self, node: Arc<Node>) {
         let this = node.clone();
         self.env().net.handle(move |_, request: Introduce| request.answer(this.clone()));
+        let saved = Mutex::new(SavedIdentity { identity: node.identity().clone(), is_loss_new: false });
         let Err(reason) = tokio::select! {
             biased;
             outcome = self.watch_epochs() => outcome,
-            outcome = self.register(&node) => outcome,
+            outcome = self.register(&node, &saved) => outcome,
+            never = self.note_lost_logs(&node, &saved) => Ok(never),
             outcome = self.watch_seeds(&node) => outcome,
             never = self.pass_on_later_writes() => Ok(never),
             never = self.seek_introduction(&node) => Ok(never),
@@ -63,7 +73,7 @@ impl Bootstrap {
 
     /// Has the log list this node as a member at its present addresses, and learns how far it must catch up
     /// before it is ready. Returns only if the log will not have it.
-    async fn register(&self, node: &Node) -> Result<Infallible> {
+    async fn register(&self, node: &Node, saved: &Mutex<SavedIdentity>) -> Result<Infallible> {
         let me = &self.0.config.me;
         let arrival = loop {
             let (point, layout) = confirmed_layout(node.log()).await;
@@ -86,22 +96,52 @@ impl Bootstrap {
                 }
             }
         };
-        let mut identity = node.identity().clone();
-        if !identity.has_joined || identity.has_lost_log {
+        if !node.identity().has_joined || node.identity().has_lost_log {
+            let SavedIdentity { identity, is_loss_new } = &mut *saved.lock().await;
             identity.known_commit = arrival.commit;
-            (identity.has_joined, identity.has_lost_log) = (true, false);
-            while let Err(error) = self.save(identity.clone()).await {
-                tracing::warn!(%error, "cannot note that this node has joined");
-                sleep(self.discovery_pause()).await;
-            }
+            (identity.has_joined, identity.has_lost_log) = (true, *is_loss_new);
+            self.save_until_done(identity, "that this node has joined").await;
         }
         // Only now may it be given a vote. Before, a restart would make it look like a voter that has lost its disk.
         node.arrival.get_or_init(|| arrival);
         loop {
             sleep(self.0.config.settings.review_interval).await;
             // A running node does not read its identity, so damage would otherwise stay until a restart or a recovery.
-            self.repair_identity(identity.clone()).await;
+            let held = saved.lock().await;
+            self.repair_identity(held.identity.clone()).await;
+            drop(held);
             let _ = timeout(LOG_TIMEOUT, self.correct_registration(node)).await;
+        }
+    }
+
+    /// Does for a log that goes while the node runs what [`Bootstrap::note_if_log_is_gone`] does at a start: the folder
+    /// is marked until a quorum has answered.
+    async fn note_lost_logs(&self, node: &Node, saved: &Mutex<SavedIdentity>) -> Infallible {
+        let log = node.log();
+        loop {
+            log.log_is_lost().await;
+            let mut held = saved.lock().await;
+            (held.identity.has_lost_log, held.is_loss_new) = (true, true);
+            self.save_until_done(&held.identity, "that this folder has lost its log").await;
+            drop(held);
+            log.go_on_after_loss();
+
+            let (point, _) = tokio::select! {
+                biased;
+                () = log.log_is_lost() => continue,
+                confirmed = confirmed_layout(log) => confirmed,
+            };
+            let mut held = saved.lock().await;
+            held.identity.known_commit = held.identity.known_commit.max(point.commit);
+            (held.identity.has_lost_log, held.is_loss_new) = (false, false);
+            self.save_until_done(&held.identity, "that a quorum has answered this node").await;
+        }
+    }
+
+    async fn save_until_done(&self, identity: &Identity, news: &str) {
+        while let Err(error) = self.save(identity.clone()).await {
+            tracing::warn!(%error, "cannot note {news}");
+            sleep(self.discovery_pause()).await;
         }
     }
 

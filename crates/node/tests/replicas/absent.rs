@@ -31,7 +31,7 @@ async fn assert_everywhere(cluster: &TestCluster, expected: [usize; 2]) {
 
 /// For three minutes, every read and write at node `at` must be refused. The error of a read must name these
 /// machines, and the last is returned.
-async fn assert_waits(cluster: &TestCluster, at: NodeId, machines: &[NodeId]) -> String {
+pub async fn assert_waits(cluster: &TestCluster, at: NodeId, machines: &[NodeId]) -> String {
     let (node, until, mut last) = (cluster.node(at), Instant::now() + 180 * SECOND, String::new());
     while Instant::now() < until {
         let (read, write) = tokio::join!(
@@ -48,7 +48,7 @@ async fn assert_waits(cluster: &TestCluster, at: NodeId, machines: &[NodeId]) ->
     last
 }
 
-async fn restart_all(cluster: &TestCluster, nodes: &[NodeId]) {
+pub async fn restart_all(cluster: &TestCluster, nodes: &[NodeId]) {
     for &node in nodes {
         cluster.restart(node).await.unwrap();
     }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use hexad_model::NodeId;
-use hexad_node::PlacementOrder;
+use hexad_model::{Commit, NodeId};
 use hexad_node::recovery::{Plan, inspect};
 use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::{Identity, PlacementOrder};
 use hexad_runtime::sim::World;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::absent::{assert_waits, restart_all};
 use crate::for_each_seed;
 use crate::lagging_zone::{recover, reports, start_and_read, write, written};
 use crate::two_zones::load_on;
@@ -91,6 +92,79 @@ fn voters_that_have_lost_their_logs_are_still_a_doubt_after_a_start() {
         (1..=3).for_each(|node| world.crash(node));
         let plan = Plan::new(&reports(&cluster, &[1, 2, 3]).unwrap()).unwrap();
         assert!(plan.commit >= commit || !plan.keeps_everything(), "the write is dropped without a word");
+    });
+}
+
+/// Node 3 misses a write. The voters of `struck` then lose their logs, and start again within their processes.
+async fn lose_logs_while_running(world: &World, struck: &[NodeId], way: usize) -> (TestCluster, Commit) {
+    let mut config = TestConfig::new(3);
+    // So that only the logs know of the write.
+    config.settings.flush_interval = Duration::from_secs(600);
+    let cluster = TestCluster::start_with(world, config).await;
+    write(&cluster, 0..2).await;
+    world.kill(3);
+    let commit = cluster.insert(1, &Vec::from_iter(written(2..3))).await.unwrap();
+    for &node in struck {
+        let disk = cluster.node(node).env().disk.clone();
+        match way {
+            0 => disk.rename("log/voter", "moved").unwrap(),
+            1 => disk.remove_dir("log").unwrap(),
+            _ => disk.remove_dir("log/voter").and_then(|()| disk.create_dir("log/voter")).unwrap(),
+        }
+    }
+    if way == 3 {
+        // It is left to the scrub to notice.
+        sleep(Duration::from_secs(45)).await;
+    } else {
+        assert!(cluster.insert(1, &Vec::from_iter(written(3..4))).await.is_err());
+        sleep(Duration::from_secs(2)).await;
+    }
+    (cluster, commit)
+}
+
+fn is_marked(cluster: &TestCluster, node: NodeId) -> bool {
+    Identity::read(&cluster.node(node).env().disk).unwrap().unwrap().has_lost_log
+}
+
+#[test]
+fn a_voter_that_loses_its_log_while_it_runs_is_a_stand_in_after_a_restart() {
+    for way in 0..4 {
+        for_each_seed(async |world| {
+            let (cluster, _) = lose_logs_while_running(world, &[2], way).await;
+            (1..=2).for_each(|node| world.crash(node));
+            let unmounted = world.disk(1).image();
+            world.disk(1).wipe();
+            restart_all(&cluster, &[2, 3, 1]).await;
+            // The reason may name damage and no stand-ins, since a voter can begin a segment before it notices.
+            assert_waits(&cluster, 3, &[]).await;
+
+            (1..=3).for_each(|node| world.crash(node));
+            world.disk(1).restore(&unmounted);
+            assert!(start_and_read(&cluster, &[1, 2, 3]).await.is_superset(&written(0..3)));
+        });
+    }
+}
+
+#[test]
+fn voters_that_lose_their_logs_while_they_run_are_a_doubt() {
+    for way in 0..4 {
+        for_each_seed(async |world| {
+            let (cluster, commit) = lose_logs_while_running(world, &[1, 2], way).await;
+            (1..=2).for_each(|node| world.crash(node));
+            let plan = Plan::new(&reports(&cluster, &[1, 2, 3]).unwrap()).unwrap();
+            assert!(plan.commit >= commit || !plan.keeps_everything(), "the write is dropped without a word");
+        });
+    }
+}
+
+#[test]
+fn a_folder_that_lost_its_log_while_in_use_is_marked_only_until_a_quorum_answers() {
+    for_each_seed(async |world| {
+        let (cluster, _) = lose_logs_while_running(world, &[2], 0).await;
+        assert!(is_marked(&cluster, 2));
+        cluster.restart(3).await.unwrap();
+        cluster.wait_ready().await;
+        cluster.wait_until("the mark is gone", || !is_marked(&cluster, 2)).await;
     });
 }
 
