@@ -18,3 +18,8 @@ Beside ten loads a second, 2 of 5 `POST`s of 200,000 triples to a graph that had
 
 **Tests.** graph_store: `deleters_do_not_starve_a_write_to_a_graph_that_never_gets_empty`, which fails without the fix.
 log: `deletes_and_loads_leave_no_doubt_about_a_graph_that_outlasts_them` compares the log's check with a model.
+
+**Attempts to break it.** A tester of this fix replayed 19,487 racing writes in commit order, and found no wrong status. But the fix had brought a new bug. Since a new graph's name was left without an id, a large write to it always had an
+unknown term, and so could go stale for ever beside writers of 30 MB of new literals a second: on four cores, 2 of 3 `POST`s of 340,000 triples got a 504 after 8 s. After four stale look-ups the name is now numbered too. In the same setting,
+4 of 4 then took 3.4 to 7.7 s. Such a graph counts as an emptied one from then on, as does a new one whose name occurs elsewhere.
+The test, node: `a_write_that_keeps_going_stale_leaves_not_even_a_new_graphs_name_unknown`, checks only which terms are numbered, and fails if the name never is.

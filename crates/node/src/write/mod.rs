@@ -27,6 +27,8 @@ use crate::Node;
 /// A write whose look-up has gone stale this often has its new terms numbered in parts, and into this many.
 const STALE_LOOK_UPS_MAX: usize = 2;
 const PARTS: usize = 8;
+/// From this many on, the name of a new graph is numbered beforehand too.
+const STALE_LOOK_UPS_WITH_GRAPH: usize = STALE_LOOK_UPS_MAX + 2;
 /// A write's terms may take one part in this many of the query memory, which is what a node allows its own updates.
 const LOOK_UP_PARTS: usize = 8;
 
@@ -56,7 +58,7 @@ impl Node {
         loop {
             let mut found = self.dictionary.look_up(request, at_least).await?;
             if stale_look_ups >= STALE_LOOK_UPS_MAX {
-                self.number_in_parts(request, &mut found).await?;
+                self.number_in_parts(request, &mut found, stale_look_ups).await?;
             }
             // Only once: the pause itself may be what makes the look-up stale.
             if at_least == 0 && !found.pause.is_zero() {
@@ -100,27 +102,14 @@ impl Node {
         &'a self,
         request: &'a WriteRequest,
         found: &'a mut Found,
+        stale_look_ups: usize,
     ) -> BoxFuture<'a, Result<()>> {
         let (terms, layout) = (request.terms.terms(), self.log().layout());
-        let mut by_shard: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
-        // While a graph's name has no id, the log knows that no load has filled it.
+        let unknown = (0..terms.len()).filter(|&position| found.ids[position].is_none());
+        let unknown = unknown.map(|it| (it, layout.placement.index_of(terms.get(it).bucket())));
         let graph = request.seen_graph.map(|seen| seen.graph).filter(|id| id.is_temporary());
-        let is_graph = |position: usize| graph.is_some_and(|id| id.counter() == position as u64);
-        for position in
-            (0..terms.len()).filter(|&position| found.ids[position].is_none() && !is_graph(position))
-        {
-            by_shard
-                .entry(layout.placement.index_of(terms.get(position).bucket()))
-                .or_default()
-                .push(position);
-        }
-        let by_shard: Vec<Vec<usize>> = by_shard.into_values().collect();
+        let parts = parts(unknown, graph.map(|id| id.counter() as usize), stale_look_ups);
         Box::pin(async move {
-            if by_shard.len() < 2 {
-                return Ok(());
-            }
-            let parts: Vec<Vec<usize>> =
-                by_shard.chunks(by_shard.len().div_ceil(PARTS)).map(<[_]>::concat).collect();
             let lists: Vec<TermList> =
                 parts.iter().map(|part| part.iter().map(|&it| terms.get(it)).collect()).collect();
             let ids = try_join_all(lists.iter().map(|list| self.intern(list, request.deadline))).await?;
@@ -130,6 +119,29 @@ impl Node {
             Ok(())
         })
     }
+}
+
+/// The positions of the terms that are numbered beforehand, part by part. `unknown` gives each with its shard, and
+/// `graph` is the position of the name of a graph whose existence the write depends on.
+fn parts(
+    unknown: impl Iterator<Item = (usize, usize)>,
+    graph: Option<usize>,
+    stale_look_ups: usize,
+) -> Vec<Vec<usize>> {
+    let (mut by_shard, mut has_graph) = (BTreeMap::<usize, Vec<usize>>::new(), false);
+    for (position, shard) in unknown {
+        // While a graph's name has no id, the log knows that no load has filled it. But only a write without any
+        // unknown term is sure not to go stale.
+        if graph != Some(position) || stale_look_ups >= STALE_LOOK_UPS_WITH_GRAPH {
+            has_graph |= graph == Some(position);
+            by_shard.entry(shard).or_default().push(position);
+        }
+    }
+    let by_shard: Vec<Vec<usize>> = by_shard.into_values().collect();
+    if by_shard.len() < 2 && !has_graph {
+        return Vec::new();
+    }
+    by_shard.chunks(by_shard.len().div_ceil(PARTS)).map(<[_]>::concat).collect()
 }
 
 /// Replaces each placeholder by its term's id, or by a slot for the log to fill.
@@ -163,4 +175,13 @@ fn record(request: &WriteRequest, found: &Found) -> Write {
 #[inline]
 fn resolve(id: Id, ids: &[Id]) -> Id {
     if id.is_temporary() { ids[id.counter() as usize] } else { id }
+}
+
+#[test]
+fn a_write_that_keeps_going_stale_leaves_not_even_a_new_graphs_name_unknown() {
+    let unknown = [(0, 0), (1, 0), (2, 1)];
+    assert_eq!(parts(unknown.into_iter(), Some(0), STALE_LOOK_UPS_MAX), [[1], [2]]);
+    assert_eq!(parts(unknown.into_iter(), Some(0), 4), [&[0, 1][..], &[2]]);
+    assert_eq!(parts([(0, 0)].into_iter(), Some(0), 4), [[0]]);
+    assert!(parts([(1, 0)].into_iter(), Some(0), 4).is_empty());
 }
