@@ -15,9 +15,7 @@ replaced, that is damage: the job fails for good, and the voter starts again and
 A node also looks for the manifest of each replica once a second, when it checks its disk, and quarantines a replica whose folder is gone or empty.
 
 **Limits.** A zone can count for about a second after only its replicas' folders have gone. A single older segment, snapshot or run that is removed is found as other damage is, on reading or by a scrub.
-A node's folder that is moved as a whole is not taken for lost, since its files are still durable in their new place. The first version of the fix did take it so, and the node then rebuilt its replicas in the
-folder that had taken its place (membership: `a_second_process_cannot_take_the_number_of_a_node_that_runs` failed). The names are now looked up in the folder that the node opened
-(runtime: `a_file_stays_in_place_if_its_whole_folder_is_moved_but_not_if_that_is_removed`). The scrubs and all new files still go by the old path, so stop a node before moving its folder.
+A node's folder that is itself moved or removed [counts as a failing disk](bug-folder-moved-while-running.md), and is not repaired.
 
 **Cost.** Four calls of `stat` for each job of the log, and one a second for each replica. Their time was not measured.
 

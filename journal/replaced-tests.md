@@ -360,3 +360,8 @@ Their faults and their demands are as before, but they are now expected to fail,
 
 - `voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries`;
 - the two cases of `a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries` in which no write was missed. They are now `logs_and_notes_that_are_overwritten_on_most_voters_are_repaired_from_the_other`. Its other two cases still pass.
+
+## A folder that is moved as a whole
+
+`a_file_stays_in_place_if_its_whole_folder_is_moved_but_not_if_that_is_removed` (runtime) demanded that a file counts as in place after another folder has taken the place of its own. That was [a bug](bug-folder-moved-while-running.md).
+`a_folder_that_is_moved_while_in_use_fails_as_a_disk_until_it_is_back` has the same faults, and demands that every call by name fails. For a removed folder the error is now one of the disk, and not damage.

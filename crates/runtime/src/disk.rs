@@ -404,62 +404,76 @@ impl Folder {
         sync_ancestors(root)?;
         Ok(Self { root: root.to_owned(), handle: std::fs::File::open(root).map_err(failed("open", root))? })
     }
+
+    /// Fails unless `root` still leads to the folder that was opened. Otherwise the open files would be in one folder and
+    /// new files in another, and neither would be whole. The error is of no kind that means a missing file, since that
+    /// would start a repair: the folder counts as a failing disk until it is back.
+    fn check_is_at_root(&self) -> io::Result<()> {
+        match rustix::fs::stat(&self.root) {
+            Ok(found) if FileId::from(found) == self.handle.id()? => Ok(()),
+            Ok(_) | Err(rustix::io::Errno::NOENT | rustix::io::Errno::NOTDIR) => Err(io::Error::other(
+                format!("the folder {} was moved, removed or replaced while in use", self.root.display()),
+            )),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The whole path of something in this folder, and never in one that has taken its place.
+    fn locate(&self, path: &Path) -> io::Result<PathBuf> {
+        self.check_is_at_root()?;
+        Ok(self.root.join(path))
+    }
 }
 
 impl Volume for Folder {
     fn create(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
-        Ok(Box::new(OpenOptions::new().read(true).append(true).create_new(true).open(self.root.join(path))?))
+        Ok(Box::new(OpenOptions::new().read(true).append(true).create_new(true).open(self.locate(path)?)?))
     }
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
-        Ok(Box::new(OpenOptions::new().read(true).append(true).open(self.root.join(path))?))
+        Ok(Box::new(OpenOptions::new().read(true).append(true).open(self.locate(path)?)?))
     }
 
     fn open_read_only(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
-        Ok(Box::new(std::fs::File::open(self.root.join(path))?))
+        Ok(Box::new(std::fs::File::open(self.locate(path)?)?))
     }
 
     fn is_dir(&self, path: &Path) -> io::Result<bool> {
-        Ok(std::fs::metadata(self.root.join(path))?.is_dir())
+        Ok(std::fs::metadata(self.locate(path)?)?.is_dir())
     }
 
-    /// A folder that is moved as a whole has lost nothing, and a repair would write into whatever has taken its place.
-    /// So this looks into the folder that was opened, wherever that is now, and only then where it was.
     fn file_id(&self, path: &Path) -> io::Result<FileId> {
-        let stat = match rustix::fs::statat(&self.handle, path, rustix::fs::AtFlags::empty()) {
-            Err(rustix::io::Errno::NOENT) => rustix::fs::stat(self.root.join(path)),
-            found => found,
-        };
-        Ok(stat?.into())
+        self.check_is_at_root()?;
+        Ok(rustix::fs::statat(&self.handle, path, rustix::fs::AtFlags::empty())?.into())
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        std::fs::rename(self.root.join(from), self.root.join(to))
+        std::fs::rename(self.locate(from)?, self.root.join(to))
     }
 
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        std::fs::hard_link(self.root.join(from), self.root.join(to))
+        std::fs::hard_link(self.locate(from)?, self.root.join(to))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        std::fs::remove_file(self.root.join(path))
+        std::fs::remove_file(self.locate(path)?)
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {
-        std::fs::remove_dir_all(self.root.join(path))
+        std::fs::remove_dir_all(self.locate(path)?)
     }
 
     fn list(&self, path: &Path) -> io::Result<Vec<String>> {
-        let entries = std::fs::read_dir(self.root.join(path))?;
+        let entries = std::fs::read_dir(self.locate(path)?)?;
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
-        std::fs::create_dir_all(self.root.join(path))
+        std::fs::create_dir_all(self.locate(path)?)
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        std::fs::File::open(self.root.join(path))?.sync_all()
+        std::fs::File::open(self.locate(path)?)?.sync_all()
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -166,14 +166,44 @@ fn an_open_file_is_in_place_only_while_its_name_leads_to_it() {
 }
 
 #[test]
-fn a_file_stays_in_place_if_its_whole_folder_is_moved_but_not_if_that_is_removed() {
+fn a_folder_that_is_moved_while_in_use_fails_as_a_disk_until_it_is_back() {
     let parent = tempfile::tempdir().unwrap();
     let (path, moved) = (parent.path().join("node"), parent.path().join("moved"));
-    let disk = Disk::new(&path).unwrap();
+    let disk = Disk::exclusive(&path).unwrap();
     let file = disk.create("f").unwrap();
+    let assert_all_fail = || {
+        let outcomes = [
+            disk.check_is_in_place(&file),
+            disk.check_is_there("f"),
+            disk.create("g").map(drop),
+            disk.open("f").map(drop),
+            disk.read("f").map(drop),
+            disk.exists("f").map(drop),
+            disk.list("").map(drop),
+            disk.create_dir("d"),
+            disk.hard_link("f", "g"),
+            disk.rename("f", "g"),
+            disk.remove("f"),
+            disk.remove_dir(""),
+            disk.sync_dir(""),
+        ];
+        for (call, outcome) in outcomes.iter().enumerate() {
+            assert!(matches!(outcome, Err(Error::Disk(_))), "call {call}: {outcome:?}");
+        }
+    };
     std::fs::rename(&path, &moved).unwrap();
-    Disk::new(&path).unwrap().create("f").unwrap();
+    assert_all_fail();
+    assert!(!path.exists());
+
+    let other = Disk::exclusive(&path).unwrap();
+    other.write_atomically("f", b"other").unwrap();
+    assert_all_fail();
+    assert_eq!(other.list("").unwrap(), ["f"]);
+    assert_eq!(other.read("f").unwrap().unwrap(), b"other");
+
+    std::fs::remove_dir_all(&path).unwrap();
+    std::fs::rename(&moved, &path).unwrap();
     disk.check_is_in_place(&file).unwrap();
-    std::fs::remove_dir_all(&moved).unwrap();
-    assert!(matches!(disk.check_is_in_place(&file), Err(Error::Corrupt(_))));
+    std::fs::remove_dir_all(&path).unwrap();
+    assert_all_fail();
 }

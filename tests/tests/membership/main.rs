@@ -230,6 +230,26 @@ fn a_second_process_cannot_take_the_number_of_a_node_that_runs() {
 }
 
 #[test]
+fn a_node_whose_folder_is_moved_acknowledges_nothing_and_leaves_the_one_in_its_place_alone() {
+    let machines = Machines::founded();
+    machines.stop(&[3]);
+    wait_until("two zones take writes", || machines.write(2, 0).status < 300);
+    let (path, moved) = (machines.data_dir(1), machines.path("moved"));
+    fs::rename(&path, &moved).unwrap();
+    fs::create_dir(&path).unwrap();
+
+    let update = Request::new("POST", machines.url(2) + "/sparql?timeout=2");
+    let reply = update.body("application/sparql-update", "INSERT DATA { <urn:s1> <urn:p> 1 }").send();
+    assert!(reply.status >= 500, "{} {}", reply.status, reply.text());
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
+
+    fs::rename(&moved, &path).unwrap();
+    wait_until("the folder that is back takes writes", || machines.write(2, 1).status < 300);
+    machines.wait_ready(&[2]);
+    assert_eq!(machines.count(2), 2);
+}
+
+#[test]
 fn a_paused_node_that_was_replaced_at_another_address_stops_when_it_wakes() {
     struct KillOnDrop(Pid);
     impl Drop for KillOnDrop {
