@@ -20,3 +20,7 @@ The check now asks for a note, a Raft snapshot or a segment, and not for any fil
 
 **Test.** replicas: `a_voter_that_loses_its_log_while_it_runs_is_a_stand_in_after_a_restart`, `voters_that_lose_their_logs_while_they_run_are_a_doubt` and
 `a_folder_that_lost_its_log_while_in_use_is_marked_only_until_a_quorum_answers`. All three fail without the fix.
+
+**Attempts to break it.** A tester of the fix found that a voter also opens its folder to mend its log from the others' damaged files, and did so without the check. One without a leader writes nothing, and so had not noticed that its log was gone.
+With a voter that lagged and a disk that was unmounted, the cluster then answered without two acknowledged writes, in three runs of three. The check now comes before mending too
+(replicas: `a_voter_that_loses_its_log_before_it_mends_it_is_marked`, which fails without that). The tester's other runs held: nine of the first case, and twelve seeds of removals and kills on three to six nodes.

@@ -14,3 +14,6 @@ The cluster must do the same in both, and a wrong answer is worse than a wait. A
 
 **Tests.** log: `logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other`, `logs_and_notes_that_are_overwritten_on_most_voters_are_repaired_from_the_other` and
 `voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries`, which are expected to fail.
+
+The status holds for the files that a voter has now. A further witness, synced with every write and kept outside the log and the note, would often survive this damage, and could then tell how far the log went. That would cost a sync
+and a new format, and was not tried.

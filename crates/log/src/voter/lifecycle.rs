@@ -115,7 +115,11 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
                 tracing::info!("no longer a voter");
                 Ok(())
             }
-            Stop::Mend(entries) => mending::mend(&shared, entries).await,
+            // That opens the folder too, and a voter without a leader has written nothing that would show the loss.
+            Stop::Mend(entries) => match note_if_log_is_gone(&shared).await {
+                Ok(()) => mending::mend(&shared, entries).await,
+                Err(error) => Err(error),
+            },
             Stop::Failed(error) => Err(error),
         };
         is_restart = true;

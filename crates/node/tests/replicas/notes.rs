@@ -168,6 +168,37 @@ fn a_folder_that_lost_its_log_while_in_use_is_marked_only_until_a_quorum_answers
     });
 }
 
+/// Nodes 1 and 2 are damaged in different entries, so each would mend its log from the other's. Before node 2 does, its
+/// log goes. Without a leader it writes nothing, and so does not notice.
+#[test]
+fn a_voter_that_loses_its_log_before_it_mends_it_is_marked() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.flush_interval = Duration::from_secs(600);
+        let cluster = TestCluster::start_with(world, config).await;
+        world.kill(3);
+        let words = ["earlier", "precious"];
+        for word in words {
+            cluster.insert(1, &[["urn:s", "urn:p", &format!("urn:{word}")]]).await.unwrap();
+        }
+        (1..=2).for_each(|node| world.crash(node));
+        for (node, word) in (1..=2).zip(words) {
+            for path in world.disk(node).files().iter().filter(|path| path.ends_with(".segment")) {
+                world.disk(node).edit(path, |bytes| {
+                    let at = bytes.windows(word.len()).position(|text| text == word.as_bytes());
+                    at.into_iter().for_each(|at| bytes[at] ^= 1);
+                });
+            }
+            cluster.launch(node).await.unwrap();
+        }
+        sleep(Duration::from_millis(700)).await;
+        let disk = world.disk(2);
+        cluster.node(2).env().disk.rename("log/voter", "moved").unwrap();
+        cluster.wait_until("it has a new note", || disk.files().iter().any(|path| path == NOTE)).await;
+        assert!(is_marked(&cluster, 2));
+    });
+}
+
 /// The power goes after node 6 has saved the layout that gives it a vote, and before it has begun a log.
 #[test]
 fn a_node_that_has_just_been_given_a_vote_has_no_note_to_lose() {
