@@ -62,11 +62,13 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 **Tried, and still open in part**
 - [I1: on busy cores, a fault stops reads for more than 2 s](bug-i1-fault-on-busy-cores.md)
 - [L5: a voter that was left behind on a full disk cannot help to replace the leader](bug-voter-left-behind-on-a-full-disk.md)
-- [Two lost object sides are not built again while a hub spreads](bug-two-lost-object-sides-while-a-hub-spreads.md)
+- [Replicas come back too slowly after a recovery that kept only one](bug-slow-copying-after-a-recovery.md)
 
 **Beyond any fix**
 - [A part of a file replaces a graph if its writer cannot be seen](bug-writer-that-cannot-be-seen.md)
+- [A pipeline that keeps its socket full gets 504s for keyed writes](bug-pipeline-that-fills-its-socket.md)
 - [A recovered voter answers without later writes for as long as nobody can tell it of them](bug-recovered-voter-that-is-not-told.md)
+- [A write that is cut off every log and note that had it, exactly between two records, vanishes without an error](bug-cuts-that-leave-no-trace.md)
 - [P37: on six nodes, requests that need only the other shard are not served](bug-p37-six-nodes-and-a-lost-shard.md)
 - [P60: if most voters lose the ends of both log and note, a sound voter cannot always repair them](bug-most-voters-lose-both-ends.md)
 - [P62: with one vote in each of two zones, a dead voter keeps its vote](bug-p62-one-vote-in-each-of-two-zones.md)
@@ -189,10 +191,12 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bug-l4-connections-outside-the-budget.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
 - [L5: if the voters' disks filled under large writes, the loss of the leader still stopped reads](bug-disks-fill-under-large-writes.md)
-- [`hexad cluster up` hangs, and starts nothing, if one node's disk has stalled](bug-launcher-beside-a-stalled-disk.md)
-- [`hexad update` said that nothing changed when it was sent again during an outage](bug-update-sent-again-in-an-outage.md)
+- [A SERVICE at Virtuoso silently lost the solutions for some values](bug-service-and-the-spelling-of-values.md)
+- [A bit that flipped in a spool's file was committed, or served](bug-spools-without-a-checksum.md)
+- [A cache in front of hexad gave out old answers](bug-caches-keep-answers.md)
 - [A dictionary run that was lost together with the list of its ids was not written again](bug-lost-dictionary-run-and-its-list.md)
 - [A disk whose reads are slow, but end within a second, makes the queries of its zone time out](bug-slow-reads-of-one-disk.md)
+- [A dump that failed before it connected left a valid, empty document](bug-dump-without-a-connection.md)
 - [A dump whose reader pauses holds up a split, and so a retirement](bug-paused-dump-holds-up-a-retirement.md)
 - [A hang-up on `producer | nohup hexad load` committed the part that was read](bug-hangup-under-nohup.md)
 - [A large request that was refused for its head got a broken pipe](bug-refusal-breaks-the-pipe.md)
@@ -215,13 +219,16 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [A new bug: threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)
 - [A new replica waited for ever for a voter whose disk had stalled](bug-feed-waits-for-a-stalled-disk.md)
 - [A node changed a folder of another history before it stopped](bug-files-of-another-history.md)
+- [A node holds its own stall against its clients](bug-own-stall-held-against-clients.md)
 - [A node that cannot write, but whose disk passes for well, holds up splits and repairs and is never replaced](bug-a-node-that-cannot-write.md)
 - [A node that gets its vote back waits for a quorum that needs it](bug-new-voter-waits-for-its-own-vote.md)
+- [A node whose folder was emptied while it ran still counted as a durable copy](bug-files-removed-while-open.md)
 - [A node whose own log file blocks stops answering](bug-log-file-on-a-stalled-disk.md)
 - [A note that was cut by whole records could hide a commit, although the log showed the cut](bug-cut-note-hides-a-commit.md)
 - [A power cut just after a Raft snapshot looked like a cut note](bug-power-cut-after-a-raft-snapshot.md)
 - [A power cut while overruled entries were removed looked like a cut note](bug-power-cut-while-overruled-entries-go.md)
 - [A recovered cluster could meet later writes, and go on answering without them](bug-recovered-voters-never-hear.md)
+- [A recovery by a newer version did not stop the nodes of the older one](bug-recovery-by-another-version.md)
 - [A recovery could not always prove that it had found all terms of lost dictionary runs](bug-lost-dictionary-runs-and-unused-ids.md)
 - [A recovery demanded `--roll-back` after a crash that had lost nothing](bug-needless-doubts-about-a-log.md)
 - [A recovery demanded `--roll-back` for a damaged store that it did not need](bug-damaged-store-that-nobody-needs.md)
@@ -233,28 +240,55 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [A replica that is late with a commit can still be reported as unreachable](bug-late-commit-as-outage.md)
 - [A request that could not be parsed got an error without a body](bug-errors-without-a-body.md)
 - [A request whose body stalled got its 504 five seconds late](bug-stalled-body-delays-its-refusal.md)
+- [A running node whose folder was moved acknowledged writes that no one folder held](bug-folder-moved-while-running.md)
 - [A second recovery could take a wrong layout from the first](bug-second-recovery-and-the-layout.md)
 - [A second voter waited for a silent member, and stopped the log](bug-second-voter-waits-for-a-silent-member.md)
+- [A setting of billions of years made every request fail](bug-endless-durations.md)
 - [A shard that was damaged alike on every replica stayed out of service, although the log held all of it](bug-damaged-alike-although-the-log-holds-it.md)
 - [A shard whose replicas are all on full disks never moves to the nodes that have room](bug-all-replicas-on-full-disks.md)
 - [A slow node may copy its shards again and again while bulk loads go on](bug-copying-again-and-again.md)
+- [A spill that failed after a stream's first rows gave a 503](bug-spill-that-fails-in-a-stream.md)
 - [A spill to a stalled disk stops the whole node from answering](bug-lock-held-across-a-stalled-disk.md)
+- [A spooled body that could not be read back gave a 503](bug-body-that-cannot-be-read-back.md)
 - [A third recovery, from a damaged log, forgot the first](bug-third-recovery-forgets-the-first.md)
+- [A variable that was not grouped was unbound in `HAVING` and `ORDER BY`](bug-ungrouped-variable-in-having.md)
 - [A voter applied overruled entries from an old copy of a segment, if their term was later than its note's](bug-overruled-entries-of-a-later-term.md)
+- [A voter forgot that it may have lost entries before it had them back](bug-claim-dropped-during-a-repair.md)
+- [A voter that lost its log while it ran was no stand-in, and an acknowledged write was lost](bug-log-lost-while-running.md)
+- [A write vanished without an error if the logs that had it were both shortened and overwritten](bug-log-that-is-shortened-and-overwritten.md)
 - [A zone that was recovered again from a damaged log answered without later writes](bug-recovered-again-from-a-damaged-log.md)
+- [All writes wait 2 s for a voter that does not hear the leader](bug-writes-wait-for-a-deaf-voter.md)
 - [An administrator's load calls that stall get everybody else a 429](bug-stalled-calls-of-an-administrator.md)
+- [An error about a node's own folder named no path](bug-error-without-a-path.md)
+- [Behind nginx, a streamed answer whose node died arrived as a whole one](bug-streams-over-http-1-0.md)
+- [Deleters and bulk loads starved a Graph Store write](bug-graph-writes-starved-by-deleters.md)
 - [Files that were cut or lost whole were given up, although their contents were intact](bug-recovery-and-whole-files.md)
 - [Newcomers whose disks are nearly full get votes, and all writes stop](bug-votes-for-nearly-full-disks.md)
 - [Old disks answered without a write, beside a running node that had been retired and had joined again](bug-old-disks-beside-a-returned-node.md)
 - [Old disks went on beside newer nodes that had lost their layouts](bug-newer-node-without-its-layout.md)
 - [Old nodes could stop before a recovered one had heard of their later writes](bug-old-nodes-stop-before-they-answer.md)
+- [One click in the workbench applied an update twice](bug-workbench-sends-an-update-twice.md)
+- [One read error at a start could hide the only replica that had a write](bug-read-error-hides-the-last-replica.md)
 - [Overruled entries in an old copy of a segment could still pass for committed](bug-hint-vouches-for-overruled-entries.md)
 - [P37: on nine to seventeen nodes, the loss of one shard could stop all the others](bug-p37-nine-nodes-and-a-lost-shard.md)
 - [P39: a node that cannot spill gives a 503, although every shard is in reach](bug-p39-a-node-that-cannot-spill.md)
+- [P6: a voter whose note was gone took a short log for a whole one, and an acknowledged write vanished](bug-note-that-is-gone.md)
 - [Power cuts, and damage that had been repaired, were taken for lost entries](bug-crashes-taken-for-lost-ends.md)
+- [Racing Graph Store writes got statuses that fit no order of their commits](bug-statuses-of-racing-graph-writes.md)
+- [Reports on the cluster are outside the memory budget](bug-reports-outside-the-budget.md)
 - [Retiring one voter right after another could be refused for want of a third zone](bug-retirement-refused-between-two-votes.md)
+- [Short calls of a load take much memory that is not counted](bug-short-calls-of-a-load.md)
+- [The dictionaries of loads outrun their merges](bug-dictionaries-outrun-their-merges.md)
 - [The last write vanished without an error if both the log and its note were cut off](bug-logs-and-notes-that-are-cut-off.md)
 - [The last write vanished without an error if the ends of both the log and its note were damaged](bug-note-and-log-end-in-damage.md)
 - [The room that was held for one large write could stop all writes for good](bug-held-room-fills-the-disks.md)
 - [The test of a cycle's estimate failed by chance](bug-sampled-estimate-test.md)
+- [Two lost object sides were not built again while a hub spread](bug-two-lost-object-sides-while-a-hub-spreads.md)
 - [Voters that had lost their notes went on without their last entries](bug-lost-notes-hide-lost-entries.md)
+- [`--endpoint` with parameters made a command use another graph](bug-endpoint-with-parameters.md)
+- [`SERVICE SILENT` hid that a sound endpoint refused hexad's own `VALUES`](bug-silent-hides-a-refusal-of-our-values.md)
+- [`hexad cluster up` hangs, and starts nothing, if one node's disk has stalled](bug-launcher-beside-a-stalled-disk.md)
+- [`hexad recover` asked for no `--roll-back`, once voters without their logs had been started](bug-lost-log-that-a-start-hides.md)
+- [`hexad update` said that nothing changed when it was sent again during an outage](bug-update-sent-again-in-an-outage.md)
+- [`recover --undo` dropped acknowledged writes unasked on a machine without a voter](bug-undoing-without-a-log.md)
+- [`recover --undo` passed over the nodes that had been retired since the recovery](bug-undoing-and-retired-nodes.md)

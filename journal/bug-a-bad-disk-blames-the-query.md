@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A node whose disk failed its writes answered a sound query with a 422, "there is no room to spool it: … Input/output error". So did a node whose disk something else had filled, once a query had
 spilled 16 MiB there, and no other replica was tried. A 422 tells the client that the request can never succeed (P39, P49).
 

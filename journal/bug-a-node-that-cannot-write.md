@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In variants of [G6](bug-g6-failing-disk-blocks-a-split.md) and [G7](bug-g7-failing-disk-is-never-repaired.md), on six real nodes. One node could not open files (`EMFILE`), or make folders (`EIO`), or write
 2,000 bytes at once (`ENOSPC` as near a quota, `EIO` or `EFBIG`). Its shard was asked to split. A load was still waiting after 50 s, and a dump after 30 s more.
 And a node whose every write failed with `ENOSPC` kept its replica and its vote, although the other node of its zone had room.

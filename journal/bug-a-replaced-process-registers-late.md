@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the seeded simulation.
+
 **How it showed.** Seed 700731 of `an_operators_changes_and_mistakes_break_no_promise` did not settle. A node was frozen just after a restart, and a new machine took its number and registered. The old process woke,
 and stopped within a quarter of a second, as it must. But from then on the layout listed the node at the old machine's addresses, until the new process was restarted. No write was lost, and no answer was wrong.
 

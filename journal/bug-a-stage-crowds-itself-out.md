@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Once [tasks reserved their state](bug-tasks-of-many-shards.md), an idle node of 128 MiB with 256 shards answered every `UNION` of 16 arms over 4,000 triples with a 429, and an update with that pattern with a 422.
 So it did with 64 shards and 200 arms. Before that change it had answered them, but took up to 264 MiB. Forty unions of 64 arms at once still took it to 157 MiB, and with 4,096 shards one took 153 MiB.
 

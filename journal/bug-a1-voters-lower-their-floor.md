@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Three of a write's four voters restarted on older copies, and heard of the write from the fourth. That one was killed before they had fetched it. Seconds later, queries answered without it.
 
 **The cause.** A later survey may lower a voter's floor, since the log that set it may be lost. That survey could rest on the guess of [A2](bug-a2-start-without-the-last-copy.md), and unlike the first it did not ask the members what they had seen.

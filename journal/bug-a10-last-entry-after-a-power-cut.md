@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The power failed just after a write was acknowledged, and one bit of it then changed on both voters that had it. The cluster answered 200 without it.
 
 **Cause.** The note that tells a damaged last frame from a torn one was never synced, and a failure to write it was no error.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Half of the voters were resumed and took a write. Later all but one started, with one zone on older copies, and answered without it.
 
 **The cause.** Only the resumed disks recorded the resumption, and a start did not wait for all of them.

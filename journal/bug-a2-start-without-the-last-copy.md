@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Three of a write's four voters came back as older copies, and the fourth stayed down. After 4 s the cluster answered without the write, and used its commit number again.
 
 **The cause.** A survey was content with five answers of six, on the assumption that at most two disks are old. Nothing can check that.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The command was cut short with one node having it in force. The others went on without that node, and when it returned they set aside all replicas of a shard.
 
 **The cause.** The command was a two-phase commit among nodes that have no quorum. That cannot be made atomic.

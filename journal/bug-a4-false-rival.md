@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The command was cut short and given again. A node then stopped, and advised moving one group's folders aside, although there was only one history.
 
 **The cause.** Two resumptions counted as rivals unless a node that answered at that moment had recorded both.

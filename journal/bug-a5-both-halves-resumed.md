@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The 503 on each side of a cut printed a command. Both were run, and each half gave commit 7 to another write.
 
 **The cause.** Half of the voters could stop counting the others, within one epoch, on an operator's word about something that nobody could see.

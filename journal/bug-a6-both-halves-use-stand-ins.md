@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Three of six voters started empty and a write was acknowledged. Then their disks came back and the other three started empty. The cluster answered without the write.
 
 **The cause.** The log waited only if the empty voters were a majority. Three of six are none, and nor are the other three.

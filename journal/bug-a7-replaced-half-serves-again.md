@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Three cut-off voters were replaced. A fourth restarted on an older copy where it reached only the old processes. They elected a leader, and answered without a write.
 
 **The cause.** Three running voters of six could give a restarted one its floor. All three may be replaced processes, which only the restarted voter could have told them.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The cluster went on without a write, and trimmed its log. The voter that held the write returned, took the leader's Raft snapshot, removed its segments, and was ready without a word.
 
 **The cause.** Only entries were checked for a commit that contradicts the voter's own. A snapshot was taken unchecked, and held no earlier terms to check by.

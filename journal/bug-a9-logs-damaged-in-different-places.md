@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** One bit changed in each of three logs, each in another commit. The cluster answered 503 for good, although every entry had two intact copies.
 
 **Cause.** A log ended at its first bad frame. The intact frames behind it were set aside, and nobody read them.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer who attacked an earlier fix.
+
 **How it showed.** In an attempt to break [the replacing of full nodes](bug-a-node-that-cannot-write.md). The three nodes of one shard filled up together, as they tend to, and each zone had another node with room.
 All three were given up and stopped being ready, but the shard stayed on them for good. Nothing was lost.
 

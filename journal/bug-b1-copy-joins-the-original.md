@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A stopped cluster was copied, with every address in the copy's file changed. The copy's node 1 found the original's nodes 2 and 3 and stopped the original's node 1. A `DELETE WHERE` that was sent to the copy
 then emptied the original.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** One byte changed on each of three replicas, each time in another ordering. Every query got a 503, for good.
 
 **Cause.** Any damage took the whole store out of service, and the only repair was a whole copy from one sound peer.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The nodes that had met the recovered zone refused to start after the operator had put the former folder back. Their error advised throwing away the only copies of five writes.
 
 **Cause.** They obey a `superseded.json`, which neither the error nor the manual named. The manual's steps also left out the folders that `--zone` sets aside, and that later writes are dropped.

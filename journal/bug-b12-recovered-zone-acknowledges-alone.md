@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** After `hexad recover --zone a`, one node acknowledged five writes of five. Nobody had asked for a single copy, and no client was told.
 
 **Cause.** The recovered layout lists only the survivors, and the leader took any cluster whose members are in one zone to want one copy.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A zone was recovered alone and its disk imaged. After the other zones had rejoined, its node came back on the image behind a cut, and acknowledged five writes that the cluster never had.
 
 **Cause.** The image names one voter in one zone, which was taken for a cluster that wants a single copy.

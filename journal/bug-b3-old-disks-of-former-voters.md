@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Three nodes were imaged and grew to six voters. After a power cut the first three started on their images, answered without five acknowledged writes, and acknowledged five that were then lost.
 
 **Cause.** A start heard only from the voters of the folder's own layout. It waited for other machines of the file only if the cluster had once had a single zone.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** All disks were restored from a snapshot and took new writes, and then one node got its newer disk back. It joined and gave other answers than the rest, or deleted the only copy of its writes.
 An image of a lone voter that had reached a later layout made the up-to-date nodes take its history.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Zone c was down during a load, came back and began to copy. Zone b went down, and a and c acknowledged writes. With a and b lost, `hexad recover --zone c` refused, and
 `--roll-back` dropped the load and every later write. Seed 7011 of the checker failed on it.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Zone c came back with empty disks and began to copy. Zone b went down, and a and c acknowledged writes. With a and b lost, `hexad recover --zone c` could keep none of them.
 
 **The cause.** A voter counted as soon as it had the log, but an entry is of no use without the data before it.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A cluster of one node and twelve shards grew to three zones. A load succeeded while ten shards had no replica outside the first zone, and was lost with that zone.
 
 **The cause.** The log asked, shard by shard, for as many zones as that shard had replicas in. Different shards could also have their files in different pairs of zones.

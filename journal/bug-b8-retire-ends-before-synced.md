@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** With zone c down, a node of zone b was retired under writes and its folder deleted. Then the power failed and zone a was lost. The successor had applied the log but not synced it, and the log had been trimmed.
 
 **The cause.** A drained node left as soon as it had no replica and no vote. A node that lost its vote also deleted its log at once, although that may be all that lets a lagging neighbour be recovered.

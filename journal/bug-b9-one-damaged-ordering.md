@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Two zones were lost, and one byte had changed in an index file of the third. The recovery was refused, and `--roll-back` kept nothing of that shard.
 
 **Cause.** A store was verified as a whole, and one that failed was left out.

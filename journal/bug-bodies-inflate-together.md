@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** 600 clients each posted a kilobyte of gzip that inflates to a megabyte. An idle node of 128 MiB took 258 MiB. That needs only the right to read.
 
 **Cause.** A body is inflated a quarter of a megabyte at a time, and each piece is written to a spool. While it waited for the disk, that piece was counted nowhere, and its connection could not be closed, since the node was working on it.

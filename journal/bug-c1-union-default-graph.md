@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** With `--union-default-graph`, a `DELETE` with `FILTER NOT EXISTS` deleted three people where the same pattern in a query found one.
 `DELETE WHERE` got 204 and deleted nothing, and `COPY DEFAULT TO :b` emptied `:b`.
 

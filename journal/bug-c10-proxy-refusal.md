@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A proxy passed a write on and then answered 503. `hexad update` and `hexad load` exited with 1, although the write had committed.
 
 **Cause.** The commands went by the status alone.

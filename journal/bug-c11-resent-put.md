@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The repeat of a committed `PUT` got a 400 because its JSON-LD context could no longer be fetched. Another got 201 where the first had got 204.
 
 **Cause.** `/store` parsed the document and looked for the graph before anything looked for the key.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** `DELETE WHERE { GRAPH :g { ?s ?p ?o } } ; CREATE GRAPH :g` got "the graph already exists" while another client inserted into `:g`.
 
 **Cause.** Each operation reads a new snapshot, under changes that were computed from older ones. Only a commit checked that they agree.

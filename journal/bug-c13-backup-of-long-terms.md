@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Literals of 9 MiB were acknowledged and backed up, and a cluster with the same settings refused the restore.
 
 **Cause.** A write limited a term by the memory of the node that took it, and a load by that of the node that stored it.

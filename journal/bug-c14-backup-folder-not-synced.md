@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Under strace, `hexad backup backups/week-1/monday` never synced `week-1` or `backups`.
 
 **Cause.** The folders were made without a sync of their parents. A node made its own folder in the same way.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A node that was founded on a folder in use for other things removed `spool/`, `spill/` and `recovery.part/` with all that was in them.
 
 **Cause.** A folder counted as empty unless it had `identity.json`, `shards` or `log`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** `cat no-such-file.nt | hexad load --graph G --replace -` exited with 0 and left `G` empty.
 
 **Cause.** An input without statements was taken for an empty release.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Ctrl-C on `producer | hexad load --replace -` replaced 1,000 triples by 10, with exit status 0.
 
 **Cause.** The signal ended the producer, and so the input. The load learnt of its own signal from an asynchronous task, which could run after the commit.

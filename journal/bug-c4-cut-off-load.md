@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A server without `Content-Length` closed its connection after 400 of 1,000 lines. `DROP GRAPH g ; LOAD … INTO GRAPH g` got 204 and left 400 triples.
 
 **Cause.** A body that only the end of the connection delimits was taken for whole.

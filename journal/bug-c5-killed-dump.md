@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** `hexad dump > all.nq` was killed, and `hexad load` took the 32,768 quads of 400,000 that it had written.
 
 **Cause.** N-Quads that are cut between two lines are valid, and only a dump that saw its own failure marked it.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** An endpoint answered one request and then gave 429. Of 1,000 rows the answer had 747, where the standard allows 10 or 1,000.
 
 **Cause.** `SILENT` was applied to each request of up to 256 rows.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** With rdflib, `SERVICE { ?kind :broader* ?x }` gained a row for a `?kind` that the endpoint does not hold.
 
 **Cause.** Values were sent with every pattern. Engines put them into the pattern, which is a join only for plain triple patterns.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The leader's clocks jumped by 15 minutes. An increment that was sent again with its key 2 s after the first committed a second time.
 
 **Cause.** The log's time, by which keys expire, was the leader's monotonic clock.

@@ -16,3 +16,5 @@ for a sound one that had never had the write. Besides a Raft snapshot, an overru
 
 **Tests.** log: `a_voter_that_is_being_repaired_does_not_vouch_for_a_second_loss` is the case itself. `a_voter_claims_what_it_may_have_lost_until_it_has_caught_up` cuts the power at each write of all three ways to lower the note.
 Both fail without the fix.
+
+**Attempts to break it.** A tester showed it on real processes: the build before the fix lost the write in two runs of two, and the one after it waited in both. With only that voter damaged, the cluster came back.

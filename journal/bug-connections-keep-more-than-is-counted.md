@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A node of 128 MiB ran sorts, updates and `PUT`s without a pause. Every few seconds, 2,000 connections each sent CORS preflights with a list of 60 KB, and read nothing. The node took 135 MiB. That needs no credentials.
 With 500 connections that mixed these with gzip headers of 190 KB and other long heads, it took 124 and 127 MiB.
 

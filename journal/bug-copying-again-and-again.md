@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** On ea67435, three nodes took updates and bulk loads of up to 25,000 triples from six clients, on full cores. After a kill, `hexad cluster up` had not ended in 300 s. That breaks P59 of
 [the list of promises](../docs/promise-list.md). The nodes' logs were not kept. In 382 more restarts under the same load it did not happen again, and the slowest took 32 s.
 

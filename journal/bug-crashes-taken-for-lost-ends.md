@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In attempts to break [the fix for damaged ends](bug-note-and-log-end-in-damage.md), which had caused these. In each, a voter claimed to have lost entries. If most voters do, the log waits for an operator.
 
 - With real processes, two followers had both ends damaged, one after the other, under one leader. The first was repaired, and the second never was.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** The power was cut in 150 simulated runs while a deposed leader came back, and each note was then cut by up to ten whole writes. In 27 cuts of four writes or more, `hexad recover` saw neither the last commit nor a reason for doubt.
 Fifteen of them went back to before the deposed leader's entries were replaced. For example, the lost records were these, each as its last entry and its commit index:
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A node with two types that each had a context got only one of them, and a type's context missed or reached the wrong nodes. The load exited with 0.
 
 The cause was that hexad trusted `oxjsonld`, and refused only a list of shapes that it was known to misread. That list could not be complete.

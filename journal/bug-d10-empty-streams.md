@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A body of a million empty bzip2 streams used a core, and held its memory, for nearly a minute. The deadline was checked only as text came out, and none did.
 
 The reader of the compressed bytes now checks every 4 KiB whether the request has ended. That serves all four compressions, and `LOAD` too. It costs nothing more.

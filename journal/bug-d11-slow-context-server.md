@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 Each document waited for its context on one of the node's 16 blocking threads, so sixteen of them stopped all that needs one.
 
 The reading now ends when a context is missing. The context is fetched without a thread, and the document is read again. A fetch may take 20 s, and documents that are long, compressed or have remote contexts

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 Only the window of a file's first frame was reserved, so several threads could each open a large later one.
 
 The window of every zstd frame and every xz block is now reserved before it is allocated, also after a skippable frame. A reader whose window outgrows its share waits for its turn in the middle of the file.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 An empty `@set` or an empty array in a list shifted its members, and a null `@value` under an alias stored an empty list. The cause was the library, as in [D1](bug-d1-json-ld-subset.md).
 
 The subset refuses all three, and reads arrays in arrays only under a term whose container is `@list`. It costs those valid documents, which must be expanded first.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 Graph and index maps were read under the wrong context. A key that only another part of the document mapped turned a value into an empty blank node. The cause was the library, as in
 [D1](bug-d1-json-ld-subset.md), and a guess at which keys are unmapped.
 

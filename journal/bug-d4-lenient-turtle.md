@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 `:Acme_Inc.(US)` stored `:Acme_Inc`, and text in a badly quoted string was stored as triples. The reader guessed where a bad statement began and ended.
 
 It no longer guesses. It leaves out only a triple whose IRI or language tag is invalid, and any other error fails the load, an undeclared prefix included. So does an invalid IRI that seems to lack its `>`

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 The valid triples below a key that was not a valid IRI vanished. Problems were found in one pass of the library and quads taken from another, which dropped more.
 
 There is now one pass ([D1](bug-d1-json-ld-subset.md)), and it checks each statement alone. So exactly the invalid ones are left out, and each is named. It costs nothing.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 An error page beside a valid file, an empty file, or JSON without a triple replaced a graph. The command asked only whether the whole input had one valid statement.
 
 It now counts for each file. One of which over a tenth is invalid is refused, unless that is at most ten statements and at most half. A line of N-Triples that begins a web page fails the load wherever it is.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A context of 20,000 terms, each defined by the next, overflowed a thread's stack. The library recursed for each, and the check before it followed only some of the ways in which one term names another.
 
 Terms are now defined by hexad's own code ([D1](bug-d1-json-ld-subset.md)), which counts the depth in the one function that recurses, and refuses more than 32. Names that begin with `@` are refused.

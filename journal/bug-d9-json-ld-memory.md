@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 Chains of prefixes, and null contexts over protected terms, took memory by the square of the document. hexad only estimated what the library would allocate, and missed these.
 
 The library no longer reads input ([D1](bug-d1-json-ld-subset.md)). hexad's own reader reserves each IRI and definition before it makes it, and changes one table of terms in place instead of copying it.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** After 30 small writes, a byte changed in every run on all three replicas. Queries got a 503 for good. `hexad recover` could restore everything, but demanded `--roll-back`, and said that writes would be dropped.
 
 **Cause.** A replica was [mended](bug-b10-damaged-on-every-replica.md) only from its own files and its peers'. Only a node with no folder at all replayed the log from the start.

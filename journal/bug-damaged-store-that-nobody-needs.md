@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A shard was split, and the parent's folder, which is kept for a while, was damaged. The halves and the log held every write, yet `hexad recover` said that the folders might hold later ones.
 So it did for a replica beyond repair beside a sound one of another zone.
 

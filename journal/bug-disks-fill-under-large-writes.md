@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 One case remains, which is [a bug of its own](bug-voter-left-behind-on-a-full-disk.md).
 
 **How it showed.** Something else filled the disks under eight writers of 800 KB each, and the leader's zone was killed. Queries got a 503 that named the full disks, until there was room. No write was lost, and no answer was wrong.

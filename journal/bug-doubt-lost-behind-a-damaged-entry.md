@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A voter helped to acknowledge a write, and the power failed. Its note (`log/voter/synced`) and one old entry, which the stores had long synced, were then damaged.
 A recovery from that zone left the last write out, although its entry was intact, and gave no warning. The fix of [L1](bug-l1-refused-write-returns.md) brought this in.
 

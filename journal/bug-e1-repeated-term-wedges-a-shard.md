@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A client with a write token sent one term a million times over. The node took the list, and every later merge compared each of those hash entries with all earlier ones.
 
 A list of terms must now be sorted by text within each bucket and kind, as `hexad load` has always sent it, so a repeat is refused as it arrives. That alone is not enough: many loads can add one repeat each, and a client can search

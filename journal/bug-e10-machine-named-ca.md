@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A machine's files and the authority's share a folder and a way of naming, so `hexad certificates ca` wrote over `ca.key` and `ca.pem`.
 
 A first name that is `ca` in any case, is empty or holds a slash is now refused before anything is written, by `hexad certificates`, by `hexad cluster up` and by a node that loads its files.

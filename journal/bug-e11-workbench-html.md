@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 YASGUI's table pastes an IRI between the single quotes of `href='…'`, so a writer could add a `style` that covers the page with a link. Its search box also parsed literals as HTML. Its sanitiser keeps styles and images.
 
 `crates/server/workbench/cells.js` now draws every cell, datatypes included, from text nodes, and gives the search box and the sorting escaped text. Only `http`, `https`, `ftp` and `mailto` IRIs become links. It costs nothing.

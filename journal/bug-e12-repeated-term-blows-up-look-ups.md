@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 `ids_of` listed every entry with a wanted hash once for each position that asked for it. With 2,000 repeats and 8,192 positions, that took 1,020 MiB.
 
 Lists with repeats are refused ([E1](bug-e1-repeated-term-wedges-a-shard.md)). Since terms can still share a hash, `ids_of` also goes through the candidates in batches no larger than its input and a block. It reads each candidate's text once,

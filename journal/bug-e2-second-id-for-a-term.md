@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A client loaded a dictionary with a term that the store had already, and used the new id in its graph. The nodes accepted any id that had a text, even one that had lost its term to an older id.
 
 While a replica receives a list in SPO, PSO or OPS order, it now sends the ids of the first column to their shards. Those look each id's term up, and that term's id, and the list is refused unless it is the same id. All orderings hold the same triples

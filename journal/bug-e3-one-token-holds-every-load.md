@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 One client opened all 1,024 loads, each with 196 KB of counters in the log's state, and kept them alive. There was one limit for all clients, none on the counters, and none on a load's life.
 
 A token may now have 32 loads open, and confined loads together 256. The counters are bounded by the buckets whose terms are being numbered: sixteen times all buckets for all loads, which is 3 MiB, twelve for confined ones, and four for one token. A load beyond

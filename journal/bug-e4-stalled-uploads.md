@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A client began 160 uploads and sent each a byte now and then. Each had reserved memory before its body came, nothing limited a client's share, and the timeout began again with every byte.
 
 The calls and uploads of confined clients now pass two quotas (`crates/node/src/load/quotas.rs`). One token gets a quarter of the clients' pool and a third of the queries', or one request of up to half. All tokens together get a half and three quarters.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A client committed one triple in the orderings by subject and another in those by object. No node compared the lists.
 
 The node that opens a confined load now draws a key, which stays in the commit log and never reaches the client. Each replica adds up a SipHash of every triple of a list, and keeps the sum in the name of an empty file beside the staged one, so that it

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 `up` saved the changed file, started only the nodes that were down, and said that all were ready. A node reads its file once, so the running ones kept their old settings.
 
 The launcher now notes in `run/ID.toml` what each node was started with: all of the file but the other machines. If a node that `up` is asked for runs with anything else, whether by a flag,

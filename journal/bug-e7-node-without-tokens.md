@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A node was restarted with a file that lacked `admin_token_sha256`. Anonymous clients could then read, revoke tokens and `DROP ALL` through it. Whether tokens were asked for, which
 token was the first, and `anonymous_role` were each node's own settings.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A node ran in a pid namespace of its own, and `down` was run outside. It sent SIGINT to the process that had the same number there. The lock on the pid file proved that the node ran, but not what the number meant.
 
 The launcher no longer reads the number. Each node takes a POSIX record lock on `run/ID.owner`, and the launcher asks the kernel who holds it. The answer is in the asker's namespace, so `down`

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A client sent an update in two halves, 0.2 s apart. In between, 300 connections from its address sent huge heads and no body. The node closed the prompt client.
 
 When buffers ran short, the node closed the connection with the greatest lag, however small that was and however little it held. A burst of bytes sets a lag

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A 414, a 431 and the 400 for a bad request line were not `application/problem+json`. That broke P84 of [the list of promises](../docs/promise-list.md).
 
 **Cause.** hyper sends those by itself, before any handler runs, and has no setting for their bodies.

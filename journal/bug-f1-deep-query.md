@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** 110 nested `EXISTS` around a triple with 3,700 conditions aborted the node.
 
 **Cause.** Each filter of a star was an operator of its own, inside an operator where the limit on a pipeline's length did not

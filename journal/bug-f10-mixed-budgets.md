@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A voter of 8 GiB took an update of two million triples, and nodes of 128 MiB went to 305 MiB.
 
 **Cause.** A commit was limited only by the budget of the node that took it.

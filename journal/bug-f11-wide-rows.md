@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** 400,000 rows of 263 columns between nodes of 32 GiB gave "cannot decode a peer's message".
 
 **Cause.** A batch grows with its node's memory, and was sent whole to a decoder that takes 2^24 cells.

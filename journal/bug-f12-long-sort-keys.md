@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Keys of 80 KB gave a 422 on nodes of 16 GiB, where nodes of 1 GiB answered.
 
 **Cause.** A batch's keys could take 512 MiB, and went in one message.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** 115,000 `DROP`s on 256 shards made an entry that Raft could not send, and could not go past.
 
 **Cause.** Only the record was bounded, in which each clear counts once. The entry has it once for each shard.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A node of 128 MiB took 257 MiB for 571 updates of 5,000 `DROP`s each, and more after a restart.
 
 **Cause.** Every shard keeps every clear until a merge after `query_time_max`, and nothing refused more.

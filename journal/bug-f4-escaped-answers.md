@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** One literal of 200 KB in 60 columns took a node of 128 MiB to 159 MiB.
 
 **Cause.** A batch's terms were escaped all at once, and a whole row went into one chunk. Both were counted afterwards.

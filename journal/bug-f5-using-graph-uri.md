@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** 1,500 operations and 5,000 graphs took a node of 128 MiB to 311 MiB.
 
 **Cause.** The protocol's dataset was cloned for each operation after the parser had finished reserving.

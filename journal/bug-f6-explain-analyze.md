@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A query of 277 bytes took a node of 128 MiB to 200 MiB in 20 s.
 
 **Cause.** The trace had an unreserved entry for each stage, and a task one for each message. The explanation was copied, and kept

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Four path queries with a `UNION` in each round took a node of 128 MiB to 194 MiB.
 
 **Cause.** A shard freed a relation only when a reader was known to be its last, and an inbox's own size was not reserved.

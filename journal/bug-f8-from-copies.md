@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** 20,000 graphs and 1,250 patterns took a node of 128 MiB to 428 MiB.
 
 **Cause.** Every `Match` had its own copy of the list.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** With `threads = 64`, nested queries took a node of 128 MiB to 174 MiB, and it kept most of that. Chains of
 1,150 `OPTIONAL`s did the same with 8 threads: planning one takes 4 MiB of stack, on any of the threads for blocking work.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the seeded simulation.
+
 **How it showed.** replicas: `a_node_whose_disk_is_sick_is_replaced_and_given_nothing_until_it_is_well` failed with its second seed. The replica that was to replace the sick node's stayed at an early commit, so the zone was never repaired.
 
 **Cause.** A feed races the voters, and says that its entries are trimmed only when all of them have answered. The sound ones had trimmed them. The sick one still had them, and its read of the disk never returned,

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer, by reading.
+
 **How it showed.** A filter reads 200 literals of 30 KB in every task. On a node of 128 MiB with 256 shards, that one query took between 104 and 135 MiB, and then got a 429 although the node was otherwise idle.
 Six clients that each asked for 40 columns of long numbers took such a node to 113 MiB.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent check of the promises.
+
 **How it showed.** The checker's `fork` fault failed now and then. A node that was started on a folder of another history stopped, as it must. But it had first removed a run that no manifest listed, or appended to `log/voter/synced`.
 
 **Cause.** A node compares histories with its peers before it opens anything. But by then it had read only its stores' manifests and its saved layout. If no store had flushed since the histories parted, only the log showed it, and the log

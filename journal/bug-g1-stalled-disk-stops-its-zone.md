@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A node whose reads blocked went on answering pings, so no attempt that waited for it was hedged, and routing kept it.
 
 Every call to the disk now goes through `runtime/src/disk/watched.rs`, which notes when it began. A read or a spill that has been blocked for 1 s is reported as

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** It was found by reading. A voter would have stopped and started again as if its log were corrupt.
 
 **Cause.** A read measured the segment, and then read a span that ran past the wanted entries. If the writer cut off a deposed leader's entries in between, the short read was reported as corruption.

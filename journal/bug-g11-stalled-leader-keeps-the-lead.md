@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A stalled leader handed over only to a follower whose syncs had all been prompt for 10 s. Busy disks never are, and a new leader knows of no such follower.
 
 Once its disk is [sick](bug-g1-stalled-disk-stops-its-zone.md), which takes 5 s, or one job of the log has taken 10 s, the leader now hands over to any follower that is up to date and prompt at that moment,

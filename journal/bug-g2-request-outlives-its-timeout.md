@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A call to the node's own replica blocked inside the future that also held the deadline. Once a few had, no thread was left for sockets, and `/ready` never looked at the disk.
 
 The work of every query and write now runs in a task of its own, and the deadline and the reply stay outside it. Any disk call that is made on an ordinary or a control thread

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 The turn to spread a shard's hubs belongs to its first replica that says it is ready, and one whose disk had stalled said so for ever. Every load's commit waited.
 
 A node whose disk is [sick](bug-g1-stalled-disk-stops-its-zone.md) now says that it is not ready, so the turn passes on after 5 s. A replica that fails to read

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The name server took 1.2 s over each answer, and a node that restarted never reached its peers again.
 
 **Cause.** The second that a dial may take also covered the look-up. The late answer was thrown away, and each try began a new one.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Six nodes were ready, the name server fell silent, and every query and update failed.
 
 **Cause.** Each connection looked its peer up afresh.

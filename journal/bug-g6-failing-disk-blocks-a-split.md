@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 A split was called off only for a node that was dead or short of room, and no load opens while a shard splits.
 
 A split is now also called off once a node that it needs has been [sick](bug-g1-stalled-disk-stops-its-zone.md) for 15 s, and none starts by itself while one is. A move to a sick node is called off

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 The controller took any node that answered to be alive.
 
 A node whose disk is [sick](bug-g1-stalled-disk-stops-its-zone.md) now counts as silent: it is given no replica and no vote, and renews no lease. Its silence grows towards `dead_after`

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 No split ends while a load is open, no load opened while a shard was marked as splitting, and a dump keeps a load open.
 
 Once the oldest open load has held up a split for 15 s, the leader records that (`LoadRecord::AllowOvertaking`). While that load stays open, others open as if there were no split.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 Adopting a load needed a flush, links and a manifest before its commit became visible. With no room on any replica, none could go past that commit.
 
 If an adoption fails on the disk, the store now adopts in memory (`store/src/unlisted.rs`). It reads the staged files where they are, and turns its memtables into runs in memory, so that

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Three nodes grew to six, and all were ready with the votes 1, 1 and 2. Losing the third zone then stopped the log for good.
 
 **Cause.** Readiness asked only whether three zones vote. Votes change one at a time, so they pass through four.

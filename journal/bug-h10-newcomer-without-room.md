@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A node with 40 kB free joined. One shard became 26 within a minute, and a backup waited throughout.
 
 **Cause.** A shard was split whenever an empty newcomer had got none, for whatever reason, and the next split began in the review that ended the last.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Six nodes retired zone c and then zone b. The second command never ended, and did not say why.
 
 **Cause.** Two zones were left with two votes each, and no single step from there keeps both from a majority.

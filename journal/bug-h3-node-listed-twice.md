@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** By reading: after two copies were joined, a shard could be moved to a node that held it already, and `hexad cluster copies` then never returned.
 
 **Cause.** The balancer did not leave out the shards that the receiving node holds.

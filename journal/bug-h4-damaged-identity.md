@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** The node stopped with advice that was misleading, or that threw a replica and a vote away, although an intact `identity.copy` lay beside the file.
 
 **Cause.** Only `hexad recover` read the copy.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** One node in zone a grew by one in zone b, and was retired over HTTP, so the file still listed it. After a restart each waited for the other for ever.
 
 **Cause.** Each needed a witness in the other zone, and only a node that had got past the same wait counted as one.

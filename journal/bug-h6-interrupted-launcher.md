@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 The launcher wrote a node's pid after it had started it. Killed in between, it left a file that was locked and empty. That counted as a node that was down, so the next `up` waited for the lock without a limit, and `down` stopped nothing.
 
 A locked file now means a running node, whatever it holds. The node writes its own number, and the launcher learns it from the kernel ([E8](bug-e8-down-signals-a-stranger.md)). The file is emptied only once it is locked, and the wait for the lock has a limit. It costs nothing.

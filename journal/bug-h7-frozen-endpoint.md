@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** `hexad query`, `hexad update` and the administrative commands never ended when their node was paused, whatever `--timeout` said.
 
 **Cause.** Their HTTP client had no limit on time.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** While a `LOAD` read from a slow server, `/admin/cluster` listed no request.
 
 **Cause.** Only the last step of a write ran under `Job::supervise`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** With nodes 1, 2 and 3 killed, every query got a 503, which advised `hexad cluster resume`.
 
 **The cause.** Those nodes are half of the voters. Two shards divide six nodes in two, and one half always has at least half of any set of voters. An explicit error is all that promise 4 asks.

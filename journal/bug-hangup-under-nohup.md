@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A hang-up ended the producer, and not the load, which ignored it. The load took the end of its pipe for the end of the data, and `--replace` left only the part that had come.
 `hexad update` did the same with `DROP ALL ;`.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Three nodes had 36 MiB free each, and were sent one update of 200,000 triples. It got a 503, and so did every later write, since "the commit log's disk is full". Nothing had been written.
 The same happened if the update was committed, and something else then took the disks below 16 MiB. No release had this: it came with [the fix for large writes](bug-disks-fill-under-large-writes.md).
 

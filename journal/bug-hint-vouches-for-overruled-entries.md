@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer who attacked an earlier fix.
+
 **How it showed.** Only in a test, made to break [an earlier fix](bug-overruled-entries-of-a-later-term.md). A segment went back to a copy with an entry that a later leader had overruled. The voter did not apply it,
 but named it as part of its history, so that it would have stopped as a folder of another one. A recovery would have taken the entry, which may be a refused write, for committed.
 

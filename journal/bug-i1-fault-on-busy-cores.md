@@ -2,6 +2,8 @@
 
 Status: tried
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 With the changes below, seeds 5005, 2003 and 1003 kept the limit once each. But seed 5005 broke it again in its next run, in 3 of 23 faults, so the bug is rarer and not cured.
 Two more causes have been mended since, [an outage's backlog](#the-backlog-of-an-outage) and [scans of small graphs](#scans-of-small-graphs), and the seed still failed after each.
 In [the latest runs](#the-latest-runs), seeds 5005 and 1003 passed once each. One pass shows no cure, so the bug stays open.

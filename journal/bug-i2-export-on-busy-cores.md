@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** In seed 5005 of crates/checker/old-seeds.sh on 3cbfda1, exports took 403 to 539 s of the 600 that are allowed, and an earlier one broke off.
 
 **Cause.** The calls that fetch an export's terms inherited its being long, so each of thousands waited behind all other background work on another node.

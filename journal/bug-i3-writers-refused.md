@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** In seed 5005 of crates/checker/old-seeds.sh, 188 updates were refused although nothing lacked memory or connections.
 
 **Cause.** An update's `WHERE` clause passed through the admission of queries. It was tried again after a refusal, but only 40 times.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** With far too much work for the cores and no fault, some queries got a 503 among many 429s. With 60 nodes on one core, 480 readers and 60 writers for 25 s, 41fd22b gave
 88 of them in 2,560 answers: 75 named a shard, and 13 the commit log. The same case gave none in 2,340 with the fix. Each was run once, and the run with the fix came before a last change to how the voters are asked.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 The deadline was a timer in the future that did the work, so it was not looked at while that computed, or was kept from its thread.
 
 It now stays [outside the task that does the work](bug-g2-request-outlives-its-timeout.md), and is served by the ordinary thread that never computes. Nothing can help a

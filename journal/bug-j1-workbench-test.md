@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** About one run in seven of tests/clients/workbench.cjs did not complete a name.
 
 **Cause.** It pressed Tab as soon as a hint was visible, which is before the editor has bound the key.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** `cargo test` failed under `ulimit -n 1024`, and on a system without a `kill` program.
 
 **Cause.** Tests that run side by side hold more sockets than that, and one test ran `kill`.

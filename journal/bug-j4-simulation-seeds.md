@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** About one fresh run in 5,000 to 10,000 failed, so any change of timing could turn CI red. Each of these seeds was replayed on 3cbfda1.
 
 | seeds | cause | fix |

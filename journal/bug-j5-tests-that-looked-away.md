@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 Several tests had been loosened so that they passed beside a bug. Each was restored with that bug's fix, at no cost to the product. [replaced-tests.md](replaced-tests.md) has the independent verdicts.
 
 | what looked away | now |

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Two patterns of tests/tests/simulation/plant-bugs.sh no longer matched the source, and CI ran neither that script nor crates/checker/old-seeds.sh.
 
 **Fix.** The patterns are mended, and CI runs `plant-bugs.sh --patterns`, which fails if one stops matching. That takes seconds.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** An upload to S3 was held up, its backup failed, and a second backup to the same place exited with 0. The upload then arrived and replaced a part.
 
 **Cause.** Every backup uses the same names, overwrote files, and deleted them when it failed.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A dump on 32 threads took a node of 256 MiB to 741 MiB.
 
 **Cause.** A call for terms reserved 1.5 MiB whatever their length, and gave that back before its client had read the answer.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** `hexad load BACKUP` exited with 0, but broke the blank nodes that span parts, and did not notice a missing part.
 
 **Cause.** Each file gets blank nodes of its own, and nothing marked a part as one.

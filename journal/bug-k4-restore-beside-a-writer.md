@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A client created a graph with `If-None-Match: *` while a restore read its backup. Both succeeded, which fits no order of the two.
 
 **Cause.** At a restore's commit the log looked only for other staged loads.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A dump to a pipe or a socket exited with 0 after 2,137 of 200,000 quads.
 
 **Cause.** A broken pipe was taken to mean that the reader had seen enough. `hexad query`, `hexad generate` and the other commands did the same.

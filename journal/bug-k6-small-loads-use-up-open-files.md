@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 Each load adds a run to each list of a shard, each run is an open file, and nothing slowed loads when merging fell behind.
 
 The node that is asked to commit a load now first asks the holders of its files, and answers "wait" while one has more than 32 runs in a list. Loads that ask at the same moment

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A `PUT` with `If-Match` reached the leader just as its zone was cut off. The others went on, a rival won, and the `PUT` got a 412. Those zones were then lost, the
 old leader's zone was recovered, and the graph was the refused `PUT`'s. A 409, a 503 and an aborted load could come back in the same way.
 

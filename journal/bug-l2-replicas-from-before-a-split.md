@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** A shard was split, and its three replicas came back as disks from before that. The parent and the log held every write, yet queries got a 503 for good. So they did with one replica, if a hub was spreading.
 
 **Cause.** A half was derived from its parent only if it had no other replica in the layout, and only at the parent's last commit.

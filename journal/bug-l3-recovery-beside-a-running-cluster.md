@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** One folder was recovered while two zones ran and acknowledged writes. When its node started, the sound nodes stopped, and it answered without those writes.
 
 **Cause.** `hexad recover` looked for running nodes only in its own launcher's folder, and the later epoch always won, without any comparison of commits.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 4,000 peers' connections that stalled within a small frame took a node of 128 MiB to 199 MiB. Unfinished TLS handshakes, which need no credentials, held 48 MiB. Nothing limited peers' connections, or counted what TLS buffers.
 
 Each connection to or from a peer is now charged 4 KiB, or 12 KiB with TLS, and also the TLS record and the frame that it is in the middle of. When they pass an eighth of the budget, those on which nothing has moved for longest are closed

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the review of 3cbfda1 that drew up the list of bugs.
+
 **How it showed.** Something else filled three disks, and the leader was killed. Every query got a 503 that did not mention the disks.
 
 **Cause.** A vote needed a new file, and a new leader's first entry lengthened a segment. The room for both was only looked at, never held.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Once, on four overloaded cores, a query to a node with 256 shards got a 503 without any fault: a replica had "not yet applied" the last update
 ([the failed run](bug-a-stage-crowds-itself-out.md)). Overload should be a 429 (P39). This is a way that the fix of [I4](bug-i4-overload-as-outage.md) did not cover. No answer was wrong.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Every call on node 1's folder blocked. `hexad cluster up --wait 8` never ended, and started no node that was down. It held the launcher's lock meanwhile, which `down` needs.
 
 **Cause.** Before it starts anything, the launcher reads the epoch and the access policy from every node's folder, and did so without a limit.

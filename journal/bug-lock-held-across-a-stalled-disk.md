@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In a variant of [G2](bug-g2-request-outlives-its-timeout.md). The writes of the entry node's disk blocked, and it was sent a query whose rows spill between two stages. That request outlived its `timeout=`,
 and from then on nothing got an answer, not even `/ready` or `/metrics`.
 

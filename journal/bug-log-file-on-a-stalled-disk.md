@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer, by reading.
+
 **How it showed.** By reading, as a variant of [G2](bug-g2-request-outlives-its-timeout.md), and then in its test. `hexad cluster up` puts a node's log beside its data, so a disk that stalls blocks both. A pipe that nobody reads does the same.
 
 **Cause.** Any thread wrote its own lines to standard error, and the next waited for that one's lock. Even the report that the disk is sick would block.

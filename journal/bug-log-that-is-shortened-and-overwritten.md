@@ -16,3 +16,5 @@ The two mended their logs from the third's, and the cluster went on without the 
 [two tests that demanded this](replaced-tests.md#overwritten-ends-on-most-voters) are now expected to fail. Fewer such voters are repaired as before. No format changes.
 
 **Tests.** log: `a_voter_that_lagged_does_not_vouch_for_logs_that_are_both_shortened_and_overwritten`, which fails without the fix. `power_cuts_alone_never_leave_the_end_of_a_log_unknown` still passes.
+
+**Attempts to break it.** A tester showed it on real processes, once on each side of the fix. One damaged voter or zone was still repaired, on two, three and six nodes, and 42 runs with random damage held.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** With real processes. Two voters took a write that the third missed. On both, the segment was then cut within an earlier entry, and `log/voter/synced` within a record. The cluster answered 200 without the write.
 [The earlier fix](bug-note-and-log-end-in-damage.md) knew of this, and had given it up. Two more ways were found by reading, and shown in simulations:
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** One query with a filter of 5 MB took a node of 128 MiB with 256 shards to 924 MiB. An `IN` of 30,000 numbers took it to 175 MiB, and one of 15,000 took four such nodes to 164 MiB.
 Sent to a voter of 8 GiB, long filters took the nodes of 128 MiB beside it to 354 MiB. A query of 11 KB that computes a text of 3 MB took a node to 376 MiB. All of this needs only the right to read.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Nodes of 128 MiB refused to sort 100 rows by keys of 1 MB: "merging sorted rows needs more than 15703470 bytes". Only a single huge row or group may be refused (P49).
 
 **Cause.** Sixteen sorted runs were merged at a time, and at the end all that were left. A merge holds a whole row of each, however long its key.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** One of the tests in `tests/tests/memory/expressions.rs` failed once in about 50 runs. It was `long_values_that_wait_for_their_ids_are_reserved`, as far as can be told: that failed again
 with 129 MiB, on a node of 128 MiB with 256 shards and eight threads. The same text of 3 MB in `GROUP_CONCAT`, `MAX`, `ORDER BY`, `IRI` or a cast took such a node to between 130 and 150 MiB. A replacement that is `$1`
 a million times over, which a query of 10 KB can compute, took it to 250 MiB.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A run had [so many gaps in its ids](bug-lost-dictionary-runs-with-many-gaps.md) that it had a list of them. A replica lost both files. Some of the gaps had terms in other runs, and no other replica was whole.
 `hexad recover` then did not use that replica, although every term was at hand.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 The inventory no longer lists ids, as it does here. A run is now [known by its commits](bug-lost-dictionary-run-and-its-list.md), which also ends the cost in large manifests.
 
 **How it showed.** A load reserved ids and was aborted. Later the only surviving replica lost two runs of its dictionary. Every term was in the log or in another damaged replica, yet `hexad recover` did not use that replica. It changed nothing, and `--roll-back` lost writes.

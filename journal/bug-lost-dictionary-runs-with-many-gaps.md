@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 The lists that are described here are gone. A run is now [known by its commits](bug-lost-dictionary-run-and-its-list.md), and gaps no longer matter.
 
 **How it showed.** A load reserved ids and stayed open while 31 later ones were aborted. A replica stopped, and another went on, got the load's terms and merged them with the rest. The first then lost that run of its dictionary, and the second lost

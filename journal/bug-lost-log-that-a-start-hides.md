@@ -17,3 +17,5 @@ That command then exited with 0 and no warning, and the cluster answered without
 **Cost.** A recovery can ask for `--roll-back` without need, if a node lost power just as it was given a vote, and was started again but reached no quorum.
 
 **Test.** replicas: `voters_that_have_lost_their_logs_are_still_a_doubt_after_a_start`, which fails without the fix.
+
+**Attempts to break it.** Another tester's cases of two lost logs, and of a lost log beside a lost note, were refused without `--roll-back`. [A log that is lost while its voter runs](bug-log-lost-while-running.md) still got past this fix.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** `log/voter/synced` was emptied or cut on most voters, and the last entry was damaged too. The voters went on without that write and used its number again, once even though one of them had it intact, behind
 a hole. And `hexad recover` claimed to keep everything although notes and last entries were gone, or a voter's whole log.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer, by reading.
+
 **How it showed.** A node stops. Another node of its zone adopts the terms of a load, which is aborted, and later loses all three orderings of a side. `hexad recover` did not use that replica, although the zone's files held every write.
 It changed nothing, and `--roll-back` lost writes. This was found by reading, and has been seen only in a test that was made for it.
 

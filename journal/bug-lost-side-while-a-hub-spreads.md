@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer, by reading.
+
 **How it showed.** It was found by reading [the fix for a lost side](bug-recovery-and-a-lost-side.md), and then shown in a simulation. A hub had been spreading for longer than the log reached back when a replica lost a side.
 `hexad recover` refused, although the other files held every quad.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer, by reading.
+
 **How it showed.** A query of 40 KB has 600 aggregates like `SAMPLE(CONCAT(?o, ?o, ?o, ?o, '1'))`, over texts of 10 KB. It took a node of 128 MiB with 256 shards to 132 MiB in one run, and to 672 MiB in another. It needs only the right to read.
 
 **Cause.** A group's texts could outgrow their reservation by 64 KiB before it was raised, but that was counted anew for each aggregate. So every task could hold 64 KiB for each of them without reserving any.

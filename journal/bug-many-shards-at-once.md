@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Three nodes of 128 MiB had 64 shards. One missed 40 updates of 48,400 triples, and took 139 MiB when it returned. In a similar run, a
 node that stayed up took 134 MiB.
 

@@ -2,6 +2,8 @@
 
 Status: beyond any fix
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Two of three voters have their last segment and `log/voter/synced` cut off. The third has every entry. The log stops with a 503 until `hexad recover --roll-back`, which keeps everything. No answer is wrong, and nothing is lost.
 The same happens if the ends are overwritten, since nothing shows that they were not cut as well.
 It also happens if most voters have [lost their notes](bug-note-that-is-gone.md), since nothing then shows that their logs are whole.

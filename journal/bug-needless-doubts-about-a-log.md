@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** The power was cut at one of two moments, and `hexad recover` then reported a damaged note:
 
 - A former voter had got its vote back, and had yet to begin its new log.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the seeded simulation.
+
 On some seeds, replicas: `after_a_recovery_writes_wait_until_a_second_zone_has_copied_every_shard` found two voters where it expects three.
 
 A node without a vote asks a quorum whether it may discard its old log, and started its voter only once that question had ended. When a lone voter gave it the second vote, no quorum could

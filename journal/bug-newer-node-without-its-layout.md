@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** As [B3](bug-b3-old-disks-of-former-voters.md): three founders started on images from before the cluster grew. The machines that had joined since were started too, but `log/layout` was damaged on each.
 With one new machine, that is one file. The founders answered without a write that was intact on those machines.
 

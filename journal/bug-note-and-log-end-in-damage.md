@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** With real processes, as in [A10](bug-a10-last-entry-after-a-power-cut.md), but the last 256 or 512 bytes of the segment and of `log/voter/synced` were zeroed on both holders, or the last 200 or 300 cut off.
 The cluster answered 200 without the write. Two more cases were found by reading, and shown in simulations:
 

@@ -36,3 +36,5 @@ Fewer such voters are repaired without an operator. No format changes.
 - `power_cuts_alone_never_leave_the_end_of_a_log_unknown`, `two_power_cuts_that_each_garble_the_note_are_not_taken_for_damage` and `voters_that_lose_their_notes_one_after_another_are_repaired` check that it does not wait without need.
 
 The four cases with real processes, on three nodes, now get an error in place of an answer, and `hexad recover` asks for `--roll-back`.
+
+**Attempts to break it.** A tester made 72 runs with random damage on one to six nodes. One showed [a bug in `hexad recover`](bug-lost-log-that-a-start-hides.md), and the others held, four of them after a mistake in the script had been mended. Kills at the founding and replaced disks made no cluster wait. A lone voter without its note refuses to start, and `hexad recover --roll-back` then keeps everything. By reading, the tester also found [a claim that was dropped too early](bug-claim-dropped-during-a-repair.md).

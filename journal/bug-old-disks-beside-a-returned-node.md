@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Node 3 was retired, the other two were imaged, and node 3 joined again with an empty folder. After a write and a power cut, the images started while node 3 ran and was listed in their file.
 If it answered a little later than they did, they served without the write, or began a history of their own.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the seeded simulation.
+
 **How it showed.** A zone was recovered while the others went on and took a write. Then all nodes were started at once. The recovered node asked the old ones how far they had come. They saw that it lacked a write, and stopped, as
 [they should](bug-b11-undoing-a-recovery.md) while they are not serving. But they stopped before their answers were sent, so the recovered node went on to serve without that write, and said nothing. The old folders were intact, and their nodes said why they had stopped.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Only in a test, made to break [an earlier fix](bug-needless-doubts-about-a-log.md). A voter held an uncommitted entry of term 4. A later leader replaced it with one of term 2, which was committed.
 Before the voter had any entry of that leader's own term, it crashed, and its segment went back to an old copy. At its start it applied the overruled entry, and a recovery's report called that committed.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A new cluster of nine nodes had its six votes on nodes 1 to 6, which hold two of its three shards. With either of those down, every request got a 503, as [on six nodes](bug-p37-six-nodes-and-a-lost-shard.md).
 
 **Cause.** Voters were spaced out only in zones of six nodes or more. In smaller ones the first two nodes voted, and the n-th nodes of all zones hold the same shard.

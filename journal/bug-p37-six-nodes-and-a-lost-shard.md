@@ -2,6 +2,8 @@
 
 Status: beyond any fix
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 That is shown only for writes on six nodes, as long as one log orders all commits, and is enough to break the promise. It is not shown for reads, nor for larger clusters. Those are fixed as they are founded, and the rest is open.
 
 **How it showed.** With nodes 1, 2 and 3 down, every request gets a 503 that names them, even if it needs only the shard of nodes 4, 5 and 6 ([H9](bug-h9-a-shard-takes-the-log-with-it.md)). No answer is wrong, and nothing is lost.

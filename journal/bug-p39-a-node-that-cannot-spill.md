@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: the independent check of the promises.
+
 **How it showed.** One of three nodes fails its writes, and is asked for a sort that does not fit in memory. It answers 503, "no shard can be reached through node 1: it cannot spill". But it does reach the shard:
 queries that need no file there get a 200 from it, and the other nodes answer this one. No answer is wrong, and nothing changes. `bfb194b` did the same.
 

@@ -2,6 +2,8 @@
 
 Status: beyond any fix
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In a cluster of two zones, one of the two voters stays dead. Its vote does not go to another node of its zone after `dead_after`, and the cluster waits ([H2](bug-h2-retire-never-ends.md)). No answer is wrong, and nothing is lost.
 
 **Why no fix can keep the promise.** Take three nodes, two in zone a and one in zone b. No zone may hold a majority of the votes, or it could commit a write that the other lacks, so each has one. A change of voters is a commit,

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In a variant of [G8](bug-g8-slow-dump-and-a-split.md), on six real nodes. Beside a paused dump, a shard was asked to split, and then one of its nodes to retire. After 80 s the retirement still waited,
 and blamed a lack of room.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In a simulation, a voter's writer got a Raft snapshot and the entries after it in one batch, and lost power before it had noted them. The report for a recovery doubted those entries, although the note was intact.
 `hexad recover` could then ask for `--roll-back` without need. It came with [the fix for cut notes](bug-cut-note-hides-a-commit.md).
 

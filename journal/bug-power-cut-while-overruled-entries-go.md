@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: a developer, by reading.
+
 **How it showed.** Two cases were found by reading [the fix for cut notes](bug-cut-note-hides-a-commit.md), and then shown in a simulation. In both, a voter lowered its note to remove entries, and lost power before they were gone.
 The report doubted those entries, so `hexad recover` would have demanded `--roll-back`, and then kept writes that had been refused.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** One zone was recovered and started, and refused writes for want of a second. Its Raft snapshot was then damaged, and it was recovered again. When the other zones turned up with later writes, they stopped,
 and it went on answering without those, although it had taken none of its own.
 

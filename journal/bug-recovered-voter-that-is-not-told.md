@@ -2,6 +2,8 @@
 
 Status: beyond any fix
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A zone is recovered while the others are only out of reach, and they take a write. The recovered zone answers reads without it [while the cut lasts](bug-l3-recovery-beside-a-running-cluster.md). It also does if one of its nodes
 [has heard of that write](bug-recovered-voters-never-hear.md), until that node has reached the voter. That takes a moment, or for as long as the node is down or cut off. A voter that is killed between hearing and noting it is not told again by that process.
 

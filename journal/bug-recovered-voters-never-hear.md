@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In simulations that were made to break [an earlier fix](bug-old-nodes-stop-before-they-answer.md). A recovered cluster had taken no write. Old nodes with a later one started, met it, and stopped for good.
 It went on answering without that write if:
 

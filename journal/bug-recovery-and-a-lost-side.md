@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Four of a load's six orderings were damaged, in five combinations, and `hexad recover` [refused one](bug-b9-one-damaged-ordering.md). That one had lost OSP, OPS and POS. Of all 15 combinations, bfb194b refuses the six that hold a whole side.
 
 **Cause.** An ordering was built again only from another of its own side, since the two sides of one shard hold different quads. But each quad is on the subject side of one shard and on the object side of one, so the zone still had them all.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** One bit changed in the dictionary of a zone's only replica, and `hexad recover` refused, although the log still had the terms. It also refused two replicas that were damaged in different pages.
 Running nodes [mend each other](bug-b10-damaged-on-every-replica.md), but only with a quorum, and a cluster that needs a recovery has none. So acknowledged writes were stranded.
 

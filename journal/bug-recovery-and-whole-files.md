@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Each replica lost another run of its dictionary, or a zone's only replica lost one whose terms were in the log. `hexad recover` refused, or offered to drop most writes.
 A manifest or a `base` that was cut short was given up although its first copy was whole, and a `base` cut exactly in half was taken for an unknown format.
 

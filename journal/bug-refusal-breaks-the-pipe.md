@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Python's `urllib` posted 5 MB to `/sparql?timeout=x`, or to a path that does not exist, and got a broken pipe in place of the 400 or the 404. Nothing was changed, but the client could not know that.
 
 **Cause.** Most clients write the whole body before they read. A node therefore [reads on](bug-stalled-body-delays-its-refusal.md) after a refusal, but it did so only in some places. Elsewhere the body was dropped, and hyper closed the connection.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Of two voters, one was frozen and replaced, and the cluster acknowledged a write. After a power cut the other started on an old copy, beside the old process, which had woken. A third member knew better, but was still down.
 Queries were answered without the write. Half of any even number of voters could do the same.
 

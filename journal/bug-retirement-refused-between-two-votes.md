@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** Six zones had three voters. One was retired, and as soon as it had left, the next. That was refused with "add a node in a third zone first".
 
 **Cause.** For a moment only two zones had a vote, and the order took that for a cluster with two zones.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** `the_size_of_a_cycle_is_estimated_from_a_sample` failed in 12 of 300 runs on 3cbfda1, and in 7 of 300 later.
 
 **Cause.** It demanded that two single random samples each be within a factor of five. A sample that misses the hubs is not, and that costs only speed.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A cluster was recovered from logs that had lost their Raft snapshots. Later its files were damaged again, including every `log/layout`. The second recovery panicked, or came up without the hubs, so that
 entries were on shards where no query looks for them.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A lone voter gave a vote to a second node while a third member was down. The order timed out, and the log served nothing until the third had started.
 Until [L1](bug-l1-refused-write-returns.md) was fixed the order was answered before the second voter took part, which hid this.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In a variant of [G1](bug-g1-stalled-disk-stops-its-zone.md), on six real nodes. Each read of node 2's disk took 0.7 s. At node 5, in the same zone, three scans in a row got a 504 after 15 s, although two other
 zones held the shard. That breaks P54, by which a slowed node costs the other nodes' clients no error.
 

@@ -14,3 +14,5 @@ The earlier pieces of that answer have been sent by then.
 **Cost.** Two passes of XXH3 over what is spooled to disk, which were not timed.
 
 **Test.** server: `a_file_that_has_changed_is_not_read_back_whole`, which fails without the fix.
+
+**Attempts to break it.** Another tester's changed `PUT` got a 429, and a changed answer fell short of its length. A compressed answer was not tried.

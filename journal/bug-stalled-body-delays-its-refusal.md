@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** A `POST` to `/sparql?timeout=1` that sent half of its body was answered after 6 s. That broke P41 of [the list of promises](../docs/promise-list.md).
 
 **Cause.** A node reads a refused body for up to 5 s, so that a client which is still writing gets the reason and no broken pipe. It did that before it answered.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** As a variant of [E4](bug-e4-stalled-uploads.md). 200 calls to `/load/log` announced 3,000 bytes each and sent none. A query and an update beside them got a 429.
 
 **Cause.** An administrator's call reserved all the memory for its answer, up to 32 times its length, before its body had come, and no quota limited that.

@@ -19,3 +19,5 @@ the graph came or went, or [may have](bug-graph-writes-starved-by-deleters.md). 
 
 **Tests.** graph_store: `racing_writes_to_one_graph_get_the_statuses_of_their_commits` and `xml_that_may_be_an_error_page_does_not_replace_a_graph_that_has_just_come`, which both fail without the log's check.
 log: `a_graph_is_never_taken_to_be_as_it_was_seen_unless_it_is` compares that check with a model.
+
+**Attempts to break it.** A tester checked 27,516 writes in commit order, with keys, conditions, kills, pauses and cuts, and found no wrong status; the same script finds 396 on 1b3696b. But [deleters and bulk loads starved a write](bug-graph-writes-starved-by-deleters.md), and the new handshake [let two versions share a cluster](bug-recovery-by-another-version.md).

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** An idle node of 128 MiB with 256 shards gave a 422 for a sort of 4,000 keys of 20 KB, and for a `BIND` of 30 KB in each row. With 12 shards it did so for keys of 500 KB.
 Some such queries got a 429 instead, however often they were sent. Only a single huge row or group may be refused (P49).
 

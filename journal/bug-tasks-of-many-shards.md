@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** One sort of 100,000 triples took a node of 128 MiB with 256 shards to 186 MiB, and four at once to 205 MiB. In a storm of queries, updates and
 restarts, three such nodes reached 203 to 214 MiB. With 128 shards one sort took 107 MiB.
 

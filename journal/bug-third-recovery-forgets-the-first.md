@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In a simulation, a zone was recovered three times and never took a write. The last recovery was from a damaged log. When the other zones turned up with later writes, they stopped, and it answered without those.
 
 **Cause.** A log that begins again [kept the note of only one earlier recovery](bug-recovered-again-from-a-damaged-log.md), since the layout says only that writes were refused since that one.

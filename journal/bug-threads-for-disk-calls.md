@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 The fix of [G2](bug-g2-request-outlives-its-timeout.md) handed a thread's tasks to a further thread at every call to the disk. Each of those has a stack
 and an allocator's cache, which no pool counts. Waiting until the thread had begun ([F9](bug-f9-threads-and-stacks.md)) was not enough:
 this run still took a node of 256 MiB to 277 MiB on 20 cores. It took 236 MiB on 3cbfda1.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** An update exited with 3, and said to send it again with `--idempotency-key`. The second sending met a 503, or no node, and exited with 1. A script took that for the
 verdict on the update, although the first sending had committed.
 

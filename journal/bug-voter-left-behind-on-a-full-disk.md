@@ -2,6 +2,8 @@
 
 Status: tried
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** One of three voters has a full disk, and the other two commit several MiB without it. The leader is killed. Queries get a 503 that names the full disk, until it has room or the leader is back.
 No write is lost, and no answer is wrong. It is what remains after [the fix for large writes](bug-disks-fill-under-large-writes.md). A voter that was down or slow meanwhile, and whose disk fills before it has caught up, is in the same position.
 

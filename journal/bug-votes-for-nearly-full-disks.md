@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it showed.** In a variant of [H10](bug-h10-newcomer-without-room.md), on real nodes. Three nodes with 1 to 4 MB free joined three sound ones. From then on every write, load and backup was refused, for good:
 "the disks of nodes [4, 5, 6] are full or failing". Without the newcomers the cluster would have gone on.
 

@@ -2,6 +2,8 @@
 
 Status: beyond any fix
 
+Found by: not recorded. It came up while the listed bugs were fixed and checked.
+
 **How it shows.** A program writes some whole statements to a file, and then dies, or closes the file for over a second. `hexad load --replace` takes what is there for the release, and exits with 0. So it does if the writer
 is on another machine or hidden from the command's user, or is the calling script itself. SPARQL's `LOAD` of a file sees a writer only by its next write, within a second.
 

@@ -17,4 +17,6 @@ It never gets the request for room either. So once the entries that it had misse
 
 **Tests.** log: `writes_do_not_wait_for_the_room_of_a_voter_that_is_heard_but_hears_nothing`, which fails without the fix.
 A draft was run on real processes. It also had [an earlier step-down of the leader](bug-i1-fault-on-busy-cores.md#the-latest-runs), which was not kept. There, 13 more faults of `no-calls-in:zone` stopped writes for at most 1.19 s, elections included.
-The fix as it stands has been run only in simulation. It changes nothing about elections, or about what is acknowledged.
+The fix changes nothing about elections, or about what is acknowledged.
+
+**Attempts to break it.** On real processes, with a voter that could not be called, a tester's longest write took 2.02 to 2.05 s on 1b3696b, and 0.12 to 0.59 s with the fix.

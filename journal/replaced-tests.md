@@ -351,7 +351,7 @@ A second reader, who did not run them, found the old test wrong and its replacem
 
 The tests in `crates/log/src/storage/tests.rs` wrote the founding's Raft snapshot into an empty folder, and then opened it. No voter does that, and it now counts as [a lost note](bug-note-that-is-gone.md).
 They now open the folder first, as a voter does. Their faults and their demands are as before.
-The note so has one more write, and `a_cut_note_hides_a_commit_only_if_a_power_cut_leaves_the_very_same_files` found a gap with it. The scan was fixed, and not the test.
+The note so has one more write, and `a_cut_note_hides_a_commit_only_if_a_power_cut_leaves_the_very_same_files` found a gap with it. The scan was fixed, and not the test. A second reader found them as strict.
 
 ## Overwritten ends on most voters
 
@@ -360,6 +360,9 @@ Their faults and their demands are as before, but they are now expected to fail,
 
 - `voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries`;
 - the two cases of `a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries` in which no write was missed. They are now `logs_and_notes_that_are_overwritten_on_most_voters_are_repaired_from_the_other`. Its other two cases still pass.
+
+A second reader, who did not run them, found the faults, seeds and demands unchanged, and agreed that the repair cannot be kept with the present files: a log that was cut back by one write and then overwritten has the same bytes.
+The test of overwritten ends now stops at the first of its two cases.
 
 ## A folder that is moved as a whole
 
