@@ -18,3 +18,9 @@ That is not damage, so nothing is repaired. The log's writer makes such a call a
 **Cost.** Two more calls of `stat` for each call by name, and so four more for each job of the log. Their time was not measured. A running node whose folder is itself removed no longer makes it again, and must be restarted.
 
 **Test.** membership: `a_node_whose_folder_is_moved_acknowledges_nothing_and_leaves_the_one_in_its_place_alone`; runtime: `a_folder_that_is_moved_while_in_use_fails_as_a_disk_until_it_is_back`. Both fail without the fix.
+
+**Attempts to break it.** A tester of the fix saw no false alarm with symbolic links, bind mounts, overlay or tmpfs, and found two bugs.
+
+- A removed folder had become a failing disk, and so no longer took its replicas out. If its node had no vote, the zone went on counting until the next scrub: with a third zone down, 96 writes were acknowledged with one copy, for 57 s.
+  Such a node now reports no store to the leader until its folder is back, so its zone counts for about a second (recover: `a_zone_does_not_count_while_a_node_without_a_vote_lacks_its_whole_folder`, which fails without that).
+- After `hexad cluster up --dir ../c`, all writes stopped if the shell's working folder was removed, since the nodes' paths led through it. The launcher now resolves `..` (hexad: `a_clusters_path_does_not_lead_through_a_folder_that_it_leaves_again`).

@@ -646,3 +646,20 @@ fn find_in_log(data_dir: &Path, text: &[u8]) -> Option<(PathBuf, usize)> {
         Some((path, at))
     })
 }
+
+#[test]
+fn a_zone_does_not_count_while_a_node_without_a_vote_lacks_its_whole_folder() {
+    // So that no scrub comes upon the loss.
+    let cluster = Cluster::builder().nodes(9).set("flush_interval", "1h").start();
+    let insert = |timeout| {
+        let update = cluster.update_request(2, "INSERT DATA { <urn:s> <urn:p> [] }");
+        update.parameter("timeout", timeout).send()
+    };
+    cluster.kill_all(&[3, 6, 9]);
+    wait_until("two zones take writes", || insert("20").is_ok());
+    let (path, moved) = (cluster.data_dir(7), cluster.dir().join("moved"));
+    fs::rename(path, &moved).unwrap();
+    wait_until("one zone takes none", || insert("60").status == 503);
+    fs::rename(&moved, path).unwrap();
+    wait_until("the zone counts again", || insert("20").is_ok());
+}

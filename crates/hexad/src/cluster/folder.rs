@@ -15,7 +15,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -47,7 +47,15 @@ pub struct Contents {
 
 impl Folder {
     pub fn new(path: &Path) -> Result<Self> {
-        Ok(Self(std::path::absolute(path)?))
+        // A path with `..` would lead through the caller's working folder, which may be gone before the nodes are.
+        let mut direct = PathBuf::new();
+        for component in std::path::absolute(path)?.components() {
+            direct.push(component);
+            if component == Component::ParentDir {
+                direct = direct.canonicalize().unwrap_or(direct);
+            }
+        }
+        Ok(Self(direct))
     }
 
     /// Only a file that is known to be missing makes the folder new. Any other failure is left for reading it.
@@ -262,4 +270,12 @@ impl Folder {
     fn log_path(&self, id: NodeId) -> PathBuf {
         self.0.join(format!("logs/{id}.log"))
     }
+}
+
+#[test]
+fn a_clusters_path_does_not_lead_through_a_folder_that_it_leaves_again() {
+    let top = tempfile::tempdir().unwrap();
+    std::fs::create_dir(top.path().join("work")).unwrap();
+    let folder = Folder::new(&top.path().join("work/../cluster")).unwrap();
+    assert_eq!(folder.0, top.path().canonicalize().unwrap().join("cluster"));
 }

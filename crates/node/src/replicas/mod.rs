@@ -34,7 +34,7 @@ mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use hexad_log::Log;
@@ -90,6 +90,8 @@ struct Shared {
     compactions: Semaphore,
     builds: Semaphore,
     scrub_pace: pace::Pace,
+    /// Whether the replicas' files could not be looked for just now, as when the node's whole folder has gone.
+    is_folder_lost: AtomicBool,
 }
 
 struct Held {
@@ -124,6 +126,7 @@ impl Replicas {
             compactions: Semaphore::new(COMPACTIONS_MAX),
             builds: Semaphore::new(BUILDS_MAX),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
+            is_folder_lost: false.into(),
         });
         for folder in found {
             shared.hold(folder.shard, Role::Unconfirmed, Some(folder));
@@ -190,6 +193,7 @@ impl Replicas {
     /// so until its next scrub each would count as a copy that no restart finds. This blocks.
     pub(crate) fn quarantine_those_without_folder(&self) {
         let replicas: Vec<_> = self.0.held.read().values().map(|held| held.replica.clone()).collect();
+        let mut is_folder_lost = false;
         for replica in replicas {
             let manifest_path = || replica.store().map(|store| store.manifest_path());
             let Some(path) = manifest_path() else { continue };
@@ -198,8 +202,11 @@ impl Replicas {
                 let folder = path.rsplit_once('/').map_or("", |(folder, _)| folder);
                 self.0.env.disk.list(folder).is_ok_and(|files| !files.is_empty())
             };
+            let found = self.0.env.disk.check_is_there(&path);
+            // The node's folder may be put back, so that is no reason for a quarantine.
+            is_folder_lost |= matches!(found, Err(Error::Disk(_)));
             // The node itself removes a folder once another has taken its place, or the replica is no longer held.
-            if let Err(error @ Error::Corrupt(_)) = self.0.env.disk.check_is_there(&path)
+            if let Err(error @ Error::Corrupt(_)) = found
                 && !has_files()
                 && manifest_path() == Some(path)
                 && self.0.replica(replica.shard).is_some_and(|held| Arc::ptr_eq(&held, &replica))
@@ -207,6 +214,7 @@ impl Replicas {
                 replica.quarantine(&error);
             }
         }
+        self.0.is_folder_lost.store(is_folder_lost, Ordering::Relaxed);
     }
 
     /// How long a writer should wait for this shard's sake. An error if it cannot take writes at all.

@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hexad_log::{Standing, StoreProgress};
@@ -39,8 +40,12 @@ pub(super) async fn keep_reporting(shared: Arc<Shared>) {
     let (mut gap, mut base_moved_at) = (REPORT_GAP_MIN, Instant::now());
     loop {
         let (before, replicas) = (shared.log.standing(), shared.wanted_replicas());
-        let stores: BTreeMap<_, _> =
+        let mut stores: BTreeMap<_, _> =
             replicas.iter().filter_map(|replica| Some((replica.shard, replica.progress()?))).collect();
+        // Open files can still be read, but no restart would find them, so the zone must not count on them.
+        if shared.is_folder_lost.load(Ordering::Relaxed) {
+            stores.clear();
+        }
         let is_short = shared.is_short_of_room() || base_moved_at.elapsed() > LAG_MAX;
         let is_answered = shared.log.report_stores(stores.clone(), is_short).await;
         let standing = shared.log.standing();
