@@ -24,3 +24,5 @@ That is not damage, so nothing is repaired. The log's writer makes such a call a
 - A removed folder had become a failing disk, and so no longer took its replicas out. If its node had no vote, the zone went on counting until the next scrub: with a third zone down, 96 writes were acknowledged with one copy, for 57 s.
   Such a node now reports no store to the leader until its folder is back, so its zone counts for about a second (recover: `a_zone_does_not_count_while_a_node_without_a_vote_lacks_its_whole_folder`, which fails without that).
 - After `hexad cluster up --dir ../c`, all writes stopped if the shell's working folder was removed, since the nodes' paths led through it. The launcher now resolves `..` (hexad: `a_clusters_path_does_not_lead_through_a_folder_that_it_leaves_again`).
+
+Another tester made 31 runs of these two fixes, on one to nine nodes, and found nothing. A zone counted for at most 1.7 s after the fault, and again within 3.6 s of its end.

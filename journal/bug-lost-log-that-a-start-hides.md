@@ -11,8 +11,11 @@ That command then exited with 0 and no warning, and the cluster answered without
 
 **Fix.** The folder's identity already says that it was found without its log, until a quorum has answered the node. While it does, the recovery counts the note as lost (`doubt_about_lost_notes` in `crates/node/src/recovery/plan.rs`).
 
-**What is left.** Once a quorum has answered, the voter counts as one that lags, even before it has caught up. And the lost notes of one zone are still excused if another zone's are at hand, as
-[operations.md](../docs/operations.md) says: if the write's second holder is an absent or empty folder, it is dropped with only the general warning about absent folders.
+**What is left.** Once a quorum has answered, the voter counts as one that lags, even before it has caught up.
+
+**A second cause.** The lost notes of one zone were excused if any other zone's were at hand. That could be the zone that lagged, with the write's second holder absent or empty. The tester reported this too, and the independent check
+showed it again on ddd9dbb. They are now excused only if every voter of the other zones is at hand with its note (replicas: `the_note_of_a_zone_that_lagged_does_not_excuse_a_lost_one`, which fails without that).
+So a recovery from two zones, one of which has lost a note, now needs `--roll-back`, or `--zone` with the other.
 
 **Cost.** A recovery can ask for `--roll-back` without need, if a node lost power just as it was given a vote, and was started again but reached no quorum.
 

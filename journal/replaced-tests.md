@@ -369,4 +369,4 @@ The test of overwritten ends now stops at the first of its two cases.
 `a_file_stays_in_place_if_its_whole_folder_is_moved_but_not_if_that_is_removed` (runtime) demanded that a file counts as in place after another folder has taken the place of its own. That was [a bug](bug-folder-moved-while-running.md).
 `a_folder_that_is_moved_while_in_use_fails_as_a_disk_until_it_is_back` has the same faults, and demands that every call by name fails. For a removed folder the error is now one of the disk, and not damage.
 A second reader found the old test wrong and the new one stricter for a move, but not as strict for a removal: that error was what took the replicas out of service. It was a bug, which is fixed.
-`a_zone_does_not_count_while_a_node_without_a_vote_lacks_its_whole_folder` (recover) now makes that demand of a whole cluster.
+`a_zone_does_not_count_while_a_node_without_a_vote_lacks_its_whole_folder` (recover) now makes that demand of a whole cluster. A third reader ran its steps on real processes, and found that it closes the gap.

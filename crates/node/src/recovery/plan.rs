@@ -362,7 +362,8 @@ impl<'a> Survivors<'a> {
     }
 
     /// A log that has lost its last files looks whole, and only its note shows that it is not. Each acknowledged write is
-    /// noted in two zones, so the notes of one may be lost if another's are at hand.
+    /// noted in two zones, so the notes of one may be lost if all the others' are at hand. With fewer, those may be
+    /// of the zone that lagged.
     fn doubt_about_lost_notes(&self) -> Option<String> {
         let placement = &self.committed_layouts()[0].placement;
         // A voter that has no store may have started on an empty folder, which holds nothing to lose.
@@ -377,7 +378,9 @@ impl<'a> Survivors<'a> {
             .partition(|report| report.log.has_note && !report.identity.has_lost_log);
         let zone = &lost.first()?.identity.zone;
         let is_in_zone = |report: &&Report| report.identity.zone == *zone;
-        (!lost.iter().all(is_in_zone) || noted.iter().all(is_in_zone)).then(|| {
+        let is_noted = |node| noted.iter().any(|report| report.identity.node == node);
+        let has_all_others = placement.voters().all(|voter| voter.zone == *zone || is_noted(voter.id));
+        (!lost.iter().all(is_in_zone) || noted.iter().all(is_in_zone) || !has_all_others).then(|| {
             format!(
                 "the note of how far the commit log went (log/voter/synced) is missing or damaged on nodes {:?}, so \
                  nothing shows that its last entries are not missing too",

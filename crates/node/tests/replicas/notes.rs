@@ -95,6 +95,22 @@ fn voters_that_have_lost_their_logs_are_still_a_doubt_after_a_start() {
     });
 }
 
+/// Node 3 misses a write, and its note is the only one at hand.
+#[test]
+fn the_note_of_a_zone_that_lagged_does_not_excuse_a_lost_one() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 0..2).await;
+        world.kill(3);
+        let commit = cluster.insert(1, &Vec::from_iter(written(2..3))).await.unwrap();
+        (1..=2).for_each(|node| world.crash(node));
+        world.start(1).disk.remove_dir("log/voter").unwrap();
+        world.crash(1);
+        let plan = Plan::new(&reports(&cluster, &[1, 3]).unwrap()).unwrap();
+        assert!(plan.commit >= commit || !plan.keeps_everything(), "the write is dropped without a word");
+    });
+}
+
 /// Node 3 misses a write. The voters of `struck` then lose their logs, and start again within their processes.
 async fn lose_logs_while_running(world: &World, struck: &[NodeId], way: usize) -> (TestCluster, Commit) {
     let mut config = TestConfig::new(3);
