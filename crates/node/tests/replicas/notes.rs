@@ -105,7 +105,7 @@ fn the_note_of_a_zone_that_lagged_does_not_excuse_a_lost_one() {
         let commit = cluster.insert(1, &Vec::from_iter(written(2..3))).await.unwrap();
         (1..=2).for_each(|node| world.crash(node));
         world.start(1).disk.remove_dir("log/voter").unwrap();
-        world.crash(1);
+        world.kill(1);
         let plan = Plan::new(&reports(&cluster, &[1, 3]).unwrap()).unwrap();
         assert!(plan.commit >= commit || !plan.keeps_everything(), "the write is dropped without a word");
     });
