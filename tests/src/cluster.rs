@@ -17,6 +17,7 @@ pub type NodeId = u32;
 
 /// Below the ports that Linux gives to outgoing connections.
 const PORTS: std::ops::Range<u16> = 20_000..30_000;
+const RESERVING_HOST: &str = "127.255.255.254";
 const LOG_LINES_SHOWN: usize = 15;
 
 #[derive(Debug, Clone, Deserialize)]
@@ -46,12 +47,22 @@ impl Port {
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         let start = std::process::id() as usize * 31 % PORTS.len();
         let free = PORTS.cycle().skip(start).take(PORTS.len()).find_map(|number| {
-            let held = TcpListener::bind(("127.255.255.254", number)).ok()?;
+            let held = TcpListener::bind((RESERVING_HOST, number)).ok()?;
             // Listening is no way to find out whether it is free: a process that another test is just starting
             // would inherit that socket, and keep the port from our nodes until it has executed its program.
             TcpStream::connect(("127.0.0.1", number)).is_err().then_some(Self { number, _held: held })
         });
         free.expect("a free port")
+    }
+
+    /// Waits until no other test has this one.
+    pub fn wait_for(number: u16) -> Self {
+        let mut held = None;
+        wait_until(&format!("port {number} is free"), || {
+            held = TcpListener::bind((RESERVING_HOST, number)).ok();
+            held.is_some()
+        });
+        Self { number, _held: held.unwrap() }
     }
 }
 
@@ -94,6 +105,7 @@ impl Builder {
             dir: tempfile::tempdir().unwrap(),
             port: Port::reserve(),
             env: self.env,
+            token: None,
             nodes: Vec::new(),
         };
         let size = [format!("--nodes={}", self.nodes), format!("--memory={}", self.memory)];
@@ -110,6 +122,8 @@ pub struct Cluster {
     dir: TempDir,
     port: Port,
     env: Vec<(String, OsString)>,
+    /// Sent with every request and command.
+    token: Option<String>,
     /// As they were at the start, for what does not change.
     nodes: Vec<NodeStatus>,
 }
@@ -124,6 +138,17 @@ impl Cluster {
         Self::builder().nodes(nodes).start()
     }
 
+    /// The cluster whose folder is `dir`. Its nodes are down until [`Cluster::up`].
+    pub fn stopped_in(dir: TempDir, port: Port, token: Option<String>) -> Self {
+        let mut cluster = Self { dir, port, env: Vec::new(), token, nodes: Vec::new() };
+        cluster.nodes = cluster.status();
+        cluster
+    }
+
+    fn node(&self, id: NodeId) -> &NodeStatus {
+        self.nodes.iter().find(|node| node.id == id).unwrap_or_else(|| panic!("there is no node {id}"))
+    }
+
     pub fn dir(&self) -> &Path {
         self.dir.path()
     }
@@ -133,11 +158,11 @@ impl Cluster {
     }
 
     pub fn url(&self, id: NodeId) -> &str {
-        &self.nodes[id as usize - 1].http
+        &self.node(id).http
     }
 
     pub fn data_dir(&self, id: NodeId) -> &Path {
-        &self.nodes[id as usize - 1].data_dir
+        &self.node(id).data_dir
     }
 
     pub fn log(&self, id: NodeId) -> String {
@@ -145,7 +170,11 @@ impl Cluster {
     }
 
     pub fn request(&self, id: NodeId, method: &str, path: &str) -> Request {
-        Request::new(method, format!("{}{path}", self.url(id)))
+        let request = Request::new(method, format!("{}{path}", self.url(id)));
+        match &self.token {
+            Some(token) => request.header("Authorization", &format!("Bearer {token}")),
+            None => request,
+        }
     }
 
     pub fn query_request(&self, id: NodeId, text: &str) -> Request {
@@ -183,7 +212,8 @@ impl Cluster {
 
     /// Runs a command, with the first node as its default endpoint.
     pub fn hexad(&self, args: &[&str]) -> Output {
-        hexad().args(args).env("HEXAD_ENDPOINT", self.url(1)).output().unwrap()
+        let token = self.token.iter().map(|token| ("HEXAD_TOKEN", token));
+        hexad().args(args).env("HEXAD_ENDPOINT", self.url(1)).envs(token).output().unwrap()
     }
 
     pub fn status(&self) -> Vec<NodeStatus> {

@@ -1,0 +1,223 @@
+//! What earlier versions have stored opens, whole, in this one.
+//!
+//! The real binaries wrote the archives in `tests/old_folders`. If one of these tests fails, users' data would not
+//! survive the upgrade: mend the code, and never make the archive again.
+
+mod archive;
+mod contents;
+
+use std::fs;
+use std::io::Write;
+
+use hexad_tests::{Cluster, NodeId, Request, wait_until};
+
+use crate::archive::{OldFolder, unpack};
+use crate::contents::{Contents, Quad, is_blank, parse};
+
+/// A smaller load would be sent as an ordinary write.
+const LOADED_QUADS: usize = 600;
+
+macro_rules! folders {
+    ($($module:ident: $name:literal,)*) => {$(
+        mod $module {
+            #[test]
+            fn opens_whole_and_takes_writes() {
+                super::opens_whole_and_takes_writes($name);
+            }
+
+            #[test]
+            fn repairs_a_wiped_node_and_a_damaged_one() {
+                super::repairs_a_wiped_node_and_a_damaged_one($name);
+            }
+        }
+    )*};
+}
+
+folders! {
+    stopped: "bca937f/stopped",
+    killed: "bca937f/killed",
+    open_load: "bca937f/open_load",
+    split: "bca937f/split",
+    hubs_tokens_keys: "bca937f/hubs_tokens_keys",
+    recovered: "bca937f/recovered",
+}
+
+fn opens_whole_and_takes_writes(name: &str) {
+    let mut old = OldFolder::at_its_own_port(name);
+    old.cluster.up();
+    old.check();
+    old.contents.check_dump(&old.cluster);
+
+    old.write();
+    // The next start reads what both versions have written.
+    old.cluster.kill_all(&old.cluster.ids());
+    old.cluster.up();
+    old.check();
+}
+
+fn repairs_a_wiped_node_and_a_damaged_one(name: &str) {
+    let old = OldFolder::at_a_free_port(name);
+    let cluster = &old.cluster;
+    let nodes = cluster.status();
+    let zone = |name: &str| Vec::from_iter(nodes.iter().filter(|it| it.zone == name).map(|it| it.id));
+
+    // This is before the first start, so all that the node is sent was written by the old version.
+    fs::remove_dir_all(cluster.data_dir(zone("c")[0])).unwrap();
+    cluster.up();
+
+    let damaged = zone("a")[0];
+    cluster.kill(damaged);
+    damage_runs(cluster, damaged);
+    cluster.up();
+    old.contents.check(cluster);
+    wait_until("the damaged files are replaced", || !has_damage(cluster, damaged));
+    cluster.wait_ready();
+
+    // Only the repaired zones are left to answer.
+    cluster.kill_all(&zone("b"));
+    wait_until("they have a leader", || {
+        [zone("a"), zone("c")].concat().iter().all(|&it| cluster.query(it, "ASK {}").is_ok())
+    });
+    old.check();
+}
+
+#[test]
+fn an_old_recovery_is_undone() {
+    undo_recovery(OldFolder::at_a_free_port("bca937f/recovered"));
+}
+
+/// Files of the old format then come back into a folder that has moved on.
+#[test]
+fn an_old_recovery_is_undone_after_this_version_has_written() {
+    let mut old = OldFolder::at_a_free_port("bca937f/recovered");
+    old.cluster.up();
+    old.write();
+    old.cluster.down();
+    undo_recovery(old);
+}
+
+fn undo_recovery(mut old: OldFolder) {
+    run(&old.cluster, &["recover", "--undo", "--roll-back", "--dir", old.cluster.dir().to_str().unwrap()]);
+    old.contents = Contents::read(&old.unpacked.path().join("undone.nq"));
+    // The commits since the recovery are gone, and their keys with them.
+    old.facts.keyed_writes.retain(|write| !write.key.starts_with("recovered-"));
+    old.facts.commit = old.facts.keyed_writes.last().unwrap().commit;
+    old.cluster.up();
+    old.check();
+    old.write();
+    old.contents.check_dump(&old.cluster);
+}
+
+#[test]
+fn old_backups_are_restored() {
+    for version in ["04a5ad8", "3cbfda1", "bca937f"] {
+        let (unpacked, cluster) =
+            (unpack(&format!("{version}/backup")), Cluster::builder().set("shards", "3").start());
+        run(&cluster, &["restore", unpacked.path().join("backup").to_str().unwrap()]);
+        Contents::read(&unpacked.path().join("expected.nq")).check(&cluster);
+    }
+}
+
+impl OldFolder {
+    /// Fails unless the running cluster has all its quads, tokens and idempotency keys.
+    fn check(&self) {
+        assert!(self.cluster.query(1, "ASK {}").commit() >= self.facts.commit, "commits have gone back");
+        self.check_tokens();
+        // What these inserted was deleted since, so the quads would show one that is applied again.
+        for write in &self.facts.keyed_writes {
+            let send =
+                |text| self.cluster.update_request(1, text).header("Idempotency-Key", &write.key).send();
+            assert_eq!(send(&write.update).ok().commit(), write.commit, "key {}", write.key);
+            assert_eq!(send("CLEAR ALL").status, 422, "key {} with another request", write.key);
+        }
+        self.contents.check(&self.cluster);
+    }
+
+    fn check_tokens(&self) {
+        let request = |method, path| Request::new(method, format!("{}{path}", self.cluster.url(1)));
+        let query = || request("GET", "/sparql").parameter("query", "ASK {}");
+        assert_eq!(query().send().status, if self.facts.tokens.is_empty() { 200 } else { 401 });
+        for token in &self.facts.tokens {
+            let update =
+                request("POST", "/sparql").body("application/sparql-update", "CLEAR GRAPH <urn:new:none>");
+            let statuses = [query(), update, request("GET", "/admin/tokens")]
+                .map(|it| it.header("Authorization", &format!("Bearer {}", token.secret)).send().status);
+            let expected = match &*token.role {
+                _ if token.is_revoked => [401, 401, 401],
+                "read" => [200, 403, 403],
+                "write" => [200, 204, 403],
+                _ => [200, 204, 200],
+            };
+            assert_eq!(statuses, expected, "token {}", token.name);
+        }
+    }
+
+    /// Deletes old quads, inserts old ones again, clears an old graph, and adds new quads with old terms.
+    fn write(&mut self) {
+        let (cluster, quads) = (&self.cluster, &mut self.contents.0);
+        let old =
+            Vec::from_iter(quads.iter().filter(|quad| !quad.iter().any(|term| is_blank(term))).cloned());
+        let with_new_subject = |name: &str, index: usize| {
+            let [_, predicate, object, graph] = old[index * 7 % old.len()].clone();
+            [format!("<urn:new:{name}{index}>"), predicate, object, graph]
+        };
+
+        let deleted = Vec::from_iter(old.iter().step_by(5).cloned());
+        let new = (0..50).map(|index| with_new_subject("written", index));
+        let inserted = Vec::from_iter(old.iter().step_by(3).cloned().chain(new));
+        let cleared = old.iter().map(|[.., graph]| graph).max().unwrap();
+        let update = format!(
+            "DELETE DATA {{ {} }}; CLEAR GRAPH {cleared}; INSERT DATA {{ {} }}",
+            as_sparql(&deleted),
+            as_sparql(&inserted)
+        );
+        assert!(cluster.update(1, &update).ok().commit() > self.facts.commit);
+        quads.retain(|quad| !deleted.contains(quad) && quad[3] != *cleared);
+        quads.extend(inserted);
+
+        let loaded = String::from_iter(
+            (0..LOADED_QUADS).map(|index| with_new_subject("loaded", index).join(" ") + " .\n"),
+        );
+        // The load that was left open had given numbers to these terms.
+        let loaded = loaded + "<urn:old:uncommitted1> <urn:old:label> \"uncommitted 1\" .\n";
+        let path = self.unpacked.path().join("new.nq");
+        fs::write(&path, &loaded).unwrap();
+        run(cluster, &["load", path.to_str().unwrap()]);
+        quads.extend(parse(loaded.as_bytes()));
+    }
+}
+
+fn as_sparql(quads: &[Quad]) -> String {
+    String::from_iter(quads.iter().map(|[s, p, o, graph]| match graph.is_empty() {
+        true => format!("{s} {p} {o} . "),
+        false => format!("GRAPH {graph} {{ {s} {p} {o} }} "),
+    }))
+}
+
+/// The standard output of a command that must succeed.
+#[track_caller]
+fn run(cluster: &Cluster, args: &[&str]) -> Vec<u8> {
+    let output = cluster.hexad(args);
+    assert!(output.status.success(), "hexad {args:?}: {}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+const DAMAGE: &[u8] = b"damaged!";
+
+/// Of a node that runs, this may miss some.
+fn runs(cluster: &Cluster, node: NodeId) -> impl Iterator<Item = std::path::PathBuf> {
+    let list = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let files = list(cluster.data_dir(node).join("shards")).flat_map(list);
+    files.filter(|path| path.extension().is_some_and(|it| it == "run"))
+}
+
+fn damage_runs(cluster: &Cluster, node: NodeId) {
+    for path in runs(cluster, node) {
+        fs::File::options().write(true).open(path).unwrap().write_all(DAMAGE).unwrap();
+    }
+    assert!(has_damage(cluster, node), "node {node} has no runs");
+}
+
+fn has_damage(cluster: &Cluster, node: NodeId) -> bool {
+    runs(cluster, node).any(|path| fs::read(path).is_ok_and(|bytes| bytes.starts_with(DAMAGE)))
+}
