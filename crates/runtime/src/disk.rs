@@ -10,6 +10,7 @@
 mod health;
 mod in_memory;
 mod lock;
+mod records;
 mod watched;
 
 use std::fs::{DirBuilder, OpenOptions, TryLockError};
