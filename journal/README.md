@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, what we chose, and where we were wrong. Many
 figures come from a machine that was busy with other work, or from single runs on VMs; each entry says which.
+[Bugs](#bugs) are in `bugs/`, and [past measurements and checks](runs/README.md) in `runs/`.
 
 **Storage**
 - [Term ids](ids.md), [the index format](index-format.md) and [the dictionary](dictionary.md)
@@ -58,238 +59,238 @@ figures come from a machine that was busy with other work, or from single runs o
 
 ## Bugs
 
-The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](replaced-tests.md) says which tests had to change, and [docs/benchmarks.md](../docs/benchmarks.md#what-the-fixes-for-correctness-cost) what the fixes cost.
+The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](replaced-tests.md) says which tests had to change, and [runs/benchmarks.md](runs/benchmarks.md#what-the-fixes-for-correctness-cost) what the fixes cost.
 
 **Tried, and still open in part**
-- [I1: on busy cores, a fault stops reads for more than 2 s](bug-i1-fault-on-busy-cores.md)
-- [L5: a voter that was left behind on a full disk cannot help to replace the leader](bug-voter-left-behind-on-a-full-disk.md)
-- [Replicas come back too slowly after a recovery that kept only one](bug-slow-copying-after-a-recovery.md)
+- [I1: on busy cores, a fault stops reads for more than 2 s](bugs/i1-fault-on-busy-cores.md)
+- [L5: a voter that was left behind on a full disk cannot help to replace the leader](bugs/voter-left-behind-on-a-full-disk.md)
+- [Replicas come back too slowly after a recovery that kept only one](bugs/slow-copying-after-a-recovery.md)
 
 **Beyond any fix**
-- [A part of a file replaces a graph if its writer cannot be seen](bug-writer-that-cannot-be-seen.md)
-- [A pipeline that keeps its socket full gets 504s for keyed writes](bug-pipeline-that-fills-its-socket.md)
-- [A recovered voter answers without later writes for as long as nobody can tell it of them](bug-recovered-voter-that-is-not-told.md)
-- [A write that is cut off every log and note that had it, exactly between two records, vanishes without an error](bug-cuts-that-leave-no-trace.md)
-- [P37: on six nodes, requests that need only the other shard are not served](bug-p37-six-nodes-and-a-lost-shard.md)
-- [P60: if most voters lose the ends of both log and note, a sound voter cannot always repair them](bug-most-voters-lose-both-ends.md)
-- [P62: with one vote in each of two zones, a dead voter keeps its vote](bug-p62-one-vote-in-each-of-two-zones.md)
+- [A part of a file replaces a graph if its writer cannot be seen](bugs/writer-that-cannot-be-seen.md)
+- [A pipeline that keeps its socket full gets 504s for keyed writes](bugs/pipeline-that-fills-its-socket.md)
+- [A recovered voter answers without later writes for as long as nobody can tell it of them](bugs/recovered-voter-that-is-not-told.md)
+- [A write that is cut off every log and note that had it, exactly between two records, vanishes without an error](bugs/cuts-that-leave-no-trace.md)
+- [P37: on six nodes, requests that need only the other shard are not served](bugs/p37-six-nodes-and-a-lost-shard.md)
+- [P60: if most voters lose the ends of both log and note, a sound voter cannot always repair them](bugs/most-voters-lose-both-ends.md)
+- [P62: with one vote in each of two zones, a dead voter keeps its vote](bugs/p62-one-vote-in-each-of-two-zones.md)
 
 **Fixed**
-- [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bug-a1-voters-lower-their-floor.md)
-- [A2: Six voters start without the one that holds the last copy of a write](bug-a2-start-without-the-last-copy.md)
-- [A3: A `hexad cluster resume` that is cut short loses a shard for good](bug-a3-interrupted-resume.md)
-- [A4: After a repeated `hexad cluster resume`, a node refuses to start, taking two resumptions for rivals](bug-a4-false-rival.md)
-- [A5: Each half of a partitioned cluster can be resumed, and both acknowledge writes](bug-a5-both-halves-resumed.md)
-- [A6: Each half of the voters can go on with empty stand-ins for the other half](bug-a6-both-halves-use-stand-ins.md)
-- [A7: Three voters that have been replaced serve again, once one more voter restarts beside them](bug-a7-replaced-half-serves-again.md)
-- [A8: A voter that returns with the only copy of a write deletes it, if the log has been trimmed meanwhile](bug-a8-returning-voter-deletes-its-log.md)
-- [A9: logs that were damaged in different places stopped the cluster](bug-a9-logs-damaged-in-different-places.md)
-- [A10: the last acknowledged write vanished without an error if it was damaged after a power cut](bug-a10-last-entry-after-a-power-cut.md)
-- [A11: The half that a `hexad cluster resume` left behind gets a majority from one zone's old disks](bug-a11-forgotten-resumption.md)
-- [B1: a copy of a cluster took over the original's nodes, and wrote into its data](bug-b1-copy-joins-the-original.md)
-- [B2: an old disk of a recovered zone acknowledged writes that were then lost](bug-b2-old-disk-of-a-recovered-node.md)
-- [B3: old disks of the former voters went on as a cluster of their own](bug-b3-old-disks-of-former-voters.md)
-- [B4: A folder from another history is accepted, so that nodes disagree or one history destroys the other](bug-b4-two-histories-mix.md)
-- [B5: a zone that missed a bulk load counted as one of the two zones of later writes](bug-b5-zone-that-missed-a-load.md)
-- [B6: a zone that was still copying counted as one of the two zones of a write](bug-b6-zone-that-is-still-copying.md)
-- [B7: a bulk load exited with 0 while most of its files were in one zone](bug-b7-load-acknowledged-in-one-zone.md)
-- [B8: `hexad cluster retire` said that a folder could be deleted before its successor had synced the data](bug-b8-retire-ends-before-synced.md)
-- [B9: one damaged ordering of six made `hexad recover` give up the whole shard](bug-b9-one-damaged-ordering.md)
-- [B10: a shard whose replicas were each damaged in a different file stayed out of service](bug-b10-damaged-on-every-replica.md)
-- [B11: undoing a recovery as the manual said left the other nodes stopped](bug-b11-undoing-a-recovery.md)
-- [B12: a recovered zone acknowledged writes that were in one zone only](bug-b12-recovered-zone-acknowledges-alone.md)
-- [C1: with a union default graph, an update acted on other triples than a query finds](bug-c1-union-default-graph.md)
-- [C2: a failed producer emptied a graph](bug-c2-empty-replacement.md)
-- [C3: Ctrl-C on a pipeline could commit the part that was read](bug-c3-interrupted-pipeline.md)
-- [C4: `LOAD` committed a response that was cut off](bug-c4-cut-off-load.md)
-- [C5: a killed dump loaded as if it were whole](bug-c5-killed-dump.md)
-- [C6: `SERVICE SILENT` mixed the rows of requests that worked with those of requests that failed](bug-c6-service-silent.md)
-- [C7: the `VALUES` that were sent to a `SERVICE` changed what real endpoints answer](bug-c7-service-values.md)
-- [C8: a request that waited in a paused node outlived its key](bug-c8-paused-node-outlives-the-key.md)
-- [C9: a jump of the leader's clock made a repeated update apply twice](bug-c9-clock-jump-forgets-keys.md)
-- [C10: a proxy's 503 was reported as "nothing changed"](bug-c10-proxy-refusal.md)
-- [C11: a `PUT` that was sent again with its key was told that it had failed](bug-c11-resent-put.md)
-- [C12: an update was refused because of a state that never existed](bug-c12-refused-for-a-state-that-never-was.md)
-- [C13: a backup of acknowledged writes cannot be restored](bug-c13-backup-of-long-terms.md)
-- [C14: a backup reported success before its folder was durable](bug-c14-backup-folder-not-synced.md)
-- [C15: a node deleted other people's files in its folder](bug-c15-other-peoples-files.md)
-- [D1: JSON-LD in which a type has its own context was stored with missing or wrong triples](bug-d1-json-ld-subset.md)
-- [D2: JSON-LD lists lost members, or were made up](bug-d2-json-ld-lists.md)
-- [D3: JSON-LD maps lost their contexts, and a value with an unmapped key became a blank node](bug-d3-json-ld-maps-and-values.md)
-- [D4: `--lenient` made up triples from damaged Turtle and TriG](bug-d4-lenient-turtle.md)
-- [D5: `--lenient` dropped valid JSON-LD triples without naming them](bug-d5-lenient-json-ld.md)
-- [D6: `--replace` with a failed download removed a graph's triples and exited with 0](bug-d6-failed-download.md)
-- [D7: A file that shrank or was rewritten during a load was committed in part](bug-d7-file-that-changes.md)
-- [D8: One JSON-LD document killed a node](bug-d8-json-ld-crash.md)
-- [D9: A small JSON-LD document took a node far over its memory budget](bug-d9-json-ld-memory.md)
-- [D10: A bzip2 body kept a node working long after its timeout](bug-d10-empty-streams.md)
-- [D11: A slow server of JSON-LD contexts stopped a node's other work](bug-d11-slow-context-server.md)
-- [D12: Later frames of compressed files took `hexad load` over its `--memory`](bug-d12-later-frames.md)
-- [E1: A dictionary that repeats one term stops a shard from merging and splitting, and then blocks every load](bug-e1-repeated-term-wedges-a-shard.md)
-- [E2: A confined load can give a term a second id, and queries then treat it as two terms](bug-e2-second-id-for-a-term.md)
-- [E3: One write token can hold every load slot, which stops backups and takes four times the voters' memory](bug-e3-one-token-holds-every-load.md)
-- [E4: Uploads that stall hold a node's memory for ever, and everybody else gets a 429](bug-e4-stalled-uploads.md)
-- [E5: A confined load can make the six orderings disagree, so an answer depends on the plan](bug-e5-orderings-disagree.md)
-- [E6: `hexad cluster up` reports success when it is given a token for a running cluster, and tokens stay off](bug-e6-tokens-stay-off.md)
-- [E7: One node that is started without the tokens setting opens the whole cluster to anybody](bug-e7-node-without-tokens.md)
-- [E8: `hexad cluster down` can signal an unrelated process](bug-e8-down-signals-a-stranger.md)
-- [E9: A prompt client loses its connection in place of the ones that are stalling](bug-e9-prompt-client-closed.md)
-- [E10: Making certificates for a machine named `ca` destroys the authority](bug-e10-machine-named-ca.md)
-- [E11: The workbench puts data from the store into the page as HTML](bug-e11-workbench-html.md)
-- [E12: A look-up of a repeated term takes memory without limit](bug-e12-repeated-term-blows-up-look-ups.md)
-- [F1: one query within every limit overflows the stack](bug-f1-deep-query.md)
-- [F2: one update with many DROPs stops the commit log for good](bug-f2-many-drops-stop-the-log.md)
-- [F3: repeated DROPs fill a node's memory](bug-f3-repeated-drops.md)
-- [F4: answers are escaped outside the memory accounting](bug-f4-escaped-answers.md)
-- [F5: using-graph-uri is copied into every operation](bug-f5-using-graph-uri.md)
-- [F6: explain=analyze keeps a record of every stage](bug-f6-explain-analyze.md)
-- [F7: rows that a stage shares are not freed until the query ends](bug-f7-stage-leak.md)
-- [F8: the list of FROM graphs is copied for each triple pattern](bug-f8-from-copies.md)
-- [F9: threads' stacks are not in the budget](bug-f9-threads-and-stacks.md)
-- [F10: a large node commits writes that the small ones cannot hold](bug-f10-mixed-budgets.md)
-- [F11: a valid query with wide rows gets a 500 on large nodes](bug-f11-wide-rows.md)
-- [F12: ORDER BY on long keys fails on large nodes](bug-f12-long-sort-keys.md)
-- [G1: One stalled disk makes the queries and updates of its whole zone time out](bug-g1-stalled-disk-stops-its-zone.md)
-- [G2: A request to a node whose disk has stalled outlives its `timeout=`](bug-g2-request-outlives-its-timeout.md)
-- [G3: One stalled disk keeps a hub spreading for ever](bug-g3-stalled-disk-and-a-hub.md)
-- [G4: with a slow name server, no peer could be dialled](bug-g4-slow-name-server.md)
-- [G5: a silent name server made a healthy cluster fail every request](bug-g5-silent-name-server.md)
-- [G6: One failing disk keeps a split from ever ending](bug-g6-failing-disk-blocks-a-split.md)
-- [G7: A node whose disk fails every write keeps its replicas and its vote for ever](bug-g7-failing-disk-is-never-repaired.md)
-- [G8: A dump whose reader pauses holds up a split, and so every bulk load](bug-g8-slow-dump-and-a-split.md)
-- [G9: A load that commits as disks fill up stops all reads of the shard](bug-g9-load-commits-on-full-disks.md)
-- [G10: a read of the log that raced a truncation was taken for damage](bug-g10-read-races-a-truncation.md)
-- [G11: A leader whose disk has stalled keeps the lead if the other disks are ever slow](bug-g11-stalled-leader-keeps-the-lead.md)
-- [H1: every node said `ready` while one zone held half of the votes](bug-h1-ready-before-the-votes-are-spread.md)
-- [H2: `hexad cluster retire` accepted an order that it could never finish](bug-h2-retire-never-ends.md)
-- [H3: the balancer could list one node twice among a shard's replicas](bug-h3-node-listed-twice.md)
-- [H4: one changed bit in `identity.json` kept a node from starting](bug-h4-damaged-identity.md)
-- [H5: a cluster that had left its first zone could wait for itself after a restart](bug-h5-retired-founder-blocks-the-restart.md)
-- [H6: A launcher that is interrupted leaves a node that `up` waits on for ever, and `down` does not stop](bug-h6-interrupted-launcher.md)
-- [H7: commands waited for ever on a frozen node](bug-h7-frozen-endpoint.md)
-- [H8: a `LOAD` that was reading its document was not listed, and could not be cancelled](bug-h8-running-load-is-not-listed.md)
-- [H9: On six nodes, losing all replicas of one shard stops the other shard too](bug-h9-a-shard-takes-the-log-with-it.md)
-- [H10: a newcomer without room had every shard split again and again](bug-h10-newcomer-without-room.md)
-- [I2: an export on busy cores can run out of time](bug-i2-export-on-busy-cores.md)
-- [I3: writers got a 429 for having waited for a core](bug-i3-writers-refused.md)
-- [I4: overload is reported as an unreachable shard](bug-i4-overload-as-outage.md)
-- [I5: On saturated cores, a reply can come more than a second after its `timeout=`](bug-i5-late-reply-on-saturated-cores.md)
-- [J1: the workbench test failed now and then](bug-j1-workbench-test.md)
-- [J2: `hostile_clients` fails now and then, because of a real bug](bug-j2-hostile-clients-flaky.md)
-- [J3: the tests failed with 1,024 open files, or without `kill`](bug-j3-open-files.md)
-- [J4: simulation seeds that failed](bug-j4-simulation-seeds.md)
-- [J5: faults that were steered around known bugs](bug-j5-tests-that-looked-away.md)
-- [J6: checks that nobody ran](bug-j6-checks-that-nobody-runs.md)
-- [K1: a late request of a failed backup destroyed the next one](bug-k1-late-upload.md)
-- [K2: a dump of long literals takes a node beyond its budget](bug-k2-dump-of-long-terms.md)
-- [K3: `hexad load` took a backup's parts for separate documents](bug-k3-load-of-a-backup.md)
-- [K4: a restore committed on top of later writes](bug-k4-restore-beside-a-writer.md)
-- [K5: a dump whose reader died exited with 0](bug-k5-reader-dies.md)
-- [K6: Many small loads at once use up a node's open files](bug-k6-small-loads-use-up-open-files.md)
-- [L1: a refused write could appear after a recovery](bug-l1-refused-write-returns.md)
-- [L2: replicas that came back from before a split stayed out of service](bug-l2-replicas-from-before-a-split.md)
-- [L3: a recovery stopped the zones that still ran, and answered without their writes](bug-l3-recovery-beside-a-running-cluster.md)
-- [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bug-l4-connections-outside-the-budget.md)
-- [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
-- [L5: if the voters' disks filled under large writes, the loss of the leader still stopped reads](bug-disks-fill-under-large-writes.md)
-- [A SERVICE at Virtuoso silently lost the solutions for some values](bug-service-and-the-spelling-of-values.md)
-- [A bit that flipped in a spool's file was committed, or served](bug-spools-without-a-checksum.md)
-- [A cache in front of hexad gave out old answers](bug-caches-keep-answers.md)
-- [A dictionary run that was lost together with the list of its ids was not written again](bug-lost-dictionary-run-and-its-list.md)
-- [A disk whose reads are slow, but end within a second, makes the queries of its zone time out](bug-slow-reads-of-one-disk.md)
-- [A dump that failed before it connected left a valid, empty document](bug-dump-without-a-connection.md)
-- [A dump whose reader pauses holds up a split, and so a retirement](bug-paused-dump-holds-up-a-retirement.md)
-- [A hang-up on `producer | nohup hexad load` committed the part that was read](bug-hangup-under-nohup.md)
-- [A large request that was refused for its head got a broken pipe](bug-refusal-breaks-the-pipe.md)
-- [A load failed once the node that it began at had moved, and took 90 s to say so](bug-load-and-a-moved-endpoint.md)
-- [A lost dictionary run with very many gaps in its ids was not written again](bug-lost-dictionary-runs-with-many-gaps.md)
-- [A lost side was not built again if another shard lagged behind a load](bug-lost-side-and-a-lagging-shard.md)
-- [A lost side was not built again while a hub spread](bug-lost-side-while-a-hub-spreads.md)
-- [A new bug: a long expression is copied for the task of every shard](bug-long-expressions-in-many-tasks.md)
-- [A new bug: a node with many shards passes its budget when they all catch up or merge at once](bug-many-shards-at-once.md)
-- [A new bug: a query gets a 422 for a disk that fails or is full](bug-a-bad-disk-blames-the-query.md)
-- [A new bug: a query with hundreds of aggregates takes a node far beyond its budget](bug-many-aggregates.md)
-- [A new bug: a query with long texts is refused for the number of its tasks](bug-tasks-crowd-each-other-out.md)
-- [A new bug: a sort on long keys gets a 422 when its runs are merged](bug-long-keys-fill-a-merge.md)
-- [A new bug: a stage with thousands of tasks is refused for its own sake, or breaks the budget](bug-a-stage-crowds-itself-out.md)
-- [A new bug: connections keep more than is counted, and preflights take a busy node beyond its budget](bug-connections-keep-more-than-is-counted.md)
-- [A new bug: many compressed bodies at once take a node beyond its budget](bug-bodies-inflate-together.md)
-- [A new bug: many threads that build long values take a small node beyond its budget](bug-long-values-near-the-budget.md)
-- [A new bug: text is fetched from many shards, or spelled out, before it is reserved](bug-fetched-text-before-its-reservation.md)
-- [A new bug: the tasks of a node with many shards take it beyond its budget](bug-tasks-of-many-shards.md)
-- [A new bug: threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)
-- [A new replica waited for ever for a voter whose disk had stalled](bug-feed-waits-for-a-stalled-disk.md)
-- [A node changed a folder of another history before it stopped](bug-files-of-another-history.md)
-- [A node holds its own stall against its clients](bug-own-stall-held-against-clients.md)
-- [A node that cannot write, but whose disk passes for well, holds up splits and repairs and is never replaced](bug-a-node-that-cannot-write.md)
-- [A node that gets its vote back waits for a quorum that needs it](bug-new-voter-waits-for-its-own-vote.md)
-- [A node whose folder was emptied while it ran still counted as a durable copy](bug-files-removed-while-open.md)
-- [A node whose own log file blocks stops answering](bug-log-file-on-a-stalled-disk.md)
-- [A note that was cut by whole records could hide a commit, although the log showed the cut](bug-cut-note-hides-a-commit.md)
-- [A power cut just after a Raft snapshot looked like a cut note](bug-power-cut-after-a-raft-snapshot.md)
-- [A power cut while overruled entries were removed looked like a cut note](bug-power-cut-while-overruled-entries-go.md)
-- [A recovered cluster could meet later writes, and go on answering without them](bug-recovered-voters-never-hear.md)
-- [A recovery by a newer version did not stop the nodes of the older one](bug-recovery-by-another-version.md)
-- [A recovery could not always prove that it had found all terms of lost dictionary runs](bug-lost-dictionary-runs-and-unused-ids.md)
-- [A recovery demanded `--roll-back` after a crash that had lost nothing](bug-needless-doubts-about-a-log.md)
-- [A recovery demanded `--roll-back` for a damaged store that it did not need](bug-damaged-store-that-nobody-needs.md)
-- [A recovery dropped an acknowledged write if both the note and an old entry were damaged](bug-doubt-lost-behind-a-damaged-entry.md)
-- [A recovery gave up a dictionary whose terms were intact elsewhere](bug-recovery-and-damaged-dictionaries.md)
-- [A recovery gave up a replica that had lost one side, although the other side held its quads](bug-recovery-and-a-lost-side.md)
-- [A replaced half of the voters and old copies of the rest answered without a write](bug-replaced-half-and-old-copies.md)
-- [A replaced process took the node's address back, for good](bug-a-replaced-process-registers-late.md)
-- [A replica that is late with a commit can still be reported as unreachable](bug-late-commit-as-outage.md)
-- [A request that could not be parsed got an error without a body](bug-errors-without-a-body.md)
-- [A request whose body stalled got its 504 five seconds late](bug-stalled-body-delays-its-refusal.md)
-- [A running node whose folder was moved acknowledged writes that no one folder held](bug-folder-moved-while-running.md)
-- [A second recovery could take a wrong layout from the first](bug-second-recovery-and-the-layout.md)
-- [A second voter waited for a silent member, and stopped the log](bug-second-voter-waits-for-a-silent-member.md)
-- [A setting of billions of years made every request fail](bug-endless-durations.md)
-- [A shard that was damaged alike on every replica stayed out of service, although the log held all of it](bug-damaged-alike-although-the-log-holds-it.md)
-- [A shard whose replicas are all on full disks never moves to the nodes that have room](bug-all-replicas-on-full-disks.md)
-- [A slow node may copy its shards again and again while bulk loads go on](bug-copying-again-and-again.md)
-- [A spill that failed after a stream's first rows gave a 503](bug-spill-that-fails-in-a-stream.md)
-- [A spill to a stalled disk stops the whole node from answering](bug-lock-held-across-a-stalled-disk.md)
-- [A spooled body that could not be read back gave a 503](bug-body-that-cannot-be-read-back.md)
-- [A third recovery, from a damaged log, forgot the first](bug-third-recovery-forgets-the-first.md)
-- [A variable that was not grouped was unbound in `HAVING` and `ORDER BY`](bug-ungrouped-variable-in-having.md)
-- [A voter applied overruled entries from an old copy of a segment, if their term was later than its note's](bug-overruled-entries-of-a-later-term.md)
-- [A voter forgot that it may have lost entries before it had them back](bug-claim-dropped-during-a-repair.md)
-- [A voter that lost its log while it ran was no stand-in, and an acknowledged write was lost](bug-log-lost-while-running.md)
-- [A write vanished without an error if the logs that had it were both shortened and overwritten](bug-log-that-is-shortened-and-overwritten.md)
-- [A zone that was recovered again from a damaged log answered without later writes](bug-recovered-again-from-a-damaged-log.md)
-- [All writes wait 2 s for a voter that does not hear the leader](bug-writes-wait-for-a-deaf-voter.md)
-- [An administrator's load calls that stall get everybody else a 429](bug-stalled-calls-of-an-administrator.md)
-- [An error about a node's own folder named no path](bug-error-without-a-path.md)
-- [Behind nginx, a streamed answer whose node died arrived as a whole one](bug-streams-over-http-1-0.md)
-- [Deleters and bulk loads starved a Graph Store write](bug-graph-writes-starved-by-deleters.md)
-- [Files that were cut or lost whole were given up, although their contents were intact](bug-recovery-and-whole-files.md)
-- [Newcomers whose disks are nearly full get votes, and all writes stop](bug-votes-for-nearly-full-disks.md)
-- [Old disks answered without a write, beside a running node that had been retired and had joined again](bug-old-disks-beside-a-returned-node.md)
-- [Old disks went on beside newer nodes that had lost their layouts](bug-newer-node-without-its-layout.md)
-- [Old nodes could stop before a recovered one had heard of their later writes](bug-old-nodes-stop-before-they-answer.md)
-- [One click in the workbench applied an update twice](bug-workbench-sends-an-update-twice.md)
-- [One read error at a start could hide the only replica that had a write](bug-read-error-hides-the-last-replica.md)
-- [Overruled entries in an old copy of a segment could still pass for committed](bug-hint-vouches-for-overruled-entries.md)
-- [P37: on nine to seventeen nodes, the loss of one shard could stop all the others](bug-p37-nine-nodes-and-a-lost-shard.md)
-- [P39: a node that cannot spill gives a 503, although every shard is in reach](bug-p39-a-node-that-cannot-spill.md)
-- [P6: a voter whose note was gone took a short log for a whole one, and an acknowledged write vanished](bug-note-that-is-gone.md)
-- [Power cuts, and damage that had been repaired, were taken for lost entries](bug-crashes-taken-for-lost-ends.md)
-- [Racing Graph Store writes got statuses that fit no order of their commits](bug-statuses-of-racing-graph-writes.md)
-- [Reports on the cluster are outside the memory budget](bug-reports-outside-the-budget.md)
-- [Retiring one voter right after another could be refused for want of a third zone](bug-retirement-refused-between-two-votes.md)
-- [Short calls of a load take much memory that is not counted](bug-short-calls-of-a-load.md)
-- [The dictionaries of loads outrun their merges](bug-dictionaries-outrun-their-merges.md)
-- [The last write vanished without an error if both the log and its note were cut off](bug-logs-and-notes-that-are-cut-off.md)
-- [The last write vanished without an error if the ends of both the log and its note were damaged](bug-note-and-log-end-in-damage.md)
-- [The room that was held for one large write could stop all writes for good](bug-held-room-fills-the-disks.md)
-- [The test of a cycle's estimate failed by chance](bug-sampled-estimate-test.md)
-- [Two lost object sides were not built again while a hub spread](bug-two-lost-object-sides-while-a-hub-spreads.md)
-- [Voters that had lost their notes went on without their last entries](bug-lost-notes-hide-lost-entries.md)
-- [`--endpoint` with parameters made a command use another graph](bug-endpoint-with-parameters.md)
-- [`SERVICE SILENT` hid that a sound endpoint refused hexad's own `VALUES`](bug-silent-hides-a-refusal-of-our-values.md)
-- [`hexad cluster up` hangs, and starts nothing, if one node's disk has stalled](bug-launcher-beside-a-stalled-disk.md)
-- [`hexad recover` asked for no `--roll-back`, once voters without their logs had been started](bug-lost-log-that-a-start-hides.md)
-- [`hexad update` said that nothing changed when it was sent again during an outage](bug-update-sent-again-in-an-outage.md)
-- [`recover --undo` dropped acknowledged writes unasked on a machine without a voter](bug-undoing-without-a-log.md)
-- [`recover --undo` passed over the nodes that had been retired since the recovery](bug-undoing-and-retired-nodes.md)
+- [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bugs/a1-voters-lower-their-floor.md)
+- [A2: Six voters start without the one that holds the last copy of a write](bugs/a2-start-without-the-last-copy.md)
+- [A3: A `hexad cluster resume` that is cut short loses a shard for good](bugs/a3-interrupted-resume.md)
+- [A4: After a repeated `hexad cluster resume`, a node refuses to start, taking two resumptions for rivals](bugs/a4-false-rival.md)
+- [A5: Each half of a partitioned cluster can be resumed, and both acknowledge writes](bugs/a5-both-halves-resumed.md)
+- [A6: Each half of the voters can go on with empty stand-ins for the other half](bugs/a6-both-halves-use-stand-ins.md)
+- [A7: Three voters that have been replaced serve again, once one more voter restarts beside them](bugs/a7-replaced-half-serves-again.md)
+- [A8: A voter that returns with the only copy of a write deletes it, if the log has been trimmed meanwhile](bugs/a8-returning-voter-deletes-its-log.md)
+- [A9: logs that were damaged in different places stopped the cluster](bugs/a9-logs-damaged-in-different-places.md)
+- [A10: the last acknowledged write vanished without an error if it was damaged after a power cut](bugs/a10-last-entry-after-a-power-cut.md)
+- [A11: The half that a `hexad cluster resume` left behind gets a majority from one zone's old disks](bugs/a11-forgotten-resumption.md)
+- [B1: a copy of a cluster took over the original's nodes, and wrote into its data](bugs/b1-copy-joins-the-original.md)
+- [B2: an old disk of a recovered zone acknowledged writes that were then lost](bugs/b2-old-disk-of-a-recovered-node.md)
+- [B3: old disks of the former voters went on as a cluster of their own](bugs/b3-old-disks-of-former-voters.md)
+- [B4: A folder from another history is accepted, so that nodes disagree or one history destroys the other](bugs/b4-two-histories-mix.md)
+- [B5: a zone that missed a bulk load counted as one of the two zones of later writes](bugs/b5-zone-that-missed-a-load.md)
+- [B6: a zone that was still copying counted as one of the two zones of a write](bugs/b6-zone-that-is-still-copying.md)
+- [B7: a bulk load exited with 0 while most of its files were in one zone](bugs/b7-load-acknowledged-in-one-zone.md)
+- [B8: `hexad cluster retire` said that a folder could be deleted before its successor had synced the data](bugs/b8-retire-ends-before-synced.md)
+- [B9: one damaged ordering of six made `hexad recover` give up the whole shard](bugs/b9-one-damaged-ordering.md)
+- [B10: a shard whose replicas were each damaged in a different file stayed out of service](bugs/b10-damaged-on-every-replica.md)
+- [B11: undoing a recovery as the manual said left the other nodes stopped](bugs/b11-undoing-a-recovery.md)
+- [B12: a recovered zone acknowledged writes that were in one zone only](bugs/b12-recovered-zone-acknowledges-alone.md)
+- [C1: with a union default graph, an update acted on other triples than a query finds](bugs/c1-union-default-graph.md)
+- [C2: a failed producer emptied a graph](bugs/c2-empty-replacement.md)
+- [C3: Ctrl-C on a pipeline could commit the part that was read](bugs/c3-interrupted-pipeline.md)
+- [C4: `LOAD` committed a response that was cut off](bugs/c4-cut-off-load.md)
+- [C5: a killed dump loaded as if it were whole](bugs/c5-killed-dump.md)
+- [C6: `SERVICE SILENT` mixed the rows of requests that worked with those of requests that failed](bugs/c6-service-silent.md)
+- [C7: the `VALUES` that were sent to a `SERVICE` changed what real endpoints answer](bugs/c7-service-values.md)
+- [C8: a request that waited in a paused node outlived its key](bugs/c8-paused-node-outlives-the-key.md)
+- [C9: a jump of the leader's clock made a repeated update apply twice](bugs/c9-clock-jump-forgets-keys.md)
+- [C10: a proxy's 503 was reported as "nothing changed"](bugs/c10-proxy-refusal.md)
+- [C11: a `PUT` that was sent again with its key was told that it had failed](bugs/c11-resent-put.md)
+- [C12: an update was refused because of a state that never existed](bugs/c12-refused-for-a-state-that-never-was.md)
+- [C13: a backup of acknowledged writes cannot be restored](bugs/c13-backup-of-long-terms.md)
+- [C14: a backup reported success before its folder was durable](bugs/c14-backup-folder-not-synced.md)
+- [C15: a node deleted other people's files in its folder](bugs/c15-other-peoples-files.md)
+- [D1: JSON-LD in which a type has its own context was stored with missing or wrong triples](bugs/d1-json-ld-subset.md)
+- [D2: JSON-LD lists lost members, or were made up](bugs/d2-json-ld-lists.md)
+- [D3: JSON-LD maps lost their contexts, and a value with an unmapped key became a blank node](bugs/d3-json-ld-maps-and-values.md)
+- [D4: `--lenient` made up triples from damaged Turtle and TriG](bugs/d4-lenient-turtle.md)
+- [D5: `--lenient` dropped valid JSON-LD triples without naming them](bugs/d5-lenient-json-ld.md)
+- [D6: `--replace` with a failed download removed a graph's triples and exited with 0](bugs/d6-failed-download.md)
+- [D7: A file that shrank or was rewritten during a load was committed in part](bugs/d7-file-that-changes.md)
+- [D8: One JSON-LD document killed a node](bugs/d8-json-ld-crash.md)
+- [D9: A small JSON-LD document took a node far over its memory budget](bugs/d9-json-ld-memory.md)
+- [D10: A bzip2 body kept a node working long after its timeout](bugs/d10-empty-streams.md)
+- [D11: A slow server of JSON-LD contexts stopped a node's other work](bugs/d11-slow-context-server.md)
+- [D12: Later frames of compressed files took `hexad load` over its `--memory`](bugs/d12-later-frames.md)
+- [E1: A dictionary that repeats one term stops a shard from merging and splitting, and then blocks every load](bugs/e1-repeated-term-wedges-a-shard.md)
+- [E2: A confined load can give a term a second id, and queries then treat it as two terms](bugs/e2-second-id-for-a-term.md)
+- [E3: One write token can hold every load slot, which stops backups and takes four times the voters' memory](bugs/e3-one-token-holds-every-load.md)
+- [E4: Uploads that stall hold a node's memory for ever, and everybody else gets a 429](bugs/e4-stalled-uploads.md)
+- [E5: A confined load can make the six orderings disagree, so an answer depends on the plan](bugs/e5-orderings-disagree.md)
+- [E6: `hexad cluster up` reports success when it is given a token for a running cluster, and tokens stay off](bugs/e6-tokens-stay-off.md)
+- [E7: One node that is started without the tokens setting opens the whole cluster to anybody](bugs/e7-node-without-tokens.md)
+- [E8: `hexad cluster down` can signal an unrelated process](bugs/e8-down-signals-a-stranger.md)
+- [E9: A prompt client loses its connection in place of the ones that are stalling](bugs/e9-prompt-client-closed.md)
+- [E10: Making certificates for a machine named `ca` destroys the authority](bugs/e10-machine-named-ca.md)
+- [E11: The workbench puts data from the store into the page as HTML](bugs/e11-workbench-html.md)
+- [E12: A look-up of a repeated term takes memory without limit](bugs/e12-repeated-term-blows-up-look-ups.md)
+- [F1: one query within every limit overflows the stack](bugs/f1-deep-query.md)
+- [F2: one update with many DROPs stops the commit log for good](bugs/f2-many-drops-stop-the-log.md)
+- [F3: repeated DROPs fill a node's memory](bugs/f3-repeated-drops.md)
+- [F4: answers are escaped outside the memory accounting](bugs/f4-escaped-answers.md)
+- [F5: using-graph-uri is copied into every operation](bugs/f5-using-graph-uri.md)
+- [F6: explain=analyze keeps a record of every stage](bugs/f6-explain-analyze.md)
+- [F7: rows that a stage shares are not freed until the query ends](bugs/f7-stage-leak.md)
+- [F8: the list of FROM graphs is copied for each triple pattern](bugs/f8-from-copies.md)
+- [F9: threads' stacks are not in the budget](bugs/f9-threads-and-stacks.md)
+- [F10: a large node commits writes that the small ones cannot hold](bugs/f10-mixed-budgets.md)
+- [F11: a valid query with wide rows gets a 500 on large nodes](bugs/f11-wide-rows.md)
+- [F12: ORDER BY on long keys fails on large nodes](bugs/f12-long-sort-keys.md)
+- [G1: One stalled disk makes the queries and updates of its whole zone time out](bugs/g1-stalled-disk-stops-its-zone.md)
+- [G2: A request to a node whose disk has stalled outlives its `timeout=`](bugs/g2-request-outlives-its-timeout.md)
+- [G3: One stalled disk keeps a hub spreading for ever](bugs/g3-stalled-disk-and-a-hub.md)
+- [G4: with a slow name server, no peer could be dialled](bugs/g4-slow-name-server.md)
+- [G5: a silent name server made a healthy cluster fail every request](bugs/g5-silent-name-server.md)
+- [G6: One failing disk keeps a split from ever ending](bugs/g6-failing-disk-blocks-a-split.md)
+- [G7: A node whose disk fails every write keeps its replicas and its vote for ever](bugs/g7-failing-disk-is-never-repaired.md)
+- [G8: A dump whose reader pauses holds up a split, and so every bulk load](bugs/g8-slow-dump-and-a-split.md)
+- [G9: A load that commits as disks fill up stops all reads of the shard](bugs/g9-load-commits-on-full-disks.md)
+- [G10: a read of the log that raced a truncation was taken for damage](bugs/g10-read-races-a-truncation.md)
+- [G11: A leader whose disk has stalled keeps the lead if the other disks are ever slow](bugs/g11-stalled-leader-keeps-the-lead.md)
+- [H1: every node said `ready` while one zone held half of the votes](bugs/h1-ready-before-the-votes-are-spread.md)
+- [H2: `hexad cluster retire` accepted an order that it could never finish](bugs/h2-retire-never-ends.md)
+- [H3: the balancer could list one node twice among a shard's replicas](bugs/h3-node-listed-twice.md)
+- [H4: one changed bit in `identity.json` kept a node from starting](bugs/h4-damaged-identity.md)
+- [H5: a cluster that had left its first zone could wait for itself after a restart](bugs/h5-retired-founder-blocks-the-restart.md)
+- [H6: A launcher that is interrupted leaves a node that `up` waits on for ever, and `down` does not stop](bugs/h6-interrupted-launcher.md)
+- [H7: commands waited for ever on a frozen node](bugs/h7-frozen-endpoint.md)
+- [H8: a `LOAD` that was reading its document was not listed, and could not be cancelled](bugs/h8-running-load-is-not-listed.md)
+- [H9: On six nodes, losing all replicas of one shard stops the other shard too](bugs/h9-a-shard-takes-the-log-with-it.md)
+- [H10: a newcomer without room had every shard split again and again](bugs/h10-newcomer-without-room.md)
+- [I2: an export on busy cores can run out of time](bugs/i2-export-on-busy-cores.md)
+- [I3: writers got a 429 for having waited for a core](bugs/i3-writers-refused.md)
+- [I4: overload is reported as an unreachable shard](bugs/i4-overload-as-outage.md)
+- [I5: On saturated cores, a reply can come more than a second after its `timeout=`](bugs/i5-late-reply-on-saturated-cores.md)
+- [J1: the workbench test failed now and then](bugs/j1-workbench-test.md)
+- [J2: `hostile_clients` fails now and then, because of a real bug](bugs/j2-hostile-clients-flaky.md)
+- [J3: the tests failed with 1,024 open files, or without `kill`](bugs/j3-open-files.md)
+- [J4: simulation seeds that failed](bugs/j4-simulation-seeds.md)
+- [J5: faults that were steered around known bugs](bugs/j5-tests-that-looked-away.md)
+- [J6: checks that nobody ran](bugs/j6-checks-that-nobody-runs.md)
+- [K1: a late request of a failed backup destroyed the next one](bugs/k1-late-upload.md)
+- [K2: a dump of long literals takes a node beyond its budget](bugs/k2-dump-of-long-terms.md)
+- [K3: `hexad load` took a backup's parts for separate documents](bugs/k3-load-of-a-backup.md)
+- [K4: a restore committed on top of later writes](bugs/k4-restore-beside-a-writer.md)
+- [K5: a dump whose reader died exited with 0](bugs/k5-reader-dies.md)
+- [K6: Many small loads at once use up a node's open files](bugs/k6-small-loads-use-up-open-files.md)
+- [L1: a refused write could appear after a recovery](bugs/l1-refused-write-returns.md)
+- [L2: replicas that came back from before a split stayed out of service](bugs/l2-replicas-from-before-a-split.md)
+- [L3: a recovery stopped the zones that still ran, and answered without their writes](bugs/l3-recovery-beside-a-running-cluster.md)
+- [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bugs/l4-connections-outside-the-budget.md)
+- [L5: if the leader was lost while the voters' disks were full, reads stopped](bugs/l5-election-on-full-disks.md)
+- [L5: if the voters' disks filled under large writes, the loss of the leader still stopped reads](bugs/disks-fill-under-large-writes.md)
+- [A SERVICE at Virtuoso silently lost the solutions for some values](bugs/service-and-the-spelling-of-values.md)
+- [A bit that flipped in a spool's file was committed, or served](bugs/spools-without-a-checksum.md)
+- [A cache in front of hexad gave out old answers](bugs/caches-keep-answers.md)
+- [A dictionary run that was lost together with the list of its ids was not written again](bugs/lost-dictionary-run-and-its-list.md)
+- [A disk whose reads are slow, but end within a second, makes the queries of its zone time out](bugs/slow-reads-of-one-disk.md)
+- [A dump that failed before it connected left a valid, empty document](bugs/dump-without-a-connection.md)
+- [A dump whose reader pauses holds up a split, and so a retirement](bugs/paused-dump-holds-up-a-retirement.md)
+- [A hang-up on `producer | nohup hexad load` committed the part that was read](bugs/hangup-under-nohup.md)
+- [A large request that was refused for its head got a broken pipe](bugs/refusal-breaks-the-pipe.md)
+- [A load failed once the node that it began at had moved, and took 90 s to say so](bugs/load-and-a-moved-endpoint.md)
+- [A lost dictionary run with very many gaps in its ids was not written again](bugs/lost-dictionary-runs-with-many-gaps.md)
+- [A lost side was not built again if another shard lagged behind a load](bugs/lost-side-and-a-lagging-shard.md)
+- [A lost side was not built again while a hub spread](bugs/lost-side-while-a-hub-spreads.md)
+- [A new bug: a long expression is copied for the task of every shard](bugs/long-expressions-in-many-tasks.md)
+- [A new bug: a node with many shards passes its budget when they all catch up or merge at once](bugs/many-shards-at-once.md)
+- [A new bug: a query gets a 422 for a disk that fails or is full](bugs/a-bad-disk-blames-the-query.md)
+- [A new bug: a query with hundreds of aggregates takes a node far beyond its budget](bugs/many-aggregates.md)
+- [A new bug: a query with long texts is refused for the number of its tasks](bugs/tasks-crowd-each-other-out.md)
+- [A new bug: a sort on long keys gets a 422 when its runs are merged](bugs/long-keys-fill-a-merge.md)
+- [A new bug: a stage with thousands of tasks is refused for its own sake, or breaks the budget](bugs/a-stage-crowds-itself-out.md)
+- [A new bug: connections keep more than is counted, and preflights take a busy node beyond its budget](bugs/connections-keep-more-than-is-counted.md)
+- [A new bug: many compressed bodies at once take a node beyond its budget](bugs/bodies-inflate-together.md)
+- [A new bug: many threads that build long values take a small node beyond its budget](bugs/long-values-near-the-budget.md)
+- [A new bug: text is fetched from many shards, or spelled out, before it is reserved](bugs/fetched-text-before-its-reservation.md)
+- [A new bug: the tasks of a node with many shards take it beyond its budget](bugs/tasks-of-many-shards.md)
+- [A new bug: threads that stand in during calls to the disk take a node over its budget](bugs/threads-for-disk-calls.md)
+- [A new replica waited for ever for a voter whose disk had stalled](bugs/feed-waits-for-a-stalled-disk.md)
+- [A node changed a folder of another history before it stopped](bugs/files-of-another-history.md)
+- [A node holds its own stall against its clients](bugs/own-stall-held-against-clients.md)
+- [A node that cannot write, but whose disk passes for well, holds up splits and repairs and is never replaced](bugs/a-node-that-cannot-write.md)
+- [A node that gets its vote back waits for a quorum that needs it](bugs/new-voter-waits-for-its-own-vote.md)
+- [A node whose folder was emptied while it ran still counted as a durable copy](bugs/files-removed-while-open.md)
+- [A node whose own log file blocks stops answering](bugs/log-file-on-a-stalled-disk.md)
+- [A note that was cut by whole records could hide a commit, although the log showed the cut](bugs/cut-note-hides-a-commit.md)
+- [A power cut just after a Raft snapshot looked like a cut note](bugs/power-cut-after-a-raft-snapshot.md)
+- [A power cut while overruled entries were removed looked like a cut note](bugs/power-cut-while-overruled-entries-go.md)
+- [A recovered cluster could meet later writes, and go on answering without them](bugs/recovered-voters-never-hear.md)
+- [A recovery by a newer version did not stop the nodes of the older one](bugs/recovery-by-another-version.md)
+- [A recovery could not always prove that it had found all terms of lost dictionary runs](bugs/lost-dictionary-runs-and-unused-ids.md)
+- [A recovery demanded `--roll-back` after a crash that had lost nothing](bugs/needless-doubts-about-a-log.md)
+- [A recovery demanded `--roll-back` for a damaged store that it did not need](bugs/damaged-store-that-nobody-needs.md)
+- [A recovery dropped an acknowledged write if both the note and an old entry were damaged](bugs/doubt-lost-behind-a-damaged-entry.md)
+- [A recovery gave up a dictionary whose terms were intact elsewhere](bugs/recovery-and-damaged-dictionaries.md)
+- [A recovery gave up a replica that had lost one side, although the other side held its quads](bugs/recovery-and-a-lost-side.md)
+- [A replaced half of the voters and old copies of the rest answered without a write](bugs/replaced-half-and-old-copies.md)
+- [A replaced process took the node's address back, for good](bugs/a-replaced-process-registers-late.md)
+- [A replica that is late with a commit can still be reported as unreachable](bugs/late-commit-as-outage.md)
+- [A request that could not be parsed got an error without a body](bugs/errors-without-a-body.md)
+- [A request whose body stalled got its 504 five seconds late](bugs/stalled-body-delays-its-refusal.md)
+- [A running node whose folder was moved acknowledged writes that no one folder held](bugs/folder-moved-while-running.md)
+- [A second recovery could take a wrong layout from the first](bugs/second-recovery-and-the-layout.md)
+- [A second voter waited for a silent member, and stopped the log](bugs/second-voter-waits-for-a-silent-member.md)
+- [A setting of billions of years made every request fail](bugs/endless-durations.md)
+- [A shard that was damaged alike on every replica stayed out of service, although the log held all of it](bugs/damaged-alike-although-the-log-holds-it.md)
+- [A shard whose replicas are all on full disks never moves to the nodes that have room](bugs/all-replicas-on-full-disks.md)
+- [A slow node may copy its shards again and again while bulk loads go on](bugs/copying-again-and-again.md)
+- [A spill that failed after a stream's first rows gave a 503](bugs/spill-that-fails-in-a-stream.md)
+- [A spill to a stalled disk stops the whole node from answering](bugs/lock-held-across-a-stalled-disk.md)
+- [A spooled body that could not be read back gave a 503](bugs/body-that-cannot-be-read-back.md)
+- [A third recovery, from a damaged log, forgot the first](bugs/third-recovery-forgets-the-first.md)
+- [A variable that was not grouped was unbound in `HAVING` and `ORDER BY`](bugs/ungrouped-variable-in-having.md)
+- [A voter applied overruled entries from an old copy of a segment, if their term was later than its note's](bugs/overruled-entries-of-a-later-term.md)
+- [A voter forgot that it may have lost entries before it had them back](bugs/claim-dropped-during-a-repair.md)
+- [A voter that lost its log while it ran was no stand-in, and an acknowledged write was lost](bugs/log-lost-while-running.md)
+- [A write vanished without an error if the logs that had it were both shortened and overwritten](bugs/log-that-is-shortened-and-overwritten.md)
+- [A zone that was recovered again from a damaged log answered without later writes](bugs/recovered-again-from-a-damaged-log.md)
+- [All writes wait 2 s for a voter that does not hear the leader](bugs/writes-wait-for-a-deaf-voter.md)
+- [An administrator's load calls that stall get everybody else a 429](bugs/stalled-calls-of-an-administrator.md)
+- [An error about a node's own folder named no path](bugs/error-without-a-path.md)
+- [Behind nginx, a streamed answer whose node died arrived as a whole one](bugs/streams-over-http-1-0.md)
+- [Deleters and bulk loads starved a Graph Store write](bugs/graph-writes-starved-by-deleters.md)
+- [Files that were cut or lost whole were given up, although their contents were intact](bugs/recovery-and-whole-files.md)
+- [Newcomers whose disks are nearly full get votes, and all writes stop](bugs/votes-for-nearly-full-disks.md)
+- [Old disks answered without a write, beside a running node that had been retired and had joined again](bugs/old-disks-beside-a-returned-node.md)
+- [Old disks went on beside newer nodes that had lost their layouts](bugs/newer-node-without-its-layout.md)
+- [Old nodes could stop before a recovered one had heard of their later writes](bugs/old-nodes-stop-before-they-answer.md)
+- [One click in the workbench applied an update twice](bugs/workbench-sends-an-update-twice.md)
+- [One read error at a start could hide the only replica that had a write](bugs/read-error-hides-the-last-replica.md)
+- [Overruled entries in an old copy of a segment could still pass for committed](bugs/hint-vouches-for-overruled-entries.md)
+- [P37: on nine to seventeen nodes, the loss of one shard could stop all the others](bugs/p37-nine-nodes-and-a-lost-shard.md)
+- [P39: a node that cannot spill gives a 503, although every shard is in reach](bugs/p39-a-node-that-cannot-spill.md)
+- [P6: a voter whose note was gone took a short log for a whole one, and an acknowledged write vanished](bugs/note-that-is-gone.md)
+- [Power cuts, and damage that had been repaired, were taken for lost entries](bugs/crashes-taken-for-lost-ends.md)
+- [Racing Graph Store writes got statuses that fit no order of their commits](bugs/statuses-of-racing-graph-writes.md)
+- [Reports on the cluster are outside the memory budget](bugs/reports-outside-the-budget.md)
+- [Retiring one voter right after another could be refused for want of a third zone](bugs/retirement-refused-between-two-votes.md)
+- [Short calls of a load take much memory that is not counted](bugs/short-calls-of-a-load.md)
+- [The dictionaries of loads outrun their merges](bugs/dictionaries-outrun-their-merges.md)
+- [The last write vanished without an error if both the log and its note were cut off](bugs/logs-and-notes-that-are-cut-off.md)
+- [The last write vanished without an error if the ends of both the log and its note were damaged](bugs/note-and-log-end-in-damage.md)
+- [The room that was held for one large write could stop all writes for good](bugs/held-room-fills-the-disks.md)
+- [The test of a cycle's estimate failed by chance](bugs/sampled-estimate-test.md)
+- [Two lost object sides were not built again while a hub spread](bugs/two-lost-object-sides-while-a-hub-spreads.md)
+- [Voters that had lost their notes went on without their last entries](bugs/lost-notes-hide-lost-entries.md)
+- [`--endpoint` with parameters made a command use another graph](bugs/endpoint-with-parameters.md)
+- [`SERVICE SILENT` hid that a sound endpoint refused hexad's own `VALUES`](bugs/silent-hides-a-refusal-of-our-values.md)
+- [`hexad cluster up` hangs, and starts nothing, if one node's disk has stalled](bugs/launcher-beside-a-stalled-disk.md)
+- [`hexad recover` asked for no `--roll-back`, once voters without their logs had been started](bugs/lost-log-that-a-start-hides.md)
+- [`hexad update` said that nothing changed when it was sent again during an outage](bugs/update-sent-again-in-an-outage.md)
+- [`recover --undo` dropped acknowledged writes unasked on a machine without a voter](bugs/undoing-without-a-log.md)
+- [`recover --undo` passed over the nodes that had been retired since the recovery](bugs/undoing-and-retired-nodes.md)

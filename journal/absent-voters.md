@@ -1,6 +1,6 @@
 # A voter that stays away
 
-*A start without a voter and `hexad cluster resume` have since been removed, since both lost writes. See [A2](bug-a2-start-without-the-last-copy.md) and [A3](bug-a3-interrupted-resume.md).*
+*A start without a voter and `hexad cluster resume` have since been removed, since both lost writes. See [A2](bugs/a2-start-without-the-last-copy.md) and [A3](bugs/a3-interrupted-resume.md).*
 
 **Problem.** All 99 machines of a cluster were restarted, and one voter's did not come back. The other 98 answered 503
 until somebody acted. So did three voters of which one was gone and one was restarting. Both followed from the

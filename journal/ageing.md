@@ -3,7 +3,7 @@
 **Problem.** After 30 minutes of the main job, its p99 was 2.25 times that of the first five minutes. The target is 1.25.
 
 Everything here ran on VMs of 8 cores, 6 for six nodes and 2 for the client. Their speed drifted by half within minutes, and
-differed twofold between VMs. So I trust shares of a profile, and few of the times. [docs/benchmarks.md](../docs/benchmarks.md#long-runs-of-the-main-job)
+differed twofold between VMs. So I trust shares of a profile, and few of the times. [runs/benchmarks.md](runs/benchmarks.md#long-runs-of-the-main-job)
 has the long runs.
 
 ## Three causes

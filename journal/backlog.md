@@ -92,5 +92,5 @@ twice the false alarms and stops of 4.7 s against 2.5. One thread answers no pin
 
 **The limit still fails where the cores are saturated for good.** Besides the above, the last trials on five cores had two stops each of 2.4 to 2.9 s, all within four seconds of an outage
 of everything. The cluster is answering at its full rate then, but somebody must be refused or late, and the check asks that no node's reader be. We see no way to promise that without
-starving other clients. [The check's own runs](../docs/checker.md#the-runs) have the verdicts, and they are worse than these trials: seed 2003 passed, but seed 1003 passed the limit
+starving other clients. [The check's own runs](runs/checker.md#the-runs) have the verdicts, and they are worse than these trials: seed 2003 passed, but seed 1003 passed the limit
 on d5fc52e and broke it eight times on db11d38, on a machine that was half as fast. One run of each cannot say whether the longer patience is to blame.

@@ -4,7 +4,7 @@ A load must be all or nothing, go into a live store, run from many machines at o
 triples/s with three copies on 16 cores. The nodes that receive it may have 128 MiB each.
 
 Every figure here is from a 32-core machine that was shared with compilers (load average 50 to 230), so wall
-times vary twofold between runs and CPU seconds are the better guide. [docs/scale.md](../docs/scale.md) has loads
+times vary twofold between runs and CPU seconds are the better guide. [runs/scale.md](runs/scale.md) has loads
 on 40 machines.
 
 ## Who sorts

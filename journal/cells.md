@@ -56,7 +56,7 @@ for 300/s. The client sent to 65 nodes. CPU is from `/proc/stat` and packets fro
 
 At 134 queries/s with 50,000 triples/s, old had 344 errors in 2,060 queries and a p99 of 5.4 s for writes. New had no errors and
 330 ms, but its queries' p99 was 2.6 s with only 32 cores busy. The [gate](gate.md) then let eight wide queries run at once; it now grows
-with the shards. No checked answer was wrong. These are single runs; [the whole cluster's](../docs/scale.md) are longer. Last, on a
+with the shards. No checked answer was wrong. These are single runs; [the whole cluster's](runs/scale.md) are longer. Last, on a
 store that had taken writes by then, used 25.9 cores at 100/s. Old was not run again there.
 
 `hexad bench --triples 200M --scenario hops`, with 100 nodes in one zone on one machine:

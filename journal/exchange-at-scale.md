@@ -1,8 +1,8 @@
 # What broke at a thousand nodes
 
 This is the first round at that size. [Cells](cells.md) have since replaced its relays, and [a gate](gate.md) has ended its collapse;
-[docs/scale.md](../docs/scale.md) has the set-up and the present figures. This round's reports are in
-[results/scale/collapse](../docs/results/scale/collapse). The machines were virtual and vary in speed. Changes
+[runs/scale.md](runs/scale.md) has the set-up and the present figures. This round's reports are in
+[results/scale/collapse](runs/results/scale/collapse). The machines were virtual and vary in speed. Changes
 were made in groups, because each deployment took minutes, so **no single change below was measured alone.**
 
 | build | what it was |

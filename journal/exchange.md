@@ -30,7 +30,7 @@ wait for. We built this. ([Cells](cells.md) later changed the way that tasks and
 
 The price is a round trip to the coordinator for each hop. On one 8-core machine with 6 nodes and 100 million
 triples, `explain=analyze` gave 0.12, 0.24 and 0.32 ms for the three thin stages of "gene to trials", out of 7.8 ms
-for the query (commit 89e5683). It matters more between machines; see [the figures at scale](../docs/scale.md).
+for the query (commit 89e5683). It matters more between machines; see [the figures at scale](runs/scale.md).
 
 The other price is that a `LIMIT` cannot stop earlier stages. So under a `LIMIT` without an order, every task first
 stops after 4,096 rows, and the pattern is run again with a cap 64 times larger only if that left too few.

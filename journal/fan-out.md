@@ -52,7 +52,7 @@ of a dozen nodes shows it. Likewise, every one-way message was followed by a pin
 connection, but triples the cost on one that carries a message every few seconds.
 
 Now an idle connection does not tick, and a lone message relies on the kernel's `TCP_USER_TIMEOUT`. The two changes
-were measured together; see [the figures](../docs/scale.md#a-thousand-processes-on-one-machine).
+were measured together; see [the figures](runs/scale.md#a-thousand-processes-on-one-machine).
 
 | | before | after |
 | --- | --- | --- |

@@ -69,10 +69,10 @@ A node slowed twentyfold used to stay in use, since it answers a ping within 40 
 then cleared again at once: probes 25 ms apart fell into step with its 2 ms of running in every 40. Their gaps are now random.
 
 Leaving a zone at its first failure went too far. With a frozen node in each of three zones, a query met all three in turn, and the p99 was 976 ms
-against a limit of 320. A node is seldom cut off from its own zone, so that now gets a second chance (617960e); [three seeds](../docs/stress.md#slow-shards)
+against a limit of 320. A node is seldom cut off from its own zone, so that now gets a second chance (617960e); [three seeds](runs/stress.md#slow-shards)
 then passed.
 
-With all of this, and cells, and [the log's changes](silent-machines.md), [the same faults and seeds](../docs/scale.md#faults) pass at 1,000 nodes. We did not
+With all of this, and cells, and [the log's changes](silent-machines.md), [the same faults and seeds](runs/scale.md#faults) pass at 1,000 nodes. We did not
 run them without the gate, so we do not know how much of that is its part.
 
 ## Patience after a false alarm: built, and removed

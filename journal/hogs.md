@@ -5,7 +5,7 @@
 Twelve nodes of 128 MiB and the client share one 8-core VM, with 100 million triples. The command is
 `hexad bench --scenario memory --write-rate 0 --rate 40 --duration 60 --param timeout=…`. Each figure is one run, the VM's speed
 drifted by a third or so, and the builds between the first and the last were work in progress. The final figures are in
-[docs/stress.md](../docs/stress.md).
+[runs/stress.md](runs/stress.md).
 
 ## The problem was larger than we had said
 

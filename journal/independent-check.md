@@ -1,7 +1,7 @@
 # The independent check
 
 The simulation was written by the engine's authors, and shares their picture of what can go wrong. This check was
-written from the promises alone. [docs/checker.md](../docs/checker.md) says how to run it, and has the verdicts.
+written from the promises alone. [runs/checker.md](runs/checker.md) says how to run it, and has the verdicts.
 
 ## How to know the right answer
 
@@ -107,7 +107,7 @@ violation, because the checker's own timeouts are too short to demand success; t
 was still damaged three minutes later. Any election rewrites the file, which may be why earlier seeds passed. Fixed by `0c1e17b`, with
 the test `the_scrub_writes_a_damaged_ballot_or_layout_again`. The node's identity file is still read only at a start.
 
-**10. Under a backlog, a fault stops reads for more than 2 s. [Lessened](backlog.md), but [not gone](../docs/checker.md#the-runs).** Seeds 1003, 2002, 2003, 3001 and 3002. On 30 nodes it happens when a fault comes a second
+**10. Under a backlog, a fault stops reads for more than 2 s. [Lessened](backlog.md), but [not gone](runs/checker.md#the-runs).** Seeds 1003, 2002, 2003, 3001 and 3002. On 30 nodes it happens when a fault comes a second
 or two after a storm or a cut of everything: all nodes say `ready`, but the median read already takes 1.6 to 7 s. In seed 2003 the nodes gave up 1,127 attempts in twelve
 seconds, most often for peers that were "silent" for about 140 ms, on saturated cores. On 96 nodes no earlier fault is needed. The checker's reader at each
 node comes on top of the main job, and its small joins waited 1.1 to 1.8 s before each fault. The earlier runs had spare cores, and never saw this. Waiting for calm
@@ -172,9 +172,9 @@ My wrong guess: I expected the first violations from the hard case, corrupt logs
 ## The faults behind the known bugs
 
 The checker passed on `3cbfda1`, which had over a hundred known bugs: its faults harmed one zone at a time, and its inputs were all sound. The sets `disasters` and `requests`, and the client `documents`, go further.
-[The list of promises](../docs/promise-list.md) has what each finds on that build, and on later ones.
+[The list of promises](runs/verdicts.md) has what each finds on that build, and on later ones.
 
 A document from a failing source is just one more attempt at a shelf's next step, so it needs no rule of its own. A second history is made by a copy of the cluster on a network of its own, so that the recorded clients
 never see it. Whether two zones hold every write is asked of copies of them, so that the run can go on.
 
-Three older faults changed. `foreign`, `stranger` and `namesake` edited `identity.json`, which a node now [repairs from its copy](bug-h4-damaged-identity.md). They now remove that copy too, and demand what they did.
+Three older faults changed. `foreign`, `stranger` and `namesake` edited `identity.json`, which a node now [repairs from its copy](bugs/h4-damaged-identity.md). They now remove that copy too, and demand what they did.

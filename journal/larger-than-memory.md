@@ -44,7 +44,7 @@ counts as full from fifteen sixteenths on.
 
 ## On three nodes
 
-[docs/scale.md](../docs/scale.md#three-nodes-with-more-data-than-memory) has the runs. My first, at 200 queries/s, was *worse* than
+[runs/scale.md](runs/scale.md#three-nodes-with-more-data-than-memory) has the runs. My first, at 200 queries/s, was *worse* than
 before: 17,007 of 35,690 queries were refused, and a search then found 94/s. The machines were slow, but that was not all.
 Three loaders had left three full-sized runs in each ordering, and merges had just been
 [taught to rest](ageing.md#merges-that-rest). My single node had been loaded in one piece, and could not show that.

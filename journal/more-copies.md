@@ -55,7 +55,7 @@ loses all zones but one. The first passed at once. The others found four faults,
 - **Copies delayed durability.** After a recovery, five replicas were copied from the only one, and the two that restored the other zones
   got no more of its bandwidth than the rest. A zone's first replica is now built first, and a recovery keeps the further copies that it finds.
 - **A replica that had been given up went on copying,** for 34 simulated seconds in one run. It now stops at the next chunk.
-- **Borrowers crowded one lender.** Five took 100 s each from one node, while other replicas were idle. A node now lends a shard to two at most, and [to one while that keeps up](bug-slow-copying-after-a-recovery.md).
+- **Borrowers crowded one lender.** Five took 100 s each from one node, while other replicas were idle. A node now lends a shard to two at most, and [to one while that keeps up](bugs/slow-copying-after-a-recovery.md).
 - **A load could be lost in a cluster of one zone.** Its files counted as durable on a replica that was still being built. The serving replica
   had missed them, the builder had nobody to copy from, and the shard never got past that commit. A builder now counts only in a zone where nothing serves, and
   one holder must be serving.

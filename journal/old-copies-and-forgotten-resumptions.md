@@ -1,6 +1,6 @@
 # Old copies of a lone voter, and resumptions that are forgotten
 
-*A start without a voter and `hexad cluster resume` have since been removed, since both lost writes. See [A2](bug-a2-start-without-the-last-copy.md) and [A3](bug-a3-interrupted-resume.md).*
+*A start without a voter and `hexad cluster resume` have since been removed, since both lost writes. See [A2](bugs/a2-start-without-the-last-copy.md) and [A3](bugs/a3-interrupted-resume.md).*
 
 Each of these was found by running real processes as a careless operator would.
 

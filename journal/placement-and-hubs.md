@@ -1,7 +1,7 @@
 # Placement, health and hubs
 
 Figures are from a machine of 32 cores that was shared, at a load of over 100, so only CPU times and sizes are
-quoted. Those from 300 nodes are in [docs/stress.md](../docs/stress.md).
+quoted. Those from 300 nodes are in [runs/stress.md](runs/stress.md).
 
 ## Where shards start
 

@@ -26,7 +26,7 @@ The host was busy, and the first two columns are within its noise of each other.
 
 ## JSON-LD: the library, in pieces
 
-The library has since been replaced by a reader of a subset: see [D1](bug-d1-json-ld-subset.md).
+The library has since been replaced by a reader of a subset: see [D1](bugs/d1-json-ld-subset.md).
 
 Expansion is 5,000 lines, and is not worth writing again. But `oxjsonld` holds the whole top object, and then all its quads, and its streaming mode refuses keys in an order that published files use.
 So the document is cut between the members of its top array or `@graph`, and each piece is parsed with the context repeated. A key after `@graph` can change its meaning, so the first 16 MiB are kept as text until the end is seen.

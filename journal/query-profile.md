@@ -2,7 +2,7 @@
 
 `perf record` on six nodes with 100 million triples, under the main job's mix at 400 queries/s without writes, on an 8-core VM.
 Each line is one run of 8 seconds, and VMs drift by 20% or more from minute to minute, so only the large steps mean anything.
-The runs in turn are in [benchmarks.md](../docs/benchmarks.md).
+The runs in turn are in [benchmarks.md](runs/benchmarks.md).
 
 | build | CPU for each query | geometric mean, one at a time | top of the profile |
 | --- | --- | --- | --- |

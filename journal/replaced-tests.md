@@ -82,13 +82,13 @@ Each was checked by somebody who did not change it.
 
 ## The sampled estimate, again
 
-graphs: `the_size_of_a_cycle_is_estimated_from_a_sample`. The median of nine, above, was less strict than the test before it, and is gone. [The sample now has a fixed seed](bug-sampled-estimate-test.md), so the
+graphs: `the_size_of_a_cycle_is_estimated_from_a_sample`. The median of nine, above, was less strict than the test before it, and is gone. [The sample now has a fixed seed](bugs/sampled-estimate-test.md), so the
 first test's demands are back word for word: each single estimate, analysed and planned, is within a factor of five. They are made of the first graph and of seven larger ones, and the two estimates must now be equal too.
 Somebody who did not change it has checked it: it is stricter than the first test. It passed five runs of five, and a like graph had one estimate in three clusters on 1, 2 and 24 cores, before and after a restart.
 
 ## Cold starts without a living member (B3)
 
-Two tests demanded a cold start without members that were alive and could have been given a vote, which is [B3](bug-b3-old-disks-of-former-voters.md). Their demands are the same, but those members are now given up or retiring first:
+Two tests demanded a cold start without members that were alive and could have been given a vote, which is [B3](bugs/b3-old-disks-of-former-voters.md). Their demands are the same, but those members are now given up or retiring first:
 membership's `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original`, and the log's `every_voter_can_be_replaced_dead_or_alive`.
 
 Both were checked by somebody who did not change them. Every assertion is as before, and the drill still fails if a node lets in a caller that it knows only by hearsay. But neither kept its old case, in which the absent members are
@@ -122,7 +122,7 @@ Somebody who did not change it has checked it: it is as strict. The 8 s are more
 
 ## A recovery from a voter without its log
 
-replicas: `a_load_that_the_stores_have_adopted_is_kept_without_the_log` demanded that a plan claims to keep everything although the only voter's log is gone, which is [a bug](bug-lost-notes-hide-lost-entries.md).
+replicas: `a_load_that_the_stores_have_adopted_is_kept_without_the_log` demanded that a plan claims to keep everything although the only voter's log is gone, which is [a bug](bugs/lost-notes-hide-lost-entries.md).
 It now demands that this is the plan's only doubt, and all else as before.
 Somebody who did not change it has checked it, by reading: it is as strict, since it names the one doubt, and the plan must still reach the newest commit that was seen.
 
@@ -147,7 +147,7 @@ Somebody who did not change it has checked it, by reading: it is as strict. Its 
 
 ## A replica that missed a load
 
-replicas: `a_zone_that_missed_a_load_counts_for_no_write_until_it_has_copied_the_shard` demanded a refusal while the restarted node copied. That node [now fetches the one small file](bug-copying-again-and-again.md) at once, and the write is rightly taken.
+replicas: `a_zone_that_missed_a_load_counts_for_no_write_until_it_has_copied_the_shard` demanded a refusal while the restarted node copied. That node [now fetches the one small file](bugs/copying-again-and-again.md) at once, and the write is rightly taken.
 The test now restarts it only once the file has gone from its peers, and demands all that it did. The old timing is in `a_zone_that_has_fetched_the_files_of_a_load_recovers_the_writes_that_it_counted_for`, where that zone must recover the write alone.
 
 tests/known_bugs/P59-a-slow-node-copies-again.py passes, but gave the node 45 s of real time. `a_replica_that_misses_every_load_while_it_copies_needs_only_one_copy` takes its place: there the node is left out of every load, must be `ready` while they go on, and may copy only once.
@@ -162,12 +162,12 @@ The third judges every answer and plan as before. It would no longer notice a ne
 
 ## Lost runs after an aborted load
 
-`several_lost_runs_are_written_again_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bug-lost-dictionary-runs-and-unused-ids.md). It keeps its case and its assertion, and has three more cases, in which one run survives.
+`several_lost_runs_are_written_again_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bugs/lost-dictionary-runs-and-unused-ids.md). It keeps its case and its assertion, and has three more cases, in which one run survives.
 Somebody who did not change it has checked it, by reading: it is stricter, since the case that had to fail must now give the exact graph.
 
 ## Dictionary runs with an inventory
 
-`lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bug-lost-dictionary-runs-and-unused-ids.md) unchanged.
+`lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_aborted` (replicas) was expected to fail, and [now passes](bugs/lost-dictionary-runs-and-unused-ids.md) unchanged.
 
 A dictionary run now ends with a page that the manifest has a copy of, so damage to that page loses nothing. Two tests of the store counted on every byte being needed:
 
@@ -210,7 +210,7 @@ The number and the time come from the same acknowledgement, and a call within th
 
 ## The case of I1
 
-tests/known_bugs/I1-a-fault-on-busy-cores.py is expected to fail, but no longer did, even on 51750b2. [Its replacement](bug-i1-fault-on-busy-cores.md) has the same limit of 2 s, asks for joins where it asked for look-ups, and has writers.
+tests/known_bugs/I1-a-fault-on-busy-cores.py is expected to fail, but no longer did, even on 51750b2. [Its replacement](bugs/i1-fault-on-busy-cores.md) has the same limit of 2 s, asks for joins where it asked for look-ups, and has writers.
 It cuts off the leader alone, where the old one froze its zone and so freed a third of the core.
 
 Somebody who did not change it has checked it, by reading and by running it. It stays, since it holds the system to the promise as the checker does, but **it does not prove that a fault is to blame.**
@@ -222,13 +222,13 @@ Somebody who did not change it has checked it, by reading and by running it. It 
 
 ## A file that the command's caller has open
 
-published_data: in `a_file_whose_writer_has_stalled_replaces_nothing` the first stalled writer was the test itself, which was waiting for the command. So it demanded [the refusal of a finished file](bug-d7-file-that-changes.md).
+published_data: in `a_file_whose_writer_has_stalled_replaces_nothing` the first stalled writer was the test itself, which was waiting for the command. So it demanded [the refusal of a finished file](bugs/d7-file-that-changes.md).
 That writer is now another process, and the test holds the file open too. Every assertion is as before.
 Somebody who did not change it has checked it, by reading: it is as strict about any other process. It no longer demands a refusal where the stalled writer is the command's own caller, which cannot be told from a caller that has finished.
 
 ## Lists of ids beside dictionary runs
 
-`the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted` (store) was expected to fail, and [now passes](bug-lost-dictionary-runs-with-many-gaps.md) with the same case and assertion.
+`the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted` (store) was expected to fail, and [now passes](bugs/lost-dictionary-runs-with-many-gaps.md) with the same case and assertion.
 Their set-up can now also remove the lists. The test with 30 aborted loads does that, and so still shows that the inventory alone is enough there.
 `a_lost_run_is_written_again_although_other_runs_fill_its_gaps` and `a_lost_run_is_written_again_from_the_log_although_another_replica_has_terms_for_its_gaps` remove the lists too, so that they still need the guesses that they test.
 Somebody who did not change them has checked these, by reading: the first is stricter, and the other three are as strict, since they keep their assertions and get no help from the lists.
@@ -236,22 +236,22 @@ A second such check agrees. The expected failure lives on as `a_run_with_many_ga
 
 ## Which of a crowd of senders is closed
 
-`a_crowd_that_has_begun_its_bodies_does_not_keep_a_new_client_out` (server) demanded that the first of three senders is closed for a new client. [The first are now spared](bug-e9-prompt-client-closed.md), so it demands that the third is.
+`a_crowd_that_has_begun_its_bodies_does_not_keep_a_new_client_out` (server) demanded that the first of three senders is closed for a new client. [The first are now spared](bugs/e9-prompt-client-closed.md), so it demands that the third is.
 Its case is the same, and the new client must still stay.
 Somebody who did not change it has checked this, by reading: it is as strict. It still names exactly one sender that must go, and still fails if all senders are spared, since the new client is then closed.
-But the rule that it described [closed prompt clients that came later](bug-e9-prompt-client-closed.md). Now that this is mended, the test is again word for word what it was, and demands that the first is closed.
+But the rule that it described [closed prompt clients that came later](bugs/e9-prompt-client-closed.md). Now that this is mended, the test is again word for word what it was, and demands that the first is closed.
 
 ## Dictionary runs that are known by their commits
 
-The lists of ids [are deleted](bug-lost-dictionary-run-and-its-list.md), and with them `a_scrub_writes_a_missing_or_damaged_list_of_ids_again` (store). The store's tests in `lost_runs.rs` now give logged terms their commits, and stage a load in several files.
+The lists of ids [are deleted](bugs/lost-dictionary-run-and-its-list.md), and with them `a_scrub_writes_a_missing_or_damaged_list_of_ids_again` (store). The store's tests in `lost_runs.rs` now give logged terms their commits, and stage a load in several files.
 
 - The expected failure `a_run_with_many_gaps_is_written_again_although_its_list_of_ids_is_lost_too` and the test with 30 aborted loads are now cases of `the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_aborted`. Every file but the manifest is lost.
 - `a_wrong_list_of_ids_or_a_missing_term_is_not_accepted` became `the_terms_of_other_loads_do_not_make_up_for_a_missing_one`, which offers another load's terms in place of its list.
 - `any_number_of_unused_ids_leaves_the_inventory_small_and_the_proof_sound` lost its check of the size, which is now fixed, and that half of its name.
 - The inventory is no longer a page of its own. So `lost_hashes_are_not_guessed_if_a_term_has_two_ids` demands a refusal for every byte, where it excepted that page.
 
-In `a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other` (replicas), node 2 lost one side, so that it could not be recovered alone. It [now can](bug-recovery-and-a-lost-side.md), so it loses both.
-That case also demanded a doubt, [which was needless](bug-damaged-store-that-nobody-needs.md). It now demands that there is none, and the same graph as before.
+In `a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other` (replicas), node 2 lost one side, so that it could not be recovered alone. It [now can](bugs/recovery-and-a-lost-side.md), so it loses both.
+That case also demanded a doubt, [which was needless](bugs/damaged-store-that-nobody-needs.md). It now demands that there is none, and the same graph as before.
 
 A second reader, who did not write these changes, agrees that the tests are as strict. Each removed test was about the lists or the inventory's page, and each of their histories is still run, with more files lost.
 The demand that a mere check writes nothing went with the only write that a check could make. The doubt that is no longer demanded is still demanded of a damaged store that is ahead of the log, or has no manifest.
@@ -260,13 +260,13 @@ Since then, the load of `a_lost_run_is_written_again_from_the_staged_file_of_its
 
 ## Disks that fill under large writes
 
-`voters_whose_disks_fill_under_large_writes_elect_another_leader` (log) was expected to fail, and [now passes](bug-disks-fill-under-large-writes.md) with the same case and assertion.
+`voters_whose_disks_fill_under_large_writes_elect_another_leader` (log) was expected to fail, and [now passes](bugs/disks-fill-under-large-writes.md) with the same case and assertion.
 
 **Second reading: as strict.** The seed, the writes, the wait of 20 s and both checks are the same. It kills the leader's zone, which on three nodes is the leader.
 
 ## Voters on nine nodes
 
-The founders that vote [have changed](bug-p37-nine-nodes-and-a-lost-shard.md) on nine to seventeen nodes. The tests that use `with_a_shard_off_the_voters` (replicas) need nodes 7 to 9 without a vote, so they now name nodes 1 to 6 as voters, and run on the same cluster as before.
+The founders that vote [have changed](bugs/p37-nine-nodes-and-a-lost-shard.md) on nine to seventeen nodes. The tests that use `with_a_shard_off_the_voters` (replicas) need nodes 7 to 9 without a vote, so they now name nodes 1 to 6 as voters, and run on the same cluster as before.
 `on_six_nodes_a_lost_shard_leaves_the_other_in_service` shares its body with the test on nine nodes, and is otherwise unchanged.
 
 **Second reading: both are as strict.** The first has the same voters, shards, seeds and assertions as before, and a cluster still has those voters once it has grown from six nodes. The second has the same faults, wait and assertion.
@@ -275,7 +275,7 @@ The founders that vote [have changed](bug-p37-nine-nodes-and-a-lost-shard.md) on
 ## The time for copying after a recovery
 
 **Both replacements below have been undone.** A correct system could keep the old limit in seed 357, the only one shown to need more, so the test was not wrong, and its limit should not have been lengthened. `disaster.rs` is again word for word what it was before `237865b`,
-and [the lending was changed](bug-slow-copying-after-a-recovery.md) instead. The rest of this section is the record of the earlier judgements.
+and [the lending was changed](bugs/slow-copying-after-a-recovery.md) instead. The rest of this section is the record of the earlier judgements.
 
 Seed 22 of `a_zone_with_several_copies_recovers_whole_writes_or_refuses` (simulation) was redrawn, and failed with nothing wrong: every copy ran at the 2 KiB a second that the seed sets. The test allowed for one round of copying.
 But that recovery kept one replica, and a node lends a shard to two at a time, so that seed's twelve replicas take three rounds of 63 s, and it gave up after 128 s.
@@ -327,18 +327,18 @@ In `e8b2178`, `a_disk_that_fails_is_not_held_against_the_request` came to demand
 A second reader, who wrote none of these changes, read them and the fixes beside them.
 
 - **The spool's test is as strict.** A file in the folder's place still fails the write, and one exact status is still demanded. The 503 was the test's mistake: the interface keeps that for a shard or the log, and the checker, which is unchanged, refused it.
-  On real nodes the answer is now a 429. A [spill that fails](bug-p39-a-node-that-cannot-spill.md) still gives such a 503.
+  On real nodes the answer is now a 429. A [spill that fails](bugs/p39-a-node-that-cannot-spill.md) still gives such a 503.
 - **The clock's test is stricter.** The case is the same, the honest leader must still lose no time, and the fast one may gain 1.6 s where it might gain 10. That is within the 4% that a key's eleven minutes allow for.
   The test of an election only names another constructor. No fault was found in `cf88881`.
 - **The test of `retire` is stricter.** It keeps all its demands, and the added one fails on the 409. The header is not asserted, but without it the command would not end, and the test would fail.
   The command still exits with 1 although the order stands, as its message says.
 - **`9de09e7`** changes no test. No fault was found: a short read shows that the socket was empty, and TLS reads no further while it holds text. Bytes that are still in the sender's buffer cannot be dated, as before.
-- **`c8e69c8`** only adds cases. By reading, it has two small costs. A stalled writer that is replaced by another process between two looks, with no write, is now missed, like [one that closes its file](bug-writer-that-cannot-be-seen.md).
-  And a hidden file such as `.genes.nt.backup` is taken for `rsync`'s, so `--replace` refuses its folder, and names it. Both have [since been fixed](bug-d7-file-that-changes.md).
+- **`c8e69c8`** only adds cases. By reading, it has two small costs. A stalled writer that is replaced by another process between two looks, with no write, is now missed, like [one that closes its file](bugs/writer-that-cannot-be-seen.md).
+  And a hidden file such as `.genes.nt.backup` is taken for `rsync`'s, so `--replace` refuses its folder, and names it. Both have [since been fixed](bugs/d7-file-that-changes.md).
 
 ## Two lost object sides
 
-`lost_object_sides_are_not_guessed_while_a_hub_spreads` (replicas) demanded the refusal that [was the bug](bug-two-lost-object-sides-while-a-hub-spreads.md), so that no repair would guess where a hub's entries had been.
+`lost_object_sides_are_not_guessed_while_a_hub_spreads` (replicas) demanded the refusal that [was the bug](bugs/two-lost-object-sides-while-a-hub-spreads.md), so that no repair would guess where a hub's entries had been.
 Its case is that of `two_lost_object_sides_are_built_again_although_a_hub_spreads`, which is no longer expected to fail and is otherwise unchanged.
 `a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica` now guards against the guess: it keeps the other shard from a sound replica, and compares all six orderings.
 A second reader, who did not run them, found the old test wrong and its replacement at least as strict.
@@ -349,14 +349,14 @@ A second reader, who did not run them, found the old test wrong and its replacem
 
 ## A log that is founded without a note
 
-The tests in `crates/log/src/storage/tests.rs` wrote the founding's Raft snapshot into an empty folder, and then opened it. No voter does that, and it now counts as [a lost note](bug-note-that-is-gone.md).
+The tests in `crates/log/src/storage/tests.rs` wrote the founding's Raft snapshot into an empty folder, and then opened it. No voter does that, and it now counts as [a lost note](bugs/note-that-is-gone.md).
 They now open the folder first, as a voter does. Their faults and their demands are as before.
 The note so has one more write, and `a_cut_note_hides_a_commit_only_if_a_power_cut_leaves_the_very_same_files` found a gap with it. The scan was fixed, and not the test. A second reader found them as strict.
 
 ## Overwritten ends on most voters
 
-Two tests (log) demanded that a sound voter repairs two whose logs and notes end in zeros. Going on from such files [can lose a write without an error](bug-log-that-is-shortened-and-overwritten.md), so the log now waits.
-Their faults and their demands are as before, but they are now expected to fail, as a part of [P60](bug-most-voters-lose-both-ends.md):
+Two tests (log) demanded that a sound voter repairs two whose logs and notes end in zeros. Going on from such files [can lose a write without an error](bugs/log-that-is-shortened-and-overwritten.md), so the log now waits.
+Their faults and their demands are as before, but they are now expected to fail, as a part of [P60](bugs/most-voters-lose-both-ends.md):
 
 - `voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries`;
 - the two cases of `a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries` in which no write was missed. They are now `logs_and_notes_that_are_overwritten_on_most_voters_are_repaired_from_the_other`. Its other two cases still pass.
@@ -366,7 +366,7 @@ The test of overwritten ends now stops at the first of its two cases.
 
 ## A folder that is moved as a whole
 
-`a_file_stays_in_place_if_its_whole_folder_is_moved_but_not_if_that_is_removed` (runtime) demanded that a file counts as in place after another folder has taken the place of its own. That was [a bug](bug-folder-moved-while-running.md).
+`a_file_stays_in_place_if_its_whole_folder_is_moved_but_not_if_that_is_removed` (runtime) demanded that a file counts as in place after another folder has taken the place of its own. That was [a bug](bugs/folder-moved-while-running.md).
 `a_folder_that_is_moved_while_in_use_fails_as_a_disk_until_it_is_back` has the same faults, and demands that every call by name fails. For a removed folder the error is now one of the disk, and not damage.
 A second reader found the old test wrong and the new one stricter for a move, but not as strict for a removal: that error was what took the replicas out of service. It was a bug, which is fixed.
 `a_zone_does_not_count_while_a_node_without_a_vote_lacks_its_whole_folder` (recover) now makes that demand of a whole cluster. A third reader ran its steps on real processes, and found that it closes the gap.

@@ -61,7 +61,7 @@ No answer that was checked was wrong. Times are 99th percentiles, in ms.
 **So it is better only under overload.** Below that it costs a tenth to a fifth more CPU, has a longer tail, and begins to refuse chains
 while the median machine is about 65% busy. We have not yet found where that CPU goes.
 
-[The independent check](../docs/checker.md#the-runs) still finds stops of more than 2 s. In its seed 5005, three exports of 18 million rows took nine minutes or more on saturated cores,
+[The independent check](runs/checker.md#the-runs) still finds stops of more than 2 s. In its seed 5005, three exports of 18 million rows took nine minutes or more on saturated cores,
 and one broke off after ten. We suspect that the heaviest class gets too small a share, and have not tested that.
 
 On three simulated nodes, with every query entering at one, passing work to other zones serves all of 312 queries/s, but only 72% of 375/s, which is hardly more than without it. The cause is unknown.

@@ -139,7 +139,7 @@ In three cases the judge was thought wrong, and was replaced. [A review](hunts.m
 - **502603, 506298, 508730.** The surviving zone was being retired and had given a shard away. The judge took the least commit of the shards that were left, and so demanded writes that the zone
   did not hold. The command had warned of the loss. A shard that has left now counts up to where it left.
 - **509777.** The graph was a whole release. The survivor, a deposed leader, held that load's commit as entry 476, and the client had been told 493 by the next leader. No survivor can know that.
-  The judge now reads the logs, and *requires* the release that such entries commit. So a recovery from a deposed leader could bring in a load that was later aborted. That was [L1](bug-l1-refused-write-returns.md), and the judge no longer allows it.
+  The judge now reads the logs, and *requires* the release that such entries commit. So a recovery from a deposed leader could bring in a load that was later aborted. That was [L1](bugs/l1-refused-write-returns.md), and the judge no longer allows it.
 - **502535, 503069, 507494, 507819, 509673.** A shard's only real store was damaged, and beside it lay one that had never synced a commit. The judge demanded a recovery to commit 0, which would drop every write.
   The change accepted the refusal there. What remains of it is that every refusal must pass a new check: with the damage undone, the same folders must give a plan that keeps every synced write.
 
@@ -238,6 +238,6 @@ Judges were made stricter again after that run, so more seeds may fail now.
 | `a_recovery_from_one_zone`, `a_recovery_in_the_middle`, `an_operator_loses_only` | 800000..800300 | 810000..810100 | 820000..820400 |
 | `a_zone_with_several_copies`, `an_operators_changes`, `retiring_down` | 800000..800300 | 810000..810100 | 820000..820300 |
 | `two_zones`, `starts_cold` | 800000..800200 | 810000..810100 | 820000..820300 |
-| `unmounted_disks`, which [is new](bug-j6-checks-that-nobody-runs.md), on top of that commit | | 800000..801000 | |
+| `unmounted_disks`, which [is new](bugs/j6-checks-that-nobody-runs.md), on top of that commit | | 800000..801000 | |
 
 CI's own seeds passed at a8c96f9 and at 3b667ab. So few runs cannot rule out the earlier rate of one failure in 5,000 to 10,000.

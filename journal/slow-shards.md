@@ -2,7 +2,7 @@
 
 *Failing early, stragglers and patience have been replaced by [one scheduler](scheduler.md).*
 
-The figures, their commands and the machines are in [docs/stress.md](../docs/stress.md).
+The figures, their commands and the machines are in [runs/stress.md](runs/stress.md).
 
 ## Hedge, or fail early and run again
 
@@ -61,7 +61,7 @@ The [independent check](independent-check.md) found reads stopping for 2 to 3 s 
 
 ## Slowed nodes are forgiven too soon
 
-With three slowed nodes among 300 the p99 is 250 to 310 ms, and the limit about 265 ([the runs](../docs/stress.md#slow-shards)). We guessed that each entry node
+With three slowed nodes among 300 the p99 is 250 to 310 ms, and the limit about 265 ([the runs](runs/stress.md#slow-shards)). We guessed that each entry node
 took too long to notice, and let three straggles do in place of six (d5fc52e). One seed went from 309 to 264 ms and another from 252 to 297, which shows nothing.
 
 We should have looked first. Logging each change of mind showed that they are noticed at once, and **cleared again about once a second**: each of the three became suspect about 70

@@ -12,7 +12,7 @@ Virtuoso writes JSON with a stored procedure, term by term, and the cost of each
 in a hundred threads is bound by the caches and not by the cores, which fits what we saw. We had chosen 10,000 on a machine with a load
 average of 100, where it seemed to make the chains four times faster. On a quiet one it does not.
 
-On 16 idle cores and 100 million triples, one run each ([the lines](../docs/results/virtuoso-and-long-baseline.txt)):
+On 16 idle cores and 100 million triples, one run each ([the lines](runs/results/virtuoso-and-long-baseline.txt)):
 
 | `VectorSize` | answers a second, when offered 500 | `memset`'s share | "all paths" alone |
 | --- | --- | --- | --- |
@@ -42,4 +42,4 @@ Together these took it from 62 to 136 queries/s, and from 113 to 338 without "al
 Some searches ended at a rate with a few failed queries, under 1%, which the p99 forgives. Those that we looked at were all 429s from
 admission ("too many queries are waiting on this node"): the cores were full, and a query would have waited over 600 ms. At such a rate
 stars and lookups are past their own limit of 100 ms too. So `hexad bench --mode search --within-limits` goes on to find the highest rate
-with no failure and every class within its limit, and [benchmarks.md](../docs/benchmarks.md) gives both.
+with no failure and every class within its limit, and [benchmarks.md](runs/benchmarks.md) gives both.

@@ -2,11 +2,11 @@
 
 One of the planner's estimates had been corrected on WatDiv, so WatDiv no longer showed anything about unseen work. Its queries
 are also plain joins. We took BSBM's graph and 20 templates, and the queries that Sparqloscope generates for that graph, which try one
-feature of SPARQL each. [benchmarks.md](../docs/benchmarks.md#other-graphs-and-queries) has the commands and the totals.
+feature of SPARQL each. [benchmarks.md](runs/benchmarks.md#other-graphs-and-queries) has the commands and the totals.
 
 **The first run found no wrong answer, and much that was slow.** hexad took over twice the better peer's time on 3 of BSBM's 20, and
 on 47 of Sparqloscope's 101. Our own mix has only `COUNT(*)`, filters only on numbers held in ids, and no `MINUS`, so no profile
-of it could have shown these. Times are in ms, from [one run in turn](../docs/results/bsbm-after.txt) on a shared machine.
+of it could have shown these. Times are in ms, from [one run in turn](runs/results/bsbm-after.txt) on a shared machine.
 
 | cause | change | example | f6f012b | 4f85901 | better peer |
 | --- | --- | --- | --- | --- | --- |
@@ -37,7 +37,7 @@ At 4f85901, 21 of 100 were still over twice the better peer's time:
 ## Keys with few values, and counts
 
 Both were found above and mended later. Figures are CPU time in ms, for three runs in turn on a shared machine, with half that graph on six shards
-([every query and run](../docs/results/bsbm-estimates.txt)). Other commits lie between the two as well.
+([every query and run](runs/results/bsbm-estimates.txt)). Other commits lie between the two as well.
 
 | query | fe843e6 | 746863e |
 | --- | --- | --- |
@@ -65,7 +65,7 @@ We took out each of the three guards in turn. The store's random histories misse
 ## What went wrong in measuring
 
 - The first run after the changes was on a VM that lost up to 14% of its time to its host. Small queries were five to ten times slower
-  in every store, and on BSBM Virtuoso came out ahead, 39 ms to 45. It is [kept](../docs/results/bsbm-noisy.txt), but we ran it again elsewhere.
+  in every store, and on BSBM Virtuoso came out ahead, 39 ms to 45. It is [kept](runs/results/bsbm-noisy.txt), but we ran it again elsewhere.
 - The client first marked an answer only if no other store gave it. With three builds of hexad in one run, they would vouch for each other.
   It now compares all with the first.
 - Recording BSBM's driver cut the last query short, and the empty query looked like a failure of two stores.

@@ -36,7 +36,7 @@ are sums over the machines' own counters for 14 s.
 | sockets | 164,000 | **44,000** |
 
 That is one run each, and it includes [the changes to the feeds](silent-machines.md). Two more were spoilt by my schedule, which restarted
-machines in mid-run. So writes took a tenth of the 160 cores of [the large runs](../docs/scale.md), and not the large part that we had feared.
+machines in mid-run. So writes took a tenth of the 160 cores of [the large runs](runs/scale.md), and not the large part that we had feared.
 
 What is left has no peak. `perf` on one machine gave 19% of its time to hexad, where merging runs was the largest item at 1.4%, and 14% to the
 kernel, mostly in waking processes. Every replica is still woken for every round, 16 times a second.

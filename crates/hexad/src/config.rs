@@ -55,7 +55,7 @@ pub struct Config {
     pub threads: Option<usize>,
     // TLS is off by default. It keeps strangers from listening, and from joining as peers; its cost in time was not
     // measured. It is off because it needs certificates, which a cluster on loopback can do without. Turn it on for any
-    // other cluster. No journal entry is about that choice; journal/bug-l4-connections-outside-the-budget.md has its
+    // other cluster. No journal entry is about that choice; journal/bugs/l4-connections-outside-the-budget.md has its
     // cost in memory, 12 KiB for a connection to a peer in place of 4.
     /// The folder that `hexad certificates` made. With it, clients and peers speak TLS.
     pub certificates: Option<PathBuf>,

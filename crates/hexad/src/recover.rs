@@ -60,7 +60,7 @@ pub struct Args {
     roll_back: bool,
     // Off by default. Writes resume without waiting for the first copy to a second zone; that wait was not measured. It
     // is off because they are then acknowledged on one replica, against the first promise. Turn it on only if no second
-    // zone will come soon, and such writes may be lost. See journal/bug-b12-recovered-zone-acknowledges-alone.md.
+    // zone will come soon, and such writes may be lost. See journal/bugs/b12-recovered-zone-acknowledges-alone.md.
     /// Let a zone that is recovered alone take writes, each of which is then lost with one disk. An old copy of its
     /// folders takes writes too, if it is started out of the cluster's reach. Pass it on every machine or on none
     #[arg(long, conflicts_with = "report")]

@@ -44,7 +44,7 @@ pub struct LoadArgs {
     replace: bool,
     // Off by default. It lets a release have empty files, and has no gain to measure. It is off because a failed
     // download or pipe looks the same, and would empty the graph. Turn it on only for input that is known to be empty.
-    // See journal/bug-c2-empty-replacement.md.
+    // See journal/bugs/c2-empty-replacement.md.
     /// With --replace, accept a file or stream that gives no statement, and so may empty the graph
     #[arg(long, requires = "replace")]
     allow_empty: bool,

@@ -14,7 +14,7 @@ use crate::outbound::Places;
 pub struct Settings {
     // Off by default. It lets a query find the triples of named graphs without `GRAPH`; neither gain nor cost was
     // measured. It is off because it changes answers, and updates must then name their graphs. Turn it on for clients
-    // that expect a union. See journal/bug-c1-union-default-graph.md.
+    // that expect a union. See journal/bugs/c1-union-default-graph.md.
     /// Whether a query's default graph is the union of all graphs.
     pub union_default_graph: bool,
     /// For requests without `timeout=`.
@@ -59,7 +59,7 @@ pub struct Settings {
     pub client_requests_per_second: Option<u32>,
     // Off by default. It lets a node fetch documents itself; no gain over sending them was measured. It is off because
     // a client could otherwise read the node's files, or reach hosts behind it. List the places that clients need and
-    // may all read. See journal/bug-c4-cut-off-load.md and journal/bug-d11-slow-context-server.md.
+    // may all read. See journal/bugs/c4-cut-off-load.md and journal/bugs/d11-slow-context-server.md.
     /// The places below which SPARQL's `LOAD` may read, and JSON-LD contexts may be, such as `file:///srv/rdf` or `https://example.org/data`.
     pub load_from: Places,
     // Off by default. It lets queries join with other stores; nothing about it was timed. It is off because a query's

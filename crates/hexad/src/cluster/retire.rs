@@ -22,7 +22,7 @@ pub struct Args {
     nodes: Vec<NodeId>,
     // Off by default. It frees a whole zone's machines, and has no gain to measure. It is off because a cluster of two
     // zones stops when one fails, and one of a single zone has no second copy. Turn it on only to shrink that far on
-    // purpose. See journal/bug-h2-retire-never-ends.md.
+    // purpose. See journal/bugs/h2-retire-never-ends.md.
     /// Go ahead even if a zone goes with them, and fewer than three are left to keep copies of the data
     #[arg(long)]
     fewer_zones: bool,

@@ -11,7 +11,7 @@ const UNPACED_REPLICAS: usize = 48;
 const GAP_PER_REPLICA: Duration = Duration::from_micros(150);
 /// With few replicas the rounds cost little, so slowing them much would gain the reads nothing.
 const BUSY_GAP_PER_REPLICA_MAX: Duration = Duration::from_micros(1_500);
-/// Longer gaps were measured to gain the reads little more (journal/bug-i1-fault-on-busy-cores.md).
+/// Longer gaps were measured to gain the reads little more (journal/bugs/i1-fault-on-busy-cores.md).
 const GAP_MAX: Duration = Duration::from_millis(60);
 /// Reads wait this long on any machine that is well used.
 const USUAL_READ_DELAY: Duration = Duration::from_millis(5);

@@ -1,0 +1,10 @@
+# Runs
+
+Measurements and checks as they were made, each with its commit, the failed ones too. They describe the code of their day.
+Give a new run a file of its own, and a line here.
+
+- [Benchmarks on one machine](benchmarks.md), against earlier builds, Virtuoso and QLever
+- [1,000 nodes on 40 machines](scale.md), and [the arithmetic that carried them to 40 billion triples](capacity.md)
+- [Hubs, long chains, slow shards, hogs and overload](stress.md)
+- [The verdicts on each promise](verdicts.md), from 3cbfda1 to ddd9dbb, and [the checker's earlier runs](checker.md)
+- [The raw reports and plots](results)
