@@ -1,7 +1,7 @@
 # Writes that did something other than what was sent
 
 Tried as a curator would use it, the store answered 204 to writes that it had dropped or misread. Each case was a part of the request that
-nothing looked at. [docs/protocols.md](../docs/protocols.md) has the rules that came of it.
+nothing looked at. [docs/using/http.md](../docs/using/http.md) has the rules that came of it.
 
 **Idempotency keys.** The log kept a hash of the key and its commit, so a second request under the same key was "repeated" and lost.
 

@@ -1,6 +1,6 @@
 # One scheduler in place of the gate, the lines and the kinds of patience
 
-[The architecture](../docs/architecture.md#scheduling) says what was built. The machines here were virtual, and differ in speed by up to 1.6 times,
+[The architecture](../docs/internals/architecture.md#scheduling) says what was built. The machines here were virtual, and differ in speed by up to 1.6 times,
 so only runs on the same machines are compared. Each figure is from one run unless it says otherwise.
 
 ## The problem

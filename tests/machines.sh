@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Carries out docs/operations.md from top to bottom, on machines that are network namespaces of this one:
+# Carries out the procedures of docs/running/, on machines that are network namespaces of this one:
 # real addresses, TLS and tokens, and each machine with only its own files. It needs root, and iproute2.
 #
 #   tests/machines.sh target/release/hexad

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs docs/hexad.service under systemd, installed as docs/operations.md says. Each of three machines is a
+# Runs docs/hexad.service under systemd, installed as docs/running/deploying.md says. Each of three machines is a
 # container: an overlay of this machine's files, with systemd as its first process. It needs root, overlayfs,
 # and the second version of control groups. Use a machine that you can throw away.
 #

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Repeats runs that have found bugs, exactly as they were. It needs root, eight idle cores, 32 GiB and an hour.
-# journal/independent-check.md says what each found. docs/checker.md has their latest verdicts.
+# journal/independent-check.md says what each found. journal/runs/checker.md has their verdicts.
 set -u
 failed=0
 run() { target/release/hexad-checker run --dir "$(mktemp -d)" "$@" || failed=1; }

@@ -9,7 +9,7 @@ Found by: the review of 3cbfda1 that drew up the list of bugs.
 **Cause.** An input without statements was taken for an empty release.
 
 **Fix.** The loader counts each source's statements. With `--replace`, a file or stream that gives none fails the load, unless `--allow-empty` is given.
-A stream that ends early between two statements cannot be told from a whole one; docs/loading.md says to write a release to a file first.
+A stream that ends early between two statements cannot be told from a whole one; docs/using/loading.md says to write a release to a file first.
 
 **Cost.** Emptying a graph this way needs the flag, which the test of releases now passes.
 

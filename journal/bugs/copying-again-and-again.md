@@ -7,7 +7,7 @@ Found by: not recorded. It came up while the listed bugs were fixed and checked.
 **How it showed.** On ea67435, three nodes took updates and bulk loads of up to 25,000 triples from six clients, on full cores. After a kill, `hexad cluster up` had not ended in 300 s. That breaks P59 of
 [the list of promises](../runs/verdicts.md). The nodes' logs were not kept. In 382 more restarts under the same load it did not happen again, and the slowest took 32 s.
 
-**Cause.** A load [goes on without a node](../../docs/loading.md#what-a-load-waits-for) that is silent for about a second, and that node then copied its whole shard. If it was left out of another load during the copy,
+**Cause.** A load [goes on without a node](../../docs/using/loading.md#what-a-load-waits-for) that is silent for about a second, and that node then copied its whole shard. If it was left out of another load during the copy,
 it copied the shard again. The logs of those restarts show up to four such copies in a row, and copies of up to 20 s.
 
 On 81be12b, a node was frozen for 1.5 s in every 5.5 s, and its copies were slowed to 14 s or more, while loads ran without a rest. In both of two runs it had begun its fourth copy after 120 s, and was not `ready`, nor 60 s after the loads and the freezes had ended.

@@ -8,7 +8,7 @@ A node with two types that each had a context got only one of them, and a type's
 
 The cause was that hexad trusted `oxjsonld`, and refused only a list of shapes that it was known to misread. That list could not be complete.
 
-hexad now accepts only the subset that [docs/loading.md](../../docs/loading.md#json-ld) lists, and any other feature is an error that names it and says to expand or flatten the document.
+hexad now accepts only the subset that [docs/using/loading.md](../../docs/using/loading.md#json-ld) lists, and any other feature is an error that names it and says to expand or flatten the document.
 The library no longer reads input. Checking the subset needs the active context at each place, and with that at hand one walk gives the quads. It also counts its own memory, where the
 library's could only be estimated (D8, D9), and sees each statement alone (D5). Where the specification and the usual processors differ within the subset, as for a property's context that means
 something else when it is applied twice, the document is refused. Three things go beyond the subset that was first proposed, because tools write them: a container of `@language` with `@set`, a JSON

@@ -10,6 +10,6 @@ Found by: a tester of backups and upgrades, with real processes.
 
 **Fix.** The folders' format has risen too, to 12 (`crates/node/src/membership/identity.rs`). The two versions can no longer share a cluster.
 
-**Cost.** Folders of 1b3696b are refused and left as they are, so that version is left by [a backup and a restore](../../docs/operations.md#changing-to-another-version). The tester restored its backups exactly.
+**Cost.** Folders of 1b3696b are refused and left as they are, so that version is left by [a backup and a restore](../../docs/running/upgrading.md). The tester restored its backups exactly.
 
 **Test.** The refusals of `identity.rs` have a case for format 11, which fails without the fix.

@@ -1,6 +1,6 @@
 # Runs
 
-Measurements and checks as they were made, each with its commit, the failed ones too. They describe the code of their day.
+Measurements and checks as they were made, each with its commit, the failed ones too. They describe the code of their day; [the manual](../../docs/performance.md) has the latest figures.
 Give a new run a file of its own, and a line here.
 
 - [Benchmarks on one machine](benchmarks.md), against earlier builds, Virtuoso and QLever

@@ -156,7 +156,7 @@ scripts/peer virtuoso load virtuoso input && FIRST_RATE=300 scripts/measure virt
 THREADS_PER_QUERY=8 FIGURES=serial scripts/measure virtuoso virtuoso
 scripts/peer qlever load qlever input && FIRST_RATE=20 scripts/measure qlever qlever   # we used the scripts of f6f012b
 
-cd docs/results && ../../scripts/plot sixteen-cores.svg sixteen-cores.txt virtuoso-and-long-baseline.txt qlever.txt
+cd journal/runs/results && ../../../scripts/plot sixteen-cores.svg sixteen-cores.txt virtuoso-and-long-baseline.txt qlever.txt
 ```
 
 ## The varied mix

@@ -48,7 +48,7 @@ from the seed; power cuts come from outside.
 ## The promises
 
 Sources: **P1** to **P5** are the five [promises](../../docs/promises.md), which the README repeats; **R** is that page's section on repair;
-**I** is the HTTP and command-line interface; **O** is [operations.md](../../docs/operations.md). The verdicts are in [the list of promises](verdicts.md).
+**I** is the HTTP and command-line interface; **O** is [operations.md](../../docs/running). The verdicts are in [the list of promises](verdicts.md).
 
 | promise | how it is checked |
 | --- | --- |

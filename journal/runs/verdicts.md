@@ -12,7 +12,7 @@ A promise that a known issue breaks counts as broken, even if every run passed. 
 | held in part | 17 | The same, but something that the row names was left out. |
 | held on an earlier commit | 2 | It has not been tried since the commit that the row names. |
 | fixed, not checked again | 1 | It was broken, and the fix has a test, but the case that showed it has not been repeated by the independent check. |
-| **broken** | 10 | P6, P15, P16, P24, P34, P37, P53, P60, P61 and P62. A bug that breaks it is open, in the case that the row names. See [the known issues](../../README.md#known-issues). |
+| **broken** | 10 | P6, P15, P16, P24, P34, P37, P53, P60, P61 and P62. A bug that breaks it is open, in the case that the row names. See [the known issues](../../docs/limits.md). |
 | not checked | 1 | P35. |
 | given up | 2 | † |
 
@@ -123,7 +123,7 @@ Those such as *K4* are the scripts that first showed the known bugs. The machine
 
 | # | promise | source | on `3cbfda1` | latest verdict | by what |
 | --- | --- | --- | --- | --- | --- |
-| P68 | `hexad recover` brings back every write that the surviving zone acknowledged, even if one of its nodes lagged. | brief 1; promises | broken: B5, B6, B7, B8, B9, L2 | held | `recover`, `recover-lagging`, `recover-copying`, `recover-damaged`, `stormy-power-cut`; *B5* to *B9*, *L2*. A zone whose dictionary has lost terms that its log no longer holds [is refused](../../README.md#what-is-not-done). [Find 36](#what-was-found-since-1b3696b). |
+| P68 | `hexad recover` brings back every write that the surviving zone acknowledged, even if one of its nodes lagged. | brief 1; promises | broken: B5, B6, B7, B8, B9, L2 | held | `recover`, `recover-lagging`, `recover-copying`, `recover-damaged`, `stormy-power-cut`; *B5* to *B9*, *L2*. A zone whose dictionary has lost terms that its log no longer holds [is refused](../../docs/limits.md#what-hexad-does-not-do). [Find 36](#what-was-found-since-1b3696b). |
 | P69 | A recovery keeps each write whole or not at all, and a report or a refusal changes nothing. | operations | held | held | `recover-damaged`; *L1*. |
 | P70 | A recovery that is cut short can be repeated, and one that is done can be undone. | operations | broken: B11 | held in part | *B11*. Recoveries that are cut short were last tried on `ba931b4`, by *recovery*. [Finds 8, 9](#what-was-found-since-1b3696b). |
 | P71 | A dump or a backup is one snapshot, while the store is in use. | operations | held | held | `copies`. |

@@ -1,4 +1,4 @@
-//! The procedures of docs/operations.md that change a running cluster, carried out under load.
+//! The procedures of docs/running/ that change a running cluster, carried out under load.
 
 use std::sync::RwLock;
 use std::sync::atomic::Ordering::SeqCst;

@@ -68,9 +68,9 @@ pub struct BenchArgs {
     /// The processes on this machine that the scenario slow-shards stops and starts.
     #[arg(long, value_name = "PID", value_delimiter = ',', value_parser = clap::value_parser!(i32).range(2..))]
     pub victims: Vec<i32>,
-    // Off by default. It gives the rate at which nothing fails, where the plain search forgives 1%; docs/benchmarks.md
-    // has both rates. It is off because it takes further steps. Turn it on to size a cluster. See
-    // journal/tuning-the-peers.md.
+    // Off by default. It gives the rate at which nothing fails, where the plain search forgives 1%;
+    // journal/runs/benchmarks.md has both rates. It is off because it takes further steps. Turn it on to size a
+    // cluster. See journal/tuning-the-peers.md.
     /// A search goes on to find the highest rate at which no query fails and every class keeps its own limit.
     #[arg(long)]
     pub within_limits: bool,

@@ -235,7 +235,7 @@ impl Door {
 }
 
 impl Bearer {
-    /// The table of roles in docs/operations.md.
+    /// The table of roles in docs/running/access.md.
     pub fn may_open(self, door: Door) -> bool {
         let needed = match door {
             Door::Query | Door::Fetch | Door::Metrics => Role::Read,

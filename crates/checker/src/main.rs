@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Parser;
 use hexad_checker::{check, history, local, machines};
 
-/// Checks hexad against its promises while nodes fail under load. See docs/checker.md.
+/// Checks hexad against its promises while nodes fail under load. See docs/internals/testing.md.
 #[derive(Parser)]
 enum Action {
     /// Record a local cluster under faults, then check the record. Needs Linux, root and nftables

@@ -91,7 +91,7 @@ pub struct Overrides {
     /// Listen beyond loopback without TLS and tokens: whoever can connect can read and destroy the data
     #[arg(long)]
     insecure: bool,
-    /// Any other setting, such as hub_entries_min=1000 or http.slow_query=2s; see docs/operations.md
+    /// Any other setting, such as hub_entries_min=1000 or http.slow_query=2s; see docs/running/settings.md
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
 }

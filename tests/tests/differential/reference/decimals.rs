@@ -1,4 +1,4 @@
-//! Decimal quotients as `docs/expressions.md` defines them. Some have more fraction digits than the 18 that
+//! Decimal quotients as `docs/using/expressions.md` defines them. Some have more fraction digits than the 18 that
 //! spareval can hold, so the operators on such long decimals are here too.
 
 use bigdecimal::{BigDecimal, ToPrimitive, Zero};

@@ -1,4 +1,4 @@
-//! The fields and the opposite of an `xsd:dayTimeDuration`, as `docs/expressions.md` defines them.
+//! The fields and the opposite of an `xsd:dayTimeDuration`, as `docs/using/expressions.md` defines them.
 
 use bigdecimal::{BigDecimal, ToPrimitive, Zero};
 use oxrdf::vocab::xsd;
