@@ -3,15 +3,22 @@
 //! Dropping a [`Task`] aborts it, so cancelling a query stops all the work that it started. Every task also
 //! checks on its node each time that it is polled. That is how one node among many in a process is stopped, or
 //! frozen by a simulation.
+//!
+//! Tokio compiles its task harness four times over for each type of future or closure that it is given. So all work
+//! is boxed, and its output too, before tokio sees it (journal/quick-builds.md).
 
+use std::any::Any;
 use std::future::poll_fn;
+use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, Waker, ready};
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use hexad_model::NodeId;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -28,6 +35,17 @@ const BLOCKING_THREADS: usize = 16;
 const URGENT_THREADS: usize = 4;
 /// Each of these threads gets a ninth of an ordinary one's share of a core, so together they get less than half.
 const BACKGROUND_THREADS: usize = 4;
+
+/// What a task or a piece of blocking work gives. Most give `()`, whose box needs no allocation.
+type AnyOutput = Box<dyn Any + Send>;
+
+fn erase<T: Send + 'static>(output: T) -> AnyOutput {
+    Box::new(output)
+}
+
+fn downcast<T: 'static>(output: AnyOutput) -> T {
+    *output.downcast().expect("the output has the type that its work was started with")
+}
 
 /// Which threads run a piece of blocking work.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -113,22 +131,26 @@ impl Tasks {
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        let future = while_node_runs(self.0.clone(), Box::pin(future));
-        Task(Some(match &self.0.threads {
+        Task(Some(self.spawn_boxed(future.map(erase).boxed())), PhantomData)
+    }
+
+    fn spawn_boxed(&self, future: BoxFuture<'static, AnyOutput>) -> JoinHandle<Option<AnyOutput>> {
+        let future = while_node_runs(self.0.clone(), future);
+        match &self.0.threads {
             Some(threads) => threads.spawn(self.1, future),
             #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
             None => tokio::spawn(future),
-        }))
+        }
     }
 
     /// Runs `work` where it may block. Once begun it runs to its end, even if the future is dropped.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run_blocking(Urgency::Ordinary, work).await
+        downcast(self.run_blocking(Urgency::Ordinary, Box::new(|| erase(work()))).await)
     }
 
     /// As [`Tasks::blocking`], on threads that are kept for the commit log's syncs.
     pub async fn urgent<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run_blocking(Urgency::Urgent, work).await
+        downcast(self.run_blocking(Urgency::Urgent, Box::new(|| erase(work()))).await)
     }
 
     /// As [`Tasks::blocking`], on a few threads of low priority, which give way to queries and writes.
@@ -136,14 +158,10 @@ impl Tasks {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        self.run_blocking(Urgency::Background, work).await
+        downcast(self.run_blocking(Urgency::Background, Box::new(|| erase(work()))).await)
     }
 
-    async fn run_blocking<T: Send + 'static>(
-        &self,
-        urgency: Urgency,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
+    async fn run_blocking(&self, urgency: Urgency, work: Box<dyn FnOnce() -> AnyOutput + Send>) -> AnyOutput {
         match &self.0.blocking {
             Blocking::Threads { ordinary, urgent, background } => {
                 let threads = match urgency {
@@ -222,13 +240,13 @@ impl Tasks {
     }
 }
 
-/// Gives `None` if the node stopped first. The future comes boxed because an `async fn` holds its argument
-/// twice over.
-async fn while_node_runs<F: Future>(shared: Arc<Shared>, future: Pin<Box<F>>) -> Option<F::Output> {
+/// Gives `None` if the node stopped first.
+async fn while_node_runs(shared: Arc<Shared>, future: BoxFuture<'static, AnyOutput>) -> Option<AnyOutput> {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let key = shared.wakers.lock().insert(waker);
     let _registration = Registration { shared: &shared, key };
-    let mut future = pin!(future);
+    // Declared after the registration, so that the task counts as running until all that it holds is dropped.
+    let mut future = future;
     poll_fn(|context| {
         if shared.stopped.load(SeqCst) {
             return Poll::Ready(None);
@@ -261,7 +279,7 @@ impl Drop for Registration<'_> {
 /// A running task, which is aborted when this is dropped. Awaiting it gives its output, or resumes its
 /// panic. If the node is shut down first, it never completes.
 #[must_use = "a task is aborted when it is dropped; call `detach` to keep it running"]
-pub struct Task<T>(Option<JoinHandle<Option<T>>>);
+pub struct Task<T>(Option<JoinHandle<Option<AnyOutput>>>, PhantomData<fn() -> T>);
 
 impl<T> Task<T> {
     /// Lets the task run until it ends or the node stops.
@@ -274,7 +292,7 @@ impl<T> Task<T> {
     }
 }
 
-impl<T> Future for Task<T> {
+impl<T: 'static> Future for Task<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
@@ -282,7 +300,7 @@ impl<T> Future for Task<T> {
         let outcome = ready!(Pin::new(handle).poll(context));
         self.0 = None;
         match outcome.map_err(JoinError::try_into_panic) {
-            Ok(Some(output)) => Poll::Ready(output),
+            Ok(Some(output)) => Poll::Ready(downcast(output)),
             Err(Ok(panic)) => resume_unwind(panic),
             Ok(None) | Err(Err(_)) => Poll::Pending,
         }
