@@ -36,6 +36,7 @@ mod triple;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Result};
 use hexad_plan::{Program, Slot, Var};
 use hexad_runtime::Env;
@@ -67,6 +68,23 @@ pub enum Explain {
 /// Takes an answer, in order.
 pub trait AnswerSink: Send {
     fn rows(&mut self, rows: AnswerRows) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// An [`AnswerSink`] of any type, so that the coordinator is compiled once, and not once for each.
+trait AnySink: Send {
+    fn boxed_rows(&mut self, rows: AnswerRows) -> BoxFuture<'_, Result<()>>;
+}
+
+impl<S: AnswerSink> AnySink for S {
+    fn boxed_rows(&mut self, rows: AnswerRows) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.rows(rows))
+    }
+}
+
+impl AnswerSink for &mut (dyn AnySink + '_) {
+    fn rows(&mut self, rows: AnswerRows) -> impl Future<Output = Result<()>> + Send {
+        (**self).boxed_rows(rows)
+    }
 }
 
 /// One try at a query, on one replica of each shard.
@@ -112,10 +130,27 @@ impl Caches {
 
 impl Engine {
     /// Gives the explanation, if one was asked for. Dropping the future stops the attempt on every node.
-    pub async fn run(
+    pub fn run<'a>(
+        self: &'a Arc<Self>,
+        attempt: Attempt<'a>,
+        sink: &'a mut impl AnswerSink,
+    ) -> BoxFuture<'a, Result<Option<serde_json::Value>>> {
+        self.run_boxed(attempt, sink)
+    }
+
+    /// Boxed in a function without type parameters, or each crate that awaits it would compile it again.
+    fn run_boxed<'a>(
+        self: &'a Arc<Self>,
+        attempt: Attempt<'a>,
+        sink: &'a mut dyn AnySink,
+    ) -> BoxFuture<'a, Result<Option<serde_json::Value>>> {
+        Box::pin(self.coordinate(attempt, sink))
+    }
+
+    async fn coordinate(
         self: &Arc<Self>,
         mut attempt: Attempt<'_>,
-        sink: &mut impl AnswerSink,
+        mut sink: &mut dyn AnySink,
     ) -> Result<Option<serde_json::Value>> {
         let shards = attempt.layout.placement.shards().iter().map(|shard| shard.id);
         let header = Arc::new(Header {
@@ -146,9 +181,9 @@ impl Engine {
         coordinator.choose_graphs(union_default_graph);
         coordinator.absorb_own_usage()?;
         let explanation = match explain {
-            Explain::No => coordinator.answer(sink).await.map(|()| None)?,
+            Explain::No => coordinator.answer(&mut sink).await.map(|()| None)?,
             Explain::Plan => Some(Box::pin(coordinator.explain()).await?),
-            Explain::Analyze => Some(Box::pin(coordinator.analyze(sink)).await?),
+            Explain::Analyze => Some(Box::pin(coordinator.analyze(&mut sink)).await?),
         };
         coordinator.absorb_own_usage()?;
         coordinator.ending.is_complete = true;

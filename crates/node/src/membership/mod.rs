@@ -29,6 +29,7 @@ use std::collections::BTreeSet;
 use std::future::ready;
 use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use hexad_log::{LastWrite, Log};
 use hexad_model::{Epoch, Error, Layout, NodeId, Result};
 use hexad_runtime::{Disk, Env};
@@ -110,12 +111,15 @@ impl Bootstrap {
     ///
     /// On an empty folder it first waits, for as long as it takes, until the cluster is founded or a member can
     /// be reached. It fails, without changing the folder's files, if they are from another cluster, epoch or history.
-    pub async fn start(&self) -> Result<Arc<Node>> {
-        tokio::select! {
-            biased;
-            reason = self.env().net.forks().reason_to_stop() => Err(reason),
-            started = self.check_and_open() => started,
-        }
+    pub fn start(&self) -> BoxFuture<'_, Result<Arc<Node>>> {
+        // Boxed, or each crate that awaits it would compile much of the node again.
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                reason = self.env().net.forks().reason_to_stop() => Err(reason),
+                started = self.check_and_open() => started,
+            }
+        })
     }
 
     async fn check_and_open(&self) -> Result<Arc<Node>> {

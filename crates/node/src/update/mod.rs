@@ -22,6 +22,7 @@ mod view;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use hexad_log::{IdempotencyKey, ReadPattern, Reads};
 use hexad_model::{Commit, Error, GraphTarget, Result};
 use hexad_runtime::Pool;
@@ -80,7 +81,16 @@ impl Node {
     }
 
     /// As [`Node::update`], for one that may depend on the `existence` of a graph.
-    pub async fn update_graph(
+    pub fn update_graph(
+        self: &Arc<Self>,
+        request: UpdateRequest,
+        existence: Option<Existence>,
+    ) -> BoxFuture<'_, Result<Updated>> {
+        // Boxed, or each crate that awaits it would compile it again.
+        Box::pin(self.update_despite_conflicts(request, existence))
+    }
+
+    async fn update_despite_conflicts(
         self: &Arc<Self>,
         mut request: UpdateRequest,
         existence: Option<Existence>,

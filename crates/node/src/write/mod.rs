@@ -34,8 +34,9 @@ const LOOK_UP_PARTS: usize = 8;
 
 impl Node {
     /// Commits `request`. Only after [`Error::Timeout`] may a failed write have taken effect.
-    pub async fn write(&self, request: WriteRequest) -> Result<Commit> {
-        Ok(self.commit(&request).await?.0)
+    pub fn write(&self, request: WriteRequest) -> BoxFuture<'_, Result<Commit>> {
+        // Boxed, or each crate that awaits it would compile it again.
+        Box::pin(async move { Ok(self.commit(&request).await?.0) })
     }
 
     /// The ids of `terms`, which are numbered if they are new.
