@@ -383,6 +383,33 @@ fn copying_or_moving_a_graph_that_does_not_exist_destroys_nothing() {
 }
 
 #[test]
+fn a_silent_copy_or_move_from_a_graph_that_does_not_exist_changes_nothing() {
+    let cluster = Cluster::start(1);
+    let cases = [
+        ("COPY SILENT :typo TO :b", "0 a1 b2"),
+        ("MOVE SILENT :typo TO :b", "0 a1 b2"),
+        ("COPY SILENT :typo TO DEFAULT ; MOVE SILENT :typo TO DEFAULT", "0 a1 b2"),
+        ("MOVE SILENT :a TO :b ; MOVE SILENT :a TO :b", "0 b1"),
+        ("DELETE DATA { GRAPH :a { :s :p 1 } } ; COPY SILENT :a TO :b", "0 b2"),
+        ("INSERT DATA { GRAPH :c { :s :p 3 } } ; MOVE SILENT :c TO :b", "0 a1 b3"),
+        // The operations around it still run.
+        ("CLEAR DEFAULT ; COPY SILENT :typo TO :b ; DROP GRAPH :a", "b2"),
+        ("MOVE SILENT :typo TO :b ; DROP GRAPH :a ; COPY SILENT :b TO :c", "0 b2 c2"),
+        // The default graph always exists.
+        ("CLEAR DEFAULT ; COPY SILENT DEFAULT TO :b", "a1"),
+    ];
+    for (operations, expected) in cases {
+        let reset = "DROP ALL ; INSERT DATA { :s :p 0 GRAPH :a { :s :p 1 } GRAPH :b { :s :p 2 } }";
+        for text in [reset, operations] {
+            cluster.update(1, &format!("PREFIX : <urn:> {text}")).ok();
+        }
+        let all = "SELECT (CONCAT(COALESCE(SUBSTR(STR(?g), 5), ''), STR(?o)) AS ?v)
+            { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } } ORDER BY ?v";
+        assert_eq!(cluster.select(1, all).concat().join(" ").replace('"', ""), expected, "{operations}");
+    }
+}
+
+#[test]
 fn an_update_that_can_never_fit_is_not_told_to_try_again() {
     let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
     let text = format!("INSERT {{ <urn:s> <urn:p> '{}' }} WHERE {{}}", "x".repeat(2_800_000));

@@ -11,6 +11,8 @@
 //! | `HEXAD_JENA` | a Java class path with Jena on it; on Debian, `/usr/share/java/*` with `libapache-jena-java` |
 
 mod departures;
+#[path = "../../failed_transfer.rs"]
+mod failed_transfer;
 mod generate;
 mod graphs;
 mod libraries;

@@ -5,6 +5,9 @@
 //! engine gives at its snapshot. A lost write, a write applied twice, a refused write that shows, a lost
 //! conflict and a missing or doubled row all come out as a difference there.
 
+#[path = "../../failed_transfer.rs"]
+mod failed_transfer;
+
 use std::collections::BTreeMap;
 
 use hexad_model::{Commit, Error};
@@ -167,7 +170,11 @@ fn apply(dataset: &mut Dataset, text: &str) {
         GraphName::NamedNode(iri) => iri.into(),
         GraphName::DefaultGraph => oxrdf::GraphName::DefaultGraph,
     };
-    for operation in parser().parse_update(text).expect("it parses").operations {
+    let operations = parser().parse_update(text).expect("it parses").operations;
+    for (index, operation) in operations.iter().cloned().enumerate() {
+        if failed_transfer::begins(&operations[index..], dataset) {
+            continue;
+        }
         let (mut deletes, mut inserts) = (Vec::new(), Vec::new());
         match operation {
             Operation::InsertData { data } => {

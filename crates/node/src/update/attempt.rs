@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::changes::{Allowance, Changes};
 use super::template::{self, Templates};
 use super::view::View;
-use super::{Existence, GraphDigest, UpdateRequest, Updated, reads, union};
+use super::{Existence, GraphDigest, UpdateRequest, Updated, reads, transfer, union};
 use crate::lowering::CancelOnDrop;
 use crate::{Node, WriteRequest};
 
@@ -71,14 +71,18 @@ pub(super) async fn run(
         seen.patterns.extend(reads.iter().map(|read| changes.pattern(read)));
     }
 
-    for index in 0..operations.len() {
+    let mut index = 0;
+    while index < operations.len() {
         let earlier_patterns = seen.patterns.len();
-        if let Err(error) = run_operation(node, request, index, &mut changes, &mut seen, &cancel).await {
-            if matches!(error, Error::Invalid(_) | Error::OverBudget(_)) {
-                seen.patterns.truncate(earlier_patterns);
-                confirm_reads(node, seen, &changes, request.deadline).await?;
+        match run_operation(node, request, index, &mut changes, &mut seen, &cancel).await {
+            Ok(next) => index = next,
+            Err(error) => {
+                if matches!(error, Error::Invalid(_) | Error::OverBudget(_)) {
+                    seen.patterns.truncate(earlier_patterns);
+                    confirm_reads(node, seen, &changes, request.deadline).await?;
+                }
+                return Err(error);
             }
-            return Err(error);
         }
         tokio::task::consume_budget().await;
     }
@@ -98,7 +102,7 @@ pub(super) async fn run(
     Ok(Updated { commit: node.write(write).await?, was_graph_empty })
 }
 
-/// Adds the operation at `index` to the `changes`.
+/// Adds the operation at `index` to the `changes`, and returns the index of the next one to run.
 async fn run_operation(
     node: &Arc<Node>,
     request: &Arc<UpdateRequest>,
@@ -106,7 +110,7 @@ async fn run_operation(
     changes: &mut Changes,
     seen: &mut Seen,
     cancel: &CancelOnDrop,
-) -> Result<()> {
+) -> Result<usize> {
     let operation = &request.update.operations[index];
     match operation {
         Operation::InsertData { data } if data.len() <= INLINE_QUADS_MAX => {
@@ -127,8 +131,11 @@ async fn run_operation(
         Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => template::clear(changes, graph)?,
         Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
         // Its steps follow it, as operations of their own.
-        Operation::Transfer { from, .. } => {
+        Operation::Transfer { kind, silent, from, .. } => {
             if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
+                if *silent {
+                    return Ok(index + 1 + transfer::step_count(*kind));
+                }
                 return Err(Error::Invalid(format!("there is no graph {from} to copy or move")));
             }
         }
@@ -169,7 +176,7 @@ async fn run_operation(
             }
         }
     }
-    Ok(())
+    Ok(index + 1)
 }
 
 /// Fails with a conflict if anything that was `seen` has changed since.

@@ -7,8 +7,8 @@ use spargebra::term::{GraphName, QuadPattern, TriplePattern, Variable};
 
 /// Replaces each transfer. This comes after the protocol's dataset has been applied, which must not reach them.
 ///
-/// A `COPY` or `MOVE` without `SILENT` also stays, ahead of its steps, as the check that its source exists. Otherwise
-/// a mistyped name, or a `MOVE` that is sent twice, would empty the destination.
+/// A `COPY` or `MOVE` also stays, ahead of its [steps](step_count), as the check that its source exists. Otherwise a
+/// mistyped name, or a `MOVE` that is sent twice, would empty the destination. `SILENT` hides only the check's error.
 pub(super) fn expand(update: &mut Update) {
     for operation in std::mem::take(&mut update.operations) {
         let Operation::Transfer { kind, silent, from, to } = operation else {
@@ -18,21 +18,27 @@ pub(super) fn expand(update: &mut Update) {
         if from == to {
             continue;
         }
+        if kind != Transfer::Add && from != GraphName::DefaultGraph {
+            update.operations.push(Operation::Transfer { kind, silent, from: from.clone(), to: to.clone() });
+        }
+        let first_step = update.operations.len();
         if kind != Transfer::Add {
-            if !silent && from != GraphName::DefaultGraph {
-                update.operations.push(Operation::Transfer {
-                    kind,
-                    silent,
-                    from: from.clone(),
-                    to: to.clone(),
-                });
-            }
             update.operations.push(Operation::Drop { silent: true, graph: to.clone().into() });
         }
         update.operations.push(insert_all(&from, to));
         if kind == Transfer::Move {
             update.operations.push(Operation::Drop { silent, graph: from.into() });
         }
+        assert_eq!(update.operations.len() - first_step, step_count(kind));
+    }
+}
+
+/// How many operations a transfer stands for.
+pub(super) fn step_count(kind: Transfer) -> usize {
+    match kind {
+        Transfer::Add => 1,
+        Transfer::Copy => 2,
+        Transfer::Move => 3,
     }
 }
 

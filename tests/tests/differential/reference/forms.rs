@@ -102,7 +102,10 @@ fn described_iris(pattern: &GraphPattern) -> Vec<Term> {
 /// The store after an update.
 pub fn apply(update: &Update, store: &Dataset) -> Result<Dataset> {
     let mut store = store.clone();
-    for operation in &update.operations {
+    for (index, operation) in update.operations.iter().enumerate() {
+        if crate::failed_transfer::begins(&update.operations[index..], &store) {
+            continue;
+        }
         let (mut deletes, mut inserts) = (HashSet::new(), HashSet::new());
         let graph = |name: &term::GraphName| GraphNamePattern::from(name.clone());
         match operation {
