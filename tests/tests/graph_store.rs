@@ -192,3 +192,30 @@ fn deleters_do_not_starve_a_write_to_a_graph_that_never_gets_empty() {
     });
     assert_eq!(statuses, [204; 3]);
 }
+
+#[test]
+fn deleting_a_graph_that_does_not_exist_gets_a_404_and_so_does_its_repeat() {
+    let cluster = Cluster::start(3);
+    let request = |node, method| cluster.request(node, method, "/store?graph=urn:g");
+    let delete = |node, key| request(node, "DELETE").header("Idempotency-Key", key).send().status;
+    assert_eq!(delete(1, "early"), 404);
+    assert_eq!(request(1, "DELETE").header("If-None-Match", "*").send().status, 404);
+    assert_eq!(request(1, "DELETE").header("If-Match", "*").send().status, 412);
+
+    assert_eq!(request(1, "PUT").body("text/turtle", "<urn:s> <urn:p> 1 .").send().status, 201);
+    cluster.kill_all(&cluster.ids());
+    cluster.up();
+    assert_eq!(delete(2, "early"), 404);
+    assert_eq!(request(3, "GET").send().status, 200, "the repeat deleted a graph that was made after it");
+
+    let at_once = |key| {
+        std::thread::scope(|scope| {
+            [1, 2, 3].map(|node| scope.spawn(move || delete(node, key))).map(|it| it.join().unwrap())
+        })
+    };
+    assert_eq!(at_once("timely"), [204; 3]);
+    assert_eq!(at_once("late"), [404; 3]);
+    assert_eq!(delete(1, "timely"), 204);
+    let default = cluster.request(1, "DELETE", "/store?default").header("Idempotency-Key", "default");
+    assert_eq!(default.send().status, 204);
+}

@@ -261,7 +261,7 @@ pub async fn write(
 
 impl IntoResponse for Written {
     fn into_response(self) -> Response {
-        let status = if self.has_created_graph { StatusCode::CREATED } else { StatusCode::NO_CONTENT };
+        let status = if self.was_graph_absent { StatusCode::CREATED } else { StatusCode::NO_CONTENT };
         (status, [(COMMIT, self.commit)]).into_response()
     }
 }

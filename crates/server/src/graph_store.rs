@@ -141,7 +141,11 @@ async fn run_write(
             operation.put_or_post(documents, room, key, is_minted).await
         }
     };
-    let mut response = write_once(server, key, job.deadline, write).await?.into_response();
+    let written = write_once(server, key, job.deadline, write).await?;
+    if head.method == Method::DELETE && written.was_graph_absent {
+        return Err(operation.not_found());
+    }
+    let mut response = written.into_response();
     if let (true, GraphName::NamedNode(iri)) = (is_minted, &operation.graph) {
         response.headers_mut().extend(HeaderValue::from_str(iri.as_str()).map(|iri| (header::LOCATION, iri)));
     }
@@ -227,19 +231,23 @@ impl Operation<'_> {
 
     async fn delete(&self, key: Option<&RequestKey>) -> Result<Written, Problem> {
         let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
-        // With a key this may be a second sending, which must get the first one's answer.
-        let must_exist = key.is_none() && precondition.is_none() && self.graph != GraphName::DefaultGraph;
-        let existence = must_exist.then(|| Existence {
+        // A 404 commits its key too, or a late repeat would delete a graph that was made after that answer. And a
+        // condition is checked after the graph's existence, and must have its turn to fail.
+        let may_refuse_early = key.is_none() && precondition.is_none();
+        let existence = (self.graph != GraphName::DefaultGraph).then(|| Existence {
             graph: self.graph.clone(),
-            refusal_if_empty: Some(Error::PreconditionFailed),
+            refusal_if_empty: may_refuse_early.then_some(Error::PreconditionFailed),
             refusal_unless_empty: None,
-            key_if_empty: None,
+            key_if_empty: key.map(|key| key.for_log(true)),
         });
         let update = Update { operations: vec![self.drop_graph()] };
         let request = answer::update_request(&self.job, update, &[], key.map(|key| key.for_log(false)));
         match self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await {
-            Err(Error::PreconditionFailed) if must_exist => Err(self.not_found()),
-            outcome => Ok(Written { commit: outcome?.commit, has_created_graph: false }),
+            Err(Error::PreconditionFailed) if may_refuse_early => Err(self.not_found()),
+            Err(error) => Err(error.into()),
+            Ok(Updated { commit, was_graph_empty }) => {
+                Ok(Written { commit, was_graph_absent: was_graph_empty })
+            }
         }
     }
 
@@ -283,7 +291,7 @@ impl Operation<'_> {
         let request = answer::update_request(&self.job, Update { operations }, &rooms, key);
         let Updated { commit, was_graph_empty } =
             self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await?;
-        Ok(Written { commit, has_created_graph: is_minted || may_be_new && was_graph_empty })
+        Ok(Written { commit, was_graph_absent: is_minted || may_be_new && was_graph_empty })
     }
 
     fn drop_graph(&self) -> hexad_sparql::Operation {

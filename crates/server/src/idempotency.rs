@@ -21,14 +21,15 @@ use crate::arrival::SentAfter;
 use crate::{Problem, Server, token_hash};
 
 const KEY_BYTES_MAX: usize = 255;
-/// This bit of a fingerprint is no part of the hash. It says whether the first answer was 201 Created.
-const CREATED_BIT: u64 = 1;
+/// This bit of a fingerprint is no part of the hash. It keeps [`Written::was_graph_absent`] for a repeat.
+const ABSENT_BIT: u64 = 1;
 
 /// What a write did, as far as its answer tells.
 #[derive(Clone, Copy)]
 pub struct Written {
     pub commit: Commit,
-    pub has_created_graph: bool,
+    /// Whether its graph did not exist just before the commit. A `PUT` or `POST` then gets 201, and a `DELETE` 404.
+    pub was_graph_absent: bool,
 }
 
 /// The key of a request that has yet to be read, if it has one.
@@ -60,7 +61,7 @@ impl ClientKey {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part);
         }
-        Ok(Some(RequestKey { name, fingerprint: hasher.digest() & !CREATED_BIT, state: state.await? }))
+        Ok(Some(RequestKey { name, fingerprint: hasher.digest() & !ABSENT_BIT, state: state.await? }))
     }
 
     /// The answer to a request whose body was not read. If that was for a limit on memory, time or requests, it may be
@@ -112,9 +113,9 @@ pub struct RequestKey {
 
 impl RequestKey {
     /// The key to commit with.
-    pub fn for_log(&self, creates_graph: bool) -> IdempotencyKey {
+    pub fn for_log(&self, is_graph_absent: bool) -> IdempotencyKey {
         let key =
-            IdempotencyKey::new(&self.name, self.fingerprint | if creates_graph { CREATED_BIT } else { 0 });
+            IdempotencyKey::new(&self.name, self.fingerprint | if is_graph_absent { ABSENT_BIT } else { 0 });
         match self.state {
             KeyState::Unused { through } => key.unused_through(through),
             KeyState::Used { .. } => key,
@@ -125,8 +126,8 @@ impl RequestKey {
     fn earlier(&self, state: KeyState) -> Result<Option<Written>, Error> {
         match state {
             KeyState::Unused { .. } => Ok(None),
-            KeyState::Used { commit, fingerprint } if fingerprint & !CREATED_BIT == self.fingerprint => {
-                Ok(Some(Written { commit, has_created_graph: fingerprint & CREATED_BIT != 0 }))
+            KeyState::Used { commit, fingerprint } if fingerprint & !ABSENT_BIT == self.fingerprint => {
+                Ok(Some(Written { commit, was_graph_absent: fingerprint & ABSENT_BIT != 0 }))
             }
             KeyState::Used { commit, .. } => Err(Error::KeyReused { commit }),
         }

@@ -103,7 +103,7 @@ async fn handle(
                         .node
                         .update(UpdateRequest { union_default_graph: is_union, ..request })
                         .await?;
-                    Ok(Written { commit, has_created_graph: false })
+                    Ok(Written { commit, was_graph_absent: false })
                 };
                 Ok(write_once(&server, key.as_ref(), deadline, write).await?.into_response())
             };
