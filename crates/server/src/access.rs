@@ -3,10 +3,9 @@
 //! A token is 256 random bits, so one SHA-256 is enough to store it safely: there is no dictionary to try.
 //! It comes as `Bearer TOKEN`, or as the password of `Basic` with any user name.
 //!
-//! Any web page may read what needs no token, as CORS allows. But a browser also sends a page's forms to any
-//! address, so a page from another origin may not write without a token. That token must come as `Bearer`: a
-//! browser adds any `Basic` password that it remembers, even to the request for a `<script>`. Such a page cannot
-//! see the answer, but it can see whether a query failed and how long it took, and so read the data bit by bit.
+//! Without a token, a web page from [another origin](origins) may never write, and may read only if it is listed or the
+//! endpoint has been made public. Its token must come as `Bearer`: a browser adds any `Basic` password that it
+//! remembers, even to the request for a `<script>`.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -22,7 +21,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::admin::tokens;
 use crate::parameters::{Parameters, header_text};
-use crate::{Problem, Server, Settings, hosts};
+use crate::{Problem, Server, Settings, hosts, origins};
 
 /// What an operator or a loader asks during an outage. None of it reads or changes data.
 const PATHS_WITHOUT_LOG: [&str; 5] =
@@ -57,10 +56,22 @@ impl Client {
         let (headers, arrived) = (&head.headers, Instant::now());
         let layout = recent_layout(server, head, arrived).await?;
         let policy = server.node.access_policy(&layout);
-        let anonymous = |role| {
+        let is_foreign = origins::is_foreign(headers);
+        let anonymous = |role: Option<Role>| {
             let may_be_rebound = !server.hosts.are_trusted(headers);
-            let is_foreign_page =
-                is_foreign(headers) || (may_be_rebound && headers.contains_key(header::ORIGIN));
+            let is_public_endpoint = policy.admin_token_sha256.is_some() && role == Some(Role::Read);
+            // A client without a role is better told to send a token.
+            if role.is_some() && !is_public_endpoint {
+                let allowed = &server.settings.allowed_origins;
+                if is_foreign && !allowed.has_sender(headers) {
+                    return Err(origins::refusal(headers));
+                }
+                // With TLS, a browser would not take our certificate for a stranger's name.
+                if may_be_rebound && server.scheme == "http" && !allowed.has_all() {
+                    return Err(hosts::refusal());
+                }
+            }
+            let is_foreign_page = is_foreign || (may_be_rebound && headers.contains_key(header::ORIGIN));
             Ok(Self {
                 name: address.to_string(),
                 arrived,
@@ -79,7 +90,7 @@ impl Client {
         };
         let unknown = || Problem::new(StatusCode::UNAUTHORIZED, "this token is unknown, or has been revoked");
         let (token, is_bearer) = token_in(authorization).ok_or_else(unknown)?;
-        if !is_bearer && is_foreign(headers) {
+        if !is_bearer && is_foreign && !origins::is_link(headers) {
             let detail = "a web page from another origin must send its token as Bearer";
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
@@ -180,18 +191,4 @@ fn token_in(authorization: &str) -> Option<(String, bool)> {
         }
         _ => None,
     }
-}
-
-/// Whether a web page from another origin made the request. A link that opens in a window of its own does not count.
-fn is_foreign(headers: &HeaderMap) -> bool {
-    // What a page embeds is fetched without an `Origin`.
-    let is_other_site = matches!(header_text(headers, "sec-fetch-site"), Some("cross-site" | "same-site"));
-    let is_link =
-        header_text(headers, "sec-fetch-dest") == Some("document") && !headers.contains_key(header::ORIGIN);
-    if is_other_site && !is_link {
-        return true;
-    }
-    let Some(origin) = headers.get(header::ORIGIN) else { return false };
-    let authority = origin.to_str().ok().and_then(|origin| Some(origin.split_once("://")?.1));
-    authority.is_none() || authority != header_text(headers, header::HOST)
 }

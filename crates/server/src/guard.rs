@@ -17,7 +17,7 @@ use tower_service::Service;
 
 use crate::access::Client;
 use crate::idempotency::ClientKey;
-use crate::{Problem, Role, Server, body, hosts};
+use crate::{Problem, Role, Server, body, hosts, origins};
 
 /// How long a request that is over its client's limits waits to hear whether it repeats a write. No limit counts it.
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
@@ -78,6 +78,7 @@ pub async fn handle(server: &Server, router: &Router, request: Request) -> Respo
     };
     // A cache may otherwise keep an answer for as long as it likes, and give it out after a later write.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+    origins::isolate(response.headers_mut());
     server.metrics.count_response(response.status());
     response
 }

@@ -63,7 +63,12 @@ impl Hosts {
     }
 
     fn is_our_name(&self, name: &str) -> bool {
-        let is_address = name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+        let is_address = name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok_and(|address| {
+            // `0.0.0.0` and `::ffff:127.0.0.1` lead to loopback too. But a browser does not count them as local, and so
+            // leaves out the headers that show which page is asking.
+            let is_disguised = address.is_unspecified() || address.to_canonical() != address;
+            !(self.is_loopback && is_disguised)
+        });
         // Nobody can register a name without a dot, and that is how containers and neighbours call each other.
         let is_neighbours_name = !self.is_loopback && !name.contains('.');
         let is_allowed = |allowed: &String| allowed == "*" || allowed.eq_ignore_ascii_case(name);

@@ -7,7 +7,7 @@ use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
-use tower_http::cors::{AllowHeaders, Any, CorsLayer};
+use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
 use crate::{
     Problem, Role, Server, admin, description, graph_store, guard, metrics, probes, protocol, workbench,
@@ -20,7 +20,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         routes.route_layer(from_fn_with_state((server.clone(), role), guard::admit))
     };
     let cors = CorsLayer::new()
-        .allow_origin(Any)
+        .allow_origin(pages_that_see_answers(server.clone()))
         .allow_methods(Any)
         .allow_headers(AllowHeaders::mirror_request())
         .expose_headers(Any)
@@ -42,6 +42,14 @@ pub fn router(server: &Arc<Server>) -> Router {
         })
         .method_not_allowed_fallback(wrong_method)
         .with_state(server.clone())
+}
+
+/// Where there are tokens any page may send one, and a preflight does not show whether it will. The guard refuses the rest.
+fn pages_that_see_answers(server: Arc<Server>) -> AllowOrigin {
+    AllowOrigin::predicate(move |_, head| {
+        server.settings.allowed_origins.has_sender(&head.headers)
+            || server.node.access_policy(&server.node.log().layout()).admin_token_sha256.is_some()
+    })
 }
 
 pub fn method_not_allowed(method: &Method) -> Problem {

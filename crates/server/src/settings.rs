@@ -7,6 +7,7 @@ use oxrdf::NamedNode;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 
+use crate::origins::Origins;
 use crate::outbound::Places;
 
 #[derive(Debug, Clone, PartialEq, Deserialize)]
@@ -46,6 +47,11 @@ pub struct Settings {
     /// The domain names by which clients without a token may reach a node, besides those of the cluster's
     /// machines. `*` allows any, and so lets a web page take over a cluster that asks for no tokens.
     pub allowed_hosts: Vec<String>,
+    // Empty by default. It lets a web application query without a token, and has no gain to measure. It is empty because
+    // any page that is open in a browser could otherwise read a cluster which that browser reaches. List your own
+    // applications, or `*` for public data. See journal/bugs/m7-any-web-page-reads.md.
+    /// The web origins whose pages may read without a token, such as `http://localhost:3000`. `*` allows any.
+    pub allowed_origins: Origins,
     /// What relative IRIs in requests are resolved against. `/store/NAME` is the graph `store/NAME` below it.
     #[serde(deserialize_with = "base_iri")]
     pub base_iri: NamedNode,
@@ -101,6 +107,7 @@ impl Default for Settings {
             anonymous_role: None,
             access_version: 0,
             allowed_hosts: Vec::new(),
+            allowed_origins: Origins::default(),
             base_iri: NamedNode::new_unchecked("http://localhost/"),
             client_requests_max: None,
             client_requests_per_second: None,

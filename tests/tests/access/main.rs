@@ -2,6 +2,7 @@
 //! the peer port, and listening beyond loopback by mistake.
 
 mod launcher;
+mod origins;
 mod policy;
 mod stalled_loads;
 
@@ -161,8 +162,8 @@ fn queries_that_waited_out_an_outage_for_a_token_or_a_stream_give_way_to_new_one
 }
 
 #[test]
-fn a_page_from_another_origin_may_read_but_not_write() {
-    let cluster = Cluster::start(1);
+fn a_page_from_a_listed_origin_may_read_but_not_write() {
+    let cluster = Cluster::builder().nodes(1).set("http.allowed_origins", "['http://example.org']").start();
     let from = |origin, request: Request| request.header("Origin", origin).send();
     let form = || {
         cluster
@@ -182,7 +183,7 @@ fn a_page_from_another_origin_may_read_but_not_write() {
     let read = from("http://example.org", cluster.query_request(1, ANYTHING)).ok();
     assert_eq!(
         (read.header("Access-Control-Allow-Origin"), &read.json()["boolean"]),
-        (Some("*"), &false.into())
+        (Some("http://example.org"), &false.into())
     );
     let preflight = cluster.request(1, "OPTIONS", "/sparql").header("Access-Control-Request-Method", "POST");
     let preflight =
