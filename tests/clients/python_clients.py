@@ -3,7 +3,7 @@
 import sys
 
 import SPARQLWrapper as sw
-from rdflib import XSD, Graph, Literal, URIRef
+from rdflib import XSD, Dataset, Graph, Literal, URIRef
 from rdflib.plugins.stores.sparqlstore import SPARQLUpdateStore
 
 AWKWARD = ' <é> & "🧬"\n\t'
@@ -26,8 +26,11 @@ def sparqlwrapper(endpoint):
     (literal,) = ask(f"SELECT ?o {pattern}", sw.XML).convert().getElementsByTagName("literal")
     assert literal.firstChild.data == AWKWARD
     assert ask(f"SELECT ?s {pattern}", sw.CSV).convert() == b"s\r\nurn:s\r\n"
+    assert ask(f"SELECT ?s {pattern}", sw.TSV).convert() == b"?s\n<urn:s>\n"
+    for format in [sw.TURTLE, sw.N3]:
+        assert len(Graph().parse(data=ask(f"CONSTRUCT {{ ?s ?p ?o }} {pattern}", format).convert(), format=format)) == 1
     assert ask(f"ASK {pattern}").convert()["boolean"] is True
-    for format in [sw.XML, sw.JSONLD]:
+    for format in [sw.XML, sw.RDFXML, sw.JSONLD]:
         assert list(ask(f"CONSTRUCT {{ ?s ?p ?o }} {pattern}", format).convert().objects()) == [Literal(AWKWARD)]
     try:
         ask("SELECT {")
@@ -47,6 +50,9 @@ def rdflib(endpoint):
         graph.remove((None, None, subject))
         assert len(graph) == len(objects) - 1
         assert {row.o for row in graph.query("SELECT ?o { ?s ?p ?o }")} == objects - {subject}
+
+    # As the refusal of rdflib's own name for the default graph advises.
+    assert Dataset(SPARQLUpdateStore(endpoint, endpoint), default_union=True).query("ASK { ?s ?p ?o }").askAnswer
 
     service = Graph().parse(endpoint)
     assert (None, URIRef("http://www.w3.org/ns/sparql-service-description#endpoint"), URIRef(endpoint)) in service

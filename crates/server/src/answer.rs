@@ -26,7 +26,7 @@ use crate::results::{Format, Shape, invalid_line};
 use crate::room::Room;
 use crate::running::Job;
 use crate::sink::{Destination, Sink, Streamed};
-use crate::{Problem, Server, guard};
+use crate::{Problem, Server, guard, negotiation, unsupported};
 
 const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
 const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
@@ -77,11 +77,18 @@ impl Question {
         let wants_stream = parameters.take_flag("stream")?.unwrap_or(false);
         // HTTP/1.0, which proxies often speak, has no chunks. A stream that broke off would look like a whole one.
         let streams = wants_stream && explain == Explain::No && head.version >= Version::HTTP_11;
-        let accept =
-            if explain == Explain::No { header_list(&head.headers, header::ACCEPT) } else { String::new() };
-        let format = Format::negotiate(&shape, &accept).ok_or_else(|| not_acceptable(&shape))?;
+        let formats = parameters.take_formats();
+        let format = if explain != Explain::No {
+            negotiation::require_json(&formats)?;
+            Format::offers(&shape)[0]
+        } else if let Some(format) = negotiation::by_parameter(&shape, &formats)? {
+            format
+        } else {
+            negotiation::by_header(&shape, &header_list(&head.headers, header::ACCEPT))?
+        };
         let union = parameters.take_flag("union-default-graph")?;
         parameters.refuse_unsupported("a query")?;
+        unsupported::refuse_headers(&head.headers)?;
         let request = QueryRequest {
             id: job.id,
             query: Arc::new(query),
@@ -224,11 +231,6 @@ fn respond(format: Format, commit: Commit, is_gzipped: bool, body: Body) -> Resp
         headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
     }
     response
-}
-
-fn not_acceptable(shape: &Shape) -> Problem {
-    let offers: Vec<&str> = Format::offers(shape).iter().map(|format| format.media_types()[0]).collect();
-    Problem::new(StatusCode::NOT_ACCEPTABLE, format!("this answer can be had as {}", offers.join(", ")))
 }
 
 /// The request to run an update, if its `key` is new. The `rooms` hold its memory.

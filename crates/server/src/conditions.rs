@@ -11,8 +11,8 @@ use hexad_node::{GraphDigest, GraphVersions, Precondition};
 use spargebra::term::GraphName;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Problem;
 use crate::parameters::header_text;
+use crate::{Problem, unsupported};
 
 const NEVER_HONOURED: [(&str, &str); 3] = [
     ("Content-Range", "a part of a document would be taken for all of it"),
@@ -24,7 +24,7 @@ const NEVER_HONOURED: [(&str, &str); 3] = [
 pub fn refuse_unsupported(headers: &HeaderMap) -> Result<(), Problem> {
     match NEVER_HONOURED.iter().find(|(name, _)| headers.contains_key(*name)) {
         Some((name, reason)) => Err(Problem::bad_request(format!("{name} is not supported: {reason}"))),
-        None => Ok(()),
+        None => unsupported::refuse_headers(headers),
     }
 }
 

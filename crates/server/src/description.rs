@@ -17,9 +17,10 @@ use crate::answer::Question;
 use crate::parameters::{Parameters, header_list, own_url};
 use crate::results::{Format, ResultWriter, Shape};
 use crate::running::{Job, Kind};
-use crate::{Problem, Server};
+use crate::{Problem, Server, negotiation};
 
-pub fn service(server: &Server, headers: &HeaderMap) -> Result<Response, Problem> {
+/// `formats` are the values of the request's `format`.
+pub fn service(server: &Server, headers: &HeaderMap, formats: &[String]) -> Result<Response, Problem> {
     let endpoint = own_url(server, headers, "/sparql")?;
     let union = if server.settings.union_default_graph { "sd:feature sd:UnionDefaultGraph ;" } else { "" };
     let turtle = format!(
@@ -48,7 +49,9 @@ pub fn service(server: &Server, headers: &HeaderMap) -> Result<Response, Problem
         batch.rows += 1;
     }
     let accept = header_list(headers, header::ACCEPT);
-    let format = Format::negotiate(&Shape::Triples, &accept).unwrap_or(Format::Turtle);
+    let format = negotiation::by_parameter(&Shape::Triples, formats)?
+        .or_else(|| Format::negotiate(&Shape::Triples, &accept))
+        .unwrap_or(Format::Turtle);
     let (mut writer, mut out) = (ResultWriter::new(format, &Shape::Triples), Vec::new());
     writer.begin(&mut out);
     for row in 0..batch.rows {

@@ -160,7 +160,7 @@ fn named_graph(
 ) -> Result<Option<GraphName>, Problem> {
     let is_direct = head.uri.path() != "/store";
     match (parameters.take("graph")?, parameters.take_flag("default")?.unwrap_or(false), is_direct) {
-        (Some(iri), false, false) => Ok(Some(parameters::iri("graph", iri)?.into())),
+        (Some(iri), false, false) => Ok(Some(parameters::graph("graph", iri)?.into())),
         (None, true, false) => Ok(Some(GraphName::DefaultGraph)),
         (None, false, true) => Ok(Some(parameters::stable_iri(server, head.uri.path())?.into())),
         (None, false, false) => Ok(None),

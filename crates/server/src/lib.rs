@@ -23,6 +23,7 @@ mod idempotency;
 mod limits;
 mod listen;
 mod metrics;
+mod negotiation;
 mod origins;
 mod outbound;
 mod pace_clock;

@@ -65,11 +65,11 @@ impl Parameters {
     }
 
     /// Empty values are left out: HTML forms send them for fields that were not filled in.
-    pub fn take_iris(&mut self, name: &str) -> Result<Vec<NamedNode>, Problem> {
+    pub fn take_graphs(&mut self, name: &str) -> Result<Vec<NamedNode>, Problem> {
         self.take_all(name)
             .into_iter()
             .filter(|value| !value.is_empty())
-            .map(|value| iri(name, value))
+            .map(|value| graph(name, value))
             .collect()
     }
 
@@ -84,21 +84,36 @@ impl Parameters {
 
     /// Fails if a parameter that is left would change the meaning of `request`, which is a noun for the message.
     pub fn refuse_unsupported(&self, request: &str) -> Result<(), Problem> {
-        self.refuse_if(request, unsupported::changes_meaning)
+        self.refuse_if(request, unsupported::way_around)
     }
 
     /// Fails if any parameter is left that is not known to be harmless.
     pub fn refuse_unknown(&self, request: &str) -> Result<(), Problem> {
-        self.refuse_if(request, |name, value| !unsupported::is_harmless(name, value))
+        self.refuse_if(request, |name, value| {
+            let way_on = || unsupported::way_around(name, value).unwrap_or("leave it out");
+            (!unsupported::is_harmless(name, value)).then(way_on)
+        })
     }
 
-    fn refuse_if(&self, request: &str, is_refused: impl Fn(&str, &str) -> bool) -> Result<(), Problem> {
-        match self.0.iter().find(|(name, value)| is_refused(name, value)) {
-            Some((name, _)) => Err(Problem::bad_request(format!(
-                "hexad does not support the parameter `{name}` in {request}, so the request was not run"
-            ))),
+    /// `way_on` gives the advice for a parameter that is refused.
+    fn refuse_if(
+        &self,
+        request: &str,
+        way_on: impl Fn(&str, &str) -> Option<&'static str>,
+    ) -> Result<(), Problem> {
+        match self.0.iter().find_map(|(name, value)| Some((name, way_on(name, value)?))) {
+            Some((name, way_on)) => {
+                Err(unsupported::refusal(&format!("the parameter `{name}` in {request}"), way_on))
+            }
             None => Ok(()),
         }
+    }
+
+    /// The values of `format` and its synonyms. SPARQLWrapper sends all three, some twice, and some empty.
+    pub fn take_formats(&mut self) -> Vec<String> {
+        let values = ["format", "output", "results"].into_iter().flat_map(|name| self.take_all(name));
+        // `auto` is how Virtuoso's form leaves the choice to `Accept`.
+        values.filter(|value| !matches!(value.trim(), "" | "auto")).collect()
     }
 
     /// `timeout=SECONDS`.
@@ -115,7 +130,14 @@ impl Parameters {
     }
 }
 
-pub fn iri(name: &str, value: String) -> Result<NamedNode, Problem> {
+/// The graph that the parameter `name` gives.
+pub fn graph(name: &str, value: String) -> Result<NamedNode, Problem> {
+    let iri = iri(name, value)?;
+    hexad_sparql::check_graph_name(&iri)?;
+    Ok(iri)
+}
+
+fn iri(name: &str, value: String) -> Result<NamedNode, Problem> {
     NamedNode::new(value)
         .map_err(|error| Problem::bad_request(format!("`{name}` is not an absolute IRI: {error}")))
 }

@@ -75,6 +75,8 @@ async fn handle(
                 Some(false) => false,
                 None => server.settings.union_default_graph,
             };
+            // An update's answer has no body, so it is as good in any format.
+            parameters.take_formats();
             parameters.refuse_unsupported("an update")?;
             conditions::refuse_unsupported(&head.headers)?;
             conditions::refuse_conditional(&head.headers, "an update")?;
@@ -114,7 +116,7 @@ async fn handle(
         (None, None) if head.method == Method::POST => {
             Err(Problem::bad_request("there is no query or update"))
         }
-        (None, None) => description::service(&server, &head.headers),
+        (None, None) => description::service(&server, &head.headers, &parameters.take_formats()),
     }
 }
 
@@ -152,7 +154,7 @@ fn take_dataset(
     default: &str,
     named: &str,
 ) -> Result<Option<QueryDataset>, Problem> {
-    let (default, named) = (parameters.take_iris(default)?, parameters.take_iris(named)?);
+    let (default, named) = (parameters.take_graphs(default)?, parameters.take_graphs(named)?);
     Ok((!default.is_empty() || !named.is_empty()).then_some(QueryDataset { default, named: Some(named) }))
 }
 

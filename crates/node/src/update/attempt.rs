@@ -136,7 +136,9 @@ async fn run_operation(
                 if *silent {
                     return Ok(index + 1 + transfer::step_count(*kind));
                 }
-                return Err(Error::Invalid(format!("there is no graph {from} to copy or move")));
+                return Err(Error::Invalid(format!(
+                    "there is no graph {from} to add, copy or move; correct its name, or write SILENT to skip this operation"
+                )));
             }
         }
         Operation::Load { source, .. } => {

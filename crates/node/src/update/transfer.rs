@@ -9,7 +9,10 @@ use spargebra::term::{GraphName, QuadPattern, TriplePattern, Variable};
 ///
 /// A `COPY` or `MOVE` also stays, ahead of its [steps](step_count), as the check that its source exists. Otherwise a
 /// mistyped name, or a `MOVE` that is sent twice, would empty the destination. `SILENT` hides only the check's error.
+/// So does an `ADD` beside a `CLEAR` or `DROP`, since together they can be a `COPY` or `MOVE` that is written out.
 pub(super) fn expand(update: &mut Update) {
+    let empties_a_graph =
+        update.operations.iter().any(|it| matches!(it, Operation::Clear { .. } | Operation::Drop { .. }));
     for operation in std::mem::take(&mut update.operations) {
         let Operation::Transfer { kind, silent, from, to } = operation else {
             update.operations.push(operation);
@@ -18,7 +21,8 @@ pub(super) fn expand(update: &mut Update) {
         if from == to {
             continue;
         }
-        if kind != Transfer::Add && from != GraphName::DefaultGraph {
+        let needs_source = kind != Transfer::Add || empties_a_graph && !silent;
+        if needs_source && from != GraphName::DefaultGraph {
             update.operations.push(Operation::Transfer { kind, silent, from: from.clone(), to: to.clone() });
         }
         let first_step = update.operations.len();

@@ -76,7 +76,7 @@ impl Format {
         }
         match range.strip_suffix('*')? {
             "" | "*/" => Some(0),
-            kind => names[0].starts_with(kind).then_some(1),
+            kind => names[0].starts_with(&kind.to_ascii_lowercase()).then_some(1),
         }
     }
 }

@@ -14,6 +14,7 @@ mod limits;
 mod magic;
 mod pattern;
 mod query;
+mod special_graphs;
 mod terms;
 mod token;
 mod triples;
@@ -30,6 +31,8 @@ use self::limits::Limits;
 pub use self::limits::{DEPTH_MAX, Reserve};
 pub use self::pattern::service_text;
 use self::query::Level;
+use self::special_graphs::GraphVariables;
+pub use self::special_graphs::check_graph_name;
 use self::token::{Kind, Tokens};
 use crate::Update;
 
@@ -97,6 +100,7 @@ struct Parser<'a, 'r> {
     volatile_calls: usize,
     /// Whether the pattern that is being read is for another endpoint.
     is_in_service: bool,
+    graph_variables: GraphVariables,
 }
 
 impl<'a, 'r> Parser<'a, 'r> {
@@ -115,6 +119,7 @@ impl<'a, 'r> Parser<'a, 'r> {
             hidden_variables: 0,
             volatile_calls: 0,
             is_in_service: false,
+            graph_variables: GraphVariables::default(),
         })
     }
 

@@ -206,11 +206,17 @@ impl<'a> Parser<'a, '_> {
     pub(super) fn assignment(&mut self) -> Result<(Expression, Token<'a>)> {
         let expression = self.expression()?;
         self.tokens.require("AS")?;
-        Ok((expression, self.tokens.expect(Kind::Variable, "a variable")?))
+        let token = self.tokens.expect(Kind::Variable, "a variable")?;
+        if let Expression::NamedNode(iri) = &expression {
+            self.check_binding(&Variable::new_unchecked(&token.text[1..]), iri, token.at)?;
+        }
+        Ok((expression, token))
     }
 
     fn graph(&mut self) -> Result<GraphPattern> {
-        let (name, inner) = (self.variable_or_iri()?, Box::new(self.group()?));
+        let (at, name) = (self.tokens.peek()?.at, self.variable_or_iri()?);
+        self.check_graph(&name, at)?;
+        let inner = Box::new(self.group()?);
         self.limits.stack_operator()?;
         Ok(GraphPattern::Graph { name, inner })
     }
@@ -256,7 +262,7 @@ impl<'a> Parser<'a, '_> {
 
     /// Reads what follows the keyword `VALUES`.
     pub(super) fn values(&mut self) -> Result<GraphPattern> {
-        let has_brackets = self.tokens.take("(")?;
+        let (at, has_brackets) = (self.tokens.peek()?.at, self.tokens.take("(")?);
         let variables = if has_brackets { self.values_header()? } else { vec![self.variable()?] };
         let mut bindings = Vec::new();
         self.tokens.require("{")?;
@@ -276,6 +282,11 @@ impl<'a> Parser<'a, '_> {
                 return Err(self.tokens.error(start.at, message));
             }
             bindings.push(row);
+        }
+        for (variable, value) in bindings.iter().flat_map(|row| variables.iter().zip(row)) {
+            if let Some(GroundTerm::NamedNode(iri)) = value {
+                self.check_binding(variable, iri, at)?;
+            }
         }
         Ok(GraphPattern::Values { variables, bindings })
     }

@@ -123,7 +123,7 @@ impl<'a> Parser<'a, '_> {
         while self.tokens.take(keyword)? {
             self.limits.spend(NODE_BYTES)?;
             let graphs = if self.tokens.take("NAMED")? { &mut named } else { &mut default };
-            graphs.push(self.iri()?);
+            graphs.push(self.graph_iri()?);
         }
         let is_given = !default.is_empty() || !named.is_empty();
         Ok(is_given.then_some(QueryDataset { default, named: Some(named) }))

@@ -24,6 +24,7 @@ impl Parser<'_, '_> {
             }
             // Each operation is planned alone.
             self.limits.operators = 0;
+            self.graph_variables = Default::default();
             self.limits.spend(2 * size_of::<Operation>())?;
             operations.push(self.subtree(Self::operation)?);
             if !self.tokens.take(";")? {
@@ -47,7 +48,7 @@ impl Parser<'_, '_> {
         } else if verb.is_any(&["INSERT", "DELETE"]) {
             self.modify(None, verb.is("DELETE"))
         } else if verb.is("WITH") {
-            let graph = self.iri()?;
+            let graph = self.graph_iri()?;
             match self.tokens.next()? {
                 verb if verb.is_any(&["INSERT", "DELETE"]) => self.modify(Some(graph), verb.is("DELETE")),
                 other => Err(self.tokens.unexpected(other, "DELETE or INSERT")),
@@ -76,12 +77,12 @@ impl Parser<'_, '_> {
 
     fn named_graph(&mut self) -> Result<NamedNode> {
         self.tokens.require("GRAPH")?;
-        self.iri()
+        self.graph_iri()
     }
 
     fn graph_target(&mut self) -> Result<GraphTarget> {
         match self.tokens.next()? {
-            token if token.is("GRAPH") => self.iri().map(GraphTarget::NamedNode),
+            token if token.is("GRAPH") => self.graph_iri().map(GraphTarget::NamedNode),
             token if token.is("DEFAULT") => Ok(GraphTarget::DefaultGraph),
             token if token.is("NAMED") => Ok(GraphTarget::NamedGraphs),
             token if token.is("ALL") => Ok(GraphTarget::AllGraphs),
@@ -94,7 +95,7 @@ impl Parser<'_, '_> {
             return Ok(GraphName::DefaultGraph);
         }
         self.tokens.take("GRAPH")?;
-        self.iri().map(GraphName::NamedNode)
+        self.graph_iri().map(GraphName::NamedNode)
     }
 
     fn transfer(&mut self, kind: Transfer) -> Result<Operation> {
@@ -192,10 +193,12 @@ impl Parser<'_, '_> {
                 if !parser.tokens.take("GRAPH")? {
                     return Ok(());
                 }
-                let graph = match parser.tokens.next()? {
-                    token if token.kind == Kind::Variable => parser.variable_in(token, usage)?.into(),
-                    token => parser.iri_of(token)?.into(),
+                let token = parser.tokens.next()?;
+                let graph = match token.kind {
+                    Kind::Variable => parser.variable_in(token, usage)?.into(),
+                    _ => parser.iri_of(token)?.into(),
                 };
+                parser.check_graph(&graph, token.at)?;
                 parser.bracketed(["{", "}"], |parser| read_into(parser, Some(graph)))?;
                 parser.tokens.take(".")?;
             }

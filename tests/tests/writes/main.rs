@@ -1,5 +1,7 @@
 //! A write does what was sent or is refused: idempotency keys, conditions, parameters, and bodies that are missing.
 
+mod other_stores;
+
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::Ordering::Relaxed;
@@ -407,6 +409,19 @@ fn a_silent_copy_or_move_from_a_graph_that_does_not_exist_changes_nothing() {
             { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } } ORDER BY ?v";
         assert_eq!(cluster.select(1, all).concat().join(" ").replace('"', ""), expected, "{operations}");
     }
+}
+
+#[test]
+fn a_copy_or_move_that_is_written_out_with_add_needs_its_source_too() {
+    let cluster = Cluster::start(1);
+    put(&cluster, 1, 1).send().ok();
+    for text in
+        ["CLEAR GRAPH <urn:g> ; ADD <urn:typo> TO <urn:g>", "ADD <urn:typo> TO <urn:h> ; DROP GRAPH <urn:g>"]
+    {
+        assert_eq!(cluster.update(1, text).status, 400, "{text}");
+    }
+    cluster.update(1, "ADD SILENT <urn:typo> TO <urn:h> ; ADD <urn:g> TO <urn:h> ; DROP GRAPH <urn:g>").ok();
+    assert_eq!(values(&cluster), ["\"1\""]);
 }
 
 #[test]

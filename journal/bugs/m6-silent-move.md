@@ -1,0 +1,20 @@
+# M6: `MOVE SILENT` without a source emptied its destination
+
+Status: fixed
+
+Found by: the review of bca937f that drew up the list of bugs.
+
+**How it showed.** `MOVE SILENT :staging TO :live`, sent twice, left `:live` empty. So did `COPY SILENT` from a mistyped name.
+
+**Cause.** A transfer is expanded into a check, a drop and an insert. `SILENT` left out the check and kept the drop. That is the specification's own rewriting, but `SILENT` is meant to hide a failure, not to carry out half of the operation.
+
+**Fix.** The check always stays, and under `SILENT` its failure skips that transfer's steps. It sees the request's earlier operations, and counts as a read, so the log refuses the commit if the source has come or gone meanwhile.
+The other option was to make the drop a `DELETE … WHERE` that depends on the source. That needs no skipping, but deletes the destination triple by triple, where a drop costs the same for any size.
+
+**Why no test saw it.** The differential test and the simulation both send `MOVE SILENT`, but their models parse with spargebra, which makes the same rewriting. They now share `tests/failed_transfer.rs`. What they send is unchanged.
+
+**A relative.** `CLEAR GRAPH :g ; ADD :typo TO :g` emptied `:g` without any `SILENT`. In a request with a `CLEAR` or `DROP`, an `ADD` now needs its source. Elsewhere it still does nothing, as documented.
+
+**Left as it is.** `DROP GRAPH :g ; ADD SILENT …` and `DROP GRAPH :g ; LOAD SILENT …` still drop: that is an operation of its own, and the standard says that the silent one succeeds. The default graph always exists, so `COPY DEFAULT TO :g` from an empty one empties `:g`, as the standard requires.
+
+**Test.** writes: `a_silent_copy_or_move_from_a_graph_that_does_not_exist_changes_nothing`.
