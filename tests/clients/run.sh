@@ -46,6 +46,7 @@ with_jena() {
     java --class-path "$cluster/org/apache/jena/ext:$(jena_class_path)" Jena.java "$HEXAD_ENDPOINT"
 }
 with_a_browser() { node workbench.cjs "$HEXAD_ENDPOINT" "$screenshots"; }
+with_a_foreign_page() { node foreign_page.cjs "$HEXAD_ENDPOINT"; }
 with_promtool() {
   curl --silent --fail "$HEXAD_ENDPOINT/metrics" | tee "$cluster/metrics" | promtool check metrics &&
     promtool check rules ../../docs/alerts.yml &&
@@ -66,7 +67,7 @@ jena_class_path() {
 }
 
 passed=0 failed=0
-for client in curl sparqlwrapper rdflib comunica jena a_browser promtool s3; do
+for client in curl sparqlwrapper rdflib comunica jena a_browser a_foreign_page promtool s3; do
   if "with_$client"; then
     echo "ok: with $client"; passed=$((passed + 1))
   else

@@ -1,17 +1,15 @@
 // The workbench in a real browser, on the benchmark's graph. With a folder, it also takes the screenshots.
 
 const assert = require("node:assert/strict");
-const { execSync } = require("node:child_process");
-const { chromium } = require("playwright-core");
+const { readFileSync } = require("node:fs");
+const { launch } = require("./browser.cjs");
 
-const FLAGS = ["--disable-background-networking", "--disable-component-update", "--disable-quic", "--disable-sync"];
 const SLOW = `SELECT (SUM(STRLEN(SHA512(CONCAT(STR(?a), STR(?b), STR(?c))))) AS ?sum) {
   { SELECT ?a { ?a a ?x } LIMIT 1000 } { SELECT ?b { ?b a ?y } LIMIT 1000 } { SELECT ?c { ?c a ?z } LIMIT 1000 }
 }`;
 
 async function main(url, screenshots) {
-  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
-  const browser = await chromium.launch({ executablePath, args: FLAGS });
+  const browser = await launch();
   const page = await browser.newPage({ viewport: { width: 1400, height: 800 } });
   const photograph = (name) => screenshots && page.screenshot({ path: `${screenshots}/${name}.png` });
   const shown = (selector, hasText) => page.locator(`.tabPanel.active ${selector}`, { hasText }).first().waitFor();
@@ -87,6 +85,79 @@ async function main(url, screenshots) {
   await run("INSERT DATA { <urn:sample> <urn:aliquot> [] }");
   await shown(".errorResult", /Failed to fetch.*may or may not/s);
 
+  // The table's download has every row and term of the answer on the screen, as the node would write them.
+  const asCsv = async (query) => (await fetch(`${url}/sparql?${new URLSearchParams({ query })}`, { headers: { Accept: "text/csv" } })).text();
+  const download = async () => {
+    const [file] = await Promise.all([page.waitForEvent("download"), page.click(".tabPanel.active .yasr_downloadIcon")]);
+    return readFileSync(await file.path(), "utf8");
+  };
+  const awkward = String.raw`VALUES ?v { UNDEF "" "a,\"b\"\n{{v}}\\" 0 false UNDEF }`;
+  for (const columns of ["?v", "?v ?constructor"]) {
+    const query = `SELECT ${columns} { { <urn:sample> <urn:aliquot> ?v } UNION { ${awkward} } } ORDER BY ?v`;
+    await run(query);
+    await shown("td", "_:");
+    const file = await download();
+    assert.equal(file, await asCsv(query));
+    assert.equal(file.split("\r\n").filter(Boolean).length, 8);
+  }
+  await run("CONSTRUCT WHERE { <urn:sample> ?p ?o }");
+  await shown("td", "urn:aliquot");
+  assert.match(await download(), /urn:sample,urn:aliquot,_:/);
+
+  // However Run is pressed twice, an update is applied once. A later run applies it again.
+  const tubes = async (name) => Number((await asCsv(`SELECT (COUNT(*) AS ?n) { <urn:${name}> <urn:tube> ?o }`)).split("\n")[1]);
+  const insertTube = (name) => write(`INSERT DATA { <urn:${name}> <urn:tube> [] }`);
+  const press = () => page.keyboard.press("Control+Enter");
+  const twice = {
+    doubleClick: () => page.dblclick(".tabPanel.active .yasqe_queryButton"),
+    slowDoubleClick: () => page.dblclick(".tabPanel.active .yasqe_queryButton", { delay: 700 }),
+    keys: async () => (await press(), press()),
+    heldKey: async () => {
+      for (const key of ["Control", "Enter", "Enter"]) await page.keyboard.down(key), await page.waitForTimeout(600);
+      for (const key of ["Enter", "Control"]) await page.keyboard.up(key);
+    },
+  };
+  for (const [name, gesture] of Object.entries(twice)) {
+    await insertTube(name);
+    await gesture();
+    await committed();
+    assert.equal(await tubes(name), 1, name);
+  }
+  await start();
+  await committed();
+  assert.equal(await tubes("heldKey"), 2);
+
+  // Stop leaves no earlier outcome on the screen. Whether or not the update had been committed, running it again is safe.
+  const outcome = () => page.locator(".tabPanel.active .yasr_results").innerText();
+  for (const [name, count] of [["stoppedEarly", 0], ["stoppedLate", 1]]) {
+    const { promise: isHeld, resolve } = Promise.withResolvers();
+    await answerOnce(async (route) => resolve(count && (await route.fetch())));
+    await insertTube(name);
+    await press();
+    await isHeld;
+    await press();
+    await start();
+    await shown(".yasr_results", /Stopped.*may or may not/s);
+    assert.doesNotMatch(await outcome(), /Committed/);
+    assert.deepEqual([await page.textContent("#commit"), await tubes(name)], ["", count]);
+    await page.waitForTimeout(600);
+    await start();
+    await committed();
+    assert.equal(await tubes(name), 1, name);
+  }
+
+  // A commit's number is shown only with the tab whose request it answers.
+  const { promise: held, resolve: hold } = Promise.withResolvers();
+  await answerOnce(hold);
+  await run("ASK {}");
+  const response = await (await held).fetch();
+  await page.click(".addTab");
+  await (await held).fulfill({ response });
+  await page.locator(".booleanResult").waitFor({ state: "attached" });
+  assert.equal(await page.textContent("#commit"), "");
+  await page.click(".tab.active .closeTab");
+  assert.equal(await page.textContent("#commit"), `commit ${response.headers()["hexad-commit"]}`);
+
   await run(chain(namespace));
   await shown(".yasr_response_chip", "20 results");
   await page.click("#analyze");
@@ -110,6 +181,7 @@ async function main(url, screenshots) {
   await page.locator("#requests code", { hasText: "SHA512" }).waitFor();
   await page.click("#query-link");
   await start();
+  await shown(".yasr_results", "Stopped.");
   await page.click("#cluster-link");
   await page.locator("#requests", { hasText: "Nothing." }).waitFor();
   await page.click("#query-link");

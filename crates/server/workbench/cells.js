@@ -20,6 +20,7 @@ export function drawCellsAsText({ prototype: table }) {
 
 function cell({ type, value, datatype, "xml:lang": language }, prefixes, isCompact) {
   if (type === "uri") return element("span", {}, link(value, prefixes, isCompact));
+  if (type === "bnode") return span("nonIri", `_:${value}`);
   if (isCompact || !(language || datatype)) return span("nonIri", value);
   const suffix = language ? `@${language}` : ["^^", link(datatype, prefixes, false)];
   return span("nonIri", [`"${value}"`, element("sup", {}, suffix)]);

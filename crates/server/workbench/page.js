@@ -43,9 +43,9 @@ export async function ask(path, { headers, ...options } = {}) {
   throw Object.assign(new Error(problem.detail), problem);
 }
 
-export function sparql(text, { kind = "query", accept = "application/json", parameters = "", signal } = {}) {
+export function sparql(text, { kind = "query", accept = "application/json", parameters = "", key, signal } = {}) {
   const headers = { "Content-Type": `application/sparql-${kind}`, Accept: accept };
   // A browser sends a POST again by itself, if a connection that it had kept closes before the answer.
-  if (kind === "update") headers["Idempotency-Key"] = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  if (kind === "update") headers["Idempotency-Key"] = key;
   return ask(`sparql?${parameters}`, { method: "POST", headers, body: text, signal });
 }

@@ -3,14 +3,25 @@
 
 import { drawCellsAsText } from "./cells.js";
 import { completeFromTheStore } from "./completion.js";
+import { csv } from "./csv.js";
+import { LastUpdate } from "./keys.js";
 import { byId, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
 import { examples, prefixes } from "./vocabulary.js";
 
 const { Yasqe, Yasr } = Yasgui;
+const IN_DOUBT =
+  "The update may or may not have been committed. Run it again unchanged, in this tab and within ten minutes, " +
+  "and it is applied only once.";
+/** By YASGUI's tab: its latest `request`, and its `lastUpdate`. */
+const states = new WeakMap();
 
 completeFromTheStore(Yasqe);
 drawCellsAsText(Yasr.plugins.table);
+Yasr.plugins.table.prototype.download = function (name) {
+  const getData = () => csv(this.yasr.results.getAsJson());
+  return { getData, contentType: "text/csv", title: "Download as CSV", filename: `${name || "answer"}.csv` };
+};
 Yasr.registerPlugin("plan", PlanView);
 Yasqe.prototype.query = () => run("");
 
@@ -22,51 +33,91 @@ const yasgui = new Yasgui(byId("yasgui"), {
   yasr: { prefixes: () => Object.fromEntries([...prefixes].map(([namespace, name]) => [name, namespace])) },
 });
 
+// YASGUI says so before it has made the tab the current one.
+yasgui.on("tabSelect", () => queueMicrotask(showCommit));
+
+// The second click of a double click would stop what the first began, or run it again. So would a key that is held.
+const ignoreRepeat = (event) => {
+  const isSecondClick = event.detail > 1 && event.target.closest(".yasqe_queryButton");
+  const isRunKey = event.key === "Enter" && (event.ctrlKey || event.metaKey || event.target.closest(".yasqe_queryButton"));
+  if (!isSecondClick && !(isRunKey && event.repeat)) return;
+  event.preventDefault();
+  event.stopPropagation();
+};
+for (const name of ["click", "keydown"]) byId("yasgui").addEventListener(name, ignoreRepeat, { capture: true });
+
 export const analyze = () => run("explain=analyze");
 
 export const setText = (text) => yasgui.getTab().setQuery(text);
 
 export const openTab = (name, value) => yasgui.addTab(true, { name: name ?? undefined, yasqe: { value } });
 
-/** Aborting a request closes its connection, and that cancels it on every node. */
+function stateOf(tab) {
+  if (!states.has(tab)) states.set(tab, { request: undefined, lastUpdate: new LastUpdate() });
+  return states.get(tab);
+}
+
+function showCommit() {
+  const commit = states.get(yasgui.getTab())?.request?.commit;
+  byId("commit").textContent = commit ? `commit ${commit}` : "";
+}
+
+/** A tab shows only what became of its latest request. Aborting one closes its connection, which cancels it on every node. */
 async function run(parameters) {
   const tab = yasgui.getTab();
-  const [yasqe, yasr] = [tab.getYasqe(), tab.getYasr()];
-  const running = new AbortController();
-  const start = performance.now();
+  const [yasqe, yasr, state] = [tab.getYasqe(), tab.getYasr(), stateOf(tab)];
+  // A query can give way to the next. An update's outcome would be lost.
+  if (state.request?.kind === "update" && state.request.isRunning) return;
   yasqe.abortQuery();
-  yasqe.emit("query", running, running); // Turns the button into one that stops the request.
-  byId("commit").textContent = "";
-  const outcome = await send(yasqe, parameters, running.signal).catch((problem) => failure(yasqe, problem));
-  if (running.signal.aborted) return;
+  const controller = new AbortController();
+  const request = { kind: yasqe.getQueryMode(), text: yasqe.getValue(), parameters, signal: controller.signal, isRunning: true };
+  state.request = request;
+  yasqe.emit("query", controller, controller); // Turns the button into one that stops the request.
+  yasr.setResponse(notice("Running…"));
+  showCommit();
+
+  const start = performance.now();
+  const sent = request.kind === "update" ? sendUpdate(request, state.lastUpdate) : sendQuery(request);
+  const outcome = await sent.catch((problem) => failure(yasqe, problem));
+  Object.assign(request, { isRunning: false, commit: outcome.commit });
+  if (state.request !== request) return;
   yasqe.emit("queryAbort"); // Turns it back.
-  byId("commit").textContent = outcome.commit ? `commit ${outcome.commit}` : "";
+  showCommit();
   yasr.setResponse(outcome, Math.round(performance.now() - start));
   // Yasr takes "{{name}}" in a literal for a template. It draws later, so we can put the true values back.
   if (outcome.data?.results) yasr.results.json = outcome.data;
 }
 
-async function send(yasqe, parameters, signal) {
-  const kind = yasqe.getQueryMode();
+const notice = (data) => ({ contentType: "text/plain", data });
+
+async function sendQuery({ text, parameters, signal }) {
   const accept = parameters ? "application/json" : "application/sparql-results+json, text/turtle";
-  const request = sparql(yasqe.getValue(), { kind, accept, parameters, signal });
-  if (kind === "update") return outcomeOfUpdate(request);
-  const response = await request;
-  const commit = response.headers.get("Hexad-Commit");
-  const contentType = response.headers.get("Content-Type");
-  const data = contentType.includes("json") ? await response.json() : (await response.text()) || "# No triples.";
-  return { commit, contentType, data };
+  try {
+    const response = await sparql(text, { accept, parameters, signal });
+    const commit = response.headers.get("Hexad-Commit");
+    const contentType = response.headers.get("Content-Type");
+    const data = contentType.includes("json") ? await response.json() : (await response.text()) || "# No triples.";
+    return { commit, contentType, data };
+  } catch (problem) {
+    if (signal.aborted) return notice("Stopped.");
+    throw problem;
+  }
 }
 
 /** The browser may have sent the update twice, so only a refusal of the update itself shows that nothing changed. */
-async function outcomeOfUpdate(request) {
+async function sendUpdate({ text, parameters, signal }, lastUpdate) {
+  if (parameters) return notice("Only a query can be analyzed. The update was not sent.");
+  const isRepeat = lastUpdate.begin(text);
   try {
-    const commit = (await request).headers.get("Hexad-Commit");
+    const commit = (await sparql(text, { kind: "update", key: lastUpdate.key, signal })).headers.get("Hexad-Commit");
     if (commit === null) throw new Error("The answer names no commit, so it is not from hexad.");
-    return { commit, contentType: "text/plain", data: "Committed." };
+    lastUpdate.isInDoubt = false;
+    const remark = isRepeat ? "\nThis run repeated the one before it, so the update was applied only once." : "";
+    return { commit, ...notice(`Committed.${remark}`) };
   } catch (problem) {
-    const isRefused = problem.status < 500 && ![401, 403, 429].includes(problem.status);
-    if (!isRefused) problem.message += "\nThe update may or may not have been committed. Look before you run it again.";
+    if (signal.aborted) return notice(`Stopped.\n${IN_DOUBT}`);
+    lastUpdate.isInDoubt = !(problem.status < 500) || [401, 403, 429].includes(problem.status);
+    if (lastUpdate.isInDoubt) problem.message += `\n${IN_DOUBT}`;
     throw problem;
   }
 }

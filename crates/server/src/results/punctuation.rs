@@ -24,6 +24,8 @@ pub struct Punctuation {
     separator_bytes: usize,
     /// Whether an unbound cell is left out, rather than left empty.
     labelled: bool,
+    /// What stands for an unbound cell.
+    unbound: &'static str,
 }
 
 impl Punctuation {
@@ -46,6 +48,7 @@ impl Punctuation {
                 cell_starts: each(|name| format!(",\"{name}\":")),
                 separator_bytes: 1,
                 labelled: true,
+                unbound: "",
             },
             Format::Xml => Self {
                 head: format!(
@@ -62,8 +65,11 @@ impl Punctuation {
                 cell_starts: each(|name| format!("<binding name=\"{name}\">")),
                 separator_bytes: 0,
                 labelled: true,
+                unbound: "",
             },
             Format::Csv => Self {
+                // Otherwise the row would be an empty line, which pandas and R skip.
+                unbound: if variables.len() == 1 { "\"\"" } else { "" },
                 head: (variables.join(",") + "\r\n").into(),
                 ..Self::lines(variables.len(), ",", "\r\n", escape::csv)
             },
@@ -91,12 +97,16 @@ impl Punctuation {
             cell_starts: vec![separator.into(); width],
             separator_bytes: 1,
             labelled: false,
+            unbound: "",
         }
     }
 
     /// The length of a row without its terms.
     pub fn row_bytes(&self) -> usize {
-        self.row_start.len() + self.cell_starts.iter().map(String::len).sum::<usize>() + self.row_end.len()
+        self.row_start.len()
+            + self.cell_starts.iter().map(String::len).sum::<usize>()
+            + self.unbound.len()
+            + self.row_end.len()
     }
 
     /// `write_term` is called for each cell that is bound.
@@ -117,6 +127,8 @@ impl Punctuation {
             }
             if bound {
                 write_term(cell, out);
+            } else {
+                out.put([self.unbound]);
             }
         }
         out.put([self.row_end]);

@@ -89,6 +89,12 @@ proptest! {
 }
 
 #[test]
+fn no_row_of_csv_is_an_empty_line() {
+    let (shape, rows) = (Shape::Solutions(vec!["a".into()]), vec![vec![None]; 3]);
+    assert_eq!(written(Format::Csv, &shape, &rows), b"a\r\n\"\"\r\n\"\"\r\n\"\"\r\n");
+}
+
+#[test]
 fn csv_quotes_only_what_it_must() {
     let text = |value| Some(Term::new(TermParts::Simple(value)));
     let rows = [
