@@ -193,6 +193,13 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [L3: a recovery stopped the zones that still ran, and answered without their writes](bugs/l3-recovery-beside-a-running-cluster.md)
 - [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bugs/l4-connections-outside-the-budget.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bugs/l5-election-on-full-disks.md)
+- [M3: a keyed `DELETE` of an absent graph got a 204](bugs/m3-keyed-delete-of-an-absent-graph.md)
+- [M6: `MOVE SILENT` without a source emptied its destination](bugs/m6-silent-move.md)
+- [M7: any web page could read a local cluster](bugs/m7-any-web-page-reads.md)
+- [M11: parts of a request were silently ignored](bugs/m11-ignored-requests.md)
+- [W1: the workbench's CSV lost rows](bugs/w1-workbench-csv.md)
+- [W2: a double click applied an update twice](bugs/w2-double-click.md)
+- [W3: the workbench showed another request's outcome](bugs/w3-stale-outcome.md)
 - [L5: if the voters' disks filled under large writes, the loss of the leader still stopped reads](bugs/disks-fill-under-large-writes.md)
 - [A SERVICE at Virtuoso silently lost the solutions for some values](bugs/service-and-the-spelling-of-values.md)
 - [A bit that flipped in a spool's file was committed, or served](bugs/spools-without-a-checksum.md)

@@ -95,10 +95,11 @@ async function main(url, screenshots) {
   for (const columns of ["?v", "?v ?constructor"]) {
     const query = `SELECT ${columns} { { <urn:sample> <urn:aliquot> ?v } UNION { ${awkward} } } ORDER BY ?v`;
     await run(query);
-    await shown("td", "_:");
+    await committed();
     const file = await download();
     assert.equal(file, await asCsv(query));
     assert.equal(file.split("\r\n").filter(Boolean).length, 8);
+    await shown("td", "_:");
   }
   await run("CONSTRUCT WHERE { <urn:sample> ?p ?o }");
   await shown("td", "urn:aliquot");

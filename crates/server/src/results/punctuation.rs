@@ -68,7 +68,7 @@ impl Punctuation {
                 unbound: "",
             },
             Format::Csv => Self {
-                // Otherwise the row would be an empty line, which pandas and R skip.
+                // Otherwise the row would be an empty line, which pandas skips.
                 unbound: if variables.len() == 1 { "\"\"" } else { "" },
                 head: (variables.join(",") + "\r\n").into(),
                 ..Self::lines(variables.len(), ",", "\r\n", escape::csv)
