@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use hexad_model::{Error, Result};
+use hexad_model::{Cause, Error, Result};
 use hexad_runtime::{Disk, Env, Pool, Reservation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -44,9 +44,6 @@ pub(crate) const SERVICE_REQUESTS_MAX: u32 = 4;
 const PARTS_PER_RIVAL: usize = 8;
 /// Spilling less than this would cost more than it frees.
 pub(crate) const SMALL_BYTES: usize = 32 << 10;
-
-/// How the reason of an [`Error::Unreachable`] begins if the node answers, but its disk takes no spill.
-pub const CANNOT_SPILL: &str = "it cannot spill";
 
 /// Spills leave this much of the disk to the commit log and to flushes, or as much as they take themselves.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
@@ -145,7 +142,7 @@ impl Budget {
 
     /// A disk that fails or fills up is this node's fault and not the query's, so another replica may be tried.
     pub fn cannot_spill(&self, error: Error) -> Error {
-        Error::Unreachable { node: self.env.node, reason: format!("{CANNOT_SPILL}: {error}") }
+        Error::Unreachable { node: self.env.node, cause: Cause::CannotSpill(error.to_string()) }
     }
 }
 

@@ -32,7 +32,7 @@ mod routes;
 mod rows;
 mod worker;
 
-pub use budget::{CANNOT_SPILL, Limits};
+pub use budget::Limits;
 pub use coordinator::{AnswerSink, Attempt, Explain};
 pub use operator::Federation;
 pub use protocol::Stall;

@@ -182,7 +182,7 @@ impl Cluster {
             Ok(nodes)
         });
         reply.map_err(|error| match error {
-            Error::Unavailable(reason) | Error::Timeout(reason) => {
+            Error::Unavailable(reason) | Error::LogUnanswered(reason) | Error::Timeout(reason) => {
                 Error::Unavailable(format!("shard {shard}: {reason}"))
             }
             other => other,
@@ -267,7 +267,7 @@ fn encode(call: &impl Call) -> Result<Bytes> {
 
 /// Whether another node, or a later try, might do better.
 pub(crate) fn is_transient(error: &Error) -> bool {
-    matches!(error, Error::Unavailable(_) | Error::Timeout(_))
+    error.is_unavailable() || matches!(error, Error::Timeout(_))
 }
 
 /// What a node answered. Its errors are [`Error::Timeout`] if the node may have carried the request out,

@@ -36,7 +36,6 @@ mod state;
 mod storage;
 mod voter;
 
-pub use client::outage::is_unanswered;
 pub use client::standing::{Standing, StoreProgress};
 pub use client::{Log, LogStatus, learn_from_entries, saved_history, saved_layout};
 pub use config::{LogConfig, VOTER_FREE_BYTES_MIN};

@@ -1,4 +1,5 @@
-//! Failures, classified by what the client should do about them. They keep their class across the wire.
+//! Failures, classified by what the client should do about them. They keep their class and their cause across the
+//! wire. A message is only for people: whatever a decision depends on is a variant or a field.
 
 use serde::{Deserialize, Serialize};
 
@@ -37,11 +38,15 @@ pub enum Error {
     #[error("overloaded: {0}")]
     Exhausted(String),
     /// This node did not answer, or cannot serve what it was asked for. Another replica may.
-    #[error("node {node} is unreachable: {reason}")]
-    Unreachable { node: crate::NodeId, reason: String },
+    #[error("node {node} is unreachable: {cause}")]
+    Unreachable { node: crate::NodeId, cause: Cause },
     /// A shard or the log cannot be reached on any replica. Nothing changed.
     #[error("unavailable: {0}")]
     Unavailable(String),
+    /// As [`Error::Unavailable`], but all that is known is that the commit log did not answer in time. Voters that are
+    /// short of cores cause that too. [`Error::is_unavailable`] covers both.
+    #[error("unavailable: {0}")]
+    LogUnanswered(String),
     /// Out of time. The outcome of a write is unknown.
     #[error("timed out: {0}")]
     Timeout(String),
@@ -62,6 +67,42 @@ pub enum Error {
     /// Several tasks of one query have filled a node's memory between them. It may fit if they run one at a time.
     #[error("over budget: {0}")]
     Crowded(String),
+}
+
+impl Error {
+    /// Whether a shard or the log is out of reach, for whatever reason. Nothing has changed then.
+    pub fn is_unavailable(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::LogUnanswered(_))
+    }
+}
+
+/// Why a node is [unreachable](Error::Unreachable). If no replica does better, this decides whether the client is told
+/// of overload or of an outage.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Cause {
+    /// It has handled the request, but has no room for the reply. That cannot be an [`Error::Overloaded`], which says
+    /// that nothing has changed.
+    #[error("its queues are full")]
+    QueuesFull,
+    /// Its replica is sound and is applying commits, but more slowly than they come.
+    #[error("cannot serve shard {shard}: it has not yet applied commit {commit}")]
+    Behind { shard: crate::ShardId, commit: crate::Commit },
+    /// It answers, but its disk takes no spill.
+    #[error("it cannot spill: {0}")]
+    CannotSpill(String),
+    /// It is silent or broken, or does not have what it was asked for.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl Cause {
+    /// Whether the node only has too much work, and so is worth waiting for.
+    pub fn is_overload(&self) -> bool {
+        match self {
+            Self::QueuesFull | Self::Behind { .. } => true,
+            Self::CannotSpill(_) | Self::Failed(_) => false,
+        }
+    }
 }
 
 impl From<std::io::Error> for Error {

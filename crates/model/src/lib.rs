@@ -23,7 +23,7 @@ pub use answer::AnswerRows;
 pub use change::{Commit, GraphTarget, ShardChanges};
 pub use copies::{Copies, CopyCount, CopyNumber};
 pub use epoch::{Epoch, RandomId};
-pub use error::{Error, REFUSED_HEADER, Result};
+pub use error::{Cause, Error, REFUSED_HEADER, Result};
 pub use groups::Group;
 pub use history::{Fork, History};
 pub use hubs::{Hub, HubState, Hubs};

@@ -44,7 +44,7 @@ impl Node {
     /// touch and able to vote. Both errors say that nothing has changed.
     pub async fn unless_log_is_late<T>(&self, outcome: Result<T>, deadline: Instant) -> Result<T> {
         let error = match outcome {
-            Err(error) if hexad_log::is_unanswered(&error) && self.peers().is_crowded() => error,
+            Err(error @ Error::LogUnanswered(_)) if self.peers().is_crowded() => error,
             outcome => return outcome,
         };
         let mut voters: Vec<NodeId> = self.log().layout().placement.voters().map(|voter| voter.id).collect();
@@ -103,7 +103,7 @@ mod tests {
         let late = read_after_starving(SECOND * 9 / 2);
         assert!(matches!(late, Err(Error::Overloaded(_))), "{late:?}");
         let lost = read_after_starving(20 * SECOND);
-        assert!(matches!(lost, Err(Error::Unavailable(_))), "{lost:?}");
+        assert!(matches!(lost, Err(Error::LogUnanswered(_))), "{lost:?}");
     }
 
     #[test]
@@ -137,7 +137,7 @@ mod tests {
             let outcome = node.read_commit(Instant::now() + 60 * SECOND).await;
             assert!(node.peers().is_crowded() && node.peers().are_alive(2, &[1, 2]).await);
             assert!(
-                matches!(&outcome, Err(Error::Unavailable(it)) if it.contains("node 3 (")),
+                matches!(&outcome, Err(Error::LogUnanswered(it)) if it.contains("node 3 (")),
                 "{outcome:?}"
             );
         });
@@ -157,7 +157,7 @@ mod tests {
             sleep(2 * SECOND).await;
             let outcome = node.read_commit(Instant::now() + 60 * SECOND).await;
             assert!(node.peers().is_crowded() && node.peers().are_alive(3, &[1, 2, 3]).await);
-            assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+            assert!(matches!(outcome, Err(Error::LogUnanswered(_))), "{outcome:?}");
         });
     }
 }

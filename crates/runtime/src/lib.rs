@@ -21,8 +21,8 @@ pub use disk::{Disk, DiskMutex, DiskSickness, File, sync_ancestors};
 pub use env::{Env, EnvConfig};
 pub use memory::{Memory, Pool, Reservation, Unpooled};
 pub use network::{
-    Backing, Forks, MESSAGE_BYTES_MAX, Message, Meter, Metered, Names, Network, PeerTls, QUEUES_FULL,
-    RpcError, TLS_SEND_BYTES_MAX, Traffic, TrafficClass,
+    Backing, Forks, MESSAGE_BYTES_MAX, Message, Meter, Metered, Names, Network, PeerTls, RpcError,
+    TLS_SEND_BYTES_MAX, Traffic, TrafficClass,
 };
 pub use prefetch::{CACHE_LINE_BYTES, prefetch};
 pub use random::Random;

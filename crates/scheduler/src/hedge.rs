@@ -82,7 +82,7 @@ impl Peers {
                     Some((node, Err(error))) => {
                         awaited.retain(|&other| other != node);
                         // That error is a relay's word about other nodes.
-                        if !matches!(error, Error::Unavailable(_)) {
+                        if !error.is_unavailable() {
                             self.blame(node);
                         }
                         failures.push(error);

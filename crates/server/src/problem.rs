@@ -63,6 +63,7 @@ impl From<Error> for Problem {
             Error::Overloaded(_) | Error::Exhausted(_) => StatusCode::TOO_MANY_REQUESTS,
             Error::Unreachable { .. }
             | Error::Unavailable(_)
+            | Error::LogUnanswered(_)
             | Error::Corrupt(_)
             | Error::UnknownFormat(_)
             | Error::Disk(_) => StatusCode::SERVICE_UNAVAILABLE,

@@ -52,9 +52,13 @@ fn error_is_allowed<T>(kind: &str, text: &str, exchange: &Exchange<T>, tally: &m
         Ok(_) => "succeeded",
         Err(Error::Timeout(_)) => "timed out",
         Err(Error::Conflict(_)) => "met a conflict",
-        Err(Error::Overloaded(_) | Error::Unavailable(_) | Error::Unreachable { .. } | Error::Disk(_)) => {
-            "were refused"
-        }
+        Err(
+            Error::Overloaded(_)
+            | Error::Unavailable(_)
+            | Error::LogUnanswered(_)
+            | Error::Unreachable { .. }
+            | Error::Disk(_),
+        ) => "were refused",
         Err(error) => return Err(format!("node {} answered `{text}` with: {error}", exchange.node)),
     };
     tally.count(&format!("{kind} {class}"), 1);

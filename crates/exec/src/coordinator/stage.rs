@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_model::{Error, Result};
+use hexad_model::{Cause, Error, Result};
 use tokio::time::Instant;
 
 use super::explain::Stage;
@@ -237,7 +237,10 @@ impl Coordinator<'_> {
     fn absorb(&mut self, usage: Usage) -> Result<()> {
         for &(node, epoch) in &usage.epochs {
             if *self.ending.epochs.entry(node).or_insert(epoch) != epoch {
-                return Err(Error::Unreachable { node, reason: "it lost its part of the query".into() });
+                return Err(Error::Unreachable {
+                    node,
+                    cause: Cause::Failed("it lost its part of the query".into()),
+                });
             }
         }
         usage.slow_nodes.iter().for_each(|&node| self.context.engine.peers.check(node));

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
-use hexad_model::{Error, Result};
+use hexad_model::{Cause, Error, Result};
 use hexad_runtime::DiskMutex;
 use hexad_scheduler::tuning::UNAVAILABLE_AFTER;
 use hexad_store::Snapshot;
@@ -184,7 +184,10 @@ impl AttemptState {
             // A batch is reported once it is queued, and is lost only if its connection breaks.
             if timeout(UNAVAILABLE_AFTER, engine.wait_for(header.id, sender, arrival.map(Ok))).await.is_err()
             {
-                return Err(Error::Unreachable { node: sender, reason: "its rows did not arrive".into() });
+                return Err(Error::Unreachable {
+                    node: sender,
+                    cause: Cause::Failed("its rows did not arrive".into()),
+                });
             }
         }
         // These come last, as they were sent. A relation that is read again brings them again, under one name.

@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
+use hexad_model::{Cause, Commit, Error, Layout, NodeId, Result, ShardId};
 use hexad_runtime::{Env, Message};
 use hexad_scheduler::{Job, Peers, Priority, Scheduler};
 use hexad_store::Snapshot;
@@ -287,7 +287,7 @@ impl Engine {
 
     /// A failure that another replica would not have.
     pub(crate) fn cannot(&self, reason: impl Into<String>) -> Error {
-        Error::Unreachable { node: self.env.node, reason: reason.into() }
+        Error::Unreachable { node: self.env.node, cause: Cause::Failed(reason.into()) }
     }
 
     /// Turns a failure of this node's disk into a reason to try another replica.
@@ -306,7 +306,7 @@ impl Engine {
     /// so only it can tell that the attempt had better go elsewhere.
     async fn catch_up<T>(&self, attempt: AttemptId, wait: impl Future<Output = Result<T>>) -> Result<T> {
         match self.wait_for(attempt, self.env.node, wait).await {
-            Err(Error::Unavailable(reason)) => Err(self.cannot(reason)),
+            Err(Error::Unavailable(reason) | Error::LogUnanswered(reason)) => Err(self.cannot(reason)),
             outcome => outcome,
         }
     }

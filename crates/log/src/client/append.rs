@@ -10,7 +10,6 @@ use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::RpcError::{Failed, NotSent};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::outage;
 use super::{Shared, detour};
 use crate::record::{IdempotencyKey, KeyState, Outcome, Record};
 use crate::state::Key;
@@ -41,7 +40,7 @@ pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -
         )),
         Ok(result) => result,
         Err(_) if delivery.is_astray || delivery.is_in_flight => Err(unknown()),
-        Err(_) => Err(Error::Unavailable(outage::NOT_REACHED.into())),
+        Err(_) => Err(Error::LogUnanswered("the commit log could not be reached in time".into())),
     }
 }
 
@@ -111,7 +110,7 @@ impl Delivery<'_> {
                     Err(NotSent(error)) => {
                         refusal = Some(Error::Unavailable(format!("the commit log's leader: {error}")));
                     }
-                    Err(Failed(error @ (Error::Overloaded(_) | Error::Unavailable(_)))) => {
+                    Err(Failed(error)) if error.is_unavailable() || matches!(error, Error::Overloaded(_)) => {
                         refusal = Some(error)
                     }
                     Ok(AppendReply::Unknown) | Err(Failed(Error::Unreachable { .. })) => {

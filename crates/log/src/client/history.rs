@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Error, Fork, History, NodeId, Result};
+use hexad_model::{Cause, Commit, Error, Fork, History, NodeId, Result};
 use hexad_runtime::{Backing, Disk, Env};
 
 use super::Shared;
@@ -30,7 +30,10 @@ pub(super) async fn give_way(shared: Arc<Shared>) {
 
 /// The error for an answer of `node` that must not be used.
 pub(super) fn another_history(node: NodeId, Fork(commit): Fork) -> Error {
-    Error::Unreachable { node, reason: format!("it has another history from commit {commit} on") }
+    Error::Unreachable {
+        node,
+        cause: Cause::Failed(format!("it has another history from commit {commit} on")),
+    }
 }
 
 impl Shared {

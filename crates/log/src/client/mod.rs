@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
+use hexad_model::{Cause, Commit, Error, Layout, NodeId, Result, ShardId};
 use hexad_runtime::{Env, Task};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -305,7 +305,7 @@ impl Shared {
     }
 
     pub fn unreachable(&self, reason: &str) -> Error {
-        Error::Unreachable { node: self.env.node, reason: reason.into() }
+        Error::Unreachable { node: self.env.node, cause: Cause::Failed(reason.into()) }
     }
 
     pub fn expect(&self, commit: Commit) {

@@ -2,18 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use hexad_model::{Error, NodeId, Placement};
+use hexad_model::{NodeId, Placement};
 
 use crate::state::majority;
 use crate::voter::allows_stand_ins;
 
 pub(super) const NO_LEADER: &str = "the commit log has no leader that a majority confirms";
-pub(super) const NOT_REACHED: &str = "the commit log could not be reached in time";
-
-/// Whether `error` says only that the log did not answer in time. Voters that are late cause that too.
-pub fn is_unanswered(error: &Error) -> bool {
-    matches!(error, Error::Unavailable(reason) if reason.starts_with(NO_LEADER) || reason == NOT_REACHED)
-}
 
 /// Where a voter stood when it was last asked to confirm a snapshot.
 pub(super) enum Standing {

@@ -93,7 +93,7 @@ impl Shared {
         }
         match tokio::time::timeout(GIVE_UP_AFTER + Duration::from_secs(1), answer).await {
             Ok(Ok(point)) => point,
-            _ => Err(Error::Unavailable(self.outage().unwrap_or_else(|| NO_LEADER.into()))),
+            _ => Err(Error::LogUnanswered(self.outage().unwrap_or_else(|| NO_LEADER.into()))),
         }
     }
 }
@@ -261,5 +261,5 @@ fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Answer>) -> Error {
     let description = outage::describe(&layout.placement, &voters);
     let hindered = voters.iter().filter(|(_, it)| it.is_hindered()).map(|(&voter, _)| voter).collect();
     *shared.reader.outage.lock() = Some(Outage { description: description.clone(), hindered });
-    Error::Unavailable(description)
+    Error::LogUnanswered(description)
 }

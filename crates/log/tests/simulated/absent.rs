@@ -35,7 +35,7 @@ async fn assert_waits(cluster: &Cluster, node: NodeId, missing: &[NodeId], secon
         let (read, write) =
             tokio::join!(cluster.log(node).read_commit(), cluster.append(node, Record::Write(insert(99))));
         for outcome in [read.map(drop), write.map(drop)] {
-            let Err(Error::Unavailable(reason)) = outcome else { panic!("not refused: {outcome:?}") };
+            let Err(Error::LogUnanswered(reason)) = outcome else { panic!("not refused: {outcome:?}") };
             assert!(missing.iter().all(|it| reason.contains(&format!("node {it} (zone "))), "{reason}");
             assert!(reason.contains("`hexad recover`"), "{reason}");
         }

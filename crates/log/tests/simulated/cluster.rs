@@ -182,9 +182,12 @@ pub fn followers(cluster: &Cluster) -> [NodeId; 2] {
 pub async fn assert_only_errors(cluster: &Cluster, nodes: &[NodeId]) {
     for _ in 0..3 {
         for &node in nodes {
-            assert!(matches!(cluster.log(node).read_commit().await, Err(Error::Unavailable(_))));
+            assert!(matches!(cluster.log(node).read_commit().await, Err(Error::LogUnanswered(_))));
             let outcome = cluster.append(node, Record::Write(insert(99))).await;
-            assert!(matches!(outcome, Err(Error::Unavailable(_) | Error::Timeout(_))), "{outcome:?}");
+            assert!(
+                matches!(outcome, Err(Error::Unavailable(_) | Error::LogUnanswered(_) | Error::Timeout(_))),
+                "{outcome:?}"
+            );
         }
     }
 }

@@ -291,7 +291,8 @@ async fn write(env: Env, log: Log, shards: Vec<ShardId>, history: Shared) {
                     may_be_committed = true;
                 }
                 Err(Error::Timeout(_)) => may_be_committed = true,
-                Ok(Outcome::StaleLookup { .. }) | Err(Error::Unavailable(_) | Error::Overloaded(_)) => {}
+                Ok(Outcome::StaleLookup { .. })
+                | Err(Error::Unavailable(_) | Error::LogUnanswered(_) | Error::Overloaded(_)) => {}
                 other => panic!("a write got {other:?}"),
             }
         }

@@ -12,9 +12,9 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_exec::{AnswerSink, Attempt, CANNOT_SPILL, Stall};
+use hexad_exec::{AnswerSink, Attempt, Stall};
 use hexad_log::ReadPoint;
-use hexad_model::{AnswerRows, Error, Layout, NodeId, Result};
+use hexad_model::{AnswerRows, Cause, Error, Layout, NodeId, Result};
 use hexad_plan::Program;
 use hexad_scheduler::tuning::{ATTEMPTS_AT_ONCE_MAX, TIMEOUT_MAX, TIMEOUT_MIN, TOLERATED_LOSS_PARTS};
 use hexad_scheduler::{Admission, Job};
@@ -140,18 +140,18 @@ impl Query<'_> {
                     let Running { plan, takes_turns: took_turns, .. } = running.remove(position);
                     let was_newest = position == running.len();
                     let is_streaming = streaming_attempt.get() == Some(&number);
-                    let (node, reason) = match error {
-                        Error::Unreachable { node, reason } if is_streaming => {
-                            // Its first rows may still be in a buffer, so the client may yet get this as the status.
-                            if reason.starts_with(CANNOT_SPILL) {
-                                return Err(needs_disk(node, &reason));
-                            }
+                    let (node, cause) = match error {
+                        // Its first rows may still be in a buffer, so the client may yet get this as the status.
+                        Error::Unreachable { node, cause: cause @ Cause::CannotSpill(_) } if is_streaming => {
+                            return Err(needs_disk(node, &cause));
+                        }
+                        Error::Unreachable { node, cause } if is_streaming => {
                             let failure =
-                                format!("node {node} failed while the answer was being sent: {reason}");
+                                format!("node {node} failed while the answer was being sent: {cause}");
                             return Err(Error::Unavailable(failure));
                         }
                         _ if !can_restart && !is_streaming => continue,
-                        Error::Unreachable { node, reason } => (node, reason),
+                        Error::Unreachable { node, cause } => (node, cause),
                         // Also if it is a hedge, since its rivals may never wake.
                         Error::Crowded(_) if can_restart && !took_turns => {
                             crowded_at = Some(Instant::now());
@@ -180,9 +180,9 @@ impl Query<'_> {
                         Error::Crowded(reason) => return Err(Error::Overloaded(reason)),
                         error => return Err(error),
                     };
-                    self.blame(&plan, node, &reason);
+                    self.blame(&plan, node, &cause.to_string());
                     let failing_for =
-                        router.note_failure(&plan.layout.placement, &plan.replicas, node, &reason)?;
+                        router.note_failure(&plan.layout.placement, &plan.replicas, node, &cause)?;
                     if renewals.is_empty() && was_newest {
                         renewals.push(self.renew(plan, failing_for));
                     }
@@ -384,7 +384,7 @@ mod tests {
                 QueryRequest { restartable: false, ..crate::testing::query_request(&cluster.node(1), &text) };
             let outcome = cluster.node(1).query(request, || Ok(FailsDisk(world.disk(1)))).await.map(drop);
             assert!(
-                matches!(&outcome, Err(Error::Overloaded(it)) if it.contains(CANNOT_SPILL)),
+                matches!(&outcome, Err(Error::Overloaded(it)) if it.contains("it cannot spill")),
                 "{outcome:?}"
             );
         });

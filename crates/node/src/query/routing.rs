@@ -15,15 +15,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_exec::CANNOT_SPILL;
-use hexad_model::{CopyNumber, Error, NodeId, Placement, Result, Shard};
-use hexad_runtime::QUEUES_FULL;
+use hexad_model::{Cause, CopyNumber, Error, NodeId, Placement, Result, Shard};
 use hexad_scheduler::tuning::{STEERING_MARGIN, UNAVAILABLE_AFTER};
 use hexad_scheduler::{Class, Condition, Peers};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
-
-use crate::replicas::says_merely_behind;
 
 /// A node that answers its pings, and yet fails a query this often, will go on failing it. Its disk may be full.
 const UNEXPLAINED_FAILURES_MAX: usize = 4;
@@ -51,8 +47,8 @@ struct Failure {
     unexplained: usize,
     /// How often it failed one while it had too much work. Those are not counted as unexplained.
     late: usize,
-    /// The reason of its last failure, if that was a spill. Such a node has been reached, and so have its shards.
-    failed_spill: Option<String>,
+    /// The cause of its last failure, if that was a spill. Such a node has been reached, and so have its shards.
+    failed_spill: Option<Cause>,
 }
 
 /// Why another attempt on a node would do no better.
@@ -64,8 +60,8 @@ enum Hopeless {
 }
 
 /// The error for a query that ends because `node` cannot spill, which is no outage.
-pub(super) fn needs_disk(node: NodeId, reason: &str) -> Error {
-    Error::Overloaded(format!("the query needs the disk of node {node}, but {reason}"))
+pub(super) fn needs_disk(node: NodeId, cause: &Cause) -> Error {
+    Error::Overloaded(format!("the query needs the disk of node {node}, but {cause}"))
 }
 
 /// The replicas for one attempt.
@@ -181,12 +177,12 @@ impl<'a> Router<'a> {
         placement: &Placement,
         replicas: &[NodeId],
         node: NodeId,
-        reason: &str,
+        cause: &Cause,
     ) -> Result<Option<Duration>> {
         let failing_for = self.note_stall(node);
         let failure = self.failures.last_mut().expect("it has just been noted");
-        failure.failed_spill = reason.starts_with(CANNOT_SPILL).then(|| reason.to_owned());
-        if reason == QUEUES_FULL || says_merely_behind(reason) || self.peers.is_late(node) {
+        failure.failed_spill = matches!(cause, Cause::CannotSpill(_)).then(|| cause.clone());
+        if cause.is_overload() || self.peers.is_late(node) {
             failure.late += 1;
         } else if !self.peers.fails_pings(node) {
             failure.unexplained += 1;
@@ -201,7 +197,7 @@ impl<'a> Router<'a> {
         };
         if let Some(shards) = shards_that_are(Hopeless::Unreachable) {
             return Err(Error::Unavailable(format!(
-                "no replica of shard {shards} can be reached (node {node}: {reason})"
+                "no replica of shard {shards} can be reached (node {node}: {cause})"
             )));
         }
         if shards_that_are(Hopeless::CannotSpill).is_some() {
@@ -209,17 +205,17 @@ impl<'a> Router<'a> {
         }
         if let Some(shards) = shards_that_are(Hopeless::Overloaded) {
             return Err(Error::Overloaded(format!(
-                "no replica of shard {shards} keeps up with its work (node {node}: {reason})"
+                "no replica of shard {shards} keeps up with its work (node {node}: {cause})"
             )));
         }
         // The entry node is the one that no choice of replicas can avoid.
         match self.verdict_on(node).filter(|_| !replicas.contains(&node)) {
             Some(Hopeless::Unreachable) => {
-                Err(Error::Unavailable(format!("no shard can be reached through node {node}: {reason}")))
+                Err(Error::Unavailable(format!("no shard can be reached through node {node}: {cause}")))
             }
             Some(Hopeless::CannotSpill) => Err(self.refusal_for_spill()),
             Some(Hopeless::Overloaded) => {
-                Err(Error::Overloaded(format!("node {node} does not keep up with its work: {reason}")))
+                Err(Error::Overloaded(format!("node {node} does not keep up with its work: {cause}")))
             }
             None => Ok(failing_for),
         }
@@ -228,8 +224,8 @@ impl<'a> Router<'a> {
     /// Names the node that failed to spill last. One must have.
     fn refusal_for_spill(&self) -> Error {
         let last = self.failures.iter().rev().find_map(|it| Some((it.node, it.failed_spill.as_ref()?)));
-        let (node, reason) = last.expect("the verdict rests on a failed spill");
-        needs_disk(node, reason)
+        let (node, cause) = last.expect("the verdict rests on a failed spill");
+        needs_disk(node, cause)
     }
 
     /// Gives the error for a query that `refusal` turns away. If a shard is out of reach, that is the news that the
@@ -315,6 +311,18 @@ mod tests {
         peers
     }
 
+    fn failed(message: &str) -> Cause {
+        Cause::Failed(message.into())
+    }
+
+    fn behind() -> Cause {
+        Cause::Behind { shard: placement().shards()[0].id, commit: 17 }
+    }
+
+    fn cannot_spill() -> Cause {
+        Cause::CannotSpill("its disk is full".into())
+    }
+
     fn router(peers: &Peers, lot: u64) -> Router<'_> {
         Router::new(peers, 7, "zone1", Class::default(), lot)
     }
@@ -379,17 +387,17 @@ mod tests {
             let (placement, peers) = (placement(), start(&world, 7));
             let mut router = router(&peers, 0);
             for node in [1, 2, 3, 1, 2] {
-                router.note_failure(&placement, &[node, 4, 7], node, "silent").unwrap();
+                router.note_failure(&placement, &[node, 4, 7], node, &failed("silent")).unwrap();
                 peers.check(node);
             }
             sleep(UNAVAILABLE_AFTER).await;
-            let error = router.note_failure(&placement, &[3, 4, 7], 3, "silent").unwrap_err();
+            let error = router.note_failure(&placement, &[3, 4, 7], 3, &failed("silent")).unwrap_err();
             assert!(error.to_string().contains(&placement.shards()[0].id.to_string()));
 
             let _back = start(&world, 2);
             router.choose(&placement).unwrap();
             sleep(TIMEOUT_MIN).await;
-            router.note_failure(&placement, &[1, 4, 7], 1, "silent").unwrap();
+            router.note_failure(&placement, &[1, 4, 7], 1, &failed("silent")).unwrap();
             assert_eq!(router.choose(&placement).unwrap().replicas[0], 2);
         });
     }
@@ -425,13 +433,13 @@ mod tests {
         }
     }
 
-    /// The error that ends a query whose attempts all fail for `reason` on the replicas of the first shard.
-    async fn last_error(peers: &Peers, reason: &str) -> Error {
+    /// The error that ends a query whose attempts all fail for `cause` on the replicas of the first shard.
+    async fn last_error(peers: &Peers, cause: &Cause) -> Error {
         let (placement, mut router) = (placement(), router(peers, 0));
         loop {
             let replicas = router.choose(&placement).unwrap().replicas;
             peers.blame(replicas[0]);
-            if let Err(error) = router.note_failure(&placement, &replicas, replicas[0], reason) {
+            if let Err(error) = router.note_failure(&placement, &replicas, replicas[0], cause) {
                 return error;
             }
             sleep(3 * TIMEOUT_MIN).await;
@@ -442,15 +450,19 @@ mod tests {
     fn replicas_that_fail_for_having_too_much_work_are_overload_and_broken_ones_are_not() {
         let unready = Health { is_ready: false, ..Health::GOOD };
         let cases = [
-            (Health::GOOD, QUEUES_FULL, true),
-            (Health { is_outrun: true, ..unready }, "it has not yet applied the commit", true),
-            (unready, "it is being copied", false),
-            (Health::GOOD, "its disk is full", false),
+            (Health::GOOD, Cause::QueuesFull, true),
+            (Health { is_outrun: true, ..unready }, failed("it has not yet applied the commit"), true),
+            (unready, failed("it is being copied"), false),
+            (Health::GOOD, failed("its disk is full"), false),
+            // A message may quote anything, such as a path or another node's refusal.
+            (Health::GOOD, failed(&Cause::QueuesFull.to_string()), false),
+            (Health::GOOD, failed(&behind().to_string()), false),
+            (Health::GOOD, failed(&cannot_spill().to_string()), false),
         ];
-        for (health, reason, is_overload) in cases {
+        for (health, cause, is_overload) in cases {
             sim::run(1, async |world| {
                 let _replicas = [1, 2, 3].map(|node| start_with(&world, node, health));
-                let error = last_error(&start(&world, 7), reason).await;
+                let error = last_error(&start(&world, 7), &cause).await;
                 assert_eq!(matches!(error, Error::Overloaded(_)), is_overload, "{error}");
             });
         }
@@ -466,8 +478,8 @@ mod tests {
                 let mut router = router(&peers, 0);
                 let mut fail = |node| {
                     peers.blame(node);
-                    let reason = if node == 3 { "silent" } else { CANNOT_SPILL };
-                    router.note_failure(&placement, &[node, 4, 7], node, reason)
+                    let cause = if node == 3 { failed("silent") } else { cannot_spill() };
+                    router.note_failure(&placement, &[node, 4, 7], node, &cause)
                 };
                 for node in [1, 2, 3].repeat(UNEXPLAINED_FAILURES_MAX) {
                     fail(node).unwrap();
@@ -475,7 +487,7 @@ mod tests {
                 }
                 sleep(UNAVAILABLE_AFTER).await;
                 let error = fail(last).unwrap_err();
-                assert!(matches!(&error, Error::Overloaded(it) if it.contains(CANNOT_SPILL)), "{error}");
+                assert!(matches!(&error, Error::Overloaded(it) if it.contains("it cannot spill")), "{error}");
             });
         }
     }
@@ -484,7 +496,7 @@ mod tests {
     fn ready_replicas_that_are_late_with_a_commit_are_overload() {
         let error = sim::run(1, async |world| {
             let _replicas = [1, 2, 3].map(|node| start_with(&world, node, Health::GOOD));
-            last_error(&start(&world, 7), "it has not yet applied commit 17").await
+            last_error(&start(&world, 7), &behind()).await
         });
         assert!(matches!(error, Error::Overloaded(_)), "it is reported as an outage: {error}");
     }
@@ -501,10 +513,11 @@ mod tests {
                     sleep(Duration::from_millis(10)).await;
                 }
             };
+            let cause = failed("its rows did not arrive");
             let error = tokio::select! {
                 biased;
                 never = starve => never,
-                error = last_error(&peers, "its rows did not arrive") => error,
+                error = last_error(&peers, &cause) => error,
             };
             assert!(matches!(error, Error::Overloaded(_)), "{error}");
         });

@@ -7,17 +7,9 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::Commit;
+use hexad_model::{Cause, Commit, Error};
 
 use super::{CURRENT_WAIT_MAX, Replica, Shared};
-
-/// Only the refusal of a replica that is merely behind has these words.
-const MERELY_BEHIND: &str = "it has not yet applied commit";
-
-/// Whether `reason`, of an [`Unreachable`](hexad_model::Error::Unreachable), comes from a replica that is merely behind.
-pub(crate) fn says_merely_behind(reason: &str) -> bool {
-    reason.contains(MERELY_BEHIND)
-}
 
 /// Counts the ticks with new commits that the node's replicas have begun to apply, and those that they are done with.
 #[derive(Default)]
@@ -54,25 +46,27 @@ impl Drop for Applying<'_> {
 impl Shared {
     /// Why a reader cannot have the snapshot `at` from the store that is in service. It began to wait when
     /// `ticks_before` ticks had ended.
-    pub(super) fn why_not_at(&self, replica: &Replica, at: Commit, ticks_before: u64) -> String {
+    pub(super) fn why_not_at(&self, replica: &Replica, at: Commit, ticks_before: u64) -> Error {
+        let cannot = |reason: String| self.cannot_serve(replica.shard, reason);
         if let Some(first) = replica.missing() {
-            return format!(
+            return cannot(format!(
                 "it lacks the commits from {first} to {at}, which the commit log cannot give it and no other node has \
                  lent. If no node that holds them can be started they are gone, and `hexad recover --roll-back` goes \
                  on without them"
-            );
+            ));
         }
         let disk = &self.env.disk;
         // A disk that blocks counts as sick only later, and until then a tick that waits for it looks like work.
         if replica.problem().is_some() || disk.sickness().is_some() || disk.longest_wait() >= CURRENT_WAIT_MAX
         {
-            format!("it lacks commit {at}, and its disk fails or stalls")
+            cannot(format!("it lacks commit {at}, and its disk fails or stalls"))
         } else if !replica.has_been_current() {
-            format!("it is catching up, and has not reached commit {at}")
+            cannot(format!("it is catching up, and has not reached commit {at}"))
         } else if !self.log.status().is_in_touch || !self.ticks.any_since(ticks_before) {
-            format!("the commit log has not brought it commit {at}")
+            cannot(format!("the commit log has not brought it commit {at}"))
         } else {
-            format!("{MERELY_BEHIND} {at}")
+            let cause = Cause::Behind { shard: replica.shard, commit: at };
+            Error::Unreachable { node: self.env.node, cause }
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+use hexad_model::{Cause, Commit, Error, NodeId, Result, ShardId};
 use hexad_runtime::Message;
 use hexad_store::{MANIFEST_FILE, ShardStore, verify_file};
 use tokio::time::{Instant, timeout};
@@ -170,10 +170,12 @@ pub(super) fn check_wanted(replica: &Replica) -> Result<()> {
 }
 
 pub(super) async fn call<M: Message>(shared: &Shared, lender: NodeId, message: M) -> Result<M::Reply> {
-    let silent = || Error::Unreachable { node: lender, reason: "it does not answer".into() };
+    let silent = || Error::Unreachable { node: lender, cause: Cause::Failed("it does not answer".into()) };
     match timeout(CALL_TIMEOUT, shared.env.net.call(lender, message)).await {
         // It must not be taken for a fault of this node's disk.
-        Ok(Err(Error::Disk(reason))) => Err(Error::Unreachable { node: lender, reason }),
+        Ok(Err(Error::Disk(reason))) => {
+            Err(Error::Unreachable { node: lender, cause: Cause::Failed(reason) })
+        }
         Ok(reply) => reply,
         Err(_) => Err(silent()),
     }

@@ -38,7 +38,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use hexad_log::Log;
-use hexad_model::{Commit, Error, Id, Result, ShardId};
+use hexad_model::{Cause, Commit, Error, Id, Result, ShardId};
 use hexad_runtime::{Env, Task};
 use hexad_scheduler::Peers;
 use hexad_store::{Cache, ShardStore, Snapshot};
@@ -46,7 +46,6 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
-pub(crate) use self::behind::says_merely_behind;
 pub(crate) use self::follow::apply_tick;
 use self::replica::{Replica, Role};
 use crate::{ReplicaState, ReplicaStatus, Settings};
@@ -287,7 +286,7 @@ impl Shared {
         match timeout(patience, replica.reached(at)).await {
             Ok(Some(store)) => Ok(store),
             Ok(None) => Err(cannot(&replica.problem().unwrap_or("it is being copied".into()))),
-            Err(_) => Err(cannot(&self.why_not_at(&replica, at, ticks_before))),
+            Err(_) => Err(self.why_not_at(&replica, at, ticks_before)),
         }
     }
 
@@ -320,6 +319,9 @@ impl Shared {
     }
 
     fn cannot_serve(&self, shard: ShardId, reason: impl std::fmt::Display) -> Error {
-        Error::Unreachable { node: self.env.node, reason: format!("cannot serve shard {shard}: {reason}") }
+        Error::Unreachable {
+            node: self.env.node,
+            cause: Cause::Failed(format!("cannot serve shard {shard}: {reason}")),
+        }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use hexad_log::Log;
 use hexad_model::{Bucket, Commit, Error, Id, NodeId, Placement, Result, Shard, ShardId, TermList};
-use hexad_runtime::{Env, Message, QUEUES_FULL, TrafficClass};
+use hexad_runtime::{Env, Message, TrafficClass};
 use hexad_scheduler::Peers;
 use hexad_scheduler::tuning::{TIMEOUT_MIN, UNAVAILABLE_AFTER};
 use parking_lot::Mutex;
@@ -22,7 +22,6 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::WriteRequest;
 use super::cache::TermCache;
 use crate::Replicas;
-use crate::replicas::says_merely_behind;
 
 /// With more shards than this, look-ups go through relays.
 const DIRECT_SHARDS_MAX: usize = 48;
@@ -235,9 +234,7 @@ impl Dictionary {
         let reasons: Vec<String> = failures.iter().map(Error::to_string).collect();
         let message = format!("{what}: {}", reasons.join("; "));
         let is_overload = failures.iter().any(|error| match error {
-            Error::Unreachable { node, reason } => {
-                reason == QUEUES_FULL || says_merely_behind(reason) || self.peers.is_late(*node)
-            }
+            Error::Unreachable { node, cause } => cause.is_overload() || self.peers.is_late(*node),
             error => matches!(error, Error::Overloaded(_)),
         });
         if is_overload { Error::Overloaded(message) } else { Error::Unavailable(message) }
@@ -324,6 +321,7 @@ async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<Found> 
 
 #[cfg(test)]
 mod tests {
+    use hexad_model::Cause;
     use hexad_runtime::sim;
 
     use super::*;
@@ -354,18 +352,19 @@ mod tests {
         });
     }
 
-    /// The outcome of a write whose look-ups the last shard's replicas refuse for `reason`, for longer than an outage takes to show.
-    fn write_while_refused(reason: &'static str, are_starved: bool) -> Result<Commit> {
+    /// The outcome of a write whose look-ups the last shard's replicas refuse for `cause`, for longer than an outage takes to show.
+    fn write_while_refused(cause: Cause, are_starved: bool) -> Result<Commit> {
         sim::run(1, async |world| {
             let cluster = TestCluster::start_with(&world, TestConfig::with_three_voters(6)).await;
             let refused_until = Instant::now() + 5 * UNAVAILABLE_AFTER;
             for id in 4..=6 {
                 let (env, replicas) = (cluster.node(id).env().clone(), cluster.node(id).replicas().clone());
+                let cause = cause.clone();
                 cluster.node(id).env().net.handle(move |_, request: LookUp| {
-                    let found = answer(env.clone(), replicas.clone(), request);
+                    let (found, cause) = (answer(env.clone(), replicas.clone(), request), cause.clone());
                     async move {
                         if Instant::now() < refused_until {
-                            return Err(Error::Unreachable { node: id, reason: reason.into() });
+                            return Err(Error::Unreachable { node: id, cause });
                         }
                         found.await
                     }
@@ -386,10 +385,11 @@ mod tests {
 
     #[test]
     fn a_write_waits_for_replicas_that_have_too_much_work_but_not_for_broken_ones() {
-        write_while_refused(QUEUES_FULL, false).unwrap();
-        write_while_refused("it has not yet applied commit 17", false).unwrap();
-        write_while_refused("its connection has fallen silent", true).unwrap();
-        let error = write_while_refused("its disk is full", false).unwrap_err();
+        write_while_refused(Cause::QueuesFull, false).unwrap();
+        write_while_refused(Cause::Behind { shard: "2048-4096".parse().unwrap(), commit: 17 }, false)
+            .unwrap();
+        write_while_refused(Cause::Failed("its connection has fallen silent".into()), true).unwrap();
+        let error = write_while_refused(Cause::Failed("its disk is full".into()), false).unwrap_err();
         assert!(matches!(error, Error::Unavailable(_)), "{error}");
     }
 }

@@ -38,7 +38,9 @@ pub async fn assert_waits(cluster: &TestCluster, at: NodeId, machines: &[NodeId]
             try_count_rows(&node, "?s ?p ?o"),
             cluster.insert(at, &[["<x:/refused", "<x:/new", "<x:/o"]])
         );
-        let (Err(Error::Unavailable(reason)), Err(Error::Unavailable(_))) = (&read, &write) else {
+        let (Err(Error::LogUnanswered(reason)), Err(Error::Unavailable(_) | Error::LogUnanswered(_))) =
+            (&read, &write)
+        else {
             panic!("not refused: {read:?}, {write:?}")
         };
         assert!(machines.iter().all(|it| reason.contains(&format!("node {it} (zone "))), "{reason}");

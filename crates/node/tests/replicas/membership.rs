@@ -260,7 +260,7 @@ fn an_old_copy_of_a_recovered_zone_that_went_on_alone_is_not_mixed_with_the_othe
                 match write(&cluster, 1, &format!("stray{number}")).await {
                     Ok(_) => assert!(is_single_copy, "one old disk acknowledged a write"),
                     Err(error) => {
-                        assert!(!is_single_copy && matches!(error, Error::Unavailable(_)), "{error}")
+                        assert!(!is_single_copy && error.is_unavailable(), "{error}")
                     }
                 }
             }
@@ -427,7 +427,7 @@ fn a_write_on_one_voter_is_kept_when_the_other_two_come_back_as_older_copies() {
             cluster.restart(*id).await.unwrap();
         }
         sleep(LONG).await;
-        assert!(matches!(write(&cluster, 3, "stray").await, Err(Error::Unavailable(_))));
+        assert!(write(&cluster, 3, "stray").await.is_err_and(|error| error.is_unavailable()));
 
         cluster.restart(1).await.unwrap();
         cluster.wait_ready().await;

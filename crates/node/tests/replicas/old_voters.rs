@@ -24,7 +24,7 @@ async fn assert_nothing_is_served(cluster: &TestCluster) {
     sleep(LONG).await;
     for node in cluster.running() {
         assert!(try_count_rows(&node, "?s <p> ?o").await.is_err(), "old folders have answered");
-        assert!(matches!(write(cluster, node.env().node, "stray").await, Err(Error::Unavailable(_))));
+        assert!(write(cluster, node.env().node, "stray").await.is_err_and(|error| error.is_unavailable()));
     }
 }
 
@@ -251,7 +251,10 @@ fn old_disks_ask_the_listed_machines_that_they_do_not_wait_for() {
                 try_count_rows(&cluster.node(1), "?s <p> ?o").await
             };
             let (rows, ()) = futures::join!(ask, wake);
-            assert!(matches!(rows, Ok(2) | Err(Error::Unavailable(_))), "{last} {is_recovered} {rows:?}");
+            assert!(
+                matches!(rows, Ok(2) | Err(Error::Unavailable(_) | Error::LogUnanswered(_))),
+                "{last} {is_recovered} {rows:?}"
+            );
             sleep(LONG).await;
             assert_eq!(cluster.running().len(), last as usize, "the images have made a history of their own");
             // Node 4 has no vote, and so no log to go on from.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use hexad_model::{Error, NodeId, Result};
+use hexad_model::{Cause, Error, NodeId, Result};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -121,7 +121,10 @@ impl Handlers {
 
     pub fn get(&self, node: NodeId, message_type: u32) -> Result<Arc<dyn AnyHandler>> {
         let handler = self.functions.read().get(&message_type).cloned();
-        handler.ok_or_else(|| Error::Unreachable { node, reason: "it is starting or stopping".to_owned() })
+        handler.ok_or_else(|| Error::Unreachable {
+            node,
+            cause: Cause::Failed("it is starting or stopping".to_owned()),
+        })
     }
 
     pub fn nth(&self, index: usize) -> Option<Arc<dyn AnyHandler>> {
@@ -140,7 +143,9 @@ impl Handlers {
             task.detach();
             None
         };
-        reply.await.unwrap_or_else(|_| Err(Error::Unreachable { node, reason: "it is stopping".to_owned() }))
+        reply.await.unwrap_or_else(|_| {
+            Err(Error::Unreachable { node, cause: Cause::Failed("it is stopping".to_owned()) })
+        })
     }
 
     pub async fn call_in_place<M: Message>(&self, node: NodeId, message: M) -> Result<M::Reply> {

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Error, Result};
+use hexad_model::{Cause, Error, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
@@ -25,9 +25,6 @@ pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 const TICK: Duration = Duration::from_secs(4);
 /// Requests beyond this many, on one connection, are refused as overload.
 const RUNNING_HANDLERS_MAX: usize = 16_384;
-/// The reason that a caller is given when its request was handled, but there is no room for the reply. The error
-/// cannot be [`Error::Overloaded`], which says that nothing has changed.
-pub const QUEUES_FULL: &str = "its queues are full";
 
 struct Inbound {
     network: Arc<Shared>,
@@ -152,7 +149,7 @@ impl Inbound {
 
     fn reply(&self, call: Option<u64>, encoded: Result<Vec<u8>>) {
         let Some(call) = call else { return };
-        let no_room = || Error::Unreachable { node: self.network.node, reason: QUEUES_FULL.into() };
+        let no_room = || Error::Unreachable { node: self.network.node, cause: Cause::QueuesFull };
         let encoded =
             encoded.and_then(|it| self.network.leaving.takes(it.len()).then_some(it).ok_or_else(no_room));
         // An error is encoded alike whatever the type of the reply that it replaces.

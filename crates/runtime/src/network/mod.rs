@@ -47,7 +47,6 @@ pub use self::forks::{Backing, Forks};
 pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{FrameReader, Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
-pub use self::inbound::QUEUES_FULL;
 pub use self::metered::{Meter, Metered, TLS_SEND_BYTES_MAX};
 pub use self::names::Names;
 use self::outbound::Outbound;

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Error, NodeId, Result};
+use hexad_model::{Cause, Error, NodeId, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
@@ -249,7 +249,10 @@ impl Drop for Running {
     fn drop(&mut self) {
         let connection = &self.connection;
         self.network.outbound.write().remove(&(connection.peer, connection.traffic_class));
-        let error = Error::Unreachable { node: connection.peer, reason: std::mem::take(&mut self.reason) };
+        let error = Error::Unreachable {
+            node: connection.peer,
+            cause: Cause::Failed(std::mem::take(&mut self.reason)),
+        };
         let error = if self.was_connected { RpcError::Failed(error) } else { RpcError::NotSent(error) };
         let waiting = {
             let mut calls = connection.calls.lock();
