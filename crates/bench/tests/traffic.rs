@@ -286,6 +286,7 @@ fn a_refused_query_is_infinitely_slow() {
     let report = Rig::start(Quirk::RefusesTriangles).run("").unwrap();
     assert_eq!((&report["queries"]["p99_ms"], &report["kept_up"]), (&Value::Null, &Value::Bool(false)));
     assert_eq!(report["classes"][3]["errors"], report["classes"][3]["count"]);
+    assert_eq!(report["refused"]["count"], report["classes"][3]["count"]);
 }
 
 #[test]

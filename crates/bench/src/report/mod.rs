@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::command::{BenchArgs, MixName, Mode};
 use crate::session::P99_LIMIT;
-use crate::traffic::{Asked, Growth, NodeUse, Pace, Written};
+use crate::traffic::{Asked, Growth, NodeUse, Pace, QueryFailure, Written};
 use crate::verdict::Verdict;
 use crate::workload::{Entry, Mix, Shape};
 
@@ -295,8 +295,7 @@ impl Run {
         Run {
             offered_queries_per_s: measured.rate,
             finished_queries_per_s: measured.finished() as f64 / measured.seconds,
-            refused: measured
-                .waits_of(|asked| asked.answer.as_ref().is_err_and(|why| why.starts_with("429"))),
+            refused: measured.waits_of(|asked| asked.answer.as_ref().is_err_and(QueryFailure::is_overload)),
             answered: measured.waits_of(|asked| asked.answer.is_ok()),
             answered_queries_per_s: (queries.count - queries.errors) as f64 / measured.seconds,
             seconds: measured.seconds,

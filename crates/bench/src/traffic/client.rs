@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
-use hyper::{HeaderMap, Request, Uri};
+use hyper::{HeaderMap, Request, StatusCode, Uri};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -81,6 +81,22 @@ pub struct Client {
     failovers: AtomicU64,
 }
 
+#[derive(Debug, thiserror::Error)]
+pub enum QueryFailure {
+    #[error("{complaint}")]
+    Status { status: StatusCode, complaint: String },
+    #[error("{0}")]
+    NoReply(String),
+    #[error("abandoned, because too many others were late")]
+    Abandoned,
+}
+
+impl QueryFailure {
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Status { status: StatusCode::TOO_MANY_REQUESTS, .. })
+    }
+}
+
 impl Reply {
     pub fn commit(&self) -> Option<u64> {
         self.headers.get("hexad-commit")?.to_str().ok()?.parse().ok()
@@ -149,11 +165,14 @@ impl Client {
     }
 
     /// Anything but a success is an error.
-    pub async fn query(&self, text: String, keep_body: bool) -> Result<Reply> {
+    pub async fn query(&self, text: String, keep_body: bool) -> Result<Reply, QueryFailure> {
         let accept = (ACCEPT, HeaderValue::from_static("application/sparql-results+json"));
-        let reply = self.post(&self.readers, "query", accept, text.into(), keep_body).await?;
-        ensure!(reply.status.is_success(), "{}", reply.complaint());
-        Ok(reply)
+        let reply = self.post(&self.readers, "query", accept, text.into(), keep_body).await;
+        match reply {
+            Ok(reply) if reply.status.is_success() => Ok(reply),
+            Ok(reply) => Err(QueryFailure::Status { status: reply.status, complaint: reply.complaint() }),
+            Err(error) => Err(QueryFailure::NoReply(format!("{error:#}"))),
+        }
     }
 
     /// An error means that no reply came.

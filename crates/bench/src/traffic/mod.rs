@@ -10,7 +10,7 @@ mod writers;
 
 use std::time::{Duration, Instant};
 
-pub use client::{Client, ClientArgs};
+pub use client::{Client, ClientArgs, QueryFailure};
 pub use nodes::{NodeUse, sum_of, watch_nodes};
 pub use readers::{Answer, Asked, Readers, Reading, Sampling};
 pub use writers::{Growth, Pace, Writers, Written};

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use super::connections::Reply;
-use super::{Client, Window, milliseconds_since};
+use super::{Client, QueryFailure, Window, milliseconds_since};
 use crate::dice::Dice;
 use crate::graph::Graph;
 use crate::oracle::{Digest, Numbers};
@@ -34,7 +34,7 @@ pub struct Asked {
     /// From the scheduled time until the client began to send: the client's own share of the wait.
     pub lag_ms: f64,
     pub wait_ms: f64,
-    pub answer: Result<Answer, String>,
+    pub answer: Result<Answer, QueryFailure>,
 }
 
 pub struct Answer {
@@ -159,7 +159,7 @@ impl Readers {
                 let lag_ms = milliseconds_since(at);
                 let reply = tokio::select! {
                     reply = readers.send(&query, is_sampled) => reply,
-                    _ = hang_up.changed() => Err(anyhow!("abandoned, because too many others were late")),
+                    _ = hang_up.changed() => Err(QueryFailure::Abandoned),
                 };
                 let wait_ms = milliseconds_since(at);
                 referee.in_time[index].store(reply.is_ok() && at.elapsed() < referee.limit, Relaxed);
@@ -200,7 +200,7 @@ impl Readers {
     }
 
     /// The reply, and its floor.
-    async fn send(&self, query: &Query, keep_body: bool) -> Result<(Reply, u64)> {
+    async fn send(&self, query: &Query, keep_body: bool) -> Result<(Reply, u64), QueryFailure> {
         let floor = self.client.highest_commit();
         Ok((self.client.query(query.text(&self.graph), keep_body).await?, floor))
     }
@@ -208,10 +208,10 @@ impl Readers {
     async fn read(
         &self,
         query: Query,
-        reply: Result<(Reply, u64)>,
+        reply: Result<(Reply, u64), QueryFailure>,
         is_sampled: bool,
-    ) -> Result<Answer, String> {
-        let (reply, floor) = reply.map_err(|error| format!("{error:#}"))?;
+    ) -> Result<Answer, QueryFailure> {
+        let (reply, floor) = reply?;
         let mut answer = Answer { bytes: reply.length_bytes, commit: reply.commit(), floor, reading: None };
         if is_sampled {
             let ((done, reading), numbers) = (oneshot::channel(), self.numbers);
