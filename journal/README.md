@@ -32,6 +32,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Fewer stages and fewer rows](fewer-stages.md): pushing patterns, top-k and ranges down, and cutting long scans
 - [Where a query's time goes](query-profile.md), [waiting for memory](waiting-for-memory.md), and [writing answers](result-writers.md)
 - [The parser](parser.md), [subqueries inside `EXISTS`](exists.md), [values and expressions](expressions.md), [regular expressions](regular-expressions.md), [SERVICE](federation.md)
+- [The cause of an error is a type](typed-causes.md)
 - [Slow shards](slow-shards.md), [fifty hogs](hogs.md), and [overload on one node](overload.md)
 - [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
 - [A fault that meets a backlog](backlog.md)
