@@ -437,3 +437,64 @@ fn a_repeat_that_has_no_time_left_is_not_told_that_nothing_changed() {
 fn a_timeout_of_billions_of_years_is_as_good_as_none() {
     run(&Cluster::start(1), &["query", "--timeout=1e19"], "ASK {}", 0);
 }
+
+#[test]
+fn a_release_of_under_nine_tenths_replaces_nothing_unless_that_is_allowed() {
+    let cluster = Cluster::builder().nodes(1).set("shards", "3").start();
+    let replace =
+        |flags: &[&str], input: &str, status| run(&cluster, &[&REPLACE, flags].concat(), input, status);
+    // Neither other graphs nor earlier releases count.
+    run(&cluster, &["load", "--graph=urn:other"], triples(3000), 0);
+    (0..2).for_each(|_| _ = replace(&[], &triples(2000), 0));
+
+    let one_invalid = triples(1800).replace("<urn:s7>", "<urn:s 7>");
+    for (flags, input, distinct) in [
+        (&[][..], triples(20), 20),
+        (&[], triples(20).repeat(2), 20),
+        (&[], triples(1799), 1799),
+        (&[], triples(700).repeat(3), 700),
+        (&["--lenient"], one_invalid, 1799),
+        (&["--allow-empty"], String::new(), 0),
+    ] {
+        let said = replace(flags, &input, 1);
+        let sizes = format!("has {distinct} distinct triples, which is under 90% of the 2000 in <urn:g>");
+        assert!(said.contains(&sizes) && said.contains("add --allow-shrink"), "{said}");
+    }
+    assert!(replace(&["--allow-shrink"], "", 1).contains("--allow-empty"));
+    assert_eq!(size(&cluster), 3000 + 2000);
+
+    replace(&[], &triples(1800), 0);
+    replace(&["--allow-shrink"], &triples(1001), 0);
+    replace(&[], &triples(1), 1);
+    replace(&[], &triples(1000), 0);
+    replace(&[], &triples(1), 0);
+    assert_eq!(size(&cluster), 3000 + 1);
+}
+
+#[test]
+fn a_release_is_compared_with_what_its_graph_has_grown_to_meanwhile() {
+    let cluster = Cluster::start(1);
+    for stump in [10, 600] {
+        cluster.update(1, "DROP ALL").ok();
+        let mut slow = start(cluster.url(1), &REPLACE);
+        // More than a pipe holds, so the load has begun to read.
+        slow.stdin.as_mut().unwrap().write_all("# a comment\n".repeat(100_000).as_bytes()).unwrap();
+        run(&cluster, &REPLACE, triples(2000), 0);
+        assert!(finish(slow, triples(stump).as_bytes(), 1).contains("--allow-shrink"));
+        assert_eq!(size(&cluster), 2000);
+    }
+}
+
+#[test]
+fn a_writer_to_the_graph_does_not_keep_a_whole_release_from_replacing_it() {
+    let cluster = Cluster::start(1);
+    std::thread::scope(|scope| {
+        let loader = scope.spawn(|| (0..3).for_each(|_| _ = run(&cluster, &REPLACE, triples(2000), 0)));
+        while !loader.is_finished() {
+            for verb in ["INSERT", "DELETE"] {
+                cluster.update(1, &format!("{verb} DATA {{ GRAPH <urn:g> {{ <urn:s> <urn:p> 1 }} }}")).ok();
+            }
+        }
+    });
+    assert_eq!(size(&cluster), 2000);
+}

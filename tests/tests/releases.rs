@@ -53,8 +53,9 @@ fn only(version: usize, subjects: usize) -> Vec<Vec<String>> {
 const SUBJECTS: [usize; 6] = [5000, 3000, 5, 200, 5000, 5000];
 
 fn check_releases(cluster: &Cluster, token: &[&str]) {
-    let replace =
-        |graph, path: &str| expect(load(cluster, &["--graph", graph, "--replace", path]).args(token), 0);
+    let replace = |graph, path: &str| {
+        expect(load(cluster, &["--graph", graph, "--replace", "--allow-shrink", path]).args(token), 0)
+    };
     replace("urn:other", &release(cluster, 0, SUBJECTS[0]));
     replace("urn:g", &release(cluster, 0, SUBJECTS[0]));
     let is_done = AtomicBool::new(false);
@@ -87,7 +88,10 @@ fn check_releases(cluster: &Cluster, token: &[&str]) {
     cluster.up();
     assert_eq!(versions(cluster, "urn:g"), only(5, 5000));
     let empty = release(cluster, 9, 0);
-    expect(load(cluster, &["--graph=urn:g", "--replace", "--allow-empty", &empty]).args(token), 0);
+    expect(
+        load(cluster, &["--graph=urn:g", "--replace", "--allow-empty", "--allow-shrink", &empty]).args(token),
+        0,
+    );
     assert_eq!(cluster.select(3, "SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }"), [["<urn:other>"]]);
     assert_eq!(versions(cluster, "urn:other"), only(0, SUBJECTS[0]));
 }
@@ -111,6 +115,14 @@ fn a_write_token_is_enough_to_replace_one_graph() {
     let path = release(&cluster, 1, 5000);
     assert!(expect(&mut load(&cluster, &["--graph=urn:g", &path]), 1).contains("401"));
     assert!(expect(&mut load(&cluster, &["--token", writer.trim(), &path]), 1).contains("403"));
+
+    // A part of a release is refused to this role too, as one write and as staged lists.
+    for (subjects, status) in [(5, 1), (4499, 1), (4500, 0)] {
+        let mut replace =
+            load(&cluster, &["--graph=urn:other", "--replace", &release(&cluster, 1, subjects)]);
+        let said = expect(replace.args(["--token", writer.trim()]), status);
+        assert_eq!(said.contains("--allow-shrink"), status == 1, "{said}");
+    }
 }
 
 fn append(cluster: &Cluster, record: &LoadRecord) -> LoadOutcome {

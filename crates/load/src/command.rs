@@ -45,9 +45,15 @@ pub struct LoadArgs {
     // Off by default. It lets a release have empty files, and has no gain to measure. It is off because a failed
     // download or pipe looks the same, and would empty the graph. Turn it on only for input that is known to be empty.
     // See journal/bugs/c2-empty-replacement.md.
-    /// With --replace, accept a file or stream that gives no statement, and so may empty the graph
+    /// With --replace, accept a file or stream that gives no statement. It does not imply --allow-shrink
     #[arg(long, requires = "replace")]
     allow_empty: bool,
+    // Off by default. It lets a graph shrink, and saves counting its triples. It is off because a release that was cut
+    // short between two statements looks the same, and would destroy the rest. Turn it on only for a release that is
+    // known to be whole. See journal/bugs/m5-stump-replaces-a-graph.md.
+    /// With --replace, accept a release with under 90% of the graph's triples. A graph of up to 1,000 needs no flag
+    #[arg(long, requires = "replace")]
+    allow_shrink: bool,
     // Off by default. It loads published data that has a few invalid statements; no gain in speed was measured. It is
     // off because the store then holds less than the files say. Turn it on when the files cannot be mended, and read
     // what it left out. See journal/published-data.md.
@@ -102,6 +108,7 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         graph: args.graph,
         replaces_graph: args.replace,
         refuses_empty_sources: args.replace && !args.allow_empty,
+        refuses_shrinking: args.replace && !args.allow_shrink,
         is_lenient: args.lenient,
         context_places: args.contexts_from,
         ..args.resources.settings()

@@ -38,6 +38,7 @@ mod runs;
 mod scratch;
 mod session;
 mod settings;
+mod shrink;
 mod signals;
 mod small;
 mod staging;

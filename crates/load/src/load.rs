@@ -13,12 +13,12 @@ use crate::input::chunk::Parsed;
 use crate::input::source::{Folder, Source};
 use crate::partitions::Partitions;
 use crate::progress::{Amount, Steps};
+use crate::runs::Runs;
 use crate::scratch::ScratchSpace;
 use crate::session::{Session, unexpected};
 use crate::settings::Settings;
 use crate::signals::SIGNAL_SPREAD_TIME;
-use crate::staging::{self, BuiltFile};
-use crate::{input, parallel, runs, small, terms};
+use crate::{input, parallel, runs, shrink, small, staging, terms};
 
 /// What every step needs.
 pub(crate) struct Job<'a> {
@@ -64,8 +64,7 @@ pub(crate) enum Failure {
 }
 
 struct Built {
-    /// For each shard.
-    files: Vec<Vec<BuiltFile>>,
+    runs: Runs,
     new_terms: u64,
     lost_races: u64,
 }
@@ -98,10 +97,10 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
         let placement = session.fetch_layout(session.load).map_err(abort)?.placement.clone();
         partitions.check_fit(&placement).map_err(abort)?;
         let job = Job { session, settings, placement: &placement, partitions: &partitions, space: &space };
-        let Built { files, new_terms, lost_races } =
+        let Built { runs, new_terms, lost_races } =
             build(&job, parsed, inputs.empty_at, &mut steps).map_err(abort)?;
-        let commit = steps.run("commit", Amount::Pieces(1), |progress| commit(&job, &files, progress))?;
-        let staged_bytes = files.iter().flatten().map(|file| file.bytes.len()).sum();
+        let commit = steps.run("commit", Amount::Pieces(1), |progress| commit(&job, &runs, progress))?;
+        let staged_bytes = runs.files.iter().flatten().map(|file| file.bytes.len()).sum();
         let staged =
             StagedReport { new_terms, lost_races, staged_bytes, scratch_peak_bytes: space.peak_bytes() };
         Ok(Report { commit, quads, staged: Some(staged), times: steps.times })
@@ -143,6 +142,7 @@ fn write(cluster: &Cluster, parsed: &Parsed, settings: &Settings) -> Result<Comm
     let write = small::as_write(parsed, settings.replaced_graph()).map_err(Failure::NothingChanged)?;
     // A sending that arrives when the log has forgotten its key must not be applied again.
     cluster.date_calls().map_err(Failure::NothingChanged)?;
+    shrink::check(cluster, settings, small::distinct_quads(&write)).map_err(Failure::NothingChanged)?;
     cluster.stop.check_signals().map_err(Failure::NothingChanged)?;
     cluster.ask_anyone(&write).map_err(|error| match error {
         Error::Timeout(_) => Failure::OutcomeUnknown(error),
@@ -177,20 +177,21 @@ fn build(job: &Job<'_>, parsed: Parsed, empty_at: Option<Commit>, steps: &mut St
     let pieces = steps.run("sort", Amount::Pieces(parsed.chunks.len()), |progress| {
         runs::sort(job, parsed.chunks, numbered, &layout.hubs, progress)
     })?;
-    let files =
+    let runs =
         steps.run("index", Amount::Pieces(pieces.len()), |progress| runs::build(job, pieces, progress))?;
-    Ok(Built { files, new_terms, lost_races })
+    Ok(Built { runs, new_terms, lost_races })
 }
 
-fn commit(job: &Job<'_>, files: &[Vec<BuiltFile>], progress: &ProgressBar) -> Result<Commit, Failure> {
+fn commit(job: &Job<'_>, runs: &Runs, progress: &ProgressBar) -> Result<Commit, Failure> {
     let session = job.session;
     let mut was_asked_for = false;
     let outcome = session.step(progress, || {
         // Each replica is asked again what it holds: it may have lost its disk since.
         let shards: Vec<_> =
-            job.placement.shards().iter().zip(files).filter(|(_, it)| !it.is_empty()).collect();
+            job.placement.shards().iter().zip(&runs.files).filter(|(_, it)| !it.is_empty()).collect();
         let stage = |(shard, files): (&hexad_model::Shard, &Vec<_>)| staging::stage(session, shard.id, files);
         let staged = parallel::map(shards, job.settings.threads, stage)?;
+        shrink::check(session.cluster, job.settings, runs.distinct_quads)?;
         session.cluster.stop.check_signals()?;
         was_asked_for = true;
         Ok(LoadStep::Commit(staged))

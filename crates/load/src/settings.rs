@@ -35,6 +35,8 @@ pub(crate) struct Settings {
     pub replaces_graph: bool,
     /// Whether a source that gives no statement is an error.
     pub refuses_empty_sources: bool,
+    /// Whether it is an error if the input has far fewer triples than `graph`.
+    pub refuses_shrinking: bool,
     /// Whether a quad that names another graph than `graph` is an error.
     pub has_one_graph: bool,
     /// Whether invalid statements are left out, rather than errors.
@@ -56,6 +58,7 @@ impl Settings {
             graph: None,
             replaces_graph: false,
             refuses_empty_sources: false,
+            refuses_shrinking: false,
             has_one_graph: false,
             is_lenient: false,
             context_places: Vec::new(),

@@ -2,6 +2,7 @@
 
 use hexad_model::{Id, Inline, Result, Term};
 use hexad_node::load::WriteQuads;
+use rustc_hash::FxHashSet;
 
 use crate::input::chunk::{LocalQuad, Parsed, segment_terms};
 
@@ -12,6 +13,13 @@ pub(crate) const ALWAYS_WRITTEN_QUADS_MAX: u64 = 500;
 /// Whether one write can hold the whole input.
 pub(crate) fn fits_one_write(parsed: &Parsed) -> bool {
     parsed.quad_count <= WriteQuads::QUADS_MAX as u64 && parsed.term_bytes <= WriteQuads::TERM_BYTES_MAX
+}
+
+/// How many quads the write has, without repeats. One term may be at several positions, one for each chunk.
+pub(crate) fn distinct_quads(write: &WriteQuads) -> u64 {
+    let term = |position: u32| &write.terms[position as usize];
+    let quads = write.quads.iter().map(|(triple, graph)| (triple.map(term), graph.map(term)));
+    quads.collect::<FxHashSet<_>>().len() as u64
 }
 
 /// Reads the chunks back.

@@ -55,7 +55,9 @@ pub fn load(
 /// What makes `hexad load` take a shelf to this version.
 pub fn flags_of(shelf: Shelf, version: u64) -> Vec<String> {
     let mut flags = vec![format!("--graph={}", shelf.iri())];
-    flags.extend((shelf.deed(version) == Deed::Replace).then(|| "--replace".into()));
+    if shelf.deed(version) == Deed::Replace {
+        flags.extend(["--replace".into(), "--allow-shrink".into()]);
+    }
     flags
 }
 

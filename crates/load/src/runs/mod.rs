@@ -29,6 +29,12 @@ pub(crate) struct Pieces {
     extents: Vec<Extent>,
 }
 
+pub(crate) struct Runs {
+    /// For each of the placement's shards.
+    pub files: Vec<Vec<BuiltFile>>,
+    pub distinct_quads: u64,
+}
+
 pub(crate) fn sort(
     job: &Job<'_>,
     chunks: Vec<Chunk>,
@@ -129,38 +135,42 @@ fn sort_chunk(
     Ok(pieces)
 }
 
-/// Builds the runs and sends them ahead. Returns the files of each of the placement's shards.
-pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) -> Result<Vec<Vec<BuiltFile>>> {
+/// Builds the runs and sends them ahead.
+pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) -> Result<Runs> {
     let shards = job.placement.shards();
     let new_scratch = || Ok(job.space.create()?);
     let built = parallel::map_with(runs, job.settings.threads, new_scratch, |scratch, run| {
         let start = scratch.len();
-        let name = if job.session.cluster.is_confined() {
+        let (name, entries) = if job.session.cluster.is_confined() {
             let mut writer = ListWriter::new(&mut *scratch, ListKind::Triples(run.order));
-            merge_until_stopped(job, run.extents, |[a, b, c, _]| writer.push_triple([a, b, c]))?;
-            writer.finish()?
+            let entries =
+                merge_until_stopped(job, run.extents, |[a, b, c, _]| writer.push_triple([a, b, c]))?;
+            (writer.finish()?, entries)
         } else {
             let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order);
-            merge_until_stopped(job, run.extents, |entry| writer.push(entry))?;
+            let entries = merge_until_stopped(job, run.extents, |entry| writer.push(entry))?;
             writer.finish()?;
-            format!("{:?}", run.order).to_lowercase()
+            (format!("{:?}", run.order).to_lowercase(), entries)
         };
         let file = BuiltFile { name, bytes: scratch.since(start) };
         staging::send_ahead(job.session, shards[run.shard].id, &file);
         progress.inc(1);
-        Ok((run.shard, file))
+        Ok((run.shard, file, entries))
     })?;
+    // Each ordering has each quad once.
+    let distinct_quads = built.iter().map(|(_, _, entries)| entries).sum::<u64>() / Order::ALL.len() as u64;
     let mut files: Vec<Vec<BuiltFile>> = shards.iter().map(|_| Vec::new()).collect();
-    built.into_iter().for_each(|(shard, file)| files[shard].push(file));
-    Ok(files)
+    built.into_iter().for_each(|(shard, file, _)| files[shard].push(file));
+    Ok(Runs { files, distinct_quads })
 }
 
+/// Returns how many entries it has emitted.
 #[inline]
 fn merge_until_stopped(
     job: &Job<'_>,
     pieces: Vec<Extent>,
     mut emit: impl FnMut([Id; 4]) -> Result<()>,
-) -> Result<()> {
+) -> Result<u64> {
     const CHECK_EVERY_ENTRIES: u64 = 1 << 20;
     let mut entries = 0;
     merge::merge(pieces, job.settings.chunk_bytes(), job.space, |[a, b, c, graph]| {
@@ -169,5 +179,6 @@ fn merge_until_stopped(
         }
         entries += 1;
         emit([Id(a), Id(b), Id(c), Id(graph)])
-    })
+    })?;
+    Ok(entries)
 }

@@ -9,6 +9,7 @@
 //! calls      what a client may ask
 //! staging    files on their way in, and their adoption
 //! small      a load of a few quads, which is one ordinary write
+//! graph_size how many triples a load would replace
 //! confined   a load by a client that is trusted with only one graph
 //! quotas     how much memory the calls and uploads of one client, and of all, may hold
 //! backlog    a commit waits for the merging of what earlier loads added
@@ -20,6 +21,7 @@ mod backlog;
 mod calls;
 pub mod confined;
 mod decode;
+mod graph_size;
 mod janitor;
 mod kept;
 mod quotas;
@@ -32,6 +34,7 @@ pub use calls::{
     IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, append_for_admin, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
+pub use graph_size::CountTriples;
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
 pub use quotas::Grant;
 pub(crate) use quotas::Quotas;

@@ -13,7 +13,7 @@ use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, Grant, History,
+    ADDRESSEE_HEADER, Call, CountQuads, CountTriples, GetHistory, GetIntroducer, GetLayout, Grant, History,
     INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, SENT_AFTER_HEADER, TermsOf, Upload,
     WriteQuads, addressee, append_for_admin, knows_introducer,
 };
@@ -44,6 +44,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(IdsOf::PATH, post(answer::<IdsOf>))
         .route(TermsOf::PATH, post(answer_terms))
         .route(CountQuads::PATH, post(answer::<CountQuads>))
+        .route(CountTriples::PATH, post(answer::<CountTriples>))
         .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
         .route(WriteQuads::PATH, post(write))
@@ -60,6 +61,7 @@ pub fn confined_routes() -> Router<Arc<Server>> {
         .route(&path(ReadCommit::PATH), post(answer_confined::<ReadCommit>))
         .route(&path(IdsOf::PATH), post(answer_confined::<IdsOf>))
         .route(&path(ListStaged::PATH), post(answer_confined::<ListStaged>))
+        .route(&path(CountTriples::PATH), post(count_confined))
         .route(&path(LoadRecord::PATH), post(append_confined))
         .route(&path(WriteQuads::PATH), post(write_confined))
         .route(&path(FILES_PATH), put(receive_list))
@@ -110,6 +112,18 @@ async fn append_confined(
     let confined = confine(&client, &headers)?;
     let append = |record: LoadRecord| confined.append(&server.node, record);
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, append).await
+}
+
+async fn count_confined(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+    Extension(client): Extension<Client>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let confined = confine(&client, &headers)?;
+    let count = |count: CountTriples| confined.count(&server.node, count);
+    answer_with(&server, &connection, Some(owner(&client)), &headers, body, count).await
 }
 
 async fn write(

@@ -33,7 +33,7 @@ pub(super) use self::staged::TripleSum;
 use super::quotas::counted_buckets;
 use super::small::check_term;
 use super::staging::UPLOAD_BYTES;
-use super::{Call, Upload, WriteQuads};
+use super::{Call, CountTriples, Upload, WriteQuads};
 use crate::Node;
 
 /// A confined client puts this before the path of each call.
@@ -68,6 +68,14 @@ impl ConfinedClient {
             return Err(Error::Invalid("this load may change only the graph that it named".into()));
         }
         write.commit(node, sent_after).await
+    }
+
+    /// Counts the triples of the client's own graph.
+    pub async fn count(&self, node: &Node, count: CountTriples) -> Result<u64> {
+        if Term::iri(&count.graph_iri) != self.graph {
+            return Err(Error::Invalid("this load may count only the graph that it named".into()));
+        }
+        count.answer(node).await
     }
 
     /// Passes a record on to the log, if it can do no harm.
