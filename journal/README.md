@@ -202,6 +202,9 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [W2: a double click applied an update twice](bugs/w2-double-click.md)
 - [W3: the workbench showed another request's outcome](bugs/w3-stale-outcome.md)
 - [L5: if the voters' disks filled under large writes, the loss of the leader still stopped reads](bugs/disks-fill-under-large-writes.md)
+- [M1: a recovery passed over voters that had lost their logs and had no store](bugs/m1-recovery-skips-voters-without-a-store.md)
+- [M4: the recovery of a zone that lagged dropped writes unasked](bugs/m4-recovery-of-a-zone-that-lagged.md)
+- [M5: a hundredth of a release replaced the whole graph](bugs/m5-stump-replaces-a-graph.md)
 - [A SERVICE at Virtuoso silently lost the solutions for some values](bugs/service-and-the-spelling-of-values.md)
 - [A bit that flipped in a spool's file was committed, or served](bugs/spools-without-a-checksum.md)
 - [A cache in front of hexad gave out old answers](bugs/caches-keep-answers.md)

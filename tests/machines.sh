@@ -103,7 +103,7 @@ for machine in 1 4; do
   on "$machine" cluster down --dir "machine-$machine/data"
   on "$machine" recover --dir "machine-$machine/data" --report >"$machine.json"
 done
-for machine in 1 4; do on "$machine" recover --single-copy --dir "machine-$machine/data" 1.json 4.json; done
+for machine in 1 4; do on "$machine" recover --give-up-absent --single-copy --dir "machine-$machine/data" 1.json 4.json; done
 up 1 4
 check 4 "recovering from one zone"
 up 2 5

@@ -150,7 +150,7 @@ fn without_a_log_it_goes_on_from_what_every_shard_has_synced() {
     let report = cluster.dir().join("report.json");
     fs::write(&report, recover(&cluster, &["--report"]).unwrap()).unwrap();
     assert!(recover(&cluster, &[report.to_str().unwrap()]).unwrap_err().contains("--roll-back"));
-    recover(&cluster, &[report.to_str().unwrap(), "--roll-back"]).unwrap();
+    recover(&cluster, &[report.to_str().unwrap(), "--give-up-absent", "--roll-back"]).unwrap();
     cluster.up();
     assert_eq!(writes(&cluster, 1), Vec::from_iter(0..5));
     for number in (5..40).rev() {
@@ -273,7 +273,7 @@ fn a_recovery_is_refused_while_the_other_machines_run_and_names_them_when_they_a
     let (file, report) = (cluster.dir().join("cluster.toml"), cluster.dir().join("report.json"));
     let on_machine_1 = |last: &Path| {
         let [dir, file, last] = [cluster.data_dir(1), &file, last].map(|path| path.to_str().unwrap());
-        cluster.hexad(&["recover", "--dir", dir, "--config", file, last])
+        cluster.hexad(&["recover", "--dir", dir, "--config", file, "--give-up-absent", last])
     };
     fs::write(&report, on_machine_1(Path::new("--report")).stdout).unwrap();
 
@@ -295,7 +295,7 @@ fn undoing_a_recovery_brings_back_every_folder_and_drops_later_writes_only_when_
     cluster.kill(1);
     write(&cluster, 2, 1);
     cluster.down();
-    recover(&cluster, &["--zone", &zone]).unwrap();
+    recover(&cluster, &["--zone", &zone, "--roll-back"]).unwrap();
     cluster.up();
     write(&cluster, 1, 2);
     cluster.down();
@@ -322,7 +322,7 @@ fn undoing_a_recovery_brings_back_the_nodes_that_were_retired_since() {
     cluster.kill(1);
     write(&cluster, 2, 1);
     cluster.down();
-    recover(&cluster, &["--zone", &zone]).unwrap();
+    recover(&cluster, &["--zone", &zone, "--roll-back"]).unwrap();
     cluster.grow_to(6);
     let output = cluster.hexad(&["cluster", "retire", "--dir", cluster.dir().to_str().unwrap(), "2", "3"]);
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -662,4 +662,91 @@ fn a_zone_does_not_count_while_a_node_without_a_vote_lacks_its_whole_folder() {
     wait_until("one zone takes none", || insert("60").status == 503);
     fs::rename(&moved, path).unwrap();
     wait_until("the zone counts again", || insert("20").is_ok());
+}
+
+/// Three stopped nodes, of which node 3, in zone c, has write 0 and lacks write 1.
+fn cluster_whose_last_zone_lagged() -> Cluster {
+    let cluster =
+        Cluster::builder().nodes(3).set("review_interval", "200ms").set("flush_interval", "100ms").start();
+    let commit = write(&cluster, 1, 0);
+    wait_until("it has synced", || cluster.metric(3, "hexad_replica_durable_commit") >= commit as f64);
+    cluster.kill(3);
+    write(&cluster, 1, 1);
+    cluster.down();
+    cluster
+}
+
+/// The command must change nothing, and ask for exactly the flags `missing`.
+#[track_caller]
+fn refused(cluster: &Cluster, flags: &[&str], missing: &str) -> String {
+    let before = contents(cluster.dir());
+    let refusal = recover(cluster, flags).unwrap_err();
+    assert!(refusal.contains(&format!("add {missing} to go on")), "{refusal}");
+    assert!(contents(cluster.dir()) == before);
+    refusal
+}
+
+#[test]
+fn a_majority_of_the_voters_is_given_up_only_on_the_operators_word() {
+    let cluster = cluster_whose_last_zone_lagged();
+    (1..=2).for_each(|node| fs::remove_dir_all(cluster.data_dir(node)).unwrap());
+    for flags in [&[][..], &["--roll-back"], &["--zone=c", "--single-copy"]] {
+        let refusal = refused(&cluster, flags, "--give-up-absent");
+        assert!(refusal.contains("node 1 (zone a") && refusal.contains("node 2 (zone b"), "{refusal}");
+    }
+    recover(&cluster, &["--give-up-absent"]).unwrap();
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0]);
+}
+
+#[test]
+fn folders_with_later_writes_are_set_aside_only_with_roll_back() {
+    let cluster = cluster_whose_last_zone_lagged();
+    // The second time they have been renamed, as after a recovery that was cut short.
+    for _ in 0..2 {
+        for flags in [&["--zone=c"][..], &["--zone=c", "--give-up-absent"]] {
+            let refusal = refused(&cluster, flags, "--roll-back");
+            assert!(refusal.contains("node 1 (zone a") && refusal.contains("node 2 (zone b"), "{refusal}");
+        }
+        recover(&cluster, &["--zone=c", "--roll-back"]).unwrap();
+    }
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0]);
+}
+
+#[test]
+fn giving_up_the_absent_does_not_cover_voters_that_are_at_hand_without_their_logs() {
+    let cluster = cluster_whose_last_zone_lagged();
+    for node in 1..=2 {
+        ["log", "shards"]
+            .iter()
+            .for_each(|name| fs::remove_dir_all(cluster.data_dir(node).join(name)).unwrap());
+    }
+    refused(&cluster, &[], "--give-up-absent --roll-back");
+    refused(&cluster, &["--give-up-absent"], "--roll-back");
+    for name in ["identity.json", "identity.copy"] {
+        fs::write(cluster.data_dir(2).join(name), [0; 64]).unwrap();
+    }
+    let refusal = refused(&cluster, &["--zone=c", "--give-up-absent"], "--roll-back");
+    assert!(refusal.contains("node 1") && refusal.contains("cannot be read"), "{refusal}");
+    recover(&cluster, &["--zone=c", "--give-up-absent", "--roll-back"]).unwrap();
+}
+
+#[test]
+fn a_change_of_tokens_that_only_the_folders_set_aside_hold_is_not_dropped_unasked() {
+    let first = hexad_tests::hexad().args(["token", "first"]).output().unwrap();
+    let hash = String::from_utf8(first.stderr).unwrap().split('"').nth(1).unwrap().to_owned();
+    let admin = String::from_utf8(first.stdout).unwrap();
+    let cluster = Cluster::builder().nodes(3).set("http.admin_token_sha256", &format!("'{hash}'")).start();
+    let token = |words: &[&str]| {
+        let connection = ["--endpoint", cluster.url(1), "--token", admin.trim()];
+        let output = cluster.hexad(&[&["token"], words, &connection].concat());
+        assert!(output.status.success(), "{output:?}");
+    };
+    token(&["create", "leaked", "--role=write"]);
+    cluster.kill(3);
+    token(&["create", "successor", "--role=write"]);
+    token(&["revoke", "leaked"]);
+    cluster.down();
+    assert!(refused(&cluster, &["--zone=c"], "--roll-back").contains("other tokens"));
 }

@@ -1,5 +1,6 @@
 //! `hexad recover`: a working cluster from the folders that are left. See [`hexad_node::recovery`].
 
+mod consent;
 mod undo;
 
 use std::io::Write;
@@ -27,6 +28,9 @@ On several, write a report on each machine that survives, copy all the reports t
   hexad recover --dir D --report > $(hostname).json
   hexad recover --dir D *.json
 
+If most voters' logs are not at hand, it cannot tell whether they hold later writes, and asks for --give-up-absent.
+If the folders that are at hand have writes that it would drop, it asks for --roll-back.
+
 It reads every file before it changes any, and keeps each folder's former contents in `before-recovery`. If it is
 cut short, run it again.
 
@@ -42,7 +46,7 @@ pub struct Args {
     /// The cluster's file, for a node that was started by `hexad node`
     #[arg(long)]
     config: Option<PathBuf>,
-    /// Use only this zone's folders, and set the others aside [default: use all that hold data]
+    /// Use only this zone's folders, and set the others aside, unless they have later writes [default: use all that hold data]
     #[arg(long, conflicts_with = "config")]
     zone: Vec<String>,
     /// Only print a report on this machine's folders, and change nothing
@@ -50,7 +54,7 @@ pub struct Args {
     report: bool,
     /// Go back to the folders from before the recovery that began this epoch. The number is needed from the second
     /// recovery on
-    #[arg(long, value_name = "EPOCH", conflicts_with_all = ["zone", "report", "single_copy", "log_from", "reports"])]
+    #[arg(long, value_name = "EPOCH", conflicts_with_all = ["zone", "report", "single_copy", "give_up_absent", "log_from", "reports"])]
     undo: Option<Option<u32>>,
     // Off by default. It recovers folders that would otherwise be refused, and has no gain to measure. It is off
     // because it may drop acknowledged writes. Turn it on only when the command asks for it, and no other disk can be
@@ -58,6 +62,13 @@ pub struct Args {
     /// Go ahead even if the newest commits must be dropped, or damaged files may hold some
     #[arg(long)]
     roll_back: bool,
+    // Off by default. It recovers from a minority of the voters, and has no gain to measure. It is off because that
+    // minority may have lagged, and cannot tell. Turn it on only when the command asks for it, and the machines that it
+    // names are gone for good. See journal/bugs/m4-recovery-of-a-zone-that-lagged.md.
+    /// Declare that the absent machines are gone for good, with any writes that only they hold. It is needed if the
+    /// voters whose sound logs are not at hand are a majority, and never implies --roll-back
+    #[arg(long)]
+    give_up_absent: bool,
     // Off by default. Writes resume without waiting for the first copy to a second zone; that wait was not measured. It
     // is off because they are then acknowledged on one replica, against the first promise. Turn it on only if no second
     // zone will come soon, and such writes may be lost. See journal/bugs/b12-recovered-zone-acknowledges-alone.md.
@@ -124,16 +135,11 @@ pub fn run(args: Args) -> Result<()> {
         plan.set_single_copy(args.single_copy);
     }
     survivors.iter().try_for_each(|survivor| plan.check(&survivor.report)).context("nothing was changed")?;
-    ensure!(
-        args.roll_back || plan.keeps_everything(),
-        "all shards reach commit {}, but the folders may hold later writes:{}\nNothing was changed. Bring more \
-         folders if there are any, or add --roll-back to go on without those writes",
-        plan.commit,
-        losses(&plan)
-    );
 
     let given_up = listed.iter().filter(|it| !plan.survivors().contains(&it.id)).collect();
     let silent = check_stopped(&config, given_up, &plan)?;
+    // Only now, so that nobody is offered a flag that drops writes while the cluster still runs.
+    consent::check(&args, &folder, &listed, &plan)?;
 
     for Survivor { env, report, .. } in &survivors {
         plan.check_logs(report.identity.node, &env.disk, &at_hand).context("nothing was changed")?;
@@ -243,12 +249,6 @@ fn all_reports(args: &Args, folder: &Folder, config: &Config, survivors: &[Survi
         );
     }
     Ok(reports)
-}
-
-/// One line for each thing that the plan loses, or may lose.
-fn losses(plan: &Plan) -> String {
-    let later = (plan.newest_seen > plan.commit).then(|| format!("some know of commit {}", plan.newest_seen));
-    later.iter().chain(&plan.doubts).map(|loss| format!("\n  {loss}")).collect()
 }
 
 /// Moves a folder out of its node's way, by giving it this extension.

@@ -111,7 +111,7 @@ impl Machines {
     pub fn recover_from(&self, id: NodeId) {
         let report = self.path("report.json");
         fs::write(&report, self.run(id, &["recover", "--report"]).unwrap()).unwrap();
-        self.run(id, &["recover", "--single-copy", report.to_str().unwrap()]).unwrap();
+        self.run(id, &["recover", "--give-up-absent", "--single-copy", report.to_str().unwrap()]).unwrap();
     }
 
     pub fn get(&self, id: NodeId, path: &str) -> Reply {

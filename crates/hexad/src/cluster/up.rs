@@ -148,8 +148,9 @@ pub async fn run(args: Args) -> Result<()> {
     match waited? {
         Waited::Started { retired } => report(&args, &entries, &retired, url, missing.len()),
         Waited::MissingCommits(reason) => bail!(
-            "the nodes are running, but answer 503: {reason}. To go on from the folders as they are:\n  \
-             hexad cluster down --dir {dir}\n  hexad recover --dir {dir}\n  hexad cluster up --dir {dir}",
+            "the nodes are running, but answer 503: {reason}. If the missing disks are gone for good, this goes on \
+             from the folders as they are, without any writes that only those held:\n  \
+             hexad cluster down --dir {dir}\n  hexad recover --dir {dir} --give-up-absent\n  hexad cluster up --dir {dir}",
             dir = args.dir.display()
         ),
         Waited::NoCluster if is_new => println!(

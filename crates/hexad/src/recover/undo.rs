@@ -113,7 +113,7 @@ fn holds_data(path: &Path) -> Result<bool> {
 }
 
 /// The folder with data that `--zone` moved away from `path`, if any.
-fn folder_set_aside(path: &Path, number: u32) -> Result<Option<PathBuf>> {
+pub fn folder_set_aside(path: &Path, number: u32) -> Result<Option<PathBuf>> {
     let first = path.with_extension(format!("before-epoch-{number}"));
     let asides = std::iter::successors(Some(first), |aside| Some(aside.with_added_extension("again")));
     // A recovery that was repeated may have set an empty folder aside after the real one.

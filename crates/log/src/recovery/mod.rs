@@ -62,6 +62,8 @@ pub struct LogReport {
     pub has_never_voted: bool,
     /// Whether the node has discarded its log on losing its vote, and has not begun another. It has no note to lose either.
     pub has_discarded_log: bool,
+    /// Whether the voter has replaced a lost disk, and has yet to fetch all that this may have held.
+    pub is_refilling: bool,
 }
 
 /// The entries that a voter can replay.
@@ -159,7 +161,9 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     let unknown_end = (is_end_unknown && !scan.has_lost_witness() && scan.damage.is_empty()).then(|| {
         format!("damage to the commit log and its note may have taken entries after {}", entries.last)
     });
+    let refilled_at = scan.hard_state.stand_in_until;
     Ok(LogReport {
+        is_refilling: entries.end() < (refilled_at.term, refilled_at.index),
         has_never_voted: saved_history.is_some() && !has_voter_files,
         has_discarded_log: disk.exists(storage::DISCARDED_FOLDER)? && !has_log_files,
         has_note: is_noted || (!scan.has_lost_witness() && scan.fits_unfinished_note(disk)?),
@@ -174,6 +178,17 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
         intact,
         acknowledged_at_most: is_noted.then_some((synced_max.term, synced_max.index)),
     })
+}
+
+impl LogReport {
+    /// Those that the folder has saved, and those of its committed entries.
+    pub fn layouts_known_committed(&self) -> impl Iterator<Item = &Layout> {
+        let of_entries = self
+            .entries
+            .iter()
+            .flat_map(|entries| entries.layouts.iter().filter(|layout| layout.version <= entries.committed));
+        self.layouts.iter().chain(of_entries).map(Arc::as_ref)
+    }
 }
 
 impl Adoption {

@@ -24,6 +24,25 @@ pub(super) struct Committed<'a> {
     pub through: Commit,
 }
 
+impl<'a> Committed<'a> {
+    /// Those of one folder, given the terms and the last synced commit of each of its stores.
+    pub fn all_in(
+        node: NodeId,
+        stores: impl Iterator<Item = (&'a RaftTerms, Commit)>,
+        log: &'a LogReport,
+    ) -> impl Iterator<Item = Self> {
+        let log = log.entries.iter().map(|entries| (&entries.terms, entries.committed));
+        stores.chain(log).map(move |(terms, through)| Self { node, terms, through })
+    }
+
+    /// Whether the last commit that both have was made in different terms.
+    pub fn contradicts(&self, other: &Committed<'_>) -> bool {
+        let shared_end = self.through.min(other.through);
+        let terms = self.terms.term_at(shared_end).zip(other.terms.term_at(shared_end));
+        terms.is_some_and(|(ours, theirs)| ours != theirs)
+    }
+}
+
 /// All that the survivors know to be committed. It fails if they contradict each other.
 pub(super) fn committed_histories<'a>(
     reports: impl Iterator<Item = &'a Report>,
@@ -34,13 +53,11 @@ pub(super) fn committed_histories<'a>(
         let stores = report.stores.iter().map(|store| (&store.lineage.terms, store.durable));
         let damaged = report.damaged_stores.iter().filter_map(|store| store.lineage.as_ref());
         let stores = stores.chain(damaged.map(|(lineage, durable)| (&lineage.terms, *durable)));
-        let log = report.log.entries.iter().map(|entries| (&entries.terms, entries.committed));
-        histories.extend(stores.chain(log).map(|(terms, through)| Committed { node, terms, through }));
+        histories.extend(Committed::all_in(node, stores, &report.log));
     }
     for one in &histories {
         for other in histories.iter().filter(|other| other.through >= one.through) {
-            let terms = one.terms.term_at(one.through).zip(other.terms.term_at(one.through));
-            if terms.is_some_and(|(ours, theirs)| ours != theirs) {
+            if one.contradicts(other) {
                 return Err(Error::Invalid(format!(
                     "nodes {} and {} hold different commits under the number {}; leave one of them out",
                     one.node, other.node, one.through

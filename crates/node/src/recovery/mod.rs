@@ -6,10 +6,14 @@
 //! 2. The reports make one [`Plan`]. It follows from the reports alone, so every machine can work it out for itself.
 //! 3. The plan is [applied](Plan::apply) to each folder, which keeps all that it held before.
 //!
+//! The survivors alone cannot show that they have every write. So before the third step the plan is held against the
+//! folders that are [set aside](SetAside), and against the [voters that are absent](Plan::absent_majority).
+//!
 //! The result is a cluster of the survivors, with one voter, in a new epoch. That keeps out old nodes,
 //! whose later commits have numbers that are now used again. Empty nodes join it as they would any other.
 //! A recovery can be [undone](undo).
 
+mod absence;
 mod apply;
 mod catch_up;
 mod history;
@@ -18,8 +22,10 @@ mod mending;
 mod plan;
 mod report;
 mod salvage;
+mod set_aside;
 pub mod undo;
 
 pub(crate) use self::apply::{check_finished, make_final};
 pub use self::plan::Plan;
 pub use self::report::{Report, inspect, inspect_beside};
+pub use self::set_aside::SetAside;

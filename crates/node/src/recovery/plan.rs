@@ -20,6 +20,7 @@ use hexad_model::{
     ShardId,
 };
 
+use super::absence::has_sound_log;
 use super::history::{Usable, committed_histories, usable_part};
 use super::holders::{Holder, Target};
 use super::report::{DamagedStoreReport, Report, StoreReport};
@@ -43,6 +44,8 @@ pub struct Plan {
     /// What every folder notes of the recovery.
     pub(super) recovery: Recovery,
     pub(super) reports: BTreeMap<NodeId, Report>,
+    /// The newest layout that the survivors know to be committed.
+    pub(super) last_layout: Layout,
     /// The replicas that are kept.
     pub(super) holders: Vec<Holder>,
     /// As [`Target::spreads_hubs`].
@@ -163,7 +166,8 @@ impl Plan {
         let committed = histories.iter().map(|history| history.through);
         let committed =
             committed.chain(reports.values().map(|it| it.log.known_committed.max(it.identity.known_commit)));
-        let committed = committed.chain([survivors.committed_layouts()[0].version]);
+        let last_layout = survivors.committed_layouts()[0].clone();
+        let committed = committed.chain([last_layout.version]);
 
         let store_terms = histories.iter().filter_map(|history| history.terms.term_at(Commit::MAX));
         let newest_term = store_terms.chain(reports.values().map(|report| report.log.term)).fold(1, u64::max);
@@ -213,6 +217,7 @@ impl Plan {
             epoch,
             recovery,
             reports,
+            last_layout,
             holders,
             spreads_hubs,
             kept_loads,
@@ -366,19 +371,20 @@ impl<'a> Survivors<'a> {
     /// of the zone that lagged.
     fn doubt_about_lost_notes(&self) -> Option<String> {
         let placement = &self.committed_layouts()[0].placement;
-        // A voter that has no store may have started on an empty folder, which holds nothing to lose.
         let voters = placement.voters().filter_map(|voter| self.reports.get(&voter.id));
         // One that has voted since the founding cannot be waiting to begin its log.
         let is_founding_voter = |node| self.founding.placement.voters().any(|voter| voter.id == node);
         let (noted, lost): (Vec<_>, Vec<_>) = voters
-            .filter(|report| !report.stores.is_empty() || !report.damaged_stores.is_empty())
+            // One that has only just started on an empty folder holds nothing to lose.
+            .filter(|report| report.has_been_in_use())
             .filter(|report| !report.log.has_never_voted || is_founding_voter(report.identity.node))
             .filter(|report| !report.log.has_discarded_log)
             // A start writes a new note into a folder that has lost its log, and that says nothing of the old one.
             .partition(|report| report.log.has_note && !report.identity.has_lost_log);
         let zone = &lost.first()?.identity.zone;
         let is_in_zone = |report: &&Report| report.identity.zone == *zone;
-        let is_noted = |node| noted.iter().any(|report| report.identity.node == node);
+        let is_noted =
+            |node| noted.iter().any(|it| it.identity.node == node && has_sound_log(&it.identity, &it.log));
         let has_all_others = placement.voters().all(|voter| voter.zone == *zone || is_noted(voter.id));
         (!lost.iter().all(is_in_zone) || noted.iter().all(is_in_zone) || !has_all_others).then(|| {
             format!(

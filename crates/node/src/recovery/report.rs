@@ -48,6 +48,16 @@ impl Report {
         damaged.find(|store| (store.shard, store.generation) == (folder.shard, folder.generation))
     }
 
+    /// Whether anything shows that the folder has taken part in its cluster. Its stores alone do not: they can be lost
+    /// with the log, and a voter need never have had one.
+    pub(super) fn has_been_in_use(&self) -> bool {
+        self.identity.has_joined
+            || self.identity.has_lost_log
+            || !self.log.intact.pieces.is_empty()
+            || !self.stores.is_empty()
+            || !self.damaged_stores.is_empty()
+    }
+
     /// Whether two reports found the same in a folder, as they do unless its node has run in between.
     pub fn is_same_as(&self, other: &Self) -> bool {
         *self == Self { nonce: self.nonce, ..other.clone() }
@@ -97,14 +107,8 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
 /// As [`inspect`], but a damaged dictionary may be [mended](super::mending) from the stores and logs in `other_folders`.
 /// A plan must then be applied with those too.
 pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report>> {
-    let original = original_files(&env.disk)?.unwrap_or_default();
-    let env = &Env { disk: env.disk.within(original).read_only(), ..env.clone() };
-    let Some((identity, is_from_copy)) = Identity::read_or_copy(&env.disk)? else {
-        if env.disk.exists(folders::FOLDER)? || env.disk.exists(log::VOTER_FOLDER)? {
-            return Err(Error::Invalid("this folder holds data, but no identity.json to say whose".into()));
-        }
-        return Ok(None);
-    };
+    let env = &Env { disk: before_recovery(&env.disk)?, ..env.clone() };
+    let Some((identity, is_from_copy)) = read_identity(&env.disk)? else { return Ok(None) };
     let (mut stores, mut damaged_stores, mut damage) = (Vec::new(), Vec::new(), Vec::new());
     damage.extend(is_from_copy.then(|| "identity.json is damaged, so its copy is used".to_owned()));
     for folder in folders::list(&env.disk)? {
@@ -140,6 +144,20 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
         staged_ids: staged_ids(env, &staged)?,
         staged,
     }))
+}
+
+/// The folder's files, or those from before a recovery that its node has yet to start from.
+pub(super) fn before_recovery(disk: &Disk) -> Result<Disk> {
+    Ok(disk.within(original_files(disk)?.unwrap_or_default()).read_only())
+}
+
+/// As [`Identity::read_or_copy`], but only an unused folder may have none.
+pub(super) fn read_identity(disk: &Disk) -> Result<Option<(Identity, bool)>> {
+    let found = Identity::read_or_copy(disk)?;
+    if found.is_none() && (disk.exists(folders::FOLDER)? || disk.exists(log::VOTER_FOLDER)?) {
+        return Err(Error::Invalid("this folder holds data, but no identity.json to say whose".into()));
+    }
+    Ok(found)
 }
 
 fn staged_ids(env: &Env, staged: &[StagedFile]) -> Result<Vec<(StagedFile, Vec<Id>)>> {

@@ -16,6 +16,7 @@ mod failover;
 mod fetch_faults;
 mod histories;
 mod lagging_zone;
+mod left_out;
 mod leftovers;
 mod lending;
 mod lost_runs;

@@ -152,8 +152,11 @@ impl Nemesis<'_> {
     pub(super) fn recover_folders(&self, zone: &str, all: &[Node]) -> Result<()> {
         let lost: Vec<_> = all.iter().filter(|node| node.zone != zone).collect();
         lost.iter().try_for_each(|node| disk::unmount(&node.data_dir))?;
-        let said =
-            run(self.cluster.hexad().args(["recover", "--zone", zone, "--dir"]).arg(self.cluster.dir()));
+        let said = run(self
+            .cluster
+            .hexad()
+            .args(["recover", "--give-up-absent", "--zone", zone, "--dir"])
+            .arg(self.cluster.dir()));
         lost.iter().try_for_each(|node| disk::mount(&node.data_dir))?;
         eprint!("{}", said?);
         Ok(())

@@ -71,7 +71,11 @@ impl Nemesis<'_> {
         let (stopped, _) = split(&blow.all, |node| node.zone == *zone);
         let copy = self.copy_cluster(&stopped)?;
         ensure!(self.clients.wait_for_writes(), "two zones commit");
-        let outcome = run(self.cluster.hexad().args(["recover", "--zone", zone, "--dir"]).arg(&copy));
+        let outcome = run(self
+            .cluster
+            .hexad()
+            .args(["recover", "--give-up-absent", "--zone", zone, "--dir"])
+            .arg(&copy));
         let what = format!("a recovery is refused while the other zones answer: {outcome:?}");
         self.recorder.observe(Promise::Durable, what, outcome.is_err());
         std::fs::remove_dir_all(copy)?;
@@ -120,7 +124,7 @@ impl Nemesis<'_> {
             let said = run(self
                 .cluster
                 .hexad()
-                .args(["recover", "--roll-back", "--zone", &zone, "--dir"])
+                .args(["recover", "--give-up-absent", "--roll-back", "--zone", &zone, "--dir"])
                 .arg(&copy));
             let said = said.unwrap_or_else(|refusal| refusal.to_string());
             eprintln!("zone {zone}: {}", said.lines().next().unwrap_or_default());

@@ -101,7 +101,9 @@ impl Nemesis<'_> {
         lost.iter().try_for_each(|node| disk::unmount(&node.data_dir))?;
 
         let mut recover = self.cluster.hexad();
-        recover.args(["recover", "--single-copy", "--zone", &b[0].zone, "--dir"]).arg(self.cluster.dir());
+        recover
+            .args(["recover", "--give-up-absent", "--single-copy", "--zone", &b[0].zone, "--dir"])
+            .arg(self.cluster.dir());
         let mut is_recovered = false;
         for folder in ["shards", "log"] {
             let node = b.choose(&mut self.random).context("a zone has nodes")?;

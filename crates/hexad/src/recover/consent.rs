@@ -1,0 +1,76 @@
+//! What a recovery may drop, and the flags by which the operator accepts that.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use hexad_model::Member;
+use hexad_node::recovery::{Plan, SetAside};
+use hexad_runtime::Disk;
+
+use super::undo::folder_set_aside;
+use super::{Args, name_machines};
+use crate::cluster::Folder;
+
+/// Fails if the plan may drop an acknowledged write without the flag for that. The refusal names all that are missing.
+pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Result<()> {
+    let (mut set_aside, mut unreadable) = (Vec::new(), Vec::new());
+    for member in listed.iter().filter(|it| args.config.is_none() && !plan.survivors().contains(&it.id)) {
+        match read_left_out(folder.data_dir(member.id), plan) {
+            Ok(read) => set_aside.extend(read),
+            // That it cannot be read may be the very reason why it is left out.
+            Err(error) => unreadable.push((member.id, format!("cannot be read: {error:#}"))),
+        }
+    }
+    let absent = plan.absent_majority(&set_aside, listed).unwrap_or_default();
+
+    // A voter whose folder is here is not absent, so giving up the absent does not cover what it may have held.
+    let without_log = set_aside.iter().filter(|it| plan.has_lost_its_log(it));
+    let unknown = (without_log.map(|it| (it.node(), "no longer shows how far its log went".to_owned())))
+        .chain(unreadable)
+        .filter(|(node, _)| absent.iter().any(|voter| voter.id == *node))
+        .map(|(node, reason)| format!("the folder of node {node}, which is set aside, {reason}"));
+    let later = (plan.newest_seen > plan.commit).then(|| format!("some know of commit {}", plan.newest_seen));
+    let losses =
+        later.into_iter().chain(plan.doubts.clone()).chain(plan.losses_in(&set_aside)?).chain(unknown);
+    let losses: String = losses.map(|loss| format!("\n  {loss}")).collect();
+
+    let (mut reasons, mut flags) = (Vec::new(), Vec::new());
+    if !absent.is_empty() && !args.give_up_absent {
+        reasons.push(format!(
+            "a majority of the voters has no sound log at hand: {}. They may have acknowledged writes after commit {}. \
+             Give them up only if those logs are gone for good, and not just cut off or unmounted",
+            name_machines(&absent),
+            plan.commit
+        ));
+        flags.push("--give-up-absent");
+    }
+    if !losses.is_empty() && !args.roll_back {
+        reasons.push(format!(
+            "all shards reach commit {}, but the folders may hold later writes:{losses}",
+            plan.commit
+        ));
+        flags.push("--roll-back");
+    }
+    ensure!(
+        flags.is_empty(),
+        "{}\nNothing was changed. {}, or add {} to go on without those writes",
+        reasons.join("\nAlso, "),
+        match args.zone.is_empty() || set_aside.is_empty() {
+            true => "Bring more folders if there are any",
+            false => "Leave out --zone to use every folder here, bring more if there are any",
+        },
+        flags.join(" ")
+    );
+    Ok(())
+}
+
+/// Reads the folder at `path`, or else the one that an earlier run of this recovery has moved away from there.
+fn read_left_out(path: PathBuf, plan: &Plan) -> Result<Option<SetAside>> {
+    let read = |path: &Path| Ok(SetAside::read(&Disk::exclusive(path)?)?);
+    if path.try_exists()?
+        && let Some(in_place) = read(&path)?
+    {
+        return Ok(Some(in_place));
+    }
+    folder_set_aside(&path, plan.epoch.number)?.map_or(Ok(None), |moved| read(&moved))
+}

@@ -1,0 +1,71 @@
+//! Whether the folders at hand can speak for every acknowledged write.
+//!
+//! A write is acknowledged only after a majority of the voters has noted its commit. So the sound logs of half of the
+//! voters know of every such write. With fewer, the others may have gone on among themselves, and may still be doing so
+//! behind a cut. No file at hand can rule that out, so it takes the operator's word.
+
+use std::cmp::max_by_key;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hexad_log::recovery::LogReport;
+use hexad_model::{Member, NodeId};
+
+use super::{Plan, SetAside};
+use crate::Identity;
+
+/// Whether a folder still shows every commit that its voter has noted. Damaged entries do not matter here: the note
+/// says what they were, and a plan that lacks them has a doubt.
+pub(super) fn has_sound_log(identity: &Identity, log: &LogReport) -> bool {
+    // A start writes a new note into a folder that is empty or has lost its log, and that says nothing of the old one.
+    log.has_note && log.known_committed > 0 && !log.is_refilling && !identity.has_lost_log
+}
+
+impl Plan {
+    /// The voters whose sound logs are neither among the survivors' nor in `set_aside`, if they are a majority.
+    ///
+    /// `listed` are the machines in the cluster's file. One that the survivors have never heard of may be a voter too,
+    /// since their folders may be from before the cluster grew.
+    pub fn absent_majority<'a>(
+        &'a self,
+        set_aside: &'a [SetAside],
+        listed: &'a [Member],
+    ) -> Option<Vec<&'a Member>> {
+        let survivors = self.reports.values().map(|report| (&report.identity, &report.log));
+        let others = set_aside.iter().map(|folder| (&folder.identity, &folder.log));
+        let folders = Vec::from_iter(survivors.chain(others).filter(|it| it.0.epoch == self.recovery.from));
+        let sound: BTreeSet<NodeId> = folders
+            .iter()
+            .filter(|(identity, log)| has_sound_log(identity, log))
+            .map(|it| it.0.node)
+            .collect();
+
+        // The votes may have moved since the survivors last heard.
+        let layouts = folders.iter().flat_map(|(_, log)| log.layouts_known_committed());
+        let committed = layouts.fold(&self.last_layout, |a, b| max_by_key(a, b, |layout| layout.version));
+        // A later change may be committed too, though no log here has noted that. If half of the voters are at hand,
+        // one of them has its entry.
+        let of_entries =
+            folders.iter().flat_map(|(_, log)| &log.entries).flat_map(|entries| &entries.layouts);
+        let later = of_entries.map(Arc::as_ref).filter(|layout| layout.version > committed.version);
+
+        [committed].into_iter().chain(later).find_map(|layout| {
+            let is_unknown = |machine: &&Member| {
+                layout.placement.member(machine.id).is_none()
+                    && !layout.retired.contains(&machine.id)
+                    && !folders.iter().any(|(identity, _)| identity.given_up.contains(&machine.id))
+            };
+            let at_hand = layout.placement.voters().filter(|voter| sound.contains(&voter.id)).count();
+            let voters = layout.placement.voters().chain(listed.iter().filter(is_unknown));
+            let absent = Vec::from_iter(voters.filter(|voter| !sound.contains(&voter.id)));
+            (absent.len() > at_hand).then_some(absent)
+        })
+    }
+
+    /// Whether `folder` is the one that its node has used in the survivors' epoch, and its log is no longer sound.
+    pub fn has_lost_its_log(&self, folder: &SetAside) -> bool {
+        let SetAside { identity, log, .. } = folder;
+        identity.epoch == self.recovery.from
+            && (identity.has_lost_log || (identity.has_joined && !log.has_note))
+    }
+}

@@ -1,0 +1,121 @@
+//! Folders that are at hand, but that a recovery is told to leave out.
+//!
+//! They give the recovery no data. They are evidence of what it drops: the survivors may be a zone that lagged, and
+//! nothing in their own folders shows that. Only the log and the stores' manifests are read, so a large folder costs
+//! little, and a damaged store does not stand in the way.
+
+use hexad_log::LastWrite;
+use hexad_log::recovery::{self as log, LogReport};
+use hexad_model::{Commit, Epoch, Error, Layout, NodeId, Result};
+use hexad_runtime::Disk;
+use hexad_store::Lineage;
+
+use super::Plan;
+use super::history::{Committed, committed_histories};
+use super::report::{before_recovery, read_identity};
+use crate::Identity;
+use crate::replicas::folders;
+
+/// What a folder that is left out knows of the cluster's commits.
+#[derive(Debug)]
+pub struct SetAside {
+    pub(super) identity: Identity,
+    pub(super) log: LogReport,
+    /// Its own epoch, or a later one that its node has met.
+    latest_epoch: Epoch,
+    last_write: Option<LastWrite>,
+    /// Each with the last commit that its store has synced.
+    lineages: Vec<(Lineage, Commit)>,
+}
+
+impl SetAside {
+    /// Changes nothing. `None` if no node has used the folder. This blocks.
+    pub fn read(disk: &Disk) -> Result<Option<Self>> {
+        let disk = &before_recovery(disk)?;
+        let Some((identity, _)) = read_identity(disk)? else { return Ok(None) };
+        let mut lineages = Vec::new();
+        for folder in folders::list(disk)? {
+            match Lineage::read(disk, &folder.path()) {
+                // The voters' logs speak for every acknowledged write. A manifest only adds to them.
+                Err(Error::Corrupt(_)) => {}
+                lineage => lineages.extend(lineage?),
+            }
+        }
+        Ok(Some(Self {
+            latest_epoch: identity.superseded_by(disk)?.unwrap_or(identity.epoch),
+            identity,
+            log: log::inspect(disk)?,
+            last_write: LastWrite::read(disk)?,
+            lineages,
+        }))
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.identity.node
+    }
+
+    fn newest_layout(&self) -> Option<&Layout> {
+        self.log.layouts_known_committed().max_by_key(|layout| layout.version)
+    }
+
+    /// The last commit that any of its files shows to have been made.
+    fn newest_commit(&self) -> Commit {
+        let of_layout = self.newest_layout().map(|layout| layout.version);
+        (self.histories().map(|history| history.through))
+            .chain(of_layout)
+            .chain(self.last_write.map(|write| write.commit))
+            .fold(self.log.known_committed.max(self.identity.known_commit), Commit::max)
+    }
+
+    fn histories(&self) -> impl Iterator<Item = Committed<'_>> {
+        let stores = self.lineages.iter().map(|(lineage, durable)| (&lineage.terms, *durable));
+        Committed::all_in(self.node(), stores, &self.log)
+    }
+
+    /// The commit up to which its log proves that nothing was written after `commit`.
+    fn idle_through(&self, commit: Commit) -> Option<Commit> {
+        let committed = self.log.entries.as_ref()?.committed;
+        (self.last_write?.commit <= commit).then_some(committed)
+    }
+}
+
+impl Plan {
+    /// One line for each of `folders` that has commits which the plan drops, and which a client may have made.
+    pub fn losses_in(&self, folders: &[SetAside]) -> Result<Vec<String>> {
+        let epoch = self.recovery.from;
+        let kept = committed_histories(self.reports.values())?;
+        // Elections and bookkeeping make commits too, and even a clean stop leaves some zone without the last of those.
+        let of_epoch = folders.iter().filter(|folder| folder.identity.epoch == epoch);
+        let idle_through =
+            of_epoch.filter_map(|it| it.idle_through(self.commit)).fold(self.commit, Commit::max);
+        let changes_access = |layout: &&Layout| {
+            let recovered = &self.restart.layout;
+            layout.version > self.commit
+                && (layout.tokens != recovered.tokens || layout.access != recovered.access)
+        };
+        let loss_in = |folder: &SetAside| {
+            let (latest, newest) = (folder.latest_epoch, folder.newest_commit());
+            let loss = if latest.cluster_id != epoch.cluster_id {
+                return None;
+            } else if latest != epoch && latest.number >= epoch.number {
+                format!("knows of {latest}, of which the survivors have nothing")
+            } else if folder.identity.epoch != epoch {
+                // An earlier recovery has given it up already.
+                return None;
+            } else if folder.histories().any(|own| kept.iter().any(|kept| own.contradicts(kept))) {
+                "holds other commits than the survivors do, under the same numbers".to_owned()
+            } else if newest > idle_through {
+                format!("has the commits from {} to {newest}", self.commit + 1)
+            } else {
+                let version = folder.newest_layout().filter(changes_access)?.version;
+                format!("has other tokens or rights, as of commit {version}")
+            };
+            Some(format!(
+                "node {} (zone {}), whose folder is set aside, {loss}",
+                folder.node(),
+                folder.identity.zone
+            ))
+        };
+        Ok(folders.iter().filter_map(loss_in).collect())
+    }
+}
