@@ -28,7 +28,9 @@ It is not one atomic step with the commit. What is added to the graph from the c
 The log's check of read sets could close that gap for a small load. But it takes any write to the graph, and any load into any graph, for a conflict, so one steady writer would starve every whole release.
 An exact check needs the log to know how many triples each commit adds to each graph, which an administrator's staged files do not say.
 
-**Cost.** One `COUNT(*)` of the graph for each try, COSTS `--allow-shrink` skips it. A staged load that is refused leaves its new terms in the dictionary, as any aborted load does.
+**Cost.** One `COUNT(*)` of the graph for each try, which `--allow-shrink` skips. On three nodes that shared four busy cores, in the build for tests, the whole command took 24 ms to refuse one triple for a graph of two million.
+Replacing a graph of one triple beside it took 26 ms with the count and 27 ms without (medians of seven). No large cluster was measured.
+A staged load that is refused leaves its new terms in the dictionary, as any aborted load does.
 
 **What is left.** A release that lacks less than a tenth, or that has grown by as much as it lacks, still passes.
 
