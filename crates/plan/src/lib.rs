@@ -10,14 +10,16 @@ mod describe;
 mod identity;
 mod lower;
 pub mod order;
+mod paging;
 mod shape;
 mod tree;
 mod vars;
 
 pub use cycle::cyclic_core;
 pub use lower::{Keyed, equals_only_itself, lower, lower_if_short};
+pub use paging::TieBreakers;
 pub use tree::{
-    Aggregate, Closure, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote, RemoteColumn, Select,
-    Service, Slot, SortKey, Template, Triple, rank_order,
+    Aggregate, Closure, ConcatOrder, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote,
+    RemoteColumn, Select, Service, Slot, SortKey, Template, Triple, rank_order,
 };
 pub use vars::{Var, VarSet};

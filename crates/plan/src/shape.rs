@@ -13,7 +13,13 @@ impl Program {
     /// A hash of the operators, the variables and the predicates, but not of constant subjects and objects.
     pub fn shape(&self) -> u64 {
         let mut hasher = FxHasher::default();
-        (&self.select.columns, self.select.distinct, self.select.limit, self.select.order.len())
+        (
+            &self.select.columns,
+            self.select.distinct,
+            self.select.limit,
+            self.select.order.len(),
+            self.select.stops_early,
+        )
             .hash(&mut hasher);
         let mut unvisited: Vec<&Plan> = vec![&self.select.input];
         while let Some(plan) = unvisited.pop() {

@@ -6,7 +6,7 @@ use hexad_sparql::{AggregateKind, Expr};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Var, VarSet};
+use crate::{TieBreakers, Var, VarSet};
 
 /// A whole query. Every query form is a `SELECT`: `ASK` has no columns, `CONSTRUCT` and `DESCRIBE` have three.
 #[derive(Debug)]
@@ -117,8 +117,7 @@ pub enum Kind {
         input: Box<Plan>,
         keys: Vec<Var>,
         aggregates: Vec<Aggregate>,
-        /// The [`Select::rank`]s of the ordered subqueries in `input`, which `GROUP_CONCAT` follows.
-        order: Vec<Var>,
+        order: ConcatOrder,
     },
     /// A subquery with `DISTINCT`, `LIMIT` or `OFFSET`, or whose order is needed.
     Select(Box<Select>),
@@ -245,10 +244,27 @@ pub struct Aggregate {
     pub distinct: Option<Vec<Var>>,
 }
 
+/// The order in which `GROUP_CONCAT` takes the rows of a group.
+#[derive(Debug)]
+pub struct ConcatOrder {
+    /// The [`Select::rank`]s of the ordered subqueries in its input.
+    pub ranks: Vec<Var>,
+    pub tie_breakers: TieBreakers,
+}
+
+impl ConcatOrder {
+    pub fn vars(&self) -> VarSet {
+        self.ranks.iter().copied().chain(self.tie_breakers.vars()).collect()
+    }
+}
+
 #[derive(Debug)]
 pub struct Select {
     pub input: Plan,
     pub order: Vec<SortKey>,
+    pub tie_breakers: TieBreakers,
+    /// Whether it stops once it has found enough solutions for its `LIMIT`, and orders only those.
+    pub stops_early: bool,
     pub columns: Vec<Var>,
     pub distinct: bool,
     pub offset: u64,
@@ -268,9 +284,15 @@ impl Select {
         self.is_sliced() || self.rank.is_some()
     }
 
-    /// The variables that its `ORDER BY` reads.
+    pub fn is_sorted(&self) -> bool {
+        !self.order.is_empty() || !self.tie_breakers.is_empty()
+    }
+
+    /// The variables that its order depends on.
     pub fn sorted_by(&self) -> VarSet {
-        self.order.iter().fold(VarSet::default(), |vars, key| vars.union(&key.formula.mentions()))
+        self.order
+            .iter()
+            .fold(self.tie_breakers.vars().collect(), |vars, key| vars.union(&key.formula.mentions()))
     }
 
     /// How many solutions there must be to fill its slice.
@@ -473,7 +495,7 @@ impl Plan {
         };
         match &self.kind {
             Kind::Values { .. } | Kind::Closure(_) => false,
-            // An endpoint may change, and `SAMPLE`, `GROUP_CONCAT` and sums of doubles depend on the order of rows.
+            // An endpoint may change, and `SAMPLE` and `GROUP_CONCAT` depend on the order of rows.
             Kind::Service(_) | Kind::Aggregate { .. } => true,
             Kind::Group(Group { members: plans, .. }) | Kind::Union(plans) => {
                 plans.iter().any(Self::may_vary)

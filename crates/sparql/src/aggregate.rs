@@ -10,6 +10,7 @@ use hexad_model::{Error, Id, Result, Term, TermRef};
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
 
+use crate::float_sum::FloatSum;
 use crate::value::{Arithmetic, Meaning, Number, Value, check_digits, check_string_size};
 use crate::{Computed, ordinal, sort_key};
 
@@ -21,7 +22,11 @@ pub enum AggregateKind {
     Min,
     Max,
     Sample,
-    GroupConcat { separator: String },
+    GroupConcat {
+        separator: String,
+    },
+    /// A `SAMPLE` that is the same in every run even among temporary ids, at the price of reading their text.
+    LeastSample,
 }
 
 impl AggregateKind {
@@ -55,7 +60,9 @@ pub struct Accumulator(State);
 enum State {
     Count(u128),
     Total {
+        /// Of the integers and decimals.
         sum: Sum,
+        floats: Option<FloatSum>,
         count: u128,
         is_average: bool,
     },
@@ -63,6 +70,7 @@ enum State {
         best: Kept,
         key: Vec<u8>,
         is_max: bool,
+        skips_unbound: bool,
     },
     Sample(Kept),
     /// Each value so far, and a separator after each.
@@ -114,12 +122,16 @@ impl Accumulator {
             AggregateKind::Count => State::Count(0),
             AggregateKind::Sum | AggregateKind::Avg => State::Total {
                 sum: Sum::Short(Number::Integer(0)),
+                floats: None,
                 count: 0,
                 is_average: *kind == AggregateKind::Avg,
             },
-            AggregateKind::Min | AggregateKind::Max => {
-                State::Extreme { best: Kept::default(), key: Vec::new(), is_max: *kind == AggregateKind::Max }
-            }
+            AggregateKind::Min | AggregateKind::Max | AggregateKind::LeastSample => State::Extreme {
+                best: Kept::default(),
+                key: Vec::new(),
+                is_max: *kind == AggregateKind::Max,
+                skips_unbound: *kind == AggregateKind::LeastSample,
+            },
             AggregateKind::Sample => State::Sample(Kept::default()),
             AggregateKind::GroupConcat { separator } => {
                 State::Concat { text: String::new(), separator: separator.clone() }
@@ -136,10 +148,18 @@ impl Accumulator {
             State::Count(count) => *count += u128::from(if id.is_bound() { times } else { 0 }),
             State::Sample(sample) if id > sample.id => *sample = Kept::new(id, term),
             State::Sample(_) | State::Failed => {}
+            State::Extreme { skips_unbound: true, .. } if !id.is_bound() => {}
             _ if !id.is_bound() => self.0 = State::Failed,
-            State::Total { sum, count, .. } => {
+            State::Total { sum, floats, count, .. } => {
                 let value = Value::of(id, term).expect("the id is bound");
                 let meaning = value.meaning();
+                if let Meaning::Number(number) = meaning
+                    && let Some(more) = FloatSum::of(number, times)
+                {
+                    floats.get_or_insert_default().add(more);
+                    *count += u128::from(times);
+                    return Ok(());
+                }
                 // Nearly every sum stays short, and can be kept in place.
                 if let (Sum::Short(sum), Meaning::Number(number)) = (sum, meaning)
                     && let Some(product) = match times {
@@ -158,7 +178,7 @@ impl Accumulator {
                 if ordinal(id)
                     .zip(ordinal(best.id))
                     .is_some_and(|(new, old)| if *is_max { new < old } else { new > old }) => {}
-            State::Extreme { best, key, is_max } => {
+            State::Extreme { best, key, is_max, .. } => {
                 // The candidate's key goes after the best one, to share its allocation.
                 let best_bytes = key.len();
                 sort_key(id, term, key);
@@ -195,10 +215,14 @@ impl Accumulator {
             (State::Count(count), State::Count(more)) => *count += more,
             (State::Sample(sample), State::Sample(other)) if other.id > sample.id => *sample = other,
             (State::Sample(_), State::Sample(_)) => {}
-            (State::Total { .. }, State::Total { sum, count, .. }) => {
+            (State::Total { floats, .. }, State::Total { sum, floats: more, count, .. }) => {
+                more.into_iter().for_each(|more| floats.get_or_insert_default().add(more));
                 self.add_to_total(sum.value().meaning(), count)?
             }
-            (State::Extreme { best, key, is_max }, State::Extreme { best: other, key: other_key, .. }) => {
+            (
+                State::Extreme { best, key, is_max, .. },
+                State::Extreme { best: other, key: other_key, .. },
+            ) => {
                 if other.id.is_bound() && is_better((&other_key, other.id), (key, best.id), *is_max) {
                     (*best, *key) = (other, other_key);
                 }
@@ -242,11 +266,18 @@ impl Accumulator {
     pub fn finish(&self) -> Option<Computed> {
         let value = match &self.0 {
             State::Count(count) => Value::integer(i128::try_from(*count).ok()?),
-            State::Total { sum, count: count @ 1.., is_average: true } => {
-                let count = Value::integer(i128::try_from(*count).ok()?);
-                Arithmetic::Divide.apply(sum.value().meaning(), count.meaning()).ok()??
+            State::Total { sum, floats, count, is_average } => {
+                let mut total = sum.value();
+                if let Some(floats) = floats {
+                    total =
+                        Arithmetic::Add.apply(total.meaning(), Meaning::Number(floats.total())).ok()??;
+                }
+                if *is_average && *count > 0 {
+                    let count = Value::integer(i128::try_from(*count).ok()?);
+                    total = Arithmetic::Divide.apply(total.meaning(), count.meaning()).ok()??;
+                }
+                total
             }
-            State::Total { sum, .. } => sum.value(),
             State::Extreme { best: Kept { id, text }, .. } | State::Sample(Kept { id, text }) => {
                 return text.clone().map(Computed::Term).or(id.is_bound().then_some(Computed::Id(*id)));
             }

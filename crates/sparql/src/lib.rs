@@ -7,6 +7,7 @@
 mod aggregate;
 mod eval;
 mod expr;
+mod float_sum;
 mod ordinal;
 mod parse;
 mod sort_key;

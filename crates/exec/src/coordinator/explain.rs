@@ -272,6 +272,8 @@ impl Coordinator<'_> {
             Op::SliceEach { partition, .. } => format!("slice for each {}", self.vars_text(partition)),
             Op::Number(_) => "number the rows".into(),
             Op::Truncate(rows) => format!("stop after {rows} rows"),
+            Op::Enough(rows) => format!("stop after the batch with row {rows}"),
+            Op::Least(rows) => format!("sort, and keep the first {rows}"),
             Op::Graph(op) => op.describe(|vars| self.vars_text(vars)),
             Op::Instantiate { .. } => "fill in the template".into(),
         }

@@ -5,7 +5,7 @@
 //! further keys of a grouping and of `DISTINCT`, and a `LIMIT` counts within each combination of them.
 
 use hexad_model::Result;
-use hexad_plan::{Aggregate, Plan, Select, SortKey, Var, VarSet, rank_order};
+use hexad_plan::{Aggregate, ConcatOrder, Plan, Select, SortKey, Var, VarSet, rank_order};
 use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
 use super::fragment::{FILTER_CAP_FACTOR, Start};
@@ -24,14 +24,13 @@ const FIRST_CAP_ROWS: f64 = 512.0;
 const CAP_GROWTH: u64 = 64;
 
 impl Coordinator<'_> {
-    /// `order` holds the ranks that `GROUP_CONCAT` follows.
     pub(super) async fn aggregate(
         &mut self,
         mut seed: Fragment,
         input: &Plan,
         keys: &[Var],
         aggregates: &[Aggregate],
-        order: &[Var],
+        order: &ConcatOrder,
         outer: VarSet,
     ) -> Result<Fragment> {
         // Without `GROUP BY` there is a group even if nothing matches, and so one for each tested row.
@@ -40,7 +39,7 @@ impl Coordinator<'_> {
             seed = self.share(seed, &RequiredProperties::set_of(outer.clone())).await?;
             tested_rows = Some(seed.clone());
         }
-        let keys = outer.with(keys.iter().copied());
+        let (keys, sorted_by) = (outer.with(keys.iter().copied()), order.vars());
         let read = aggregates.iter().flat_map(|aggregate| {
             aggregate
                 .distinct
@@ -51,7 +50,7 @@ impl Coordinator<'_> {
         });
         let counted = aggregates.iter().any(|aggregate| aggregate.distinct.is_none());
         let required = RequiredProperties {
-            vars: keys.with(read.chain(order.iter().copied())),
+            vars: keys.with(read.chain(sorted_by.iter())),
             counted,
             cap: None,
             outer,
@@ -78,7 +77,7 @@ impl Coordinator<'_> {
             aggregates.iter().map(|aggregate| aggregate.distinct.as_ref()).collect();
         feeds.sort_unstable();
         feeds.dedup();
-        let mut groups = if feeds.len() <= 1 && order.is_empty() && tested_rows.is_none() {
+        let mut groups = if feeds.len() <= 1 && sorted_by.is_empty() && tested_rows.is_none() {
             let rows = match feeds.first().copied().flatten() {
                 Some(vars) => self.distinct(fragment, &keys.with(vars.iter().copied())).await?,
                 None => fragment,
@@ -89,7 +88,7 @@ impl Coordinator<'_> {
                 fold(&|_| true)
             };
             self.reduce(rows, &keys, fold).await?
-        } else if let ([None, Some(vars)], [], None) = (&feeds[..], order, &tested_rows) {
+        } else if let ([None, Some(vars)], true, None) = (&feeds[..], sorted_by.is_empty(), &tested_rows) {
             // Once equal values have met, each task feeds the plain functions and then the `DISTINCT` ones.
             let (mut rows, distinct) = (fragment, keys.with(vars.iter().copied()));
             if !self.is_gathered(&rows, &distinct) {
@@ -123,7 +122,7 @@ impl Coordinator<'_> {
                 let concatenates =
                     |aggregate: &Aggregate| matches!(aggregate.kind, AggregateKind::GroupConcat { .. });
                 let is_ordered =
-                    !order.is_empty() && aggregates.iter().any(|it| is_fed(it) && concatenates(it));
+                    !sorted_by.is_empty() && aggregates.iter().any(|it| is_fed(it) && concatenates(it));
                 let distinct = feed.map(|vars| keys.with(vars.iter().copied()));
                 let rows = match &distinct {
                     _ if is_ordered => self.sorted_in_groups(rows, &keys, distinct.as_ref(), order).await?,
@@ -159,11 +158,12 @@ impl Coordinator<'_> {
         rows: Fragment,
         keys: &VarSet,
         distinct: Option<&VarSet>,
-        order: &[Var],
+        order: &ConcatOrder,
     ) -> Result<Fragment> {
         let mut rows = rows.then(Op::SortKeys {
             partition: Vec::new(),
-            keys: rank_order(order),
+            keys: rank_order(&order.ranks),
+            tie_breakers: order.tie_breakers.clone(),
             top: None,
             distinct: None,
         });
@@ -203,7 +203,7 @@ impl Coordinator<'_> {
         let first_cap = self.tuned(FIRST_CAP_ROWS) / (self.shards() as f64).sqrt()
             * if select.distinct { FILTER_CAP_FACTOR } else { 1.0 };
         let mut cap = needed
-            .filter(|_| select.order.is_empty())
+            .filter(|_| select.stops_early || !select.is_sorted())
             .map(|needed| needed.saturating_mul(2).max(first_cap as u64).max(1));
         let enclosing = self.truncated;
         loop {
@@ -261,13 +261,17 @@ impl Coordinator<'_> {
                 .await?;
         }
         let projected = RequiredProperties { vars: columns.clone(), ..required.clone() };
-        if select.order.is_empty() && !is_partitioned {
+        if !select.is_sorted() && !is_partitioned {
             let fragment = fragment.project(&projected);
             return Ok(needed.into_iter().fold(fragment, |fragment, needed| {
                 fragment.then(Op::Slice { offset: 0, limit: Some(needed) })
             }));
         }
 
+        // `DISTINCT` has been stopped by the cap already.
+        if let Some(needed) = needed.filter(|_| select.stops_early && !select.distinct) {
+            fragment = fragment.then(Op::Enough(needed));
+        }
         required
             .vars
             .extend(select.order.iter().flat_map(|key| &key.formula.tests).map(|(outcome, _)| *outcome));
@@ -283,11 +287,19 @@ impl Coordinator<'_> {
             .then(Op::SortKeys {
                 partition: outer.to_vec(),
                 keys,
+                tie_breakers: select.tie_breakers.clone(),
                 top,
                 distinct: distinct_in_top.then(|| columns.to_vec()),
             })
             .project(&projected);
-        if distinct_last { self.reduce(fragment, &columns, Fold::LeastNote).await } else { Ok(fragment) }
+        let fragment =
+            if distinct_last { self.reduce(fragment, &columns, Fold::LeastNote).await? } else { fragment };
+        // A long task is cut into slices that have a `top` each, which for a later page would be much to ship.
+        let has_surplus = top.is_none() || (select.offset > 0 && !distinct_in_top);
+        Ok(match needed {
+            Some(needed) if has_surplus && !select.stops_early => fragment.then(Op::Least(needed)),
+            _ => fragment,
+        })
     }
 }
 
@@ -303,7 +315,7 @@ fn is_distinct_top(select: &Select) -> bool {
 }
 
 pub(super) fn final_ops(select: &Select) -> Vec<Op> {
-    let sort = (!select.order.is_empty()).then_some(Op::Sort);
+    let sort = select.is_sorted().then_some(Op::Sort);
     let distinct = is_distinct_top(select).then(|| {
         Op::Reduce(Reduce {
             keys: select.columns.iter().copied().collect::<VarSet>().to_vec(),

@@ -1,5 +1,6 @@
 //! The steps of a task. Each turns a stream of batches into another, and holds a bounded number of rows.
 
+mod cutoff;
 mod dataset;
 mod formula;
 mod graph;
@@ -11,6 +12,7 @@ mod reshape;
 mod service;
 mod sift;
 mod sort;
+mod ties;
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -19,7 +21,7 @@ use async_stream::try_stream;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use hexad_model::{Error, Id, Inline, Result};
-use hexad_plan::Var;
+use hexad_plan::{TieBreakers, Var};
 use hexad_runtime::stack;
 use hexad_sparql::Expr;
 use serde::{Deserialize, Serialize};
@@ -94,6 +96,7 @@ pub(crate) enum Op {
     SortKeys {
         partition: Vec<Var>,
         keys: Vec<(Expr, bool)>,
+        tie_breakers: TieBreakers,
         top: Option<usize>,
         /// With `top`: rows that agree on these variables count once, and have no others.
         distinct: Option<Vec<Var>>,
@@ -116,6 +119,10 @@ pub(crate) enum Op {
     Number(Var),
     /// Stops after about this many rows, and reports that it did.
     Truncate(u64),
+    /// Stops once it has passed on this many rows. It does not cut the last batch, whose rows are found already.
+    Enough(u64),
+    /// Sorts by notes, and keeps this many of the first rows, with their notes. Unlike a `top`, it can spill.
+    Least(u64),
     /// A step of a closure or of a cyclic join.
     Graph(GraphOp),
     /// Fills in a `CONSTRUCT` template.
@@ -141,7 +148,10 @@ impl Op {
                 let names = remote.columns.iter().map(|column| size_of_val(column) + column.name.len());
                 endpoint_text.len() + remote.pattern.len() + names.sum::<usize>()
             }
-            Self::SortKeys { keys, .. } => keys.iter().map(|(key, _)| key.size_bytes()).sum(),
+            Self::SortKeys { keys, tie_breakers, .. } => {
+                keys.iter().map(|(key, _)| key.size_bytes()).sum::<usize>()
+                    + tie_breakers.vars().count() * size_of::<Var>()
+            }
             Self::Instantiate { triples, .. } => size_of_val(&triples[..]),
             _ => 0,
         };
@@ -177,6 +187,11 @@ impl Op {
             | Self::SliceEach { .. } => true,
             _ => false,
         }
+    }
+
+    /// Whether it may leave some of its input unread.
+    pub fn stops_early(&self) -> bool {
+        matches!(self, Self::Slice { .. } | Self::Truncate(_) | Self::Enough(_))
     }
 
     /// False only if it surely has no use for the variable's column.
@@ -233,7 +248,7 @@ pub(crate) fn pipeline<'a>(
     last_rows: usize,
 ) -> Rows<'a> {
     // These stop or dwindle by themselves, so what is left of the input says nothing of what is to come.
-    if ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_))) {
+    if ops.iter().any(Op::stops_early) {
         context.note_progress(1, 1);
     }
     if ops.iter().any(Op::is_uneven) {
@@ -253,8 +268,8 @@ pub(crate) fn pipeline<'a>(
         Op::KeepIf { var, bound } => map(input, |batch| reshape::keep_if(batch, *var, *bound)),
         Op::Project { vars, counted } => map(input, |batch| reshape::project(batch, vars, *counted)),
         Op::Reduce(reduce) => reduce::reduce(context, reduce, input, 0),
-        Op::SortKeys { partition, keys, top, distinct } => {
-            sort::with_keys(context, partition, keys, *top, distinct.as_deref(), input)
+        Op::SortKeys { partition, keys, tie_breakers, top, distinct } => {
+            sort::with_keys(context, partition, keys, tie_breakers, *top, distinct.as_deref(), input)
         }
         Op::Call(call) => service::call(context, call, input),
         Op::Rank(ranking) => rank::best_first(context, *ranking, input),
@@ -263,6 +278,8 @@ pub(crate) fn pipeline<'a>(
         Op::SliceEach { partition, offset, limit } => reshape::slice_each(partition, *offset, *limit, input),
         Op::Number(var) => reshape::number(*var, input),
         Op::Truncate(rows) => reshape::truncate(context, *rows, input),
+        Op::Enough(rows) => reshape::enough(*rows, input),
+        Op::Least(rows) => cutoff::least(context, *rows, input),
         Op::Graph(op) => op.apply(context, input),
         Op::Instantiate { triples, output } => reshape::instantiate(context, triples, *output, input),
     };

@@ -99,7 +99,10 @@ impl Function {
         self.fed
             && matches!(
                 self.kind,
-                AggregateKind::Min | AggregateKind::Max | AggregateKind::GroupConcat { .. }
+                AggregateKind::Min
+                    | AggregateKind::Max
+                    | AggregateKind::LeastSample
+                    | AggregateKind::GroupConcat { .. }
             )
     }
 
@@ -107,7 +110,9 @@ impl Function {
     fn copied_bytes(&self, term: Option<TermRef<'_>>, times: u64) -> usize {
         let text_bytes = term.map_or(INLINE_TEXT_BYTES_MAX, |term| term.encoded().len());
         match &self.kind {
-            AggregateKind::Min | AggregateKind::Max | AggregateKind::Sample => text_bytes,
+            AggregateKind::Min | AggregateKind::Max | AggregateKind::Sample | AggregateKind::LeastSample => {
+                text_bytes
+            }
             AggregateKind::GroupConcat { separator } => {
                 (text_bytes + separator.len()).saturating_mul(times as usize).min(STRING_BYTES_MAX)
             }

@@ -110,6 +110,16 @@ pub(super) fn truncate<'a>(context: &'a Context, rows_max: u64, mut input: Rows<
     })
 }
 
+pub(super) fn enough(mut missing_rows: u64, mut input: Rows<'_>) -> Rows<'_> {
+    Box::pin(try_stream! {
+        while missing_rows > 0 {
+            let Some(batch) = input.try_next().await? else { break };
+            missing_rows = (0..batch.len).fold(missing_rows, |rows, row| rows.saturating_sub(batch.weight(row)));
+            yield batch;
+        }
+    })
+}
+
 /// [Leaves out](https://www.w3.org/TR/sparql11-query/#construct) what is unbound or is no RDF triple.
 pub(super) fn instantiate<'a>(
     context: &'a Context,

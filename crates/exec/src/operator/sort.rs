@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use hexad_model::Result;
-use hexad_plan::Var;
+use hexad_model::{Id, Result};
+use hexad_plan::{TieBreakers, Var};
 use hexad_runtime::Pool;
 use hexad_sparql::{Expr, ordinal, sort_key};
 
 use super::formula::{Metered, Row, separately};
-use super::{Rows, SPILL_PARTS};
+use super::{Rows, SPILL_PARTS, ties};
 use crate::budget::Grant;
 use crate::rows::{Batch, Buffer, Notes, Table};
 use crate::worker::Context;
@@ -30,10 +30,18 @@ const COPIED_BYTES_PER_ROW: usize = 128;
 const RUN_PIECE_BYTES: usize = 32 << 10;
 /// A piece has a whole row at least. If keys are long, only as many runs are merged as fit in this part of the pool.
 const MERGE_PARTS: usize = 4;
-/// A [`Key`], with its few small allocations.
-const KEY_BYTES: usize = size_of::<Key>() + 192;
+/// A [`ValueKey`], with its few small allocations.
+const KEY_BYTES: usize = size_of::<ValueKey>() + 192;
 
-struct Key<'e> {
+/// One part of the rows' sort keys.
+enum Key<'e> {
+    Value(Box<ValueKey<'e>>),
+    Ids(&'e [Var]),
+    Terms(&'e [Var]),
+}
+
+/// A key of `ORDER BY`.
+struct ValueKey<'e> {
     metered: Metered<'e>,
     /// A key that is a variable gives back an id of the row, whose text is then needed too.
     vars: Vec<Var>,
@@ -44,21 +52,29 @@ pub(super) fn with_keys<'a>(
     context: &'a Context,
     partition: &'a [Var],
     keys: &'a [(Expr, bool)],
+    tie_breakers: &'a TieBreakers,
     top: Option<usize>,
     distinct: Option<&'a [Var]>,
     input: Rows<'a>,
 ) -> Rows<'a> {
     let ranked_by = if let Some((Expr::Column(var), _)) = keys.first() { Some(*var) } else { None };
+    let is_descending = matches!(keys.first(), Some((_, true)));
     let random_key = keys.iter().find(|(expr, _)| !expr.is_deterministic());
     let mut input = random_key.into_iter().fold(input, |input, (expr, _)| separately(context, expr, input));
     Box::pin(try_stream! {
         let prepare = |(expr, descending): &'a (Expr, bool)| {
-            Ok(Key { metered: Metered::new(context, expr)?, vars: expr.columns(), descending: *descending })
+            let metered = Metered::new(context, expr)?;
+            Ok(Key::Value(Box::new(ValueKey { metered, vars: expr.columns(), descending: *descending })))
         };
         // A query may have thousands, and so has each of its tasks.
         let mut keys_grant = context.grant();
         keys_grant.reserve_required(keys.len() * KEY_BYTES, "sorting")?;
         let mut keys: Vec<Key> = keys.iter().map(prepare).collect::<Result<_>>()?;
+        let TieBreakers { by_id, by_term, by_volatile_term } = tie_breakers;
+        keys.extend((!by_id.is_empty()).then_some(Key::Ids(by_id)));
+        for vars in [by_term, by_volatile_term] {
+            keys.extend((!vars.is_empty()).then_some(Key::Terms(vars)));
+        }
         let (mut best, mut grant) = (Batch::default(), context.grant());
         while let Some(batch) = input.try_next().await? {
             let batch = first_of_each(batch, distinct);
@@ -67,7 +83,8 @@ pub(super) fn with_keys<'a>(
             pieces.reverse();
             while let Some((mut rows, keys_done)) = pieces.pop() {
                 if keys_done == 0 {
-                    rows.notes = (!partition.is_empty()).then(|| ids_as_keys(&rows, partition));
+                    rows.notes = None;
+                    rows.notes = (!partition.is_empty()).then(|| ties::with_ids(&rows, partition));
                 }
                 for (position, key) in keys.iter_mut().enumerate().skip(keys_done) {
                     // Each key copies the notes of those before it.
@@ -95,7 +112,7 @@ pub(super) fn with_keys<'a>(
                     best = best.take(&order[..top.min(order.len())]);
                     if let Some(ids) = ranked_by.and_then(|var| best.get(var)).filter(|ids| ids.len() == top) {
                         // The slices of one task share the threshold, and the strictest of theirs holds for all.
-                        let (mut threshold, is_descending) = (context.top_threshold.lock(), keys[0].descending);
+                        let mut threshold = context.top_threshold.lock();
                         let both = threshold.iter().copied().chain(ids.last().and_then(|id| ordinal(*id)));
                         *threshold = if is_descending { both.max() } else { both.min() };
                     }
@@ -121,15 +138,6 @@ fn first_of_each(rows: Batch, distinct: Option<&[Var]>) -> Batch {
     })
 }
 
-fn ids_as_keys(rows: &Batch, vars: &[Var]) -> Notes {
-    let (columns, mut notes) = (rows.columns_of(vars), Notes::default());
-    for row in 0..rows.len {
-        notes.bytes.extend(columns.iter().flat_map(|ids| ids[row].0.to_be_bytes()));
-        notes.end_note();
-    }
-    notes
-}
-
 fn piece_key_bytes_min(context: &Context) -> usize {
     let pieces_bytes = context.engine.env.memory.limit(Pool::Query) / PIECES_PARTS;
     PIECE_KEY_BYTES_MIN.min(pieces_bytes / context.engine.tasks_running().max(1))
@@ -137,6 +145,30 @@ fn piece_key_bytes_min(context: &Context) -> usize {
 
 impl Key<'_> {
     /// The rows' notes, each lengthened by this key. If memory is short, those of the first rows only.
+    async fn append(
+        &mut self,
+        context: &Context,
+        rows: &Batch,
+        grant: &mut Grant,
+        held_bytes: usize,
+    ) -> Result<Notes> {
+        let known_bytes = held_bytes + rows.notes.as_ref().map_or(0, |notes| notes.bytes.len());
+        match self {
+            Self::Value(key) => key.append(context, rows, grant, held_bytes).await,
+            Self::Ids(vars) => {
+                grant
+                    .reserve_required(2 * known_bytes + rows.len * vars.len() * size_of::<Id>(), "sorting")?;
+                Ok(ties::with_ids(rows, vars))
+            }
+            Self::Terms(vars) => {
+                grant.reserve_required(2 * (known_bytes + rows.len * size_of::<u128>()), "sorting")?;
+                ties::with_terms(context, rows, vars).await
+            }
+        }
+    }
+}
+
+impl ValueKey<'_> {
     async fn append(
         &mut self,
         context: &Context,

@@ -63,7 +63,7 @@ pub(super) fn split<'a>(
         _ => return Ok(None),
     };
     // A `LIMIT` stops a single job early, and would leave the other slices' work unused.
-    let stops_early = ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_)));
+    let stops_early = ops.iter().any(Op::stops_early);
     if (rows as f64) < rows_min || stops_early || context.header.takes_turns || idle_cores(context) == 0 {
         return Ok(None);
     }

@@ -22,8 +22,10 @@ use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 pub use self::equality::{Keyed, equals_only_itself};
+use crate::paging::Origins;
 use crate::{
-    Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, Triple, Var, rank_order,
+    Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, TieBreakers, Triple, Var,
+    rank_order,
 };
 
 /// Rows are as wide as their variables, and planning takes time that grows faster than their number.
@@ -33,6 +35,9 @@ const VARIABLES_MAX: usize = 2_048;
 const DEPTH_MAX: usize = hexad_sparql::DEPTH_MAX + 64;
 /// The engine takes up to 40 KiB of stack for each level of nesting, ten times what a level of depth takes.
 const NESTING_MAX: usize = 160;
+
+/// A larger `LIMIT` that can stop early is taken for a cap on an export, not for a first page, and is spared the sort.
+const FIRST_PAGE_ROWS_MAX: u64 = 100_000;
 
 /// A query of this length, with every term written in full, is lowered in a few milliseconds at worst.
 const SHORT_TEXT_BYTES: usize = 16 << 10;
@@ -59,6 +64,7 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         graph: Graph::Default,
         tested_row: None,
         ranks: None,
+        slicing: Slicing::Whole,
     };
     let (Query::Select { dataset, pattern, base_iri }
     | Query::Ask { dataset, pattern, base_iri }
@@ -106,6 +112,18 @@ struct Lowering {
     tested_row: Option<TestedRow>,
     /// Set below a `GROUP_CONCAT`: the [`Select::rank`]s of the ordered subqueries so far.
     ranks: Option<Vec<Var>>,
+    /// The strictest among the queries around the pattern that is being lowered.
+    slicing: Slicing,
+}
+
+/// How much of its solutions a query takes, which says how far they must be the same in every run.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Slicing {
+    Whole,
+    /// A `LIMIT` alone. It may be a first page, but does not give up stopping early for that.
+    Limited,
+    /// It has an `OFFSET`, if only of 0.
+    Paged,
 }
 
 /// The row that the innermost `EXISTS` is evaluated for.
@@ -130,7 +148,17 @@ fn shallow(plan: Plan) -> Result<Plan> {
 }
 
 fn plain_select(input: Plan, columns: Vec<Var>) -> Select {
-    Select { input, order: Vec::new(), columns, distinct: false, offset: 0, limit: None, rank: None }
+    Select {
+        input,
+        order: Vec::new(),
+        tie_breakers: TieBreakers::default(),
+        stops_early: true,
+        columns,
+        distinct: false,
+        offset: 0,
+        limit: None,
+        rank: None,
+    }
 }
 
 /// Renaming has already hidden what a subquery does not project, and its order matters only to a slice or a rank.
@@ -139,7 +167,7 @@ fn subquery(mut select: Select) -> Plan {
         if !select.distinct {
             return select.input;
         }
-        select.order.clear();
+        (select.order, select.tie_breakers) = Default::default();
     }
     Plan::new(Kind::Select(Box::new(select)))
 }
@@ -224,9 +252,17 @@ impl Lowering {
     /// Peels off the [solution modifiers](https://www.w3.org/TR/sparql11-query/#solutionModifiers).
     fn select(&mut self, mut pattern: &GraphPattern) -> Result<Select> {
         let (mut offset, mut limit, mut distinct) = (0, None, false);
+        let mut slicing = Slicing::Whole;
         if let GraphPattern::Slice { inner, start, length } = pattern {
             (offset, limit, pattern) = (*start as u64, length.map(|length| length as u64), inner);
+            slicing = if offset == 0 && limit.is_some() { Slicing::Limited } else { Slicing::Paged };
         }
+        // The parser gives an `OFFSET 0` beside a `LIMIT` a slice of its own.
+        if let GraphPattern::Slice { inner, start: 0, length: None } = pattern {
+            (slicing, pattern) = (Slicing::Paged, inner);
+        }
+        let enclosing_slicing = self.slicing;
+        self.slicing = slicing.max(enclosing_slicing);
         if let GraphPattern::Distinct { inner } | GraphPattern::Reduced { inner } = pattern {
             (distinct, pattern) = (matches!(pattern, GraphPattern::Distinct { .. }), inner);
         }
@@ -249,6 +285,10 @@ impl Lowering {
             }
         }
         let earlier_ranks = self.ranks.as_mut().map(std::mem::take);
+        // A slice of a slice keeps that one's order, which costs nothing, rather than sorting it by ids.
+        if slicing != Slicing::Whole && order.is_empty() && matches!(pattern, GraphPattern::Slice { .. }) {
+            self.ranks = Some(Vec::new());
+        }
         let input = self.pattern(pattern)?;
         self.scope = outer;
         // The order of its own subqueries breaks ties, and is the whole order if it has no `ORDER BY`.
@@ -257,7 +297,24 @@ impl Lowering {
         order.extend(rank_order(&inner_ranks).into_iter().map(by_rank));
         let rank = (self.ranks.is_some() && !order.is_empty()).then(|| self.fresh());
         self.ranks.iter_mut().for_each(|ranks| ranks.extend(rank));
-        Ok(Select { input, order, columns, distinct, offset, limit, rank })
+        let mut select = Select { order, distinct, offset, limit, rank, ..plain_select(input, columns) };
+        if slicing != Slicing::Whole || (rank.is_some() && enclosing_slicing != Slicing::Whole) {
+            self.break_ties(&mut select);
+        }
+        self.slicing = enclosing_slicing;
+        Ok(select)
+    }
+
+    /// Gives the solutions [one order](crate::paging) in every run.
+    fn break_ties(&self, select: &mut Select) {
+        let takes_any_rows = select.order.is_empty() && self.slicing == Slicing::Limited;
+        select.stops_early = (takes_any_rows && !select.input.is_blocking()) || select.limit == Some(0);
+        let origins = Origins::of(&select.input);
+        if !select.stops_early {
+            select.tie_breakers = origins.tie_breakers(&origins.identifying(&select.columns));
+        } else if select.limit <= Some(FIRST_PAGE_ROWS_MAX) {
+            select.tie_breakers = origins.tie_breakers(&select.columns);
+        }
     }
 
     fn construct(&mut self, mut input: Plan, triples: &[TriplePattern]) -> Result<Select> {

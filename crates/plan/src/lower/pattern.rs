@@ -9,9 +9,10 @@ use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, Gra
 use spargebra::term::{GroundTerm, NamedNodePattern};
 
 use super::service::certainly_bound;
-use super::{Lowering, in_scope, path, rewrite, shallow, subquery};
+use super::{Lowering, Slicing, in_scope, path, rewrite, shallow, subquery};
 use crate::identity::identity_test;
-use crate::{Aggregate, Formula, Graph, Kind, Plan, Triple, Var, VarSet};
+use crate::paging::Origins;
+use crate::{Aggregate, ConcatOrder, Formula, Graph, Kind, Plan, TieBreakers, Triple, Var, VarSet};
 
 impl Lowering {
     pub(super) fn pattern(&mut self, pattern: &GraphPattern) -> Result<Plan> {
@@ -163,7 +164,7 @@ impl Lowering {
         });
         let outer_ranks = replace(&mut self.ranks, concatenates.then(Vec::new));
         let mut input = self.pattern(inner)?;
-        let order = replace(&mut self.ranks, outer_ranks).unwrap_or_default();
+        let ranks = replace(&mut self.ranks, outer_ranks).unwrap_or_default();
 
         let mut aggregates = Vec::new();
         for (var, (_, function)) in results.into_iter().zip(functions) {
@@ -190,6 +191,11 @@ impl Lowering {
         let mut keys: Vec<Var> = keys.iter().map(|key| self.variable(key)).collect();
         keys.sort_unstable();
         keys.dedup();
+        let tie_breakers = match self.slicing {
+            Slicing::Whole => TieBreakers::default(),
+            Slicing::Limited | Slicing::Paged => Origins::of(&input).make_repeatable(&mut aggregates),
+        };
+        let order = ConcatOrder { ranks, tie_breakers };
         Ok(Plan::new(Kind::Aggregate { input: Box::new(input), keys, aggregates, order }))
     }
 

@@ -363,6 +363,11 @@ impl<'a> Parser<'a, '_> {
             self.limits.deepen()?;
             pattern = modifier(Box::new(pattern));
         }
+        // `OFFSET 0` asks for a page, and one slice could not tell it from no `OFFSET`.
+        if clauses.offset == Some(0) && clauses.limit.is_some() {
+            self.limits.deepen()?;
+            pattern = GraphPattern::Slice { inner: Box::new(pattern), start: 0, length: None };
+        }
         if clauses.offset.is_some() || clauses.limit.is_some() {
             self.limits.deepen()?;
             let start = clauses.offset.unwrap_or(0);

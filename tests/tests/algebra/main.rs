@@ -1,6 +1,8 @@
 //! Grouping and long queries, where the differential tests cannot judge: their reference parses with spargebra,
 //! which refuses these queries or reads them differently, and it leaves the order of `GROUP_CONCAT` open.
 
+mod paging;
+
 use hexad_tests::Cluster;
 
 #[test]

@@ -1,0 +1,148 @@
+//! One order for the pages of a query.
+//!
+//! SPARQL lets `LIMIT` and `OFFSET` cut any order that `ORDER BY` allows. Here rows arrive from the shards in another
+//! order each time, so pages would overlap and leave rows out. A sliced query therefore sorts by its columns after its own
+//! keys. Rows that still tie look the same, so it does not matter which of them a page gets.
+//!
+//! What the query itself leaves to chance stays so: `ORDER BY RAND()`, or an endpoint that answers differently.
+
+use hexad_sparql::{AggregateKind, Expr, Function};
+use serde::{Deserialize, Serialize};
+
+use crate::{Aggregate, Kind, Plan, Var, VarSet};
+
+/// The variables that order the rows whose sort keys are equal.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct TieBreakers {
+    /// Their values come from the indexes, and have the same ids on every replica. They go first, as they need no text.
+    pub by_id: Vec<Var>,
+    /// Their values may have temporary ids, which are given out in the order of arrival.
+    pub by_term: Vec<Var>,
+    /// Their values may be others in the next run, so they go last.
+    pub by_volatile_term: Vec<Var>,
+}
+
+impl TieBreakers {
+    pub fn is_empty(&self) -> bool {
+        self.vars().next().is_none()
+    }
+
+    pub fn vars(&self) -> impl Iterator<Item = Var> + '_ {
+        self.by_id.iter().chain(&self.by_term).chain(&self.by_volatile_term).copied()
+    }
+}
+
+/// Where a plan's variables get their values, other than from the indexes.
+#[derive(Default)]
+pub(crate) struct Origins {
+    bound: VarSet,
+    computed: VarSet,
+    /// Those of the computed ones that may have another value in the next run.
+    volatile: VarSet,
+}
+
+impl Origins {
+    pub fn of(plan: &Plan) -> Self {
+        let mut origins = Self { bound: plan.vars.clone(), ..Self::default() };
+        origins.visit(plan);
+        origins
+    }
+
+    /// Orders the rows that differ in `columns`.
+    pub fn tie_breakers(&self, columns: &[Var]) -> TieBreakers {
+        let bound = columns.iter().filter(|&&var| self.bound.contains(var));
+        let (computed, by_id): (Vec<Var>, _) = bound.partition(|&&var| self.computed.contains(var));
+        let (by_volatile_term, by_term) = computed.iter().partition(|&&var| self.volatile.contains(var));
+        TieBreakers { by_id, by_term, by_volatile_term }
+    }
+
+    /// The variables by which a row with these `columns` is known again in the next run. If a column is volatile, that
+    /// takes the ones that are not projected too, such as the key of a group.
+    pub fn identifying(&self, columns: &[Var]) -> Vec<Var> {
+        let projected: VarSet = columns.iter().copied().collect();
+        if !projected.overlaps(&self.volatile) {
+            return columns.to_vec();
+        }
+        [columns, &self.bound.difference(&projected).difference(&self.volatile).to_vec()].concat()
+    }
+
+    /// A page may be ordered or filtered by a `SAMPLE` or a `GROUP_CONCAT`, so those must not depend on how rows arrive.
+    /// Gives the order in which to concatenate.
+    pub fn make_repeatable(&self, aggregates: &mut [Aggregate]) -> TieBreakers {
+        let mut concatenated = VarSet::default();
+        for Aggregate { kind, argument, .. } in aggregates {
+            match (&kind, argument) {
+                (AggregateKind::Sample, Some(argument)) if self.is_computed(argument) => {
+                    *kind = AggregateKind::LeastSample
+                }
+                (AggregateKind::GroupConcat { .. }, Some(argument)) => {
+                    concatenated.extend(argument.columns())
+                }
+                _ => {}
+            }
+        }
+        self.tie_breakers(&concatenated.to_vec())
+    }
+
+    fn is_computed(&self, expr: &Expr) -> bool {
+        !matches!(expr, Expr::Column(var) if !self.computed.contains(*var))
+    }
+
+    fn is_volatile(&self, expr: &Expr) -> bool {
+        !expr.is_deterministic()
+            || expr.count(|part| matches!(part, Expr::Call(Function::Now, _))) > 0
+            || expr.columns().into_iter().any(|var| self.volatile.contains(var))
+    }
+
+    fn visit(&mut self, plan: &Plan) {
+        match &plan.kind {
+            Kind::Group(group) => group.members.iter().for_each(|member| self.visit(member)),
+            Kind::Union(branches) => branches.iter().for_each(|branch| self.visit(branch)),
+            Kind::Optional { left, right, .. } => [left, right].into_iter().for_each(|side| self.visit(side)),
+            Kind::Minus { left: input, .. } | Kind::Filter { input, .. } => self.visit(input),
+            Kind::Values { .. } | Kind::Service(_) | Kind::Construct { .. } => {
+                self.computed.extend(plan.vars.iter());
+            }
+            // In no steps, a path leads from a constant to itself even if the store has never seen it.
+            Kind::Closure(_) => self.computed.extend(plan.zero_step_ends().iter()),
+            // And `FROM NAMED` may name a graph that it has never seen.
+            Kind::EachGraph { name, inner } => {
+                self.visit(inner);
+                self.computed.extend(name.var());
+            }
+            Kind::Select(select) => {
+                self.visit(&select.input);
+                self.volatile.extend(select.rank);
+            }
+            Kind::Extend { input, var, formula } => {
+                self.visit(input);
+                self.computed.extend(self.is_computed(&formula.expr).then_some(*var));
+                self.volatile
+                    .extend((formula.is_volatile() || self.is_volatile(&formula.expr)).then_some(*var));
+            }
+            Kind::Aggregate { input, aggregates, .. } => {
+                self.visit(input);
+                for aggregate in aggregates {
+                    let is_volatile = aggregate.argument.iter().any(|it| self.is_volatile(it));
+                    self.computed.insert(aggregate.var);
+                    self.volatile.extend(is_volatile.then_some(aggregate.var));
+                }
+            }
+        }
+    }
+}
+
+impl Plan {
+    /// Whether its work is all but done once its first solution is known, so that a `LIMIT` has nothing to save.
+    pub(crate) fn is_blocking(&self) -> bool {
+        match &self.kind {
+            Kind::Aggregate { .. } | Kind::Values { .. } | Kind::Select(_) | Kind::Service(_) => true,
+            Kind::Filter { input, .. } | Kind::Extend { input, .. } => input.is_blocking(),
+            Kind::Group(group) => {
+                group.triples.is_empty() && matches!(&group.members[..], [only] if only.is_blocking())
+            }
+            Kind::Union(branches) => branches.iter().all(Self::is_blocking),
+            _ => false,
+        }
+    }
+}

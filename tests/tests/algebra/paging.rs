@@ -1,0 +1,167 @@
+//! The pages of a query are together its answer, whichever nodes serve them.
+
+use hexad_tests::{Builder, Cluster, NodeId};
+
+const ITEMS: usize = 240;
+const PAGES: usize = 5;
+
+/// Queries with no total order, whose `LIMIT` has to read everything.
+const BLOCKING: &[&str] = &[
+    "SELECT ?s { ?s <kind> ?k } ORDER BY ?k",
+    "SELECT * { ?s <digit> ?d ; <next> ?t . ?t <kind> ?k } ORDER BY DESC(?d)",
+    // 1, 1.0 and 01 are equal, and different terms.
+    "SELECT ?one { ?s <one> ?one } ORDER BY ?one",
+    "SELECT DISTINCT ?t ?d { ?s <digit> ?d ; <next> ?t } ORDER BY ?d",
+    "SELECT DISTINCT ?t { ?s <digit> ?d ; <next> ?t } ORDER BY ?d",
+    "SELECT ?t (COUNT(*) AS ?n) { ?s <next> ?t } GROUP BY ?t",
+    "SELECT ?t (COUNT(*) AS ?n) { ?s <next> ?t } GROUP BY ?t HAVING(?n > 0) ORDER BY DESC(?n)",
+    "SELECT ?u { ?s <next> ?t } GROUP BY (UCASE(STR(?t)) AS ?u)",
+    "SELECT ?t (SUM(?w) AS ?sum) { ?s <next> ?t ; <weight> ?w } GROUP BY ?t ORDER BY ?sum",
+    "CONSTRUCT { ?s <is> ?k } { ?s <kind> ?k } ORDER BY ?k",
+];
+
+/// Those that a `LIMIT` alone stops early.
+const STREAMING: &[&str] = &[
+    "SELECT ?s { ?s <kind> ?k }",
+    "SELECT ?k { ?s <kind> ?k }",
+    "SELECT REDUCED ?s ?u { ?s <next>/<next> ?u OPTIONAL { ?u <digit> 3 ; <kind> ?k } }",
+    "SELECT * { { ?s <kind> ?k } UNION { ?s <digit> ?d } }",
+    "SELECT DISTINCT ?t { ?s <next> ?t }",
+    "SELECT (CONCAT(STR(?s), '!') AS ?new) { ?s <next> ?t }",
+    "SELECT DISTINCT ?new { { SELECT (IRI(CONCAT(STR(?t), '0')) AS ?new) { ?s <next> ?t } } }",
+    "SELECT ?x { ?s <next> ?t VALUES ?x { <u> <v> 'w' UNDEF <i1> } }",
+    "CONSTRUCT WHERE { ?s <next> ?t }",
+    "DESCRIBE ?s { ?s <kind> ?k }",
+];
+
+fn start(builder: Builder, items: usize) -> Cluster {
+    let cluster = builder.nodes(3).flag("--shards=4").start();
+    let item = |n: usize| {
+        let (kind, digit, next, one) = (n % 3, n % 7, n / 4, ["1", "1.0", "01", "1e0"][n % 4]);
+        let weight = ["0.1e0", "0.2e0", "0.3e0", "0.7e0"][n % 4];
+        format!(
+            "<i{n}> <kind> <k{kind}> ; <digit> {digit} ; <next> <i{next}> ; <one> {one} ; <weight> {weight} . "
+        )
+    };
+    cluster.update(1, &format!("INSERT DATA {{ {} }}", (0..items).map(item).collect::<String>())).ok();
+    cluster
+}
+
+/// Each run takes another plan, and operators have room for a few rows only, so sorting and grouping spill.
+fn scrambled() -> Builder {
+    Cluster::builder()
+        .set("scramble_plans", "true")
+        .set("operator_bytes_max", "2048")
+        .set("batch_rows_max", "16")
+}
+
+/// The rows or triples of an answer.
+fn lines(cluster: &Cluster, node: NodeId, query: &str) -> Vec<String> {
+    let request = cluster.query_request(node, query);
+    let text =
+        request.header("Accept", "text/tab-separated-values, application/n-triples").send().ok().text();
+    text.lines().skip(usize::from(query.starts_with("SELECT"))).map(String::from).collect()
+}
+
+/// Each page is from another node than the one before.
+fn pages(cluster: &Cluster, query: &str, rows: usize, first_offset: &str) -> Vec<String> {
+    let page_rows = rows.div_ceil(PAGES) + 1;
+    let page = |page: usize| {
+        let offset = if page == 0 { first_offset.into() } else { format!("OFFSET {}", page * page_rows) };
+        lines(cluster, page as NodeId % 3 + 1, &format!("{query} LIMIT {page_rows} {offset}"))
+    };
+    (0..PAGES).flat_map(page).collect()
+}
+
+fn sorted(mut lines: Vec<String>) -> Vec<String> {
+    lines.sort_unstable();
+    lines
+}
+
+fn assert_pages_make_the_answer(cluster: &Cluster, query: &str, first_offset: &str) {
+    let whole = sorted(lines(cluster, 1, query));
+    assert!(whole.len() > 2 * PAGES, "{query}");
+    // A resource has five triples.
+    let solutions = if query.starts_with("DESCRIBE") { whole.len() / 5 } else { whole.len() };
+    assert!(sorted(pages(cluster, query, solutions, first_offset)) == whole, "{query} {first_offset}");
+}
+
+#[test]
+fn pages_make_the_answer_under_any_plan() {
+    let cluster = start(scrambled(), ITEMS);
+    for query in STREAMING {
+        assert_pages_make_the_answer(&cluster, query, "OFFSET 0");
+    }
+    for query in BLOCKING {
+        assert_pages_make_the_answer(&cluster, query, "");
+    }
+}
+
+#[test]
+fn a_short_answers_first_page_needs_no_offset() {
+    let cluster = start(Cluster::builder(), 60);
+    for query in
+        ["SELECT ?s { ?s <kind> ?k }", "SELECT DISTINCT ?t { ?s <next> ?t }", "SELECT ?s { ?s <kind> <k1> }"]
+    {
+        assert_pages_make_the_answer(&cluster, query, "");
+    }
+}
+
+/// Without a slice these may give any of several answers, but all pages must be of the same one.
+#[test]
+fn pages_agree_on_what_the_standard_leaves_open() {
+    let cluster = start(scrambled(), ITEMS);
+    for query in [
+        "SELECT ?s ?d { { SELECT ?s { ?s <kind> ?k } LIMIT 50 } ?s <digit> ?d }",
+        "SELECT (GROUP_CONCAT(STR(?s)) AS ?all) { ?s <next> ?t } GROUP BY ?t",
+        "SELECT (GROUP_CONCAT(DISTINCT UCASE(STR(?s))) AS ?all) { ?s <next> ?t } GROUP BY ?t ORDER BY ?all",
+        "SELECT (GROUP_CONCAT(?d) AS ?all) { { SELECT * { ?s <next> ?t ; <digit> ?d } ORDER BY ?t } } GROUP BY ?t",
+        "SELECT (SAMPLE(MD5(STR(?s))) AS ?any) { ?s <next> ?t } GROUP BY ?t ORDER BY ?any",
+        "SELECT (SAMPLE(?h) AS ?any) { ?s <next> ?t OPTIONAL { ?s <kind> <k1> BIND(MD5(STR(?s)) AS ?h) } } GROUP BY ?t",
+    ] {
+        let whole = lines(&cluster, 2, &format!("{query} OFFSET 0"));
+        assert!(whole.len() > 2 * PAGES && !whole.contains(&String::new()), "{query}");
+        assert_eq!(pages(&cluster, query, whole.len(), "OFFSET 0"), whole, "{query}");
+    }
+}
+
+#[test]
+fn a_random_column_does_not_move_its_row() {
+    let cluster = start(scrambled(), ITEMS);
+    for columns in [
+        "(RAND() AS ?r) (BNODE() AS ?b) (CONCAT('#', STR(?s)) AS ?id)",
+        "(CONCAT(STRUUID(), '#', STR(?s)) AS ?id)",
+    ] {
+        let rows = pages(&cluster, &format!("SELECT {columns} {{ ?s <kind> ?k }}"), ITEMS, "OFFSET 0");
+        let mut ids = sorted(rows.iter().map(|row| row.rsplit_once('#').unwrap().1.to_owned()).collect());
+        ids.dedup();
+        assert_eq!(ids.len(), ITEMS, "{columns}");
+    }
+}
+
+#[test]
+fn a_subquery_can_be_paged() {
+    let cluster = start(scrambled(), ITEMS);
+    let query =
+        |slice: &str| format!("SELECT * {{ {{ SELECT ?s {{ ?s <kind> ?k }} {slice} }} ?s <digit> ?d }}");
+    let page = |page: NodeId| lines(&cluster, page + 1, &query(&format!("OFFSET {} LIMIT 100", 100 * page)));
+    assert_eq!(sorted((0..3).flat_map(page).collect()), sorted(lines(&cluster, 1, &query(""))));
+
+    let first = "SELECT ?s { ?s <kind> ?k } ORDER BY DESC(?s) LIMIT 50";
+    assert_eq!(pages(&cluster, &format!("SELECT * {{ {first} }}"), 50, ""), lines(&cluster, 1, first));
+}
+
+/// These pages end beyond what a task keeps in memory for a top-k.
+#[test]
+fn late_pages_ship_no_more_than_each_shards_first_rows() {
+    let cluster = start(Cluster::builder(), 400);
+    let query = "SELECT ?s ?t { ?s <kind> ?k . ?t <digit> ?d }";
+    assert_pages_make_the_answer(&cluster, query, "OFFSET 0");
+    let shipped = |slice: &str| {
+        let request = cluster.query_request(1, &format!("{query} {slice}")).parameter("explain", "analyze");
+        let stages = request.send().ok().json()["stages"].clone();
+        stages.as_array().unwrap().last().unwrap()["actual_rows"].as_u64().unwrap()
+    };
+    assert!(shipped("LIMIT 10 OFFSET 10000") < 400 * 400 / 2);
+    assert!(shipped("LIMIT 10") <= 40);
+}
