@@ -227,7 +227,8 @@ impl<'a> Document<'a> {
                 attempt.error("it redirects too often, or to a place that is not allowed")
             }
         });
-        let client = places.client(redirects).map_err(failed)?;
+        // A redirect takes a new connection, since the server may be closing the last one.
+        let client = places.client(redirects).pool_max_idle_per_host(0).build().map_err(failed)?;
         let response = client.get(url.clone()).header(header::ACCEPT, accept).send().await;
         let mut response = response.map_err(failed)?;
         // Any other success, such as 206 or 202, does not carry the whole document.

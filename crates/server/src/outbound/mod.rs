@@ -17,7 +17,7 @@ use std::sync::LazyLock;
 use hexad_runtime::Names;
 pub use load::{fetch_context, load_documents};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Client, Url, redirect};
+use reqwest::{Client, ClientBuilder, Url, redirect};
 use serde::Deserialize;
 pub use service::Endpoints;
 
@@ -78,14 +78,14 @@ impl Places {
         local.filter_map(|place| place.to_file_path().ok()?.canonicalize().ok())
     }
 
-    fn client(&self, redirects: redirect::Policy) -> reqwest::Result<Client> {
+    fn client(&self, redirects: redirect::Policy) -> ClientBuilder {
         let builder = Client::builder()
             .dns_resolver(SharedLookUps)
             .redirect(redirects)
             .user_agent(concat!("hexad/", env!("CARGO_PKG_VERSION")));
         // The system's authorities take long to read, and may be missing.
         let uses_tls = self.0.iter().any(|place| place.scheme() == "https");
-        if uses_tls { builder } else { builder.tls_certs_only([]) }.build()
+        if uses_tls { builder } else { builder.tls_certs_only([]) }
     }
 }
 

@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Result};
 use hexad_node::Federation;
 use hexad_runtime::Env;
-use reqwest::{Client, Response, redirect};
+use reqwest::{Client, Response, Url, redirect};
 use sparesults::QueryResultsFormat;
 
 use super::Places;
@@ -30,16 +30,41 @@ pub struct Endpoints {
     env: Env,
     allowed: Places,
     /// Made on first use, since the system's certificate authorities take long to read.
-    client: OnceLock<reqwest::Result<Client>>,
+    pooling_client: OnceLock<reqwest::Result<Client>>,
+    /// Opens a connection for each request.
+    reconnecting_client: OnceLock<reqwest::Result<Client>>,
 }
 
 impl Endpoints {
     pub fn new(env: &Env, allowed: Places) -> Self {
-        Self { env: env.clone(), allowed, client: OnceLock::new() }
+        Self {
+            env: env.clone(),
+            allowed,
+            pooling_client: OnceLock::new(),
+            reconnecting_client: OnceLock::new(),
+        }
     }
 
-    fn client(&self) -> Result<&Client, &reqwest::Error> {
-        self.client.get_or_init(|| self.allowed.client(redirect::Policy::none())).as_ref()
+    /// An endpoint may close a kept connection just as a request is sent on it. A query changes nothing, so it
+    /// [can be repeated](https://www.rfc-editor.org/rfc/rfc9112#section-9.3.1). The pool's other connections may be as
+    /// stale, so that takes a new one.
+    async fn post(&self, endpoint: &str, url: Url, form: Bytes) -> Result<Response> {
+        let builder = || self.allowed.client(redirect::Policy::none());
+        let send_with = |client: &reqwest::Result<Client>| -> Result<_> {
+            let request = client.as_ref().map_err(|why| failed(endpoint, why))?.post(url.clone());
+            let request = request.header(header::CONTENT_TYPE, "application/x-www-form-urlencoded");
+            Ok(request.header(header::ACCEPT, ACCEPT).body(form.clone()).send())
+        };
+        let response = match send_with(self.pooling_client.get_or_init(|| builder().build()))?.await {
+            Err(error) if !error.is_connect() => {
+                send_with(
+                    self.reconnecting_client.get_or_init(|| builder().pool_max_idle_per_host(0).build()),
+                )?
+                .await
+            }
+            response => response,
+        };
+        response.map_err(|error| failed(endpoint, &error))
     }
 
     /// Sends the query, and checks all that the headers of the response tell.
@@ -58,9 +83,7 @@ impl Endpoints {
             percent_encoding::utf8_percent_encode(&query, percent_encoding::NON_ALPHANUMERIC)
         );
         reserve(form.len())?;
-        let request = self.client().map_err(|why| failed(why))?.post(url).header(header::ACCEPT, ACCEPT);
-        let request = request.header(header::CONTENT_TYPE, "application/x-www-form-urlencoded").body(form);
-        let response = request.send().await.map_err(|error| failed(&error))?;
+        let response = self.post(endpoint, url, form.into()).await?;
         if !response.status().is_success() || response.status() == StatusCode::PARTIAL_CONTENT {
             return Err(failed(&format_args!("it answered {}", response.status())));
         }

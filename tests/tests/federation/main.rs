@@ -1,5 +1,7 @@
 //! `SERVICE` passes bindings along, to allowed endpoints and no others.
 
+mod kept_connections;
+
 use std::collections::HashSet;
 use std::io::Write;
 use std::sync::mpsc::{Receiver, channel};
