@@ -4,14 +4,14 @@
 
 use std::io::Read;
 
-use hexad_model::{Result, TermParts};
-use oxrdf::{BlankNode, Literal, NamedNode, Term};
+use hexad_model::{Result, TermParts, remote_literal, unreadable_term};
+use oxrdf::{BlankNode, NamedNode, Term};
 
 use crate::Sink;
 use crate::meter::Meter;
-use crate::xml::{Element, Event, XML_NAMESPACE, XmlReader};
+use crate::xml::{Element, Event, ITS_NAMESPACE, XML_NAMESPACE, XmlReader};
 
-/// Gives `on_solution` the values of the variables `names` in each solution. It must check that the terms are valid.
+/// Gives `on_solution` the values of the variables `names` in each solution. The terms may be invalid.
 /// `reserve` is told how much memory the reader needs in all, and may refuse it.
 ///
 /// On an error, the solutions that it has been given are not the whole answer.
@@ -22,32 +22,35 @@ pub fn read_xml_solutions(
     mut on_solution: impl FnMut(&[Option<Term>]) -> Result<()>,
 ) -> Result<()> {
     let mut limit = MemoryLimit(reserve);
-    let mut xml = XmlReader::new(document, Meter::new(&mut limit))?;
+    let mut xml = XmlReader::new(document, Meter::new(&mut limit))?.taking_any_character();
     let (mut open, mut has_results) = (Vec::<Element>::new(), false);
-    let (mut text, mut solution) = (String::new(), vec![None; names.len()]);
+    let mut solution = vec![None; names.len()];
     // The text and attributes that have been read since the last solution.
     let mut held_bytes = 0;
     while let Some(event) = xml.next()? {
         match event {
+            Event::Start(element)
+                if let Some(binding) = open.last().filter(|it| it.name.local() == "binding") =>
+            {
+                let (term, bytes) = read_term(&mut xml, &element)?;
+                held_bytes += bytes;
+                let name = attribute(binding, "", "name");
+                if let Some(column) = names.iter().position(|wanted| Some(wanted.as_str()) == name) {
+                    solution[column] = Some(term);
+                }
+            }
             Event::Start(element) => {
                 let parent = open.last().map(|parent| parent.name.local());
                 match (parent, element.name.local()) {
                     (None, "sparql")
                     | (Some("sparql"), "head")
                     | (Some("head"), "variable" | "link")
-                    | (Some("results"), "result")
-                    | (Some("binding"), "uri" | "bnode" | "literal") => {}
+                    | (Some("results"), "result") => {}
                     (Some("result"), "binding") if attribute(&element, "", "name").is_some() => {}
                     (Some("sparql"), "results") => has_results = true,
                     (_, name) => return Err(xml.error(format!("<{name:.200}> is out of place in solutions"))),
                 }
                 open.push(element);
-                text.clear();
-            }
-            Event::Text(piece) => {
-                xml.meter().hold(piece.len())?;
-                held_bytes += piece.len();
-                text.push_str(&piece);
             }
             Event::End => {
                 let element = open.pop().expect("the reader pairs each end with a start");
@@ -55,35 +58,58 @@ pub fn read_xml_solutions(
                     on_solution(&solution)?;
                     solution.fill(None);
                     xml.meter().release(std::mem::take(&mut held_bytes));
-                } else if let Some(binding) = open.last().filter(|parent| parent.name.local() == "binding") {
-                    let name = attribute(binding, "", "name");
-                    let bytes = element.attributes.iter().map(|(_, value)| value.len()).sum();
-                    xml.meter().hold(bytes)?;
-                    held_bytes += bytes;
-                    if let Some(column) = names.iter().position(|wanted| Some(wanted.as_str()) == name) {
-                        solution[column] = Some(term(&element, &text));
-                    }
                 }
             }
-            Event::Comment(_) | Event::Instruction(_) => {}
+            Event::Text(_) | Event::Comment(_) | Event::Instruction(_) => {}
         }
     }
     if has_results { Ok(()) } else { Err(xml.error("the document has no <results>")) }
 }
 
-fn term(element: &Element, text: &str) -> Term {
-    let language = attribute(element, XML_NAMESPACE, "lang").filter(|tag| !tag.is_empty());
-    match (element.name.local(), language, attribute(element, "", "datatype")) {
-        ("uri", ..) => NamedNode::new_unchecked(text.trim_ascii()).into(),
-        ("bnode", ..) => BlankNode::new_unchecked(text.trim_ascii()).into(),
-        (_, Some(tag), _) => {
-            Literal::new_language_tagged_literal_unchecked(text, tag.to_ascii_lowercase()).into()
-        }
-        (_, None, Some(datatype)) => {
-            Literal::new_typed_literal(text, NamedNode::new_unchecked(datatype)).into()
-        }
-        (_, None, None) => Literal::new_simple_literal(text).into(),
+/// Reads up to the end of the element of a term, which has just begun. Gives the term, and the memory that is held for it.
+fn read_term(xml: &mut XmlReader<'_, impl Read>, element: &Element) -> Result<(Term, usize)> {
+    let (mut content, mut inner_names, mut has_markup) = (String::new(), Vec::new(), false);
+    let attribute_bytes =
+        element.attributes.iter().map(|(name, value)| name.qualified.len() + value.len()).sum();
+    xml.meter().hold(attribute_bytes)?;
+    while let Some(event) = xml.next()? {
+        let piece = match event {
+            Event::Start(inner) => {
+                has_markup = true;
+                inner_names.push(inner.name.qualified.clone());
+                start_tag(&inner)
+            }
+            Event::End => match inner_names.pop() {
+                Some(name) => format!("</{name}>"),
+                None => break,
+            },
+            Event::Text(text) => text,
+            Event::Comment(_) | Event::Instruction(_) => continue,
+        };
+        xml.meter().hold(piece.len())?;
+        content.push_str(&piece);
     }
+    let term = match element.name.local() {
+        _ if has_markup => None,
+        "uri" => Some(NamedNode::new_unchecked(content.trim_ascii()).into()),
+        "bnode" => Some(BlankNode::new_unchecked(content.trim_ascii()).into()),
+        "literal" => remote_literal(
+            &content,
+            attribute(element, XML_NAMESPACE, "lang"),
+            attribute(element, ITS_NAMESPACE, "dir"),
+            attribute(element, "", "datatype"),
+        ),
+        _ => None,
+    };
+    let as_written =
+        || unreadable_term(&format!("{}{content}</{}>", start_tag(element), element.name.qualified));
+    Ok((term.unwrap_or_else(as_written), attribute_bytes + content.len()))
+}
+
+/// For people to read.
+fn start_tag(element: &Element) -> String {
+    let attributes = element.attributes.iter().map(|(name, value)| format!(" {}={value:?}", name.qualified));
+    format!("<{}{}>", element.name.qualified, attributes.collect::<String>())
 }
 
 fn attribute<'a>(element: &'a Element, namespace: &str, local: &str) -> Option<&'a str> {

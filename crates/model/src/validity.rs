@@ -40,10 +40,16 @@ impl TermParts<'_> {
 
 /// Well-formed by BCP 47, in lower case. The library allows empty subtags after `x-`, and N-Quads does not.
 fn is_language_tag(tag: &str) -> bool {
+    has_plain_subtags(tag) && LanguageTag::parse(tag).is_ok()
+}
+
+/// Whether it fits [`LANGTAG`](https://www.w3.org/TR/turtle/#grammar-production-LANGTAG), in lower case.
+pub(crate) fn has_plain_subtags(tag: &str) -> bool {
     let is_subtag = |subtag: &str| {
         !subtag.is_empty() && subtag.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit())
     };
-    tag.split('-').all(is_subtag) && LanguageTag::parse(tag).is_ok()
+    tag.split('-').all(is_subtag)
+        && tag.bytes().take_while(|&byte| byte != b'-').all(|byte| byte.is_ascii_lowercase())
 }
 
 /// <https://www.w3.org/TR/turtle/#grammar-production-BLANK_NODE_LABEL>

@@ -1,5 +1,6 @@
 //! `SERVICE` passes bindings along, to allowed endpoints and no others.
 
+mod invalid_terms;
 mod kept_connections;
 
 use std::collections::HashSet;

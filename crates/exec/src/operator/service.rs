@@ -494,7 +494,8 @@ impl Cells {
             // Some engines match numbers by value, and this one equals none.
             TermParts::Blank(_) | TermParts::Typed { value: "NaN", .. } => false,
             TermParts::Simple(_) => self.strings.len() < ROW_STRINGS_MAX,
-            _ => true,
+            // Another endpoint may have given an invalid term, for which this one would refuse the whole request.
+            parts => parts.check().is_ok(),
         });
         // The standard has `\u` expanded before a query is parsed, and some engines do so even after a backslash.
         let text = sent.map(|term| term.to_rdf().to_string()).filter(|text| !has_code_point_escape(text));

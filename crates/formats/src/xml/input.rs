@@ -27,6 +27,7 @@ pub(super) struct Input<'a, R> {
     pub failure: Option<Error>,
     /// The length of the token so far. Whoever takes a token sets it to zero.
     pub token_bytes: usize,
+    pub takes_any_character: bool,
     bytes: R,
     decoding: Decoding,
     raw: Vec<u8>,
@@ -46,6 +47,7 @@ impl<'a, R: Read> Input<'a, R> {
             meter,
             failure: None,
             token_bytes: 0,
+            takes_any_character: false,
             bytes,
             decoding: Decoding::Unknown,
             raw: vec![0; READ_BYTES],
@@ -75,6 +77,13 @@ impl<'a, R: Read> Input<'a, R> {
         }
         let mut problem = None;
         let mut decoded = match &mut self.decoding {
+            Decoding::Other(decoder) if self.takes_any_character => {
+                let mut decoded =
+                    String::with_capacity(decoder.max_utf8_buffer_length(count).expect("a small buffer"));
+                let (_, read, _) = decoder.decode_to_string(raw, &mut decoded, self.is_at_end);
+                assert_eq!(read, count, "there is room for all of it");
+                decoded
+            }
             Decoding::Other(decoder) => {
                 let capacity = decoder.max_utf8_buffer_length_without_replacement(count);
                 let mut decoded = String::with_capacity(capacity.expect("a small buffer"));
@@ -99,6 +108,7 @@ impl<'a, R: Read> Input<'a, R> {
                 (b' '.., _) | (b'\t', _) | (b'\n', false) => self.text.push(byte),
                 (b'\r', _) => self.text.push(b'\n'),
                 (b'\n', true) => {}
+                _ if self.takes_any_character => self.text.push(byte),
                 _ => {
                     problem = Some(format!("XML does not allow the character U+{byte:04X}"));
                     break;

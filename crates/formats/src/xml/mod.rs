@@ -23,6 +23,8 @@ use crate::document::BYTE_ORDER_MARK;
 use crate::meter::Meter;
 
 pub(crate) const XML_NAMESPACE: &str = "http://www.w3.org/XML/1998/namespace";
+/// RDF 1.2 takes the attribute for a text's direction from here.
+pub(crate) const ITS_NAMESPACE: &str = "http://www.w3.org/2005/11/its";
 /// What an attribute, a declaration or an open element takes besides its text.
 pub(crate) const ENTRY_BYTES: usize = 256;
 
@@ -129,6 +131,12 @@ impl<'a, R: Read> XmlReader<'a, R> {
             event_bytes: 0,
             has_root: false,
         })
+    }
+
+    /// Reads on where a character is not allowed: a control character stays, and what is no character becomes U+FFFD.
+    pub fn taking_any_character(mut self) -> Self {
+        self.tokens.get_mut().takes_any_character = true;
+        self
     }
 
     pub fn meter(&mut self) -> &mut Meter<'a> {

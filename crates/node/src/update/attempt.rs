@@ -151,7 +151,7 @@ async fn run_operation(
             }
         }
         Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
-            let templates = Templates::new(changes, delete, insert);
+            let templates = Templates::new(changes, delete, insert, reads::calls_service(pattern));
             let reads = reads::reads_of(pattern, using.as_deref());
             let view = View::open(node, request, using.as_deref(), &reads, changes).await?;
             let view = view.with_base(base_iri.as_ref());

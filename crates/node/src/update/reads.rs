@@ -124,9 +124,15 @@ pub(super) fn reads_of(pattern: &GraphPattern, dataset: Option<&QueryDataset>) -
         Some([only]) => Graphs::named(only),
         Some(_) => Graphs::AnyNamed,
     };
-    let mut walk = Walk { default_graphs, reads: Vec::new() };
+    let mut walk = Walk { default_graphs, reads: Vec::new(), calls_service: false };
     walk.pattern(pattern, None, &Domains::new());
     walk.reads
+}
+
+pub(super) fn calls_service(pattern: &GraphPattern) -> bool {
+    let mut walk = Walk { default_graphs: Graphs::Default, reads: Vec::new(), calls_service: false };
+    walk.pattern(pattern, None, &Domains::new());
+    walk.calls_service
 }
 
 /// By the name of a variable, or of a blank node, which acts as one.
@@ -137,6 +143,7 @@ type Graph<'a> = Option<&'a NamedNodePattern>;
 struct Walk {
     default_graphs: Graphs,
     reads: Vec<Read>,
+    calls_service: bool,
 }
 
 impl Walk {
@@ -219,7 +226,10 @@ impl Walk {
                 }
                 only(&bound, variables)
             }
-            GraphPattern::Service { .. } => Domains::new(),
+            GraphPattern::Service { .. } => {
+                self.calls_service = true;
+                Domains::new()
+            }
         }
     }
 

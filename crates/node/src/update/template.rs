@@ -77,11 +77,18 @@ pub(super) struct Templates {
     blank_nodes: FxHashMap<BlankNode, u64>,
     deletes: Vec<[Slot; 4]>,
     inserts: Vec<[Slot; 4]>,
+    /// Whether the solutions may have terms of another endpoint, which are the only ones that can be invalid.
+    has_remote_terms: bool,
 }
 
 impl Templates {
-    pub fn new(changes: &mut Changes, deletes: &[GroundQuadPattern], inserts: &[QuadPattern]) -> Self {
-        let mut templates = Self::default();
+    pub fn new(
+        changes: &mut Changes,
+        deletes: &[GroundQuadPattern],
+        inserts: &[QuadPattern],
+        has_remote_terms: bool,
+    ) -> Self {
+        let mut templates = Self { has_remote_terms, ..Self::default() };
         for quad in deletes {
             let [subject, object] = [&quad.subject, &quad.object].map(|term| match term {
                 GroundTermPattern::NamedNode(iri) => TermPattern::NamedNode(iri.clone()),
@@ -111,8 +118,29 @@ impl Templates {
         solutions: &[AnswerRows],
         must_stop: &impl Fn() -> bool,
     ) -> Result<()> {
+        if self.has_remote_terms {
+            self.check_inserted_terms(solutions)?;
+        }
         instantiate(changes, &self.deletes, 0, solutions, must_stop, Changes::delete)?;
         instantiate(changes, &self.inserts, self.blank_nodes.len(), solutions, must_stop, Changes::insert)
+    }
+
+    fn check_inserted_terms(&self, solutions: &[AnswerRows]) -> Result<()> {
+        let mut is_inserted = vec![false; self.variables.len()];
+        for slot in self.inserts.iter().flatten() {
+            if let Slot::Column(column) = *slot {
+                is_inserted[column] = true;
+            }
+        }
+        let rows = solutions.iter().flat_map(|batch| (0..batch.rows).map(|row| batch.row(row)));
+        let mut terms =
+            rows.flat_map(|row| row.zip(&is_inserted).filter_map(|(term, &is)| term.filter(|_| is)));
+        terms.try_for_each(|term| term.parts().check_remote()).map_err(|problem| {
+            Error::Invalid(format!(
+                "a SERVICE gave a term that cannot be stored: {problem}. Nothing was changed; leave its rows out with a \
+                 FILTER, or replace it with a BIND"
+            ))
+        })
     }
 
     fn slots(

@@ -5,30 +5,27 @@
 use std::fmt;
 use std::io::{BufReader, Read};
 
-use hexad_model::{Error, Result};
-use oxrdf::vocab::rdf;
-use oxrdf::{BlankNode, Literal, NamedNode, Term};
+use hexad_model::{Error, Result, remote_literal, unreadable_term};
+use oxrdf::{BlankNode, NamedNode, Term};
 use serde::de::{DeserializeSeed, Error as _, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+use super::json_text::JsonText;
 
-/// Gives `on_solution` the values of the variables `names` in each solution, and whether the head came before it. It
-/// must check that the terms are valid.
+/// Gives `on_solution` the values of the variables `names` in each solution, and whether the head came before it. The
+/// terms may be invalid.
 ///
 /// On an error, the solutions that it has been given are not the whole answer.
 pub(super) fn read_json_solutions(
-    mut document: impl Read,
+    document: impl Read,
     names: &[String],
     on_solution: impl FnMut(&[Option<Term>], bool) -> Result<()>,
 ) -> Result<()> {
     fn invalid(error: impl ToString) -> Error {
         Error::Invalid(error.to_string())
     }
-    let mut start = Vec::new();
-    document.by_ref().take(BYTE_ORDER_MARK.len() as u64).read_to_end(&mut start).map_err(invalid)?;
-    let text = start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&start).chain(document);
-    let mut json = serde_json::Deserializer::from_reader(BufReader::new(text));
+    let mut json = serde_json::Deserializer::from_reader(BufReader::new(JsonText::new(document)));
     let mut answer = Answer { names, on_solution, has_head: false, has_bindings: false };
     Level::Document.of(&mut answer).deserialize(&mut json).and_then(|()| json.end()).map_err(invalid)?;
     if answer.has_head && answer.has_bindings { Ok(()) } else { Err(invalid("it sent no table of results")) }
@@ -116,9 +113,10 @@ fn read_solution<'de, A: MapAccess<'de>>(
     names: &[String],
 ) -> Result<Vec<Option<Term>>, A::Error> {
     let mut solution = vec![None; names.len()];
-    while let Some((name, term)) = members.next_entry::<String, JsonTerm>()? {
+    while let Some((name, written)) = members.next_entry::<String, Option<Box<RawValue>>>()? {
         if let Some(column) = names.iter().position(|wanted| *wanted == name) {
-            solution[column] = Some(term.into_term().map_err(A::Error::custom)?);
+            solution[column] =
+                written.map(|json| term(json.get()).unwrap_or_else(|| unreadable_term(json.get())));
         }
     }
     Ok(solution)
@@ -132,27 +130,19 @@ struct JsonTerm {
     value: String,
     #[serde(rename = "xml:lang")]
     language: Option<String>,
+    #[serde(rename = "its:dir")]
+    direction: Option<String>,
     datatype: Option<String>,
 }
 
-impl JsonTerm {
-    fn into_term(self) -> Result<Term, &'static str> {
-        let Self { kind, value, language, datatype } = self;
-        let datatype = datatype.map(NamedNode::new_unchecked);
-        Ok(match (kind.as_str(), language.filter(|tag| !tag.is_empty())) {
-            ("uri", _) => NamedNode::new_unchecked(value).into(),
-            ("bnode", _) => BlankNode::new_unchecked(value).into(),
-            ("literal" | "typed-literal", Some(tag)) => {
-                if datatype.is_some_and(|datatype| datatype != rdf::LANG_STRING) {
-                    return Err("a literal has both a language and another datatype");
-                }
-                Literal::new_language_tagged_literal_unchecked(value, tag.to_ascii_lowercase()).into()
-            }
-            ("literal" | "typed-literal", None) => match datatype {
-                Some(datatype) => Literal::new_typed_literal(value, datatype).into(),
-                None => Literal::new_simple_literal(value).into(),
-            },
-            _ => return Err("a term has an unknown type"),
-        })
+fn term(written: &str) -> Option<Term> {
+    let JsonTerm { kind, value, language, direction, datatype } = serde_json::from_str(written).ok()?;
+    match kind.as_str() {
+        "uri" => Some(NamedNode::new_unchecked(value).into()),
+        "bnode" => Some(BlankNode::new_unchecked(value).into()),
+        "literal" | "typed-literal" => {
+            remote_literal(&value, language.as_deref(), direction.as_deref(), datatype.as_deref())
+        }
+        _ => None,
     }
 }

@@ -5,6 +5,7 @@
 //! firewall. So each has a list of allowed [`Places`], which is empty until an operator fills it.
 
 mod json_solutions;
+mod json_text;
 mod load;
 mod parser_thread;
 mod service;

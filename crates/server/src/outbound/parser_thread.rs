@@ -136,10 +136,7 @@ impl Parser {
                         .terms
                         .push_parts(TermParts::Blank(&format!("s{scope:032x}{}", valid_blank_label(label))));
                 }
-                Some(parts) => {
-                    parts.check()?;
-                    piece.terms.push_parts(parts);
-                }
+                Some(parts) => piece.terms.push_remote(parts),
                 None => {}
             }
         }
