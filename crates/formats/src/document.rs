@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::io::Read;
 
-use hexad_model::{Error, Result, TermParts};
+use hexad_model::{Error, Result, TermParts, rdf_1_2};
 use oxiri::Iri;
 use oxrdf::{GraphNameRef, Quad};
 use oxrdfio::RdfFormat;
@@ -221,7 +221,7 @@ impl Document {
                     return Err(Error::Syntax { message, line: lines_before + 1, column: 1 });
                 }
                 Err(error) => {
-                    leave_out(sink, syntax_error(&error, lines_before))?;
+                    leave_out(sink, syntax_error(&error, line, lines_before))?;
                     if is_other_text(line) {
                         sink.note_other_text();
                     }
@@ -345,11 +345,20 @@ pub(crate) fn parts_of(quad: &Quad) -> ([TermParts<'_>; 3], Option<TermParts<'_>
     (triple.map(TermParts::from), graph)
 }
 
-fn syntax_error(error: &TurtleSyntaxError, lines_before: u64) -> Error {
+fn syntax_error(error: &TurtleSyntaxError, line: &[u8], lines_before: u64) -> Error {
     let start = error.location().start;
+    let rest = line.get(start.offset as usize..).unwrap_or_default();
     Error::Syntax {
-        message: error.message().to_owned(),
+        message: rdf_1_2_at(rest).map_or_else(|| error.message().to_owned(), rdf_1_2::refusal),
         line: lines_before + start.line + 1,
         column: start.column + 1,
     }
+}
+
+/// The token at the start of `text`, if only RDF 1.2 has it.
+fn rdf_1_2_at(text: &[u8]) -> Option<&str> {
+    let word = text.split(|byte| !byte.is_ascii_alphanumeric() && !b"@-".contains(byte)).next()?;
+    let word = str::from_utf8(word).expect("it is ASCII");
+    let is_new = word == "VERSION" || word.starts_with('@') && rdf_1_2::has_direction(word);
+    rdf_1_2::symbol_at(text).or(is_new.then_some(word))
 }

@@ -8,7 +8,9 @@ use std::collections::HashSet;
 use std::io::Read;
 use std::rc::Rc;
 
-use hexad_model::{RDF_NAMESPACE, Result, Term, TermParts, is_rdf_xml_syntax_name, is_xml_name, resolve_iri};
+use hexad_model::{
+    RDF_NAMESPACE, Result, Term, TermParts, is_rdf_xml_syntax_name, is_xml_name, rdf_1_2, resolve_iri,
+};
 use oxiri::Iri;
 use oxrdf::NamedNodeRef;
 use oxrdf::vocab::rdf;
@@ -19,7 +21,7 @@ use crate::foreign::is_root_of_error_page;
 use crate::meter::Meter;
 use crate::plain::is_plain_iri;
 use crate::xml::canonical::Canonical;
-use crate::xml::{ENTRY_BYTES, Element, Event, Name, XML_NAMESPACE, XmlReader, is_space};
+use crate::xml::{ENTRY_BYTES, Element, Event, ITS_NAMESPACE, Name, XML_NAMESPACE, XmlReader, is_space};
 
 /// No `rdf:ID` may be used twice. A dump can have billions, so only this many are remembered. A repeat that is
 /// missed means what it appears to mean.
@@ -329,6 +331,12 @@ impl<R: Read> Parser<'_, R> {
             if matches!(name.qualified.as_str(), "ID" | "about" | "resource" | "parseType" | "type") {
                 name.namespace = RDF_NAMESPACE.into();
             }
+            // The grammar of RDF 1.1 would take these for properties, and a triple term for an XML literal.
+            if is_of_rdf_1_2(&name, &value) {
+                return Err(self
+                    .xml
+                    .error(rdf_1_2::refusal(format_args!("{:.200}=\"{value:.200}\"", name.qualified))));
+            }
             // XHTML has a `type` of its own.
             self.may_be_error_page &= &*name.namespace != RDF_NAMESPACE || name.qualified == "type";
             let slot = match (&*name.namespace == RDF_NAMESPACE).then(|| name.local()) {
@@ -487,6 +495,15 @@ impl Scope {
             None => TermParts::Simple(value),
         }
     }
+}
+
+fn is_of_rdf_1_2(attribute: &Name, value: &str) -> bool {
+    matches!(
+        (&*attribute.namespace, attribute.local(), value),
+        (RDF_NAMESPACE, "version" | "annotation" | "annotationNodeID", _)
+            | (RDF_NAMESPACE, "parseType", "Triple")
+            | (ITS_NAMESPACE, "dir" | "version", _)
+    )
 }
 
 fn rdf_name(iri: &str) -> Option<&str> {

@@ -110,7 +110,7 @@ fn encodings_are_found_from_the_first_bytes_or_the_media_type() {
 
 #[test]
 fn any_other_parse_type_gives_a_canonical_xml_literal() {
-    for parse_type in ["Literal", "Other", "Triple"] {
+    for parse_type in ["Literal", "Other", "Statements"] {
         let property = format!("<e:p rdf:parseType='{parse_type}'>a<e:b z='\"' a='1'><e:c/></e:b>&gt;</e:p>");
         let literal =
             r#""a<e:b xmlns:e=\"e:\" a=\"1\" z=\"&quot;\"><e:c></e:c></e:b>&gt;"^^<rdf:XMLLiteral>"#;

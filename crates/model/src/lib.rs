@@ -15,6 +15,7 @@ mod invalid_terms;
 mod placement;
 mod quad;
 mod raft_terms;
+pub mod rdf_1_2;
 mod resolution;
 mod term;
 mod token;

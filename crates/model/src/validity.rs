@@ -10,7 +10,7 @@ use oxilangtag::LanguageTag;
 use oxiri::Iri;
 use oxrdf::vocab::rdf;
 
-use crate::{Error, Result, TermParts};
+use crate::{Error, Result, TermParts, rdf_1_2};
 
 /// The namespace that `rdf:` stands for.
 pub const RDF_NAMESPACE: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
@@ -28,6 +28,9 @@ impl TermParts<'_> {
             },
             Self::Blank(label) if !is_blank_label(label) => {
                 format!("_:{label:.200} is not a blank node label")
+            }
+            Self::Tagged { language, .. } if rdf_1_2::has_direction(language) => {
+                rdf_1_2::refusal(format_args!("@{language:.200}"))
             }
             Self::Tagged { language, .. } if !is_language_tag(language) => {
                 format!("{language:.200} is not a language tag")

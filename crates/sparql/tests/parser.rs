@@ -43,6 +43,34 @@ fn errors_name_the_token_and_its_place() {
 }
 
 #[test]
+fn rdf_1_2_is_refused_by_name() {
+    for pattern in [
+        "<< ?s ?p ?o >> ?q ?r",
+        "<<<e:s> <e:p> 1>> <e:q> 2",
+        "<e:r> <e:q> <<( <e:s> <e:p> 1 )>>",
+        "<e:s> <e:p> 1 {| <e:q> 2 |}",
+        "<e:s> <e:p> 1 ~ <e:r>",
+        "<e:s> <e:p> 'a'@ar--rtl",
+        "VALUES ?t { <<(<e:s> <e:p> 1)>> }",
+        "BIND(<<(?s ?p ?o)>> AS ?t)",
+        "BIND(triple(?s, ?p, ?o) AS ?t)",
+        "FILTER isTRIPLE (?t)",
+        "FILTER(LANGDIR(?o) = 'rtl')",
+    ] {
+        let query = parse_query(&format!("ASK {{ {pattern} }}"), None).unwrap_err();
+        let update = parse_update(&format!("INSERT {{}} WHERE {{ {pattern} }}"), None).unwrap_err();
+        let data = parse_update(&format!("INSERT DATA {{ {pattern} }}"), None).unwrap_err();
+        for error in [query, update].into_iter().chain(pattern.starts_with('<').then_some(data)) {
+            assert!(error.to_string().contains("RDF 1.2"), "{pattern}: {error}");
+        }
+    }
+    assert!(parse_query("VERSION '1.2' ASK {}", None).unwrap_err().to_string().contains("RDF 1.2"));
+    assert!(parse_update("VERSION '1.2' CLEAR ALL", None).unwrap_err().to_string().contains("RDF 1.2"));
+    assert!(!parse_query("ASK { subject ?p ?o }", None).unwrap_err().to_string().contains("RDF 1.2"));
+    parse_query("ASK { FILTER(?a<<e:b>) }", None).unwrap();
+}
+
+#[test]
 fn corners_of_the_grammar_are_read_as_specified() {
     let printed = |text: &str| parse_query(text, BASE).unwrap_or_else(|e| panic!("{text}: {e}")).to_string();
     assert!(printed("PREFIX : <x/> ASK { :a.b.c ?p ?o }").contains("<http://e/x/a.b.c>"));

@@ -145,6 +145,16 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
         ))
     }
 
+    /// Fails if `key` stands for something that RDF 1.1 has no place for, so that no conversion would help.
+    pub fn refuse_rdf_1_2(&self, key: &str) -> Result<()> {
+        match key {
+            "@annotation" | "@direction" | "@reifies" | "@triple" => {
+                Err(self.invalid(hexad_model::rdf_1_2::refusal(key)))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Notes the state, for [`Self::leave`].
     pub fn scope(&self) -> Scope {
         Scope {
@@ -364,7 +374,10 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
                         self.invalid(format_args!("the {key} of a context has a value that it cannot have"))
                     );
                 }
-                _ => return Err(self.unsupported(format_args!("{key:.200} in a context"))),
+                _ => {
+                    self.refuse_rdf_1_2(key)?;
+                    return Err(self.unsupported(format_args!("{key:.200} in a context")));
+                }
             }
         }
         Definer::define_all(self, members, origin, is_protected)?;

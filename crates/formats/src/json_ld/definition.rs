@@ -156,6 +156,7 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
             Json::Null | Json::String(_) if !name.is_empty() => Some(definition),
             Json::Object(members) if !name.is_empty() => {
                 if let Some((key, _)) = members.iter().find(|(key, _)| !DEFINITION_KEYS.contains(&&**key)) {
+                    self.active.refuse_rdf_1_2(key)?;
                     return Err(self
                         .active
                         .unsupported(format_args!("{key:.200} in the definition of {name:.200}")));

@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use hexad_model::{Result, TermParts};
+use hexad_model::{Result, TermParts, rdf_1_2};
 use oxrdf::vocab::{rdf, xsd};
 
 use super::context::{ActiveContext, RelativeTo, keyword};
@@ -124,6 +124,7 @@ impl Walk<'_, '_, '_> {
         let mut object = Object { key_count: members.len(), ..Object::default() };
         self.context.hold(KEY_BYTES * members.len())?;
         for (key, value) in members {
+            self.context.refuse_rdf_1_2(key)?;
             if key.starts_with('@') && keyword(key).is_none() {
                 return Err(self
                     .context
@@ -156,6 +157,9 @@ impl Walk<'_, '_, '_> {
     fn node(&mut self, object: &Object<'_>, graph: Option<&str>, link: Option<Link<'_>>) -> Result<()> {
         let subject = match object.get("@id") {
             Some(Json::String(id)) => self.identifier(id, RelativeTo::Base)?,
+            Some(Json::Object(_)) => {
+                return Err(self.context.invalid(rdf_1_2::refusal("an object as an @id")));
+            }
             Some(_) => return Err(self.context.invalid("an @id must be a string")),
             None => self.new_blank_node(),
         };

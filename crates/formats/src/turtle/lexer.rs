@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use hexad_model::{Error, Result, is_xml_name_part, is_xml_name_start};
+use hexad_model::{Error, Result, is_xml_name_part, is_xml_name_start, rdf_1_2};
 
 use crate::document::BYTE_ORDER_MARK;
 use crate::dump_marks::{DumpMarks, extend_line_end};
@@ -34,6 +34,8 @@ pub(super) enum Token {
     Punctuation(u8),
     /// No token begins like this, for this reason.
     Malformed(&'static str),
+    /// Punctuation that only RDF 1.2 has.
+    Rdf12(&'static str),
     End,
 }
 
@@ -194,6 +196,9 @@ impl<'a, R: Read> Lexer<'a, R> {
 #[inline]
 fn scan(bytes: &[u8], text: &mut String) -> Option<(Token, usize)> {
     Some(match *bytes.first()? {
+        b'<' | b'{' | b'~' if let Some(symbol) = rdf_1_2::symbol_at(bytes) => {
+            (Token::Rdf12(symbol), symbol.len())
+        }
         b'<' => {
             let end = memchr::memchr3(b'>', b'\n', b'\r', bytes)?;
             match bytes[end] {

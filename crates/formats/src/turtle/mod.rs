@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use std::fmt::Write;
 use std::io::Read;
 
-use hexad_model::{Error, Result, TermParts, resolve_iri};
+use hexad_model::{Error, Result, TermParts, rdf_1_2, resolve_iri};
 use oxiri::Iri;
 use oxrdf::NamedNodeRef;
 use oxrdf::vocab::{rdf, xsd};
@@ -135,6 +135,9 @@ impl<R: Read> Parser<'_, R> {
     fn directive(&mut self) -> Result<bool> {
         let has_dot = self.lexer.token == Token::AtWord;
         let is = |name| if has_dot { self.lexer.text == name } else { self.is_keyword(name) };
+        if is("version") {
+            return Err(self.lexer.position.error(rdf_1_2::refusal("VERSION")));
+        }
         let is_prefix = is("prefix");
         if self.graph.is_some() || !(is_prefix || is("base")) {
             return Ok(false);
@@ -474,6 +477,7 @@ impl<R: Read> Parser<'_, R> {
     fn expected(&self, what: &str) -> Error {
         self.lexer.position.error(match self.lexer.token {
             Token::Malformed(problem) => problem.to_owned(),
+            Token::Rdf12(symbol) => rdf_1_2::refusal(symbol),
             Token::End => format!("expected {what}, but the document ends"),
             Token::Punctuation(found) => format!("expected {what}, but found '{}'", char::from(found)),
             _ => format!("expected {what}, but found '{:.100}'", self.lexer.text),

@@ -2,6 +2,7 @@
 
 mod json_ld;
 mod lenient;
+mod rdf_1_2;
 mod turtle;
 
 use hexad_formats::{BlankNodes, Document, RemoteContext, Sink};

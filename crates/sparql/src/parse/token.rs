@@ -2,7 +2,21 @@
 //!
 //! `\u` escapes count only in strings and IRIs, as in Turtle and the W3C's tests.
 
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Result, rdf_1_2};
+
+/// The keywords that SPARQL 1.2 adds for RDF 1.2.
+const RDF_1_2_KEYWORDS: &[&str] = &[
+    "VERSION",
+    "TRIPLE",
+    "SUBJECT",
+    "PREDICATE",
+    "OBJECT",
+    "isTRIPLE",
+    "LANGDIR",
+    "hasLANG",
+    "hasLANGDIR",
+    "STRLANGDIR",
+];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -163,7 +177,23 @@ impl<'a> Tokens<'a> {
     pub fn error(&self, at: usize, message: impl Into<String>) -> Error {
         let before = &self.text[..at];
         let column = before.chars().rev().take_while(|&character| character != '\n').count() as u64 + 1;
-        Error::Syntax { message: message.into(), line: before.matches('\n').count() as u64 + 1, column }
+        let message = self.rdf_1_2_at(at).map_or_else(|| message.into(), rdf_1_2::refusal);
+        Error::Syntax { message, line: before.matches('\n').count() as u64 + 1, column }
+    }
+
+    /// The syntax of RDF 1.2 that the parser has stumbled over, if that is what it is.
+    fn rdf_1_2_at(&self, at: usize) -> Option<&'static str> {
+        let (bytes, rest) = (self.text.as_bytes(), &self.text[at..]);
+        let (word, after) = rest.split_at(count(rest.as_bytes(), |byte| byte.is_ascii_alphabetic()));
+        // Without an argument, `subject` is more likely a variable that lacks its `?`.
+        let openers: &[char] = if word.eq_ignore_ascii_case("VERSION") { &['"', '\''] } else { &['('] };
+        let has_argument = after.trim_start().starts_with(openers);
+        let keyword =
+            RDF_1_2_KEYWORDS.iter().find(|keyword| has_argument && keyword.eq_ignore_ascii_case(word));
+        // The first half of a symbol may have been taken for `{` or `<`.
+        let symbol =
+            [at, at.saturating_sub(1)].into_iter().find_map(|start| rdf_1_2::symbol_at(&bytes[start..]));
+        symbol.or(keyword.copied())
     }
 }
 
