@@ -33,6 +33,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Where a query's time goes](query-profile.md), [waiting for memory](waiting-for-memory.md), and [writing answers](result-writers.md)
 - [The parser](parser.md), [subqueries inside `EXISTS`](exists.md), [values and expressions](expressions.md), [regular expressions](regular-expressions.md), [SERVICE](federation.md)
 - [The cause of an error is a type](typed-causes.md)
+- [One order for the pages of a query](paging.md)
 - [Slow shards](slow-shards.md), [fifty hogs](hogs.md), and [overload on one node](overload.md)
 - [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
 - [A fault that meets a backlog](backlog.md)
@@ -193,6 +194,10 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [L2: replicas that came back from before a split stayed out of service](bugs/l2-replicas-from-before-a-split.md)
 - [L3: a recovery stopped the zones that still ran, and answered without their writes](bugs/l3-recovery-beside-a-running-cluster.md)
 - [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bugs/l4-connections-outside-the-budget.md)
+- [M12: RDF/XML with RDF 1.2's attributes was stored as statements that it does not make](bugs/m12-rdf-1-2-misread.md)
+- [M13: pages overlapped, and left rows out](bugs/m13-pages-overlap.md)
+- [M14: an endpoint that closed a kept connection failed a `SERVICE`](bugs/m14-kept-connection-closed.md)
+- [M15: one invalid term cost a `SERVICE` all its rows](bugs/m15-invalid-term-in-an-answer.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bugs/l5-election-on-full-disks.md)
 - [M3: a keyed `DELETE` of an absent graph got a 204](bugs/m3-keyed-delete-of-an-absent-graph.md)
 - [M6: `MOVE SILENT` without a source emptied its destination](bugs/m6-silent-move.md)

@@ -1,6 +1,6 @@
 # SERVICE
 
-Nothing here was timed. It is tested by the W3C's seven federation tests, by `tests/tests/federation.rs`, and by the
+Nothing here was timed. It is tested by the W3C's seven federation tests, by `tests/tests/federation/`, and by the
 differential fuzzer, in which the cluster calls itself.
 
 **Where it runs.** The node that took the request could make every call, but it would then see partial matches, which
