@@ -34,7 +34,7 @@ pub struct LoadArgs {
     #[arg(long, value_parser = parse_format)]
     format: Option<RdfFormat>,
     /// The graph for triples that name none; with it, the write role is enough [default: the default graph]
-    #[arg(long, value_name = "IRI", value_parser = |iri: &str| NamedNode::new(iri))]
+    #[arg(long, value_name = "IRI", value_parser = parse_graph)]
     graph: Option<NamedNode>,
     // Off by default. Readers see the old release or the new one, never a mixture or nothing. No gain in speed was
     // measured. It is off because it removes data. Turn it on to load a new release of a graph. See
@@ -189,6 +189,12 @@ async fn next_signal() {
     while !signals::is_pending() {
         tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
     }
+}
+
+fn parse_graph(text: &str) -> Result<NamedNode> {
+    let iri = NamedNode::new(text).map_err(|error| Error::Invalid(error.to_string()))?;
+    hexad_sparql::check_graph_name(&iri)?;
+    Ok(iri)
 }
 
 fn print_report(report: &Report) {

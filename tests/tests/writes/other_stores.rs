@@ -178,6 +178,8 @@ fn quads_that_are_stored_under_a_special_name_can_be_read_and_moved() {
     let file = cluster.dir().join("export.nq");
     std::fs::write(&file, "<urn:s> <urn:p> <urn:o> <urn:x-arq:DefaultGraph> .\n").unwrap();
     let load = |flags: &[&str]| cluster.hexad(&[&["load", file.to_str().unwrap()], flags].concat());
+    let refused = load(&["--graph", "urn:x-arq:UnionGraph"]);
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("special graph"));
     assert!(load(&[]).status.success());
 
     let stored = r#"{ GRAPH ?g { ?s ?p ?o } FILTER(STR(?g) = "urn:x-arq:DefaultGraph") }"#;
