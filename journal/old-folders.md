@@ -11,7 +11,7 @@ Nothing tested that: every test wrote its files with the code that then read the
 | --- | --- | --- |
 | Build the old commit in CI, and let it write | No binary files in the repository | A second build, and it must still compile in ten years |
 | Frozen encoders in the tests | Small and readable | They show what we believe the old version wrote |
-| **Archives that the real binary wrote** | The real bytes, with the launcher's files | 1.3 MB that never changes; only the states that we thought of |
+| **Archives that the real binary wrote** | The real bytes, with the launcher's files | 1.7 MB that never changes; only the states that we thought of |
 
 `tests/old_folders/make.py` makes them. It keeps a set of quads beside the requests that it sends, so the expected contents come from
 neither binary. It keeps an archive only if the old binary then dumps exactly that set.
@@ -22,6 +22,8 @@ neither binary. It keeps an archive only if the old binary then dumps exactly th
   The recovered cluster is 60 MB, and 200 KB under zstd.
 - **Key files** hold 4,096 keys each. 8,400 writes give two, and make that archive the largest, at 578 KB.
 - **An open load.** The script watches for the first staged run, and kills the loader and then the nodes. Each node has the load's terms and one run of twelve.
+- **An open load in a snapshot** needs a `load_timeout` that outlasts the trimming. A dead loader also holds up a split, which gives a folder in the middle of one.
+  Copies at 20 KB a second give one in the middle of a move. No archive has a hub that is still spreading, or TLS, whose certificates would expire.
 - **A replayed key must show.** Each keyed write inserts a quad that is then deleted.
 
 ## What a folder remembers
@@ -29,7 +31,7 @@ neither binary. It keeps an archive only if the old binary then dumps exactly th
 - **Time.** We expected the idempotency keys to expire ten minutes after the archive was made, and the tests to need a false clock.
   They do not: the log's time counts its leader's ticks, and stands still in an archive. A version that expires keys by the wall clock will fail these tests.
 - **Addresses.** A copy on another port is a cluster whose machines have all moved, and its first start commits a new placement. That is not
-  the path of a real upgrade. So each archive has a port of its own, 11000 to 11005, and one test opens it there, holding a socket as a lock against other runs.
+  the path of a real upgrade. So each archive has a port of its own, 11000 to 11009, and one test opens it there, holding a socket as a lock against other runs.
   All other tests move it to a free port. Network namespaces would avoid the fixed ports, but not every system gives them to users.
 - **Paths.** None is stored.
 

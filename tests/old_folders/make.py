@@ -235,6 +235,24 @@ class Cluster:
         del self.keyed_writes[1 - count : -1]
         self.delete([quad])
 
+    def leave_load_open(self) -> None:
+        earlier = set(self.dir.glob(STAGED_RUNS))
+        triples = self.file_of(samples("uncommitted", 3000))
+        loader = self.spawn("load", "--quiet", "--threads=1", "--replace", "--graph=urn:old:first-graph", triples)
+        wait_until("files are staged", lambda: set(self.dir.glob(STAGED_RUNS)) - earlier, interval=0)
+        loader.kill()
+        loader.wait()
+
+    def interrupt(self, order: subprocess.Popen[str], sign: str) -> None:
+        """Kills the nodes once `hexad cluster shards` shows this sign of the order's being under way."""
+        wait_until(f"a shard is {sign}", lambda: sign in self.run("cluster", "shards"), interval=0)
+        order.kill()
+        order.wait()
+        self.insert(samples("meanwhile", 20))
+        if sign not in self.run("cluster", "shards"):
+            raise AssertionError(f"no shard is {sign} any more")
+        self.kill(*self.running())
+
     def trim_log(self) -> None:
         """Moves all that has happened so far out of the log's entries, and into its Raft snapshot."""
         first_segments = [min(log.glob("*.segment")) for log in self.dir.glob("node-*/log/voter")]
@@ -279,12 +297,7 @@ def open_load(cluster: Cluster) -> None:
     """Killed while a load that would have replaced a graph had numbered its terms, and staged some files."""
     cluster.found(3, "shards=2")
     cluster.write_in_every_way("first")
-    earlier = set(cluster.dir.glob(STAGED_RUNS))
-    triples = cluster.file_of(samples("uncommitted", 3000))
-    loader = cluster.spawn("load", "--quiet", "--threads=1", "--replace", "--graph=urn:old:first-graph", triples)
-    wait_until("files are staged", lambda: set(cluster.dir.glob(STAGED_RUNS)) - earlier, interval=0)
-    loader.kill()
-    loader.wait()
+    cluster.leave_load_open()
     cluster.kill(1, 2, 3)
 
 
@@ -347,7 +360,36 @@ def backup(cluster: Cluster) -> None:
     cluster.manage("down")
 
 
-CASES = {case.__name__: case for case in [stopped, killed, open_load, split, hubs_tokens_keys, recovered, backup]}
+def one_node(cluster: Cluster) -> None:
+    """Killed, with no peer to make up for what is misread. Its Raft snapshot holds an open load."""
+    cluster.found_with_tokens(1, "shards=2", "flush_interval=1s", "load_timeout=1h")
+    cluster.write_in_every_way("first")
+    cluster.leave_load_open()
+    cluster.trim_log()
+    cluster.write_in_every_way("second")
+    cluster.kill(1)
+
+
+def moving(cluster: Cluster) -> None:
+    """Has two copies in each zone. It was killed while a node that had just joined was being sent its replica."""
+    cluster.found(6, "copies=2", "shards=2", "copy_bytes_per_second=20000")
+    cluster.write_in_every_way("first")
+    cluster.interrupt(cluster.spawn("cluster", "up", "--dir", cluster.dir, "--nodes=7"), "being built")
+
+
+def splitting(cluster: Cluster) -> None:
+    """Killed in the middle of a split, which an open load was holding up."""
+    cluster.found(3)
+    cluster.write_in_every_way("first")
+    cluster.leave_load_open()
+    cluster.interrupt(cluster.spawn("cluster", "split", cluster.run("cluster", "shards").split()[0]), "splitting")
+
+
+# A case's position gives its port, so new ones go at the end.
+CASES = {
+    case.__name__: case
+    for case in [stopped, killed, open_load, split, hubs_tokens_keys, recovered, backup, one_node, moving, splitting]
+}
 
 
 def make(binary: Path, case: str, archive: Path) -> None:

@@ -40,6 +40,13 @@ folders! {
     split: "bca937f/split",
     hubs_tokens_keys: "bca937f/hubs_tokens_keys",
     recovered: "bca937f/recovered",
+    moving: "bca937f/moving",
+    splitting: "bca937f/splitting",
+}
+
+#[test]
+fn a_lone_node_opens_whole_and_takes_writes() {
+    opens_whole_and_takes_writes("bca937f/one_node");
 }
 
 fn opens_whole_and_takes_writes(name: &str) {
