@@ -35,6 +35,16 @@ neither binary. It keeps an archive only if the old binary then dumps exactly th
   All other tests move it to a free port. Network namespaces would avoid the fixed ports, but not every system gives them to users.
 - **Paths.** None is stored.
 
+## Do the tests notice?
+
+We planted three changes that alter no stored type, one at a time, and opened `hubs_tokens_keys` with each.
+
+| change | how the test failed |
+| --- | --- |
+| Another seed for a term's hash | The nodes did not become ready. |
+| The date `2023-02-31` is no longer inline | The scan of all quads was still right. The lookup of that term found none of its three quads. |
+| Another separator between a token and its idempotency key | The repeated write got a new commit. |
+
 ## A mistake in the test
 
 Its first version damaged each run by overwriting a slice of its bytes, and panicked on an empty run that a killed node had just created. It now writes through the file.

@@ -29,4 +29,4 @@ A variant beside it follows `Exhausted` and `Crowded`. Its price is that a patte
 ## What it changes
 
 No message and no status. No stored type holds an `Error`, so only the wire changes.
-The router's test now also fails a query with each of the three old texts inside `Cause::Failed`, and expects an outage.
+The router's test now also fails a query with each of the three old texts inside `Cause::Failed`, and expects an outage. With one `contains` put back, it fails.
