@@ -37,11 +37,11 @@ from a histogram of the keys that it has passed (`operator/cutoff.rs`), sorts th
 ## What failed
 
 - One key for each computed column. Each key copies those before it, which is quadratic: 400,000 rows of 263 columns with an `OFFSET` ran into the time limit of 60 s. There is now one hash for them all.
-- Trusting the top-k up to 10,000 rows. A long scan is cut into slices, each with its own: `LIMIT 1000 OFFSET 9000` shipped 8.2 MB, more than a page ten times as late.
+- Trusting the top-k up to 10,000 rows. A long scan is cut into slices, each with its own: `LIMIT 1000 OFFSET 9000` shipped 8.2 MB, more than a page ten times as late. With the cutoff after the slices it ships 0.37 MB.
 
 ## Cost
 
-Six nodes with 3 million triples on four cores, optimised without LTO. CPU time of all nodes for one query: the median (and range) of seven rounds, with the two binaries in turn.
+Six nodes with 3 million triples on four cores, optimised without LTO. CPU time for one query, added up over the nodes' live threads, so that one which ends is missed: the median (and range) of seven rounds, with the two binaries in turn.
 The first three are the main job's top-k queries, with 20 constants each. Other work kept the machine's load near 90, so only the bytes are exact. This was before the two repairs above.
 
 | query | bca937f, ms | now, ms | bytes shipped, before | now |

@@ -10,3 +10,12 @@ Status: fixed
 
 **Test.** algebra: `paging`. Five of its six tests fail on bca937f. The sixth, `a_short_answers_first_page_needs_no_offset`, passed there in the one run, and guards
 against the fix itself: see the design.
+
+**At size.** 600,000 subjects on six nodes of 128 MiB, in pages of 97,000 from one node after another. The times are of a development build beside an optimised bca937f, on a busy machine.
+
+| query | rows | on some page with bca937f | now |
+| --- | --- | --- | --- |
+| one pattern | 600,000 | 375,212 in 3 s | all, in 4 s |
+| a computed column, under a partial order | 600,000 | 513,008 in 158 s | all, in 124 s |
+| `DISTINCT` | 200,000 | all, in 1 s | all, in 1 s |
+| groups by a sum of doubles | 200,000 | 174,271 in 6 s | all, in 6 s |
