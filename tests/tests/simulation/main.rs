@@ -44,6 +44,10 @@ use tracing_subscriber::EnvFilter;
 
 use self::history::{History, Tally};
 
+/// The C library's allocator took an eighth of the time.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const DEFAULT_SEEDS: Range<u64> = 0..24;
 /// A task that spins without waiting stops the simulated clock, and with it every simulated timeout.
 const STUCK_AFTER: Duration = Duration::from_secs(300);
