@@ -15,8 +15,8 @@ port=${CLIENTS_PORT:-17878}
 
 if ! cmp --silent run.sh "$packages/installed-by"; then
   python3 -m pip install --quiet --upgrade --target "$packages/python" 'SPARQLWrapper==2.*' 'rdflib==7.*' 'moto[s3]==5.*' flask flask-cors
-  # Comunica's parser, traqula 1.3, accepts later versions of two of its own parts, and fails with them.
-  npm install --silent --prefix "$packages" @comunica/query-sparql@5 @traqula/algebra-{sparql,transformations}-1-{1,2}@1.3 playwright-core@1 node@22
+  # The date fixes the versions of their dependencies too. A later one of those has broken Comunica.
+  npm install --silent --before 2026-09-15 --prefix "$packages" @comunica/query-sparql@5 playwright-core@1 node@22
   cp run.sh "$packages/installed-by"
 fi
 export PYTHONPATH=$packages/python NODE_PATH=$packages/node_modules HEXAD_ENDPOINT=http://127.0.0.1:$port

@@ -11,7 +11,7 @@ packages=${JSON_LD_DIR:-$target/json_ld}
 
 if ! cmp --silent run.sh "$packages/installed-by"; then
   python3 -m pip install --quiet --upgrade --target "$packages/python" 'PyLD==3.3.0'
-  npm install --silent --prefix "$packages" jsonld@9.0.0
+  npm install --silent --before 2026-09-15 --prefix "$packages" jsonld@9.0.0
   cp run.sh "$packages/installed-by"
 fi
 cargo build --quiet --workspace --example read_json_ld
