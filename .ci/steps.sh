@@ -1,0 +1,216 @@
+# shellcheck shell=bash
+# The steps of .ci/run. A function step_some_name is the step some-name, and needs no other mention. It begins with:
+#
+#   needs STEP...     what must have passed before it
+#   own_cores COUNT   if it starts real nodes, or has any other limit on real time
+#   spare_cores       if it only computes, as a build or a simulation does
+#
+# Steps run at the same time, so each needs ports and folders of its own.
+
+# The optimised hexad that the longer suites test. A step that uses it needs quick-build.
+export HEXAD_BINARY=$PWD/target/quick/hexad
+# So that a new release of somebody else's package cannot fail a run. The scripts give npm a date, to the same end.
+export PIP_CONSTRAINT=$PWD/.ci/constraints.txt
+
+# Asks the network only if a package is missing.
+install_packages() {
+  local package missing=()
+  for package; do
+    [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>&1) == installed ]] || missing+=("$package")
+  done
+  ((${#missing[@]})) || return 0
+  local apt=(apt-get -qq -o Acquire::Retries=3 -o DPkg::Lock::Timeout=300)
+  "${apt[@]}" update
+  DEBIAN_FRONTEND=noninteractive "${apt[@]}" install --no-install-recommends "${missing[@]}" >/dev/null
+}
+
+suite() { cargo test --quiet --workspace --test "$@"; }
+
+# One test at a time, since each has several threads.
+simulate() { # SEEDS FILTER...
+  needs test-build
+  spare_cores
+  HEXAD_SEEDS=$1 suite simulation -- --test-threads 1 "${@:2}"
+}
+
+# The independent check, on real processes. The folder of a run that fails is kept.
+checker() {
+  local folder
+  needs packages quick-build
+  own_cores 4
+  folder=$(mktemp -d)
+  echo "in $folder"
+  target/quick/hexad-checker run --binary "$HEXAD_BINARY" --dir "$folder" "$@"
+  rm -rf "$folder"
+}
+
+# Setting up and building
+
+step_build_tools() {
+  install_packages ca-certificates curl gcc git libc6-dev make
+  cargo fetch --quiet --locked --target host-tuple
+}
+
+step_packages() {
+  local packages=(
+    chromium default-jdk-headless e2fsprogs iproute2 libapache-jena-java nftables prometheus r-cran-httr shellcheck
+  )
+  needs build-tools
+  # Debian's npm conflicts with a Node.js from elsewhere, which brings its own.
+  command -v npm >/dev/null || packages+=(nodejs npm)
+  python3 -c 'import ensurepip, pip' 2>/dev/null || packages+=(python3 python3-pip python3-venv)
+  install_packages "${packages[@]}"
+}
+
+step_test_build() {
+  needs build-tools
+  spare_cores
+  tests/run --no-run
+}
+
+# Its priority is ordinary, since no step on real processes but `tests` begins before it ends.
+step_quick_build() {
+  needs build-tools
+  cargo build --quiet --profile quick --bin hexad --bin hexad-checker
+  cargo run --quiet --profile quick -- --version # As the README begins.
+}
+
+step_release_build() {
+  needs build-tools
+  own_cores 4 # Most of it is one long thread, which would get a small share among the simulations' many.
+  cargo build --quiet --release
+}
+
+# Lint
+
+step_lint_rust() {
+  needs build-tools
+  spare_cores
+  cargo fmt --all --check
+  # In a folder of its own, or it would take turns with the build of the tests.
+  cargo clippy --quiet --workspace --all-targets --target-dir target/clippy -- -D warnings
+}
+
+step_lint_scripts() {
+  needs packages
+  spare_cores
+  .ci/lint/run
+}
+
+step_planted_bugs() {
+  needs build-tools
+  spare_cores
+  tests/tests/simulation/plant-bugs.sh --patterns
+}
+
+# The README's test command, with the limit on open files that many machines have.
+step_tests() {
+  own_cores 16 # Before its build, because it is the longest step and must not wait behind the others.
+  needs test-build
+  ulimit -Sn 1024
+  env --unset HEXAD_BINARY tests/run
+}
+
+# Simulations, and other suites that only compute
+
+step_simulated_faults() {
+  HEXAD_THREADS=$(nproc) simulate 0..300 --skip an_operator --skip a_graph_is_replaced --skip copies --skip retiring_down
+}
+step_simulated_releases() { simulate 0..80 a_graph_is_replaced; }
+step_simulated_copies() { simulate 0..60 copies; }
+step_simulated_operator() { simulate 0..150 an_operator; }
+step_simulated_retiring() { simulate 0..20 retiring_down; }
+
+# Ten minutes of idempotency keys.
+step_simulated_keys() {
+  needs test-build
+  spare_cores
+  suite simulated keys -- --ignored
+}
+
+# The oracle of the benchmark's varied mix, against spareval.
+step_oracle() {
+  needs test-build
+  spare_cores
+  suite varied several_seeds -- --ignored
+}
+
+# Random JSON-LD, against jsonld.js and PyLD.
+step_json_ld() {
+  needs packages test-build
+  spare_cores
+  tests/json_ld/run.sh 5000
+}
+
+# Suites on real processes
+
+step_checker_short() { checker --seed 1 --faults short; }
+
+# Six nodes lose the log's quorum along with any shard. Nine can show that the other shards go on.
+step_checker_lost_shard() { checker --seed 2 --nodes 9 --faults lose-shard,cold-start:leader --also rivals; }
+
+# Harm to several zones at once, hard requests, and documents from sources that fail.
+step_checker_disasters() {
+  checker --seed 3 --faults last-copy:zone,damage-every-log,damage-every-replica,recover-in-error,requests \
+    --also documents --writers 1 --readers 1 --rest-ms 150
+}
+
+# The quickest of crates/checker/old-seeds.sh.
+step_checker_tokens() {
+  HEXAD_TOKEN=hexad_checker checker --seed 5008 --faults revoke:node,revoke:leader --also tokens
+}
+
+# HEXAD_RDF_TESTS is a checkout of w3c/rdf-tests.
+step_w3c() {
+  needs test-build quick-build
+  own_cores 4
+  HEXAD_RDF_TESTS=$(realpath "${HEXAD_RDF_TESTS:-../shared/w3c}") suite w3c -- --ignored --nocapture
+}
+
+# Random queries, against our reference, spareval and Jena.
+step_random_queries() {
+  needs packages test-build quick-build
+  own_cores 4
+  HEXAD_FUZZ_QUERIES=2000 HEXAD_JENA='/usr/share/java/*' suite differential
+}
+
+# Awkward terms, through every way in and out.
+step_round_trips() {
+  needs test-build quick-build
+  own_cores 2
+  HEXAD_ROUND_TRIPS=300..1000 suite round_trip
+}
+
+step_large_updates() {
+  needs test-build quick-build
+  own_cores 4
+  suite large_updates -- --ignored --test-threads 1
+}
+
+# Real clients, and the workbench in a browser.
+step_clients() {
+  needs packages quick-build
+  own_cores 4
+  tests/clients/run.sh "$HEXAD_BINARY"
+}
+
+# The tutorial, the recipes and the links.
+step_manual() {
+  needs packages quick-build
+  own_cores 2
+  tests/manual/run.sh "$HEXAD_BINARY"
+}
+
+# The open bugs, which are expected to fail.
+step_known_bugs() {
+  needs packages quick-build
+  own_cores 2
+  tests/known_bugs/run "$HEXAD_BINARY"
+}
+
+# The manual's procedures, on machines that are network namespaces. This one tests the fully optimised build.
+step_machines() {
+  needs packages release-build
+  own_cores 2
+  tests/machines.sh target/release/hexad
+}
