@@ -47,7 +47,7 @@ checker() {
 # Setting up and building
 
 step_build_tools() {
-  install_packages ca-certificates curl gcc git libc6-dev make
+  install_packages ca-certificates curl gcc git libc6-dev make patch
   cargo fetch --quiet --locked --target host-tuple
 }
 
@@ -79,6 +79,13 @@ step_release_build() {
   needs build-tools
   own_cores 4 # Most of it is one long thread, which would get a small share among the simulations' many.
   cargo build --quiet --release
+}
+
+# The last commit with format 12.
+step_format_12_build() {
+  needs build-tools
+  spare_cores
+  git archive bca937f0 | tests/upgrade/build.sh format-12
 }
 
 # Lint
@@ -158,6 +165,12 @@ step_checker_disasters() {
 # The quickest of crates/checker/old-seeds.sh.
 step_checker_tokens() {
   HEXAD_TOKEN=hexad_checker checker --seed 5008 --faults revoke:node,revoke:leader --also tokens
+}
+
+step_beside_format_12() {
+  needs test-build quick-build format-12-build
+  own_cores 2
+  HEXAD_OLD_BINARY=$PWD/target/format-12/debug/hexad suite old_folders old_binary -- --ignored
 }
 
 # HEXAD_RDF_TESTS is a checkout of w3c/rdf-tests.

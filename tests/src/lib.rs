@@ -16,6 +16,9 @@ mod cluster;
 mod http;
 mod web;
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub use binary::{binary, hexad, preloadable};
@@ -29,6 +32,15 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// The lines of a dump, without the comments that begin and end it.
 pub fn quad_lines(dump: &str) -> impl Iterator<Item = &str> {
     dump.lines().filter(|line| !line.starts_with("# hexad dump "))
+}
+
+/// Every file within `folder`.
+pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let of = |path: PathBuf| {
+        if path.is_dir() { contents(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
+    };
+    paths.flat_map(of).collect()
 }
 
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {

@@ -1,10 +1,10 @@
 //! `hexad recover`: two zones are destroyed, and the third becomes a whole cluster again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use hexad_tests::{Cluster, NodeId, NodeStatus, wait_until};
+use hexad_tests::{Cluster, NodeId, NodeStatus, contents, wait_until};
 use serde_json::Value;
 
 fn write(cluster: &Cluster, node: NodeId, number: usize) -> u64 {
@@ -181,14 +181,6 @@ fn refuse_a_zone_that_lacks_a_shard(cluster: &Cluster, is_voter_lost: bool) {
 }
 
 /// The contents of every file in a folder and below it.
-fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    let of = |path: PathBuf| {
-        if path.is_dir() { contents(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
-    };
-    paths.flat_map(of).collect()
-}
-
 #[test]
 fn a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_asked_for() {
     let cluster = Cluster::builder().nodes(3).set("flush_interval", "100ms").start();

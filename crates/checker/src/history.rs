@@ -286,6 +286,8 @@ pub enum Due {
     Nothing,
     /// At most one zone is lost: the other nodes stop for 2 s at most.
     Service,
+    /// As `Service`, and however busy the machine, none of the main job's requests fails.
+    EveryRequest,
     Reads,
     /// Every node, struck or not, reads and writes before the fault ends.
     Detour,

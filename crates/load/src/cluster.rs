@@ -9,8 +9,8 @@ use bytes::Bytes;
 use hexad_model::{Commit, Error, Layout, NodeId, REFUSED_HEADER, Result, Shard, ShardId};
 use hexad_node::load::confined::{GRAPH_HEADER, PATH_PREFIX};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER, ReadCommit,
-    SENT_AFTER_HEADER, addressee,
+    ADDRESSEE_HEADER, Call, FORMATS_HEADER, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
+    ReadCommit, SENT_AFTER_HEADER, addressee, known_formats,
 };
 use parking_lot::Mutex;
 use reqwest::header::HeaderValue;
@@ -61,7 +61,7 @@ impl Requests {
         if let Some(introducer) = &self.introducer {
             request = request.header(INTRODUCER_HEADER, introducer);
         }
-        request.header("content-type", "application/octet-stream")
+        request.header("content-type", "application/octet-stream").header(FORMATS_HEADER, known_formats())
     }
 
     fn call<C: Call>(&self, base: &str, body: Bytes) -> RequestBuilder {
@@ -108,7 +108,7 @@ impl Cluster {
         let request = requests.call::<GetLayout>(&endpoint, encode(&GetLayout { at_least: 0 })?);
         let reply = Reply::to(&endpoint, request.header(ADDRESSEE_HEADER, addressee(history, None))).await?;
         Ok(Self {
-            layout: Mutex::new(Arc::new(reply.decode::<GetLayout>(&endpoint)?)),
+            layout: Mutex::new(Arc::new(reply.decode::<GetLayout>(&endpoint)?.0)),
             endpoint,
             requests,
             runtime: tokio::runtime::Handle::current(),
@@ -132,7 +132,7 @@ impl Cluster {
 
     /// A layout that includes every change up to the commit `at_least`.
     pub fn fetch_layout(&self, at_least: Commit) -> Result<Arc<Layout>> {
-        let fetched = self.ask_anyone(&GetLayout { at_least })?;
+        let fetched = self.ask_anyone(&GetLayout { at_least })?.0;
         let mut layout = self.layout.lock();
         if fetched.version > layout.version {
             *layout = Arc::new(fetched);

@@ -1,8 +1,11 @@
 //! What the log is told when it starts, and how it shares out its memory.
 
-use hexad_model::{Commit, Error, Placement, Result};
+use std::sync::Arc;
+
+use hexad_model::{Commit, Error, Format, Layout, Placement, Result};
 use hexad_runtime::{MESSAGE_BYTES_MAX, Memory, Pool};
 
+use crate::state::FOUNDING_COMMIT;
 use crate::state::RECENT_BYTES_MAX;
 use crate::storage::FILTER_BITS_PER_KEY;
 
@@ -21,6 +24,8 @@ pub const VOTER_FREE_BYTES_MIN: u64 = 16 << 20;
 pub struct LogConfig {
     /// The placement that the cluster was founded with; the same on every node, for ever.
     pub founding: Placement,
+    /// The format that it was founded in, likewise.
+    pub founding_format: Format,
     /// A commit that is known to have been made. The log is never begun again, or carried on, from before it.
     pub known_commit: Commit,
     /// Whether the folder was empty so recently that no quorum has yet told it how far the log has come. It may then
@@ -45,6 +50,7 @@ impl LogConfig {
     pub fn new(founding: Placement) -> Self {
         Self {
             founding,
+            founding_format: Format::FIRST,
             known_commit: 0,
             is_folder_new: false,
             segment_bytes: SEGMENT_BYTES,
@@ -54,6 +60,13 @@ impl LogConfig {
             free_bytes_min: VOTER_FREE_BYTES_MIN,
             direct_feeds_max: 48,
         }
+    }
+
+    pub(crate) fn founding_layout(&self) -> Arc<Layout> {
+        Arc::new(Layout {
+            format: self.founding_format,
+            ..Layout::new(FOUNDING_COMMIT, self.founding.clone())
+        })
     }
 }
 

@@ -1,16 +1,17 @@
 //! What Raft replicates for one commit: the leader's decision, already cut by shard.
 //!
 //! ```text
-//! effect length:4 | effect | slice count:4 | (start:2, end:2, offset of its end:4)… | slices
+//! effect length:4 | mark:2, effect | slice count:4 | (start:2, end:2, offset of its end:4)… | slices
 //! ```
 //!
-//! A voter decodes only the [`Effect`], which is small. Each slice is one shard's [`ShardEvent`], and goes to
-//! that shard's feed as the bytes that the leader wrote. An empty payload is a commit that does nothing.
+//! A voter decodes only the [`Effect`], which is small and has [named fields](named). Each slice is one shard's
+//! [`ShardEvent`], and goes to that shard's feed as the bytes that the leader wrote.
+//! An empty payload is a commit that does nothing.
 
 use bytes::Bytes;
 use hexad_model::{Commit, Error, Id, NodeId, Result, ShardId};
+use hexad_stored::{format_12, is_default, named, rows};
 use raft::prelude::{Entry, EntryType};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::loads::LoadRecord;
@@ -18,8 +19,12 @@ use crate::packed::PackedEvent;
 use crate::record::{IdempotencyKey, ShardEvent};
 use crate::state::{Key, LayoutChange, ZoneChange};
 
+/// Tells an effect from one of format 12, which begins with a number. This is a zero in two bytes, and postcard wrote none.
+const NAMED_MARK: [u8; 2] = [0x80, 0];
 const LENGTH_BYTES: usize = 4;
 const TABLE_ROW_BYTES: usize = 8;
+/// Enough for a commit of a few triples.
+const SMALL_PAYLOAD_BYTES: usize = 1024;
 
 /// What one commit does to the state that the voters keep.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -27,21 +32,31 @@ pub(crate) struct Effect {
     /// How long the log has had a leader, in all. It never runs faster than real time.
     pub time_ms: u64,
     /// Names the append, which may be sent again.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub request: Option<Key>,
     /// The client's idempotency key.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub key: Option<IdempotencyKey>,
     /// Ids that were given to new terms.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub new_ids: Vec<Id>,
     /// Whether it is a write that inserts any quad.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub inserts_quads: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<LoadRecord>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub layout: Option<LayoutChange>,
     /// The node that is to get the vote that `layout` takes from another.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub heir: Option<NodeId>,
     /// No replica needs the log up to this commit. Only a recovery lowers it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub trimmable: Option<Commit>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub zones: Vec<ZoneChange>,
     /// Whether it is a client's write, or the commit of a load.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub is_write: bool,
 }
 
@@ -60,15 +75,20 @@ impl Slice {
 
     pub fn decode(&self) -> Result<ShardEvent> {
         let Self { commit, shard, event } = self;
-        let unknown = |_| Error::UnknownFormat(format!("commit {commit} of shard {shard} does not decode"));
-        decode::<PackedEvent<'_>>(event).map(ShardEvent::from).map_err(unknown)
+        let unknown = || Error::UnknownFormat(format!("commit {commit} of shard {shard} does not decode"));
+        rows::decode::<PackedEvent<'_>>(event).map(ShardEvent::from).ok_or_else(unknown)
     }
 }
 
 /// The payload of an entry. `events` are in the order of their shards.
 pub(crate) fn encode_payload(effect: &Effect, events: &[(ShardId, ShardEvent)]) -> Vec<u8> {
-    let effect = encode(effect);
-    let mut payload = [&length(effect.len()), effect.as_slice(), &length(events.len())].concat();
+    let mut payload = Vec::with_capacity(SMALL_PAYLOAD_BYTES);
+    payload.extend(length(0));
+    payload.extend(NAMED_MARK);
+    named::append(&mut payload, effect);
+    let effect_length = length(payload.len() - LENGTH_BYTES);
+    payload[..LENGTH_BYTES].copy_from_slice(&effect_length);
+    payload.extend(length(events.len()));
     let table_start = payload.len();
     payload.resize(table_start + events.len() * TABLE_ROW_BYTES, 0);
     for (row, (shard, event)) in events.iter().enumerate() {
@@ -110,7 +130,11 @@ pub(crate) fn effect_of(entry: &Entry) -> Result<Effect> {
     if last_end != Some(payload.len()) {
         return Err(unknown());
     }
-    decode(effect).map_err(|_| unknown())
+    let effect = match effect.strip_prefix(&NAMED_MARK) {
+        Some(fields) => named::decode(fields),
+        None => format_12::effect(effect).and_then(|fields| named::decode(&fields)),
+    };
+    effect.map_err(|_| unknown())
 }
 
 fn unknown_entry(entry: &Entry) -> Error {
@@ -149,17 +173,4 @@ fn length(value: usize) -> [u8; LENGTH_BYTES] {
 
 fn length_at(bytes: &[u8], at: usize) -> usize {
     u32::from_le_bytes(*bytes[at..].first_chunk().expect("a length is whole")) as usize
-}
-
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("the log's own types can be encoded")
-}
-
-/// Decodes bytes that are known to be intact. Bytes left over count as a failure: they are a field that this
-/// version does not know.
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        _ => Err(Error::UnknownFormat("a record of the commit log does not decode".into())),
-    }
 }

@@ -211,6 +211,7 @@ struct OpenLoad {
     hubs_pinned_at: Option<Commit>,
     cleared_graph: Option<Id>,
     requires_no_insert_after: Option<Commit>,
+    #[serde(with = "hexad_stored::pairs")]
     numberings: BTreeMap<ShardId, Numbering>,
 }
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, BUCKETS, Bucket, Commit, GraphTarget, Id, Placement, Quad, RaftTerms, ShardChanges,
-    TermKind, TermList, Token,
+    AccessPolicy, BUCKETS, Bucket, Commit, Format, GraphTarget, Id, NodeId, Placement, Quad, RaftTerms,
+    ShardChanges, TermKind, TermList, Token,
 };
+use hexad_stored::named;
 use serde::{Deserialize, Serialize};
 
 use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep};
@@ -22,6 +23,7 @@ pub enum Record {
     /// in the layout as a removal and, a moment later, an addition.
     SetPlacement {
         layout_version: Commit,
+        #[serde(with = "named")]
         placement: Arc<Placement>,
     },
     /// Plain objects start to spread. Refused while a load has pinned the hubs, or a shard is splitting.
@@ -42,18 +44,73 @@ pub enum Record {
     /// Adds a client's token under a name that is free, or with `None` revokes the one of that name.
     SetToken {
         name: String,
+        #[serde(with = "named")]
         token: Option<Token>,
     },
     /// Puts a policy in force. Refused unless it supersedes the one that was last set in this way.
-    SetAccess(Arc<AccessPolicy>),
+    SetAccess(#[serde(with = "named")] Arc<AccessPolicy>),
     /// Commits nothing, and is answered with [`Outcome::Key`]. See [`Log::look_up_key`](crate::Log::look_up_key).
     LookUpKey {
         key: IdempotencyKey,
         sent_after: Commit,
     },
+    /// Puts the cluster in a later format. Refused if it has a member that is not among those that are `known_by`.
+    Upgrade {
+        format: Format,
+        known_by: Vec<NodeId>,
+    },
 }
 
 impl Record {
+    /// The earliest format that has all that this record uses. It is refused until the cluster is in that one, since a
+    /// node stops at an entry that it cannot read.
+    fn since(&self) -> Format {
+        use {LoadRecord as Load, LoadStep as Step};
+        // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
+        match self {
+            Self::Write(_)
+            | Self::SetPlacement { .. }
+            | Self::StartHubs { .. }
+            | Self::MoveHubEntries { .. }
+            | Self::FinishHubs { .. }
+            | Self::SetToken { token: None | Some(Token { sha256: _, role: _ }), .. }
+            | Self::SetAccess(_)
+            | Self::LookUpKey { .. }
+            | Self::Upgrade { .. }
+            | Self::Load(
+                Load::Open { .. }
+                | Load::OpenConfined { .. }
+                | Load::Describe(..)
+                | Load::Expire { .. }
+                | Load::ExpireConfined { .. }
+                | Load::AllowOvertaking(_)
+                | Load::Step(
+                    _,
+                    Step::KeepAlive
+                    | Step::StartTerms(_)
+                    | Step::ReserveIds(_)
+                    | Step::AdoptTerms(_)
+                    | Step::PinHubs(_)
+                    | Step::Commit(_)
+                    | Step::Abort
+                    | Step::RequireNoInsertAfter(_)
+                    | Step::ClearAtCommit(_),
+                ),
+            ) => Format::FIRST,
+        }
+    }
+
+    /// The outcome for a record that a cluster in the format `active` cannot take yet.
+    pub(crate) fn refusal_in(&self, active: Format) -> Option<Outcome> {
+        let needed = self.since();
+        (needed > active).then(|| {
+            Outcome::Refused(format!(
+                "this needs format {needed}, and the cluster is in format {active}. Start every node with this version \
+                 of hexad, and then run `hexad cluster upgrade`"
+            ))
+        })
+    }
+
     /// The client's idempotency key.
     pub(crate) fn key(&self) -> Option<IdempotencyKey> {
         match self {
@@ -87,9 +144,9 @@ impl Record {
                 }
                 Self::MoveHubEntries { quads, .. } => size_of_val(&**quads),
                 Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
-                Self::Load(record) => postcard::experimental::serialized_size(record).unwrap_or(0),
+                Self::Load(record) => named::size_bytes(record),
                 Self::SetToken { name, .. } => name.len(),
-                Self::SetAccess(_) | Self::LookUpKey { .. } => 0,
+                Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,
             }

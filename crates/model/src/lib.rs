@@ -6,6 +6,9 @@ mod change;
 mod copies;
 mod epoch;
 mod error;
+mod format;
+#[cfg(test)]
+mod golden;
 mod groups;
 mod history;
 mod hubs;
@@ -26,6 +29,7 @@ pub use change::{Commit, GraphTarget, ShardChanges};
 pub use copies::{Copies, CopyCount, CopyNumber};
 pub use epoch::{Epoch, RandomId};
 pub use error::{Cause, Error, REFUSED_HEADER, Result};
+pub use format::{Format, Formats};
 pub use groups::Group;
 pub use history::{Fork, History};
 pub use hubs::{Hub, HubState, Hubs};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessPolicy, BUCKETS, Bucket, Commit, Copies, Hubs, Tokens};
+use crate::{AccessPolicy, BUCKETS, Bucket, Commit, Copies, Format, Hubs, Tokens};
 
 pub type NodeId = u32;
 
@@ -243,6 +243,9 @@ pub struct Layout {
     pub retired: BTreeSet<NodeId>,
     /// `None` while the policy that the cluster was founded with is in force.
     pub access: Option<Arc<AccessPolicy>>,
+    /// Nothing of a later format is stored or sent. It never falls.
+    #[serde(default)]
+    pub format: Format,
 }
 
 impl Layout {
@@ -257,6 +260,7 @@ impl Layout {
             awaits_second_zone: false,
             retired: BTreeSet::new(),
             access: None,
+            format: Format::FIRST,
         }
     }
 

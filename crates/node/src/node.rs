@@ -49,6 +49,7 @@ impl Node {
             known_commit: identity.known_commit,
             is_folder_new: identity.has_lost_log || (!identity.has_joined && !identity.is_original),
             has_replicas: true,
+            founding_format: identity.founding.format,
             ..LogConfig::new(identity.founding.placement()?)
         };
         let retained_bytes = config.settings.log_retained_bytes;

@@ -103,6 +103,7 @@ pub(crate) struct AskStatus;
 impl Message for AskStatus {
     const NAME: &'static str = "node.status";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const IS_NAMED: bool = true;
     type Reply = NodeStatus;
 }
 

@@ -136,9 +136,14 @@ impl TestCluster {
         Self::start_with(world, TestConfig::new(nodes)).await
     }
 
+    /// A cluster of which no node has been started.
+    pub fn stopped(world: &World, config: TestConfig) -> Self {
+        Self { world: world.clone(), config, nodes: Arc::default(), launched: Arc::default() }
+    }
+
     /// Founds a cluster, and returns once every node is ready.
     pub async fn start_with(world: &World, config: TestConfig) -> Self {
-        let cluster = Self { world: world.clone(), config, nodes: Arc::default(), launched: Arc::default() };
+        let cluster = Self::stopped(world, config);
         let nodes: Vec<Bootstrap> = (1..=cluster.config.nodes).map(|id| cluster.boot(id)).collect();
         let starts = try_join_all(nodes.iter().map(|node| cluster.start_node(node)));
         let (started, ()) = futures::join!(starts, nodes[0].found_when_possible());

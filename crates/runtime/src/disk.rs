@@ -26,6 +26,7 @@ pub use self::health::DiskSickness;
 pub(crate) use self::health::{Access, Call, Health};
 pub use self::lock::DiskMutex;
 use self::watched::Watched;
+use crate::ActiveFormat;
 
 /// Tells one file from all others, for as long as it is open or has a name.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,12 +90,19 @@ pub struct Disk {
     /// What errors call the top of the volume, whose path within it is empty.
     top: Arc<Path>,
     is_read_only: bool,
+    format: ActiveFormat,
 }
 
 impl Disk {
     pub(crate) fn of(volume: impl Volume + 'static) -> Self {
         let top = Path::new(".").into();
-        Self { volume: Watched::new(Arc::new(volume)), root: PathBuf::new(), top, is_read_only: false }
+        Self {
+            volume: Watched::new(Arc::new(volume)),
+            root: PathBuf::new(),
+            top,
+            is_read_only: false,
+            format: ActiveFormat::default(),
+        }
     }
 
     fn of_folder(folder: Folder) -> Self {
@@ -108,6 +116,12 @@ impl Disk {
 
     pub(crate) fn health(&self) -> &Arc<Health> {
         &self.volume.health
+    }
+
+    /// The format that new files are written in. Raise it only when the folder's identity names that format, which keeps
+    /// older builds out.
+    pub fn format(&self) -> &ActiveFormat {
+        &self.format
     }
 
     /// A real folder, which is made if it is missing.

@@ -7,6 +7,7 @@
 mod cpu;
 mod disk;
 mod env;
+mod format;
 mod memory;
 mod network;
 mod prefetch;
@@ -19,6 +20,7 @@ mod threads;
 pub use cpu::Cpu;
 pub use disk::{Disk, DiskMutex, DiskSickness, File, sync_ancestors};
 pub use env::{Env, EnvConfig};
+pub use format::ActiveFormat;
 pub use memory::{Memory, Pool, Reservation, Unpooled};
 pub use network::{
     Backing, Forks, MESSAGE_BYTES_MAX, Message, Meter, Metered, Names, Network, PeerTls, RpcError,

@@ -7,7 +7,7 @@ use hexad_model::{Bucket, Commit, Error, Id, Order, Quad, Result, ShardId, Side}
 use hexad_runtime::{Disk, File};
 
 use crate::compaction::{DictionaryMerge, for_each_id};
-use crate::file::{DictionaryWriter, RunWriter, Sink};
+use crate::file::Sink;
 use crate::manifest::{MANIFEST_FILE, Manifest};
 use crate::run::{Run, Runs, run_name};
 use crate::{Cache, Matches, ShardStore};
@@ -93,7 +93,7 @@ impl ShardStore {
         let create = |number| Sink::create(&self.disk, &format!("{dir}/{}", run_name(number)));
         let mut matches = Matches::default();
         for (number, order) in (0..).zip(Order::ALL) {
-            let mut writer = RunWriter::new(create(number)?, order);
+            let mut writer = create(number)?.into_run(order);
             let mut scan = snapshot.scan(order, 0, vec![[Id(0); 3]]);
             while scan.next(&mut matches, 4096)? {
                 let rows = (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row]));
@@ -103,7 +103,7 @@ impl ShardStore {
             writer.finish()?.finish()?;
         }
         let dictionary = Order::ALL.len() as u64;
-        let writer = DictionaryWriter::new(create(dictionary)?);
+        let writer = create(dictionary)?.into_dictionary();
         DictionaryMerge::append(writer, &self.layers().runs.dictionaries, child, at)?.finish()?.finish()?;
 
         let lineage = self.state.lock().lineage.through(at);

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result, ShardChanges, TermRef};
+use hexad_model::{Commit, Error, Format, GraphTarget, Id, Order, Result, ShardChanges, TermRef};
 use hexad_runtime::{DiskMutex, Pool, Reservation};
 
 use crate::compaction::{MERGE_MEMORY_BYTES, merge_next};
@@ -150,6 +150,7 @@ impl ShardStore {
         }
         write_dictionary(
             memtables.iter().flat_map(|memtable| memtable.terms.iter()).collect(),
+            self.disk.format().get(),
             create,
             finish,
         )
@@ -168,7 +169,8 @@ impl ShardStore {
             return Ok(());
         }
         let (number, sink) = create()?;
-        let (mut writer, mut merged) = (RunWriter::new(sink, order), Vec::new());
+        let (mut writer, mut merged) =
+            (RunWriter::new(sink, order).in_format(self.disk.format().get()), Vec::new());
         let mut filter = RunFilter::new(order, [entries; 3], &self.cache);
         while merge_next(&mut inputs, &mut merged)? {
             if let Some(RunFilter { filter, .. }) = &mut filter {
@@ -201,7 +203,9 @@ impl ShardStore {
         });
         let terms = changes.term_ids.iter().zip(changes.terms.iter()).map(|(&id, term)| (commit, id, term));
         result
-            .and_then(|()| write_dictionary(terms.collect(), || self.create_run(), finish))
+            .and_then(|()| {
+                write_dictionary(terms.collect(), self.disk.format().get(), || self.create_run(), finish)
+            })
             .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)))?;
         self.publish(Change {
             durable: commit,
@@ -326,6 +330,7 @@ impl ShardStore {
 /// Writes `terms` as one run, unless there are none.
 fn write_dictionary<W: Write>(
     mut terms: Vec<(Commit, Id, TermRef<'_>)>,
+    format: Format,
     create: impl FnOnce() -> Result<(u64, W)>,
     finish: impl FnOnce(u64, W, Option<RunFilter>) -> Result<()>,
 ) -> Result<()> {
@@ -335,7 +340,7 @@ fn write_dictionary<W: Write>(
     terms.sort_by_key(|(_, id, _)| term_key(*id));
     terms.dedup_by_key(|(_, id, _)| *id);
     let (number, sink) = create()?;
-    let mut writer = DictionaryWriter::new(sink);
+    let mut writer = DictionaryWriter::new(sink).in_format(format);
     terms.into_iter().try_for_each(|(commit, id, term)| writer.push_committed(commit, id, term))?;
     finish(number, writer.finish()?, None)
 }

@@ -6,11 +6,11 @@
 
 use hexad_model::{Commit, Error, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
+use hexad_stored::{Found, Stored, encode_record, rows};
 use serde::{Deserialize, Serialize};
 
 use crate::Cache;
 use crate::clears::ClearLog;
-use crate::file::{body_before, footer_ends, seal, unseal_before, with_footer};
 use crate::run::{RUN_EXTENSION, Run, RunName, Runs, run_name};
 
 /// The manifest's name within a store's folder. A copy of a store is whole once this is written.
@@ -56,8 +56,15 @@ pub(crate) struct Manifest {
     pub next_run_number: u64,
     /// Within each list, oldest first.
     pub runs: Vec<RunName>,
+    #[serde(with = "rows")]
     pub clears: ClearLog,
     pub lineage: Lineage,
+}
+
+impl Stored for Manifest {
+    const KIND: &'static str = "manifest";
+    const VERSION: u32 = 1;
+    const IS_DOUBLED: bool = true;
 }
 
 impl Manifest {
@@ -75,31 +82,12 @@ impl Manifest {
 
     /// `None` if there is no such file. It fails if any byte of the file is damaged.
     pub fn read(disk: &Disk, dir: &str) -> Result<Option<Self>> {
-        let path = format!("{dir}/{MANIFEST_FILE}");
-        let read = || {
-            let file = disk.open(&path)?;
-            let (copies, _) = body_before(&file, file.len()?)?;
-            Ok(unseal_before(&file, copies.len() as u64)?.0)
-        };
-        disk.exists(&path)?.then(read).transpose()
+        disk.inspect_record(&format!("{dir}/{MANIFEST_FILE}"))?.map(Found::undamaged).transpose()
     }
 
     /// As [`Manifest::read`], but one intact copy is enough.
     pub fn read_either_copy(disk: &Disk, dir: &str) -> Result<Option<Self>> {
-        let damage = match Self::read(disk, dir) {
-            Err(damage @ Error::Corrupt(_)) => damage,
-            read => return read,
-        };
-        let path = format!("{dir}/{MANIFEST_FILE}");
-        let (file, bytes) = (disk.open(&path)?, disk.read(&path)?.unwrap_or_default());
-        // The file may have been cut short, so its length does not say where the copies end.
-        for end in footer_ends(&bytes) {
-            match unseal_before(&file, end) {
-                Err(Error::Corrupt(_)) => {}
-                copy => return Ok(Some(copy?.0)),
-            }
-        }
-        Err(damage)
+        disk.read_record(&format!("{dir}/{MANIFEST_FILE}"))
     }
 
     /// Fails unless a manifest was `found` in `dir`, and is of `shard`.
@@ -113,14 +101,14 @@ impl Manifest {
 
     /// The contents of its file.
     pub fn encode(&self) -> Vec<u8> {
-        with_footer(seal(self).repeat(2))
+        encode_record(self)
     }
 
     /// After an error the folder may hold either manifest, so the runs of both must be kept.
     pub fn write(&self, disk: &Disk, dir: &str) -> Result<()> {
         // The runs' names must be durable before a manifest that lists them can be.
         disk.sync_dir(dir)?;
-        disk.write_atomically(format!("{dir}/{MANIFEST_FILE}"), &self.encode())
+        disk.write_record(&format!("{dir}/{MANIFEST_FILE}"), self)
     }
 
     pub fn open_runs(&self, disk: &Disk, dir: &str, cache: &Cache) -> Result<Runs> {

@@ -3,7 +3,7 @@
 use hexad_model::{Error, Result};
 
 use crate::ShardStore;
-use crate::file::{Root, unseal};
+use crate::file::unseal;
 use crate::manifest::Manifest;
 use crate::run::{Run, run_name};
 
@@ -27,7 +27,7 @@ impl ShardStore {
             // By name, because an open file outlives its removal or replacement.
             for name in &on_disk.manifest.runs {
                 let path = format!("{}/{}", self.dir, run_name(name.number));
-                if !self.disk.exists(&path)? || unseal::<Root>(&self.disk.open(&path)?)?.1 != name.checksum {
+                if !self.disk.exists(&path)? || unseal(&self.disk.open(&path)?)?.1 != name.checksum {
                     return Err(Error::Corrupt(format!("{path} is missing or was replaced")));
                 }
             }

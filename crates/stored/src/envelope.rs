@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::named;
+use crate::{format_12, named};
 
 /// It begins with a zero in two bytes, which postcard never writes. So no file from before records begins like this.
 const MAGIC: &[u8] = b"\x80\0hexad";
@@ -81,15 +81,23 @@ pub fn encode_record<T: Stored>(value: &T) -> Vec<u8> {
     if T::IS_DOUBLED {
         bytes.extend_from_within(..);
     }
+    // Not all that can be encoded can be decoded: see `pairs`.
+    debug_assert_eq!(decode_record::<T>(&bytes, T::KIND).err(), None);
     bytes
 }
 
 /// Reads the contents of a file, which errors call `name`.
 pub fn decode_record<T: Stored>(bytes: &[u8], name: &str) -> Result<Found<T>> {
     let damaged = || Error::Corrupt(format!("{name} fails its checksum"));
-    let (record, copies) = T::SYNTAX.intact_copy(bytes).ok_or_else(damaged)?;
-    match decode_intact(record) {
-        Ok(value) => Ok(Found { value, damage: (copies != 1 + usize::from(T::IS_DOUBLED)).then(damaged) }),
+    let (value, is_intact) = match T::SYNTAX.intact_copy(bytes) {
+        Some((record, copies)) => (decode_intact(record), copies == 1 + usize::from(T::IS_DOUBLED)),
+        None => {
+            let (fields, is_intact) = format_12::other_file(T::KIND, bytes).ok_or_else(damaged)?;
+            (named::decode(&fields), is_intact)
+        }
+    };
+    match value {
+        Ok(value) => Ok(Found { value, damage: (!is_intact).then(damaged) }),
         Err(Error::UnknownFormat(reason)) => {
             Err(Error::UnknownFormat(format!("{name} passes its checksum but does not decode: {reason}")))
         }
@@ -102,7 +110,9 @@ fn decode_intact<T: Stored>(record: &[u8]) -> Result<T> {
     match T::SYNTAX {
         Syntax::Binary => {
             let body = &record[..record.len() - size_of::<u64>()];
-            let mut fields = body.strip_prefix(MAGIC).ok_or_else(no_envelope)?;
+            let Some(mut fields) = body.strip_prefix(MAGIC) else {
+                return named::decode(&format_12::log_file(T::KIND, body)?);
+            };
             let (kind, version): (String, u64) =
                 rmp_serde::from_read(&mut fields).map_err(|_| no_envelope())?;
             check_header::<T>(&kind, version)?;

@@ -9,6 +9,11 @@ use hexad_model::{Error, Result};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+/// A value that has named fields, in a message that has none.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(transparent, bound(serialize = "T: Serialize", deserialize = "T: DeserializeOwned"))]
+pub struct Named<T>(#[serde(with = "self")] pub T);
+
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     append(&mut bytes, value);

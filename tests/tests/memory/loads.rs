@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use hexad_log::{Confinement, LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters};
-use hexad_model::{Id, Layout, ShardId, TermKind};
+use hexad_model::{Id, ShardId, TermKind};
 use hexad_node::load::{Call, GetLayout, TermsOf};
 use hexad_tests::{Cluster, Reply};
 use xxhash_rust::xxh3::xxh3_64;
@@ -86,5 +86,8 @@ fn an_administrator_cannot_have_the_log_keep_long_owners_or_any_number_of_hubs()
     let objects = (0..100_000).map(|counter| Id::stored(TermKind::Iri, 0, counter)).collect();
     call(&cluster, ADMIN, &LoadRecord::Step(open(&cluster, ADMIN), LoadStep::PinHubs(objects))).ok();
     let reply = call(&cluster, ADMIN, &GetLayout { at_least: u64::MAX }).ok();
-    assert_eq!(postcard::from_bytes::<Layout>(&reply.body).unwrap().hubs.iter().len(), 32 << 10);
+    assert_eq!(
+        postcard::from_bytes::<<GetLayout as Call>::Reply>(&reply.body).unwrap().0.hubs.iter().len(),
+        32 << 10
+    );
 }

@@ -5,6 +5,8 @@
 
 mod archive;
 mod contents;
+mod first_start;
+mod old_binary;
 
 use std::fs;
 use std::io::Write;

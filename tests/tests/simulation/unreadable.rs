@@ -137,12 +137,12 @@ fn give_unknown_format(file: &str, bytes: &mut [u8]) -> Option<()> {
         let body = rest.get_mut(..u32::from_le_bytes(header[4..8].try_into().ok()?) as usize)?;
         body.get_mut(8..)?.fill(0xFF);
         header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
-    } else if file.starts_with("log/") {
+    } else if file.starts_with("log/") || file.ends_with("manifest") {
         let (body, checksum) = bytes.split_last_chunk_mut::<8>()?;
         body.iter_mut().take(16).for_each(|byte| *byte = 0xFF);
         *checksum = xxh3_64(body).to_le_bytes();
     } else {
-        // A store's footer has the format's version, and a checksum of its own.
+        // A run's footer has the format's version, and a checksum of its own.
         let footer = bytes.last_chunk_mut::<28>()?;
         footer[12] ^= 0x40;
         let checksum = xxh3_64(&footer[..16]) as u32;

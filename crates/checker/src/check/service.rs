@@ -33,11 +33,12 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
             seconds(reads_us),
             seconds(writes_us)
         );
-        if matches!(window.due, Due::Service | Due::Shunned) && timed {
+        let is_timed = timed && matches!(window.due, Due::Service | Due::EveryRequest | Due::Shunned);
+        if is_timed || matches!(window.due, Due::EveryRequest) {
             check_none_fails(history, window, verdict);
-            if reads_us.max(writes_us) > OUTAGE_MAX_US {
-                verdict.broken(Promise::Available, note.clone());
-            }
+        }
+        if is_timed && reads_us.max(writes_us) > OUTAGE_MAX_US {
+            verdict.broken(Promise::Available, note.clone());
         }
         match &window.due {
             Due::Shunned => {

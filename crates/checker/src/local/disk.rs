@@ -40,7 +40,13 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
 /// Makes a folder somebody else's. A node would take the change for damage, and undo it, if its copy of the file stayed.
 pub fn forge_identity(dir: &Path, identity: &str) -> Result<()> {
     fs::remove_file(dir.join("identity.copy")).ok();
-    Ok(fs::write(dir.join("identity.json"), identity)?)
+    // The last field is a checksum of all the text before it.
+    let mut fields: serde_json::Map<String, serde_json::Value> = serde_json::from_str(identity)?;
+    fields.remove("checksum");
+    let text = serde_json::to_string_pretty(&fields)?;
+    let body = text.trim_end_matches('}').trim_end();
+    let checksum = xxhash_rust::xxh3::xxh3_64(body.as_bytes());
+    Ok(fs::write(dir.join("identity.json"), format!("{body},\n  \"checksum\": \"{checksum:016x}\"\n}}\n"))?)
 }
 
 /// Shrinks the file system to what is in use, which changes meanwhile.

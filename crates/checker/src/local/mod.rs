@@ -17,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 
 use self::cluster::{Cluster, Node, SETTINGS};
-use self::faults::Nemesis;
+use self::faults::{Builds, Nemesis};
 use crate::history::{Promise, Recorder};
 use crate::main_job::MainJob;
 use crate::record::{self, Clients, PATIENCE, eventually, stand_in};
@@ -39,6 +39,9 @@ pub struct Options {
     /// Each node's budget
     #[arg(long, default_value_t = 256)]
     pub memory_mib: u64,
+    /// A build with a later format than --binary has, for the fault `upgrade`
+    #[arg(long)]
+    pub next_binary: Option<PathBuf>,
     /// For `hexad cluster up`, such as --shards=16; a setting here replaces the checker's own
     #[arg(last = true)]
     pub flags: Vec<String>,
@@ -74,6 +77,10 @@ pub fn record(options: &Options) -> Result<()> {
     network::heal().context("nftables is needed")?;
     let (dir, images) = (options.dir.join("cluster"), options.dir.join("images"));
     disk::mount_large(&images)?;
+    let builds =
+        options.next_binary.as_ref().map(|next| Builds::new(&options.clients.binary, next, &options.dir));
+    let (builds, mut options) = (builds.transpose()?, options.clone());
+    builds.iter().for_each(|builds| options.clients.binary.clone_from(&builds.installed));
     let recorder = Arc::new(Recorder::create(&options.history())?);
     let mut cluster =
         Cluster::new(&options.clients.binary, dir.clone(), options.memory_mib, recorder.clone());
@@ -89,7 +96,7 @@ pub fn record(options: &Options) -> Result<()> {
         cluster.nodes()?.iter().map(Node::endpoint).collect(),
     );
 
-    let mut nemesis = Nemesis { cluster, clients: &clients, recorder: &recorder, random, images };
+    let mut nemesis = Nemesis { cluster, clients: &clients, recorder: &recorder, random, images, builds };
     let outcome = clients.run(|| match MainJob::new(&clients) {
         Some(job) => nemesis.run_under(&job, &plan),
         None => nemesis.run(&plan),

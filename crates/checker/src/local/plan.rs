@@ -124,6 +124,8 @@ pub enum Kind {
     FailingService,
     /// A dump that is cut off, and a backup's folder, as inputs of a load.
     CutCopies,
+    /// Every node goes onto `--next-binary`, back, and forward again, and that one's format is then turned on.
+    Upgrade,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]

@@ -9,6 +9,7 @@ mod retire;
 mod shards;
 mod status;
 pub mod up;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -57,6 +58,8 @@ pub enum Command {
         #[command(flatten)]
         endpoint: crate::client::Endpoint,
     },
+    /// Turn the new format on for good, once every node runs a version of hexad that has it
+    Upgrade(crate::client::Endpoint),
     /// Stop all the nodes, and keep their data
     Down {
         /// The cluster's folder
@@ -75,6 +78,7 @@ impl Command {
             Self::Shards(endpoint) => shards::list(&endpoint).await,
             Self::Split { shard, endpoint } => shards::split(&endpoint, shard).await,
             Self::Copies { count, endpoint } => shards::set_copies(&endpoint, count).await,
+            Self::Upgrade(endpoint) => upgrade::run(&endpoint).await,
             Self::Down { dir } => {
                 let stopped = down(&Folder::new(&dir)?).await?;
                 eprintln!("Stopped {stopped} nodes. Their data is in {}.", dir.display());

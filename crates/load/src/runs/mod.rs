@@ -147,7 +147,8 @@ pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) ->
                 merge_until_stopped(job, run.extents, |[a, b, c, _]| writer.push_triple([a, b, c]))?;
             (writer.finish()?, entries)
         } else {
-            let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order);
+            let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order)
+                .in_format(job.session.cluster.layout().format);
             let entries = merge_until_stopped(job, run.extents, |entry| writer.push(entry))?;
             writer.finish()?;
             (format!("{:?}", run.order).to_lowercase(), entries)

@@ -131,7 +131,8 @@ fn write_dictionary<'a>(
     first: &ShardCounters,
 ) -> Result<BuiltFile> {
     let mut scratch = job.space.create()?;
-    let mut writer = DictionaryWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut scratch));
+    let mut writer = DictionaryWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut scratch))
+        .in_format(job.session.cluster.layout().format);
     for &NewTerms { kind, bucket, ref segment, .. } in new_terms {
         let text = segment.read_compressed()?;
         for (counter, term) in (first.get(kind, bucket)..).zip(segment_terms(&text)) {

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, History, Layout, NodeId, Placement, Result};
+use hexad_model::{Commit, Error, History, Layout, NodeId, Result};
 use hexad_runtime::{Disk, Env, Message, TrafficClass};
+use hexad_stored::Stored;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -17,8 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Shared;
 use super::history::another_history;
-use crate::state::{LayoutChange, founding_layout, voters};
-use crate::storage::{read_checked, write_checked};
+use crate::state::{LayoutChange, voters};
 
 /// So that a node finds the voters when it starts, and so that a recovery without a log knows the hubs.
 const LAYOUT_FILE: &str = "log/layout";
@@ -48,6 +48,7 @@ impl Message for AskLayout {
     const NAME: &'static str = "log.ask-layout";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     const CANCELLABLE: bool = true;
+    const IS_NAMED: bool = true;
     /// With the history that leads from the caller's to the newest of those layouts.
     type Reply = (LayoutReply, History);
 }
@@ -72,15 +73,20 @@ pub(crate) struct SavedLayout {
     pub history: History,
 }
 
+impl Stored for SavedLayout {
+    const KIND: &'static str = "layout";
+    const VERSION: u32 = 1;
+}
+
 impl SavedLayout {
     /// This blocks.
     pub fn read(disk: &Disk) -> Result<Option<Self>> {
-        read_checked(disk, LAYOUT_FILE)
+        disk.read_record(LAYOUT_FILE)
     }
 
     /// This blocks.
     pub fn write(&self, disk: &Disk) -> Result<()> {
-        write_checked(disk, LAYOUT_FILE, self)
+        disk.write_record(LAYOUT_FILE, self)
     }
 
     /// As [`SavedLayout::read`], but a damaged file counts as none.
@@ -149,14 +155,22 @@ pub fn saved_history(disk: &Disk) -> Result<Option<History>> {
     Ok(SavedLayout::read_if_intact(disk)?.map(|saved| saved.history))
 }
 
+/// Must come before anybody sees `layout`, and sends what its format allows. The error is a reason to stop the node.
+fn enter_format(env: &Env, layout: &Layout) -> Result<()> {
+    layout.format.check_is_known("the cluster")?;
+    env.net.format().raise(layout.format);
+    Ok(())
+}
+
 impl Layouts {
-    pub async fn open(env: &Env, founding: &Placement) -> Result<Self> {
+    pub async fn open(env: &Env, founding: Arc<Layout>) -> Result<Self> {
         let saved = env
             .retry_io(|disk| disk.create_dir("log").and_then(|()| SavedLayout::read_if_intact(disk)))
             .await?;
         saved.iter().try_for_each(|saved| env.net.forks().learn_from_folder(&saved.history))?;
-        let layout = saved.map_or_else(|| founding_layout(founding), |saved| saved.layout);
-        for member in founding.members().iter().chain(layout.placement.members()) {
+        let layout = saved.map_or_else(|| founding.clone(), |saved| saved.layout);
+        enter_format(env, &layout)?;
+        for member in founding.placement.members().iter().chain(layout.placement.members()) {
             env.net.set_address(member.id, &member.peer_address);
         }
         Ok(Self {
@@ -214,6 +228,11 @@ impl Layouts {
         let old = self.current();
         if layout.version <= old.version {
             return;
+        }
+        if let Err(error) = enter_format(&self.env, &layout) {
+            // Halting drops tasks, which may hold anything.
+            drop(recent);
+            return self.env.halt(error);
         }
         match change.filter(|change| change.from_version == old.version) {
             Some(change) => recent.changes.push_back(change),

@@ -102,7 +102,7 @@ impl Log {
     /// [`learn_from_entries`] must come first.
     pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
         let shared = Arc::new(Shared {
-            layouts: Layouts::open(&env, &config.founding).await?,
+            layouts: Layouts::open(&env, config.founding_layout()).await?,
             incarnations: Incarnations::open(&env).await?,
             limits: Limits::of(&env.memory),
             tick_room: TickRoom::new(&env.memory),

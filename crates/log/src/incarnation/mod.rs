@@ -17,10 +17,9 @@ use std::sync::Arc;
 
 use hexad_model::{Error, NodeId, Result};
 use hexad_runtime::{Disk, Env};
+use hexad_stored::Stored;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use crate::storage::{read_checked, write_checked};
 
 pub(crate) const FILE: &str = "log/incarnations";
 
@@ -38,6 +37,14 @@ pub(crate) struct Incarnation {
 
 /// The latest known incarnation of each node that votes or has voted.
 pub(crate) type CrashVector = Arc<BTreeMap<NodeId, Incarnation>>;
+
+#[derive(Default, Serialize, Deserialize)]
+struct SavedVector(CrashVector);
+
+impl Stored for SavedVector {
+    const KIND: &'static str = "incarnations";
+    const VERSION: u32 = 1;
+}
 
 /// What this process knows of its own incarnation and of the others'.
 pub(crate) struct Incarnations {
@@ -158,8 +165,8 @@ impl Incarnations {
     pub async fn scrub(&self) {
         let saved = self.saved.lock().await;
         let (disk, vector) = (self.env.disk.clone(), saved.clone());
-        let mend = move || match read_checked::<CrashVector>(&disk, FILE) {
-            Ok(found) if found.clone().unwrap_or_default() == vector => {}
+        let mend = move || match read_file(&disk) {
+            Ok(found) if found == vector => {}
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!("{error}; writing it again");
                 write(&disk, &vector);
@@ -177,18 +184,22 @@ impl Known {
     }
 }
 
+fn read_file(disk: &Disk) -> Result<CrashVector> {
+    Ok(disk.read_record::<SavedVector>(FILE)?.unwrap_or_default().0)
+}
+
 fn read(disk: &Disk) -> Result<CrashVector> {
-    match read_checked(disk, FILE) {
+    match read_file(disk) {
         Err(error @ Error::Corrupt(_)) => {
             tracing::error!("{error}; asking the other voters instead");
             Ok(CrashVector::default())
         }
-        read => Ok(read?.unwrap_or_default()),
+        read => read,
     }
 }
 
 fn write(disk: &Disk, vector: &CrashVector) {
-    if let Err(error) = write_checked(disk, FILE, vector) {
+    if let Err(error) = disk.write_record(FILE, &SavedVector(vector.clone())) {
         tracing::warn!("the voters' incarnations cannot be saved: {error}");
     }
 }

@@ -1,4 +1,4 @@
-//! Records that change the layout: placements, hubs, bulk loads and tokens.
+//! Records that change the layout: placements, hubs, bulk loads, tokens and the format.
 //!
 //! Splits, spreading hubs and loads each move entries by rules that assume the others stand still, so each
 //! is refused while another is under way.
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Commit, GraphTarget, Hub, Id, NodeId, Placement, ShardChanges, TOKENS_MAX, Token,
+    AccessPolicy, Commit, Format, GraphTarget, Hub, Id, NodeId, Placement, ShardChanges, TOKENS_MAX, Token,
 };
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
@@ -145,6 +145,18 @@ impl Sequencer {
             return refuse("the access policy has been changed meanwhile");
         }
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_access(Some(policy.clone())));
+        Ok(draft.committed())
+    }
+
+    pub(super) fn upgrade(&mut self, format: Format, known_by: &[NodeId], draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        if format > Format::NEWEST {
+            return refuse(format!("the leader of the commit log does not know format {format}"));
+        }
+        if let Some(member) = layout.placement.members().iter().find(|it| !known_by.contains(&it.id)) {
+            return refuse(format!("node {} has joined meanwhile", member.id));
+        }
+        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_format(format));
         Ok(draft.committed())
     }
 

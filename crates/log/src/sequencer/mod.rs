@@ -130,6 +130,9 @@ impl Sequencer {
 
     /// Decides on a record for which there is no [`Sequencer::earlier_commit`].
     fn decide(&mut self, request: Key, record: &Record, time_ms: u64) -> Result<Decision> {
+        if let Some(refusal) = record.refusal_in(self.state.layout.format) {
+            return Ok(Decision::Answer(refusal));
+        }
         let mut draft = self.draft(time_ms);
         draft.effect.request = (!is_idempotent(record)).then_some(request);
         draft.effect.key = record.key();
@@ -154,6 +157,7 @@ impl Sequencer {
             Record::StartHubs { objects } => self.start_hubs(objects, &mut draft),
             Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
+            Record::Upgrade { format, known_by } => self.upgrade(*format, known_by, &mut draft),
             Record::SetAccess(policy) => self.set_access(policy, &mut draft),
             Record::LookUpKey { sent_after, .. } if self.state.keys.remembers_for(*sent_after) => {
                 // No further than `sent_after`, since the latest proposals may never be committed.

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Commit, Copies, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token,
+    AccessPolicy, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token,
 };
+use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,9 @@ pub(crate) struct LayoutChange {
     retired: BTreeSet<NodeId>,
     /// Set only if it has changed.
     access: Option<Arc<AccessPolicy>>,
+    /// Set only if it may have risen.
+    #[serde(default, skip_serializing_if = "is_default")]
+    format: Option<Format>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +56,7 @@ impl LayoutChange {
             awaits_second_zone: from.awaits_second_zone,
             retired: from.retired.clone(),
             access: None,
+            format: None,
         }
     }
 
@@ -78,6 +83,10 @@ impl LayoutChange {
 
     pub fn with_access(self, access: Option<Arc<AccessPolicy>>) -> Self {
         Self { access, ..self }
+    }
+
+    pub fn with_format(self, format: Format) -> Self {
+        Self { format: Some(format), ..self }
     }
 
     pub fn with_placement(mut self, old: &Placement, new: &Placement) -> Self {
@@ -111,6 +120,7 @@ impl LayoutChange {
             };
         }
         layout.access = self.access.clone().or(layout.access);
+        layout.format = layout.format.max(self.format.unwrap_or_default());
         if let Some(change) = &self.placement {
             layout.placement = Arc::new(change.apply(&from.placement));
         }

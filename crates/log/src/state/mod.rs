@@ -5,6 +5,8 @@
 mod idempotency;
 mod layout_change;
 mod recent;
+#[cfg(test)]
+mod replay;
 mod zones;
 
 use std::sync::Arc;
@@ -56,7 +58,7 @@ impl State {
         history.push(FOUNDING_COMMIT, FOUNDING_TERM);
         Self {
             history,
-            layout: founding_layout(placement),
+            layout: Arc::new(Layout::new(FOUNDING_COMMIT, placement.clone())),
             counters: Counters::default(),
             loads: Loads::default(),
             keys: IdempotencyKeys::default(),
@@ -123,10 +125,6 @@ impl State {
         }
         (outcome, effects)
     }
-}
-
-pub(crate) fn founding_layout(placement: &Placement) -> Arc<Layout> {
-    Arc::new(Layout::new(FOUNDING_COMMIT, placement.clone()))
 }
 
 /// In the order of their ids.

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hexad_model::Commit;
+use hexad_stored::rows;
 use serde::{Deserialize, Serialize};
 
 /// A generation is sealed when it is this large, or this old.
@@ -49,6 +50,7 @@ pub(crate) struct KeyUse {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RecentKeys {
     sealed: VecDeque<Arc<Generation>>,
+    #[serde(with = "rows")]
     open: BTreeMap<Key, KeyUse>,
     opened_ms: u64,
     newest_ms: u64,
@@ -58,6 +60,7 @@ pub(crate) struct RecentKeys {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Generation {
     /// Sorted.
+    #[serde(with = "rows")]
     pub keys: Vec<(Key, KeyUse)>,
     /// The last of their commits, and its time.
     pub last: Commit,

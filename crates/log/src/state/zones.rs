@@ -39,6 +39,7 @@ pub(crate) struct NodeRecord {
     /// When it last gave up a replica or its vote.
     pub released_at: Commit,
     /// All that are assigned to it, with those that it is building and the halves of its splitting shards.
+    #[serde(with = "hexad_stored::pairs")]
     pub replicas: BTreeMap<ShardId, ReplicaRecord>,
 }
 

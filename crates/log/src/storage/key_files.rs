@@ -13,13 +13,19 @@ use std::sync::Arc;
 use fastbloom::BloomFilter;
 use hexad_model::{Commit, Error, Result};
 use hexad_runtime::Disk;
+use hexad_stored::Stored;
 use parking_lot::Mutex;
 
-use super::{FOLDER, RESERVE_BYTES, read_checked, write_checked};
+use super::{FOLDER, RESERVE_BYTES};
 use crate::state::{Generation, IdempotencyKeys, Key};
 
 pub(crate) const FILTER_BITS_PER_KEY: usize = 20;
 const SUFFIX: &str = ".keys";
+
+impl Stored for Generation {
+    const KIND: &'static str = "idempotency-keys";
+    const VERSION: u32 = 1;
+}
 
 pub(crate) struct KeyFiles {
     disk: Disk,
@@ -48,7 +54,7 @@ impl KeyFiles {
     pub fn open(disk: &Disk, keys: &IdempotencyKeys) -> Result<Self> {
         let files = Self::new(disk);
         for name in keys.file_names() {
-            let generation = read_checked(disk, &path(name))?.ok_or_else(|| missing(name))?;
+            let generation = disk.read_record(&path(name))?.ok_or_else(|| missing(name))?;
             files.index.lock().filters.insert(name, filter_of(&generation));
         }
         files.index.lock().removed_through = keys.expired_through();
@@ -94,9 +100,9 @@ impl KeyFiles {
             }
             name <= index.filed_through
         };
-        match read_checked(&self.disk, &path(name))? {
+        match self.disk.read_record(&path(name))? {
             None if is_filed && name > self.index.lock().removed_through => Err(missing(name)),
-            generation => Ok(generation),
+            generation => Ok(generation.map(Arc::new)),
         }
     }
 
@@ -107,11 +113,11 @@ impl KeyFiles {
         for generation in unwritten {
             let path = path(generation.last);
             // After a restart most are there already.
-            match read_checked::<Generation>(&self.disk, &path) {
+            match self.disk.read_record::<Generation>(&path) {
                 Ok(Some(found)) if found == *generation => self.disk.sync_dir(FOLDER)?,
                 Err(error @ Error::UnknownFormat(_)) => return Err(error),
                 // What is in memory was made from the entries, so it is the good copy.
-                _ => write_checked(&self.disk, &path, &generation)?,
+                _ => self.disk.write_record(&path, &*generation)?,
             }
             self.index.lock().unwritten.remove(&generation.last);
         }

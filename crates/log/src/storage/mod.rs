@@ -36,9 +36,7 @@ use raft::prelude::{ConfState, Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::files::{
-    FOLDER, HardState, RaftSnapshot, read_checked, read_commit_index, write_checked,
-};
+pub(crate) use self::files::{FOLDER, HardState, RaftSnapshot, read_commit_index};
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
 pub use self::open::is_log_gone;
 pub(crate) use self::open::{DISCARDED_FOLDER, OnDamage, Opened, discard, open, open_through};
@@ -361,7 +359,8 @@ impl raft::Storage for RaftStorage {
 
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<Snapshot> {
         let stored = self.store.read_snapshot().map_err(|_| StorageError::SnapshotTemporarilyUnavailable)?;
-        let mut snapshot = Snapshot { data: crate::entry::encode(&stored).into(), ..Snapshot::default() };
+        let mut snapshot =
+            Snapshot { data: hexad_stored::named::encode(&stored).into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (stored.position.term, stored.position.index);
         let mut members = conf_state(&voters(&stored.state.layout));

@@ -15,7 +15,6 @@ use tokio::sync::Semaphore;
 
 use super::{Handle, Input};
 use crate::client::Shared;
-use crate::entry::decode;
 use crate::sequencer::Filed;
 use crate::state::{Generation, Key};
 use crate::storage::RaftSnapshot;
@@ -79,7 +78,7 @@ impl Keys {
         let (Ok(_fetching), voter) = (self.fetching.try_acquire(), self.shared.voter()?) else {
             return Ok(());
         };
-        let snapshot: RaftSnapshot = decode(&message.get_snapshot().data)?;
+        let snapshot: RaftSnapshot = hexad_stored::named::decode(&message.get_snapshot().data)?;
         // Taking it removes every entry, so it must be of the history that has them.
         self.shared.learn_or_halt(&snapshot.state.history)?;
         // Raft ignores a Raft snapshot that is no newer than what it has.

@@ -108,7 +108,8 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             Stop::Found => {
                 tracing::info!("founding the commit log");
                 let position = Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT };
-                let snapshot = RaftSnapshot { position, state: State::founding(&config.founding) };
+                let state = State { layout: config.founding_layout(), ..State::founding(&config.founding) };
+                let snapshot = RaftSnapshot { position, state };
                 shared.env.tasks.blocking(move || snapshot.write(&disk)).await
             }
             Stop::Dismissed => {

@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use super::messages::{DiskHealth, DiskProblem, RaftData, RaftSignal};
 use super::{FRESH_TICKS, Input, Voter};
 use crate::client::Shared;
-use crate::entry::{decode, effect_of, size_bytes};
+use crate::entry::{effect_of, size_bytes};
 use crate::sequencer::VoterChange;
 use crate::state::voters;
 use crate::storage::{HardState, Job, READ_BYTES, RaftSnapshot, Room, Store, Writer, node_id, raft_id};
@@ -218,7 +218,7 @@ impl Voter {
             ..Job::default()
         };
         if !ready.snapshot().is_empty() {
-            let snapshot: RaftSnapshot = decode(&ready.snapshot().data)?;
+            let snapshot: RaftSnapshot = hexad_stored::named::decode(&ready.snapshot().data)?;
             self.store.reset(snapshot.position);
             self.store.key_files.follow(&snapshot.state.keys, None);
             self.shared.layouts.adopt(snapshot.state.layout.clone());

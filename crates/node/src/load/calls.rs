@@ -7,6 +7,7 @@ use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, Outcome, Record};
 use hexad_model::{Commit, Epoch, Error, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList};
 use hexad_runtime::{Pool, Reservation};
 use hexad_store::Snapshot;
+use hexad_stored::named::Named;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -113,16 +114,16 @@ pub struct GetLayout {
 }
 
 impl Call for GetLayout {
-    const PATH: &'static str = "/load/layout";
-    type Reply = Layout;
+    const PATH: &'static str = "/load/named-layout";
+    type Reply = Named<Layout>;
 
-    async fn answer(self, node: &Node) -> Result<Layout> {
+    async fn answer(self, node: &Node) -> Result<Named<Layout>> {
         if node.log().layout().version < self.at_least {
             let now = node.log().read_commit().await?;
             node.log().layout_at_least(now.layout_version).await?;
         }
         // A client has no use for the hashes of other clients' tokens.
-        Ok(Layout { tokens: Default::default(), access: None, ..Layout::clone(&node.log().layout()) })
+        Ok(Named(Layout { tokens: Default::default(), access: None, ..Layout::clone(&node.log().layout()) }))
     }
 }
 

@@ -21,6 +21,7 @@ mod backlog;
 mod calls;
 pub mod confined;
 mod decode;
+mod formats;
 mod graph_size;
 mod janitor;
 mod kept;
@@ -34,6 +35,7 @@ pub use calls::{
     IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, append_for_admin, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
+pub use formats::{FORMATS_HEADER, check_formats, known_formats, wrong_version};
 pub use graph_size::CountTriples;
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
 pub use quotas::Grant;

@@ -18,10 +18,11 @@ use futures::stream::FuturesUnordered;
 use hexad_log::LastWrite;
 use hexad_model::{Commit, Epoch, Error, Member, NodeId, Result};
 use hexad_runtime::{Disk, Message, TrafficClass};
+use hexad_stored::{Stored, Syntax};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{Bootstrap, Identity, notes};
+use super::{Bootstrap, Identity};
 
 /// In a folder from before a recovery, whose node has met the recovered cluster.
 pub(crate) const SUPERSEDED_FILE: &str = "superseded.json";
@@ -87,9 +88,30 @@ pub(super) struct Superseded {
     pub lacks: Option<Commits>,
 }
 
+/// No peer has a copy of a note, so each carries its own.
+impl Stored for Superseded {
+    const KIND: &'static str = "superseded";
+    const VERSION: u32 = 1;
+    const IS_DOUBLED: bool = true;
+    const SYNTAX: Syntax = Syntax::Text;
+}
+
+/// What [`CONTESTED_FILE`] holds.
+#[derive(Serialize, Deserialize)]
+struct Contested {
+    lacks: Commits,
+}
+
+impl Stored for Contested {
+    const KIND: &'static str = "contested";
+    const VERSION: u32 = 1;
+    const IS_DOUBLED: bool = true;
+    const SYNTAX: Syntax = Syntax::Text;
+}
+
 impl Superseded {
     pub fn write(&self, disk: &Disk) -> Result<()> {
-        notes::write(disk, SUPERSEDED_FILE, self)
+        disk.write_record(SUPERSEDED_FILE, self)
     }
 
     fn error(&self, own: Epoch) -> Error {
@@ -131,7 +153,7 @@ impl Identity {
     }
 
     fn read_superseded(&self, disk: &Disk) -> Result<Option<Superseded>> {
-        Ok(notes::read::<Superseded>(disk, SUPERSEDED_FILE)?.filter(|note| note.by.supersedes(self.epoch)))
+        Ok(disk.read_record::<Superseded>(SUPERSEDED_FILE)?.filter(|note| note.by.supersedes(self.epoch)))
     }
 
     /// Fails if this folder's node has given way to another epoch.
@@ -139,7 +161,8 @@ impl Identity {
         if let Some(note) = self.read_superseded(disk)? {
             return Err(note.error(self.epoch));
         }
-        notes::read(disk, CONTESTED_FILE)?.map_or(Ok(()), |lacks| Err(contested_error(self.epoch, lacks)))
+        disk.read_record(CONTESTED_FILE)?
+            .map_or(Ok(()), |Contested { lacks }| Err(contested_error(self.epoch, lacks)))
     }
 }
 
@@ -152,6 +175,14 @@ pub(super) struct Standing {
     last_write: Option<LastWrite>,
     /// How many voters its layout has.
     voters: usize,
+}
+
+/// In [`UNTOLD_FILE`].
+impl Stored for Standing {
+    const KIND: &'static str = "untold";
+    const VERSION: u32 = 1;
+    const IS_DOUBLED: bool = true;
+    const SYNTAX: Syntax = Syntax::Text;
 }
 
 impl Standing {
@@ -291,7 +322,7 @@ impl Bootstrap {
             (false, Some(lacks), _) => {
                 // An operator who keeps the recovery deletes only the one file, and the voters must then go on.
                 let write = move |disk: &Disk| {
-                    notes::write(disk, CONTESTED_FILE, &lacks).and_then(|()| remove_untold(disk))
+                    disk.write_record(CONTESTED_FILE, &Contested { lacks }).and_then(|()| remove_untold(disk))
                 };
                 let give_way = self.give_way(contested_error(new, lacks), write);
                 // The old nodes may know nothing of those that have joined since the recovery.
@@ -332,7 +363,7 @@ impl Bootstrap {
     pub(super) async fn pass_on_later_writes(&self) -> Infallible {
         let (env, mut untold, mut is_saved) = (self.env(), self.0.untold.subscribe(), false);
         if self.0.identity.get().is_some_and(|identity| identity.recovery.is_some())
-            && let Ok(Some(saved)) = env.retry_io(|disk| notes::read(disk, UNTOLD_FILE)).await
+            && let Ok(Some(saved)) = env.retry_io(|disk| disk.read_record(UNTOLD_FILE)).await
         {
             self.0.untold.send_modify(|untold| _ = untold.get_or_insert(saved));
         }
@@ -343,8 +374,8 @@ impl Bootstrap {
                 self.0.untold.send_replace(None);
                 is_saved = false;
                 let _ = env.retry_io(remove_untold).await;
-            } else if !is_saved {
-                is_saved = env.retry_io(move |disk| notes::write(disk, UNTOLD_FILE, &old)).await.is_ok();
+            } else if !is_saved && let Some(old) = old {
+                is_saved = env.retry_io(move |disk| disk.write_record(UNTOLD_FILE, &old)).await.is_ok();
             }
             tokio::time::sleep(self.discovery_pause()).await;
         }
@@ -390,5 +421,37 @@ impl Bootstrap {
                 tokio::time::sleep(self.discovery_pause()).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_stored::format_12::Question;
+    use hexad_stored::{decode_record, named};
+
+    use super::*;
+
+    fn read_old<T: Stored>(line: &str) -> T {
+        // Its first copy is damaged.
+        decode_record(format!("{}\n{line}\n", line.replacen('7', "6", 1)).as_bytes(), "note").unwrap().value
+    }
+
+    #[test]
+    fn the_notes_of_format_12_are_read() {
+        let superseded: Superseded = read_old(
+            r#"{"by":{"cluster_id":"bf769a9f147859ff83fded883666950a","number":2,"recovery_id":"c88bcf48aef0ec16731d9c4139454def"},"lacks":[7,8]} 92f3341bc94f0e73"#,
+        );
+        assert_eq!((superseded.by.number, superseded.lacks), (2, Some((7, 8))));
+        assert_eq!(read_old::<Contested>("[7,8] 90348d8f48c27af4").lacks, (7, 8));
+
+        let json = r#"{"epoch":{"cluster_id":"7","number":1,"recovery_id":"0"},"recovery":null,"last_write":{"commit":8,"term":2},"voters":3}"#;
+        let untold: Standing =
+            read_old(&format!("{json} {:016x}", xxhash_rust::xxh3::xxh3_64(json.as_bytes())));
+        assert_eq!((untold.last_commit(), untold.voters), (Some(8), 3));
+
+        // A node of that format is sent `Ok(Some(…))` around what it would ask with.
+        let reply = Question::Standing.reply(&named::encode(&Some(&untold))).unwrap();
+        let asked = Question::Standing.request(reply.strip_prefix(&[0, 1]).unwrap()).unwrap();
+        assert_eq!(named::decode::<Standing>(&asked).unwrap().last_write, untold.last_write);
     }
 }

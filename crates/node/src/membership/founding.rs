@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{AccessPolicy, Epoch, Error, NodeId, RandomId, Result};
+use hexad_model::{AccessPolicy, Epoch, Error, Format, NodeId, RandomId, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -126,7 +126,13 @@ impl Bootstrap {
         }
 
         let shards = initial_placement(&config.founders, config.shards, config.copies)?.shards().len();
-        let founding = Founding { members: config.founders.clone(), shards, copies: config.copies, access };
+        let founding = Founding {
+            members: config.founders.clone(),
+            shards,
+            copies: config.copies,
+            access,
+            format: Format::NEWEST,
+        };
         let epoch = Epoch::first(RandomId(self.env().random.u128()));
         // A node that misses this still joins. Its folder is only treated with more caution until it has.
         let announce = |seed| timeout(ANNOUNCE_TIMEOUT, self.env().net.call(seed, Announce(epoch)));

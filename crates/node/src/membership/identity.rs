@@ -4,28 +4,24 @@
 //! it. The file is JSON, so that an operator can read it too.
 
 use hexad_model::{
-    AccessPolicy, Commit, CopyCount, Epoch, Error, Layout, Member, NodeId, Placement, RandomId, Result,
+    AccessPolicy, Commit, CopyCount, Epoch, Error, Format, Layout, Member, NodeId, Placement, RandomId,
+    Result,
 };
 use hexad_runtime::Disk;
+use hexad_stored::{Found, Stored, Syntax, decode_record, format_12};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::Recovery;
 use crate::{NodeConfig, initial_placement};
 
 pub(crate) const FILE: &str = "identity.json";
-/// The same bytes, and then a checksum of them all. It stands in for a damaged file.
+/// The same bytes. It stands in for a damaged file.
 ///
 /// It is written second, so it may be one step behind. That is safe: nothing acts on a new identity before both are
 /// written, and a recovery that has not got that far keeps the node from starting.
 pub(crate) const COPY_FILE: &str = "identity.copy";
 /// The version of a cluster's first layout.
 pub(crate) const FOUNDING_VERSION: Commit = 1;
-/// The version of everything in the folder. A node reads only its own.
-///
-/// It rises with the handshake's too. Nodes that cannot greet each other must not share a cluster, since a recovery by
-/// one could not stop the others.
-const FORMAT: u32 = 12;
 
 /// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +34,9 @@ pub struct Founding {
     pub copies: CopyCount,
     /// Who might do what at first. It is here, so that the cluster is never without a policy.
     pub access: AccessPolicy,
+    /// The format that the cluster was in at first.
+    #[serde(default)]
+    pub format: Format,
 }
 
 impl Founding {
@@ -48,13 +47,16 @@ impl Founding {
 
     /// The cluster's first layout. No node saves it, since it follows from this.
     pub(crate) fn layout(&self) -> Result<Layout> {
-        Ok(Layout::new(FOUNDING_VERSION, self.placement()?))
+        Ok(Layout { format: self.format, ..Layout::new(FOUNDING_VERSION, self.placement()?) })
     }
 }
 
 /// Which node of which cluster a folder belongs to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
+    /// The latest format that the node has known its cluster to be in. A build that does not know it refuses the folder.
+    #[serde(default)]
+    pub format: Format,
     /// The cluster's name.
     pub cluster: String,
     /// The cluster's id, and the history of commits that this folder's data is from.
@@ -79,18 +81,17 @@ pub struct Identity {
     pub recovery: Option<Recovery>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    format: u32,
-    #[serde(flatten)]
-    identity: Identity,
-    checksum: String,
+impl Stored for Identity {
+    const KIND: &'static str = "identity";
+    const VERSION: u32 = 1;
+    const SYNTAX: Syntax = Syntax::Text;
 }
 
 impl Identity {
     /// The identity of a node that is about to use an empty folder.
     pub(super) fn new(config: &NodeConfig, epoch: Epoch, founding: Founding, known_commit: Commit) -> Self {
         Self {
+            format: founding.format,
             cluster: config.cluster.clone(),
             epoch,
             node: config.me.id,
@@ -113,73 +114,67 @@ impl Identity {
     /// As [`Identity::read`], and also says whether the file is damaged, so that its copy was read.
     pub(crate) fn read_or_copy(disk: &Disk) -> Result<Option<(Self, bool)>> {
         let Some(bytes) = disk.read(FILE)? else { return Ok(None) };
-        let (read, sealed) = (Self::parse(&bytes), disk.read(COPY_FILE)?.unwrap_or_default());
-        if let Some(copied) = unseal(&sealed).filter(|copied| *copied != bytes)
-            && let Ok(copy) = Self::parse(copied)
+        let (read, copied) = (Self::parse(&bytes), disk.read(COPY_FILE)?.unwrap_or_default());
+        if copied != bytes
+            && let Ok(copy) = Self::parse(&copied)
         {
-            // The file's own checksum leaves out the format and the name. If only those differ, they are damaged.
-            let has_same_checksum = String::from_utf8_lossy(&bytes).contains(&copy.checksum);
-            if has_same_checksum || matches!(read, Err(Error::Corrupt(_))) {
-                return Ok(Some((copy.identity, true)));
+            let is_damaged = match &read {
+                // In format 12, the file's own checksum leaves out the cluster's name.
+                Ok(read) => read.cluster != copy.cluster && format_12::is_identity(&bytes),
+                Err(error) => matches!(error, Error::Corrupt(_)),
+            };
+            if is_damaged {
+                return Ok(Some((copy, true)));
             }
         }
-        Ok(Some((read?.identity, false)))
+        if read.is_err() {
+            check_named_format(&bytes)?;
+        }
+        Ok(Some((read?, false)))
+    }
+
+    /// Keeps the builds of format 12 out of this folder. It must succeed before any other file is written. Such a build
+    /// takes a later format in only one of the two files for damage, and starts. This blocks.
+    pub(super) fn leave_format_12(&self, disk: &Disk) -> Result<()> {
+        for name in [FILE, COPY_FILE] {
+            if disk.read(name)?.is_some_and(|bytes| format_12::is_identity(&bytes)) {
+                tracing::info!(
+                    "moving this folder on to format {}, which earlier versions cannot open",
+                    self.format
+                );
+                return self.write(disk);
+            }
+        }
+        // An earlier start may have been killed between its last rename and the sync.
+        disk.sync_dir("")
     }
 
     /// Writes this identity again if the file or its copy is damaged. A folder that has lost the file is left alone,
     /// since it may have lost everything else too. This blocks.
     pub(super) fn repair(&self, disk: &Disk) -> Result<()> {
         let Some(bytes) = disk.read(FILE)? else { return Ok(()) };
-        if disk.read(COPY_FILE)?.is_some_and(|sealed| unseal(&sealed) == Some(&bytes)) {
+        if disk.read(COPY_FILE)?.is_some_and(|copy| copy == bytes) && Self::parse(&bytes).is_ok() {
             return Ok(());
         }
         tracing::warn!("{FILE} or its copy is damaged, and is written again");
         self.write(disk)
     }
 
-    fn parse(bytes: &[u8]) -> Result<Stored> {
-        #[derive(Deserialize)]
-        struct Header {
-            format: u32,
-        }
-        let damaged = |why: &dyn std::fmt::Display| {
-            Error::Corrupt(format!("{FILE}: {why}; move the folder aside, and the node rebuilds it"))
+    fn parse(bytes: &[u8]) -> Result<Self> {
+        let identity: Self = match decode_record(bytes, FILE).and_then(Found::undamaged) {
+            Err(Error::Corrupt(why)) => {
+                return Err(Error::Corrupt(format!(
+                    "{why}; move the folder aside, and the node rebuilds it"
+                )));
+            }
+            read => read?,
         };
-        let Header { format } = serde_json::from_slice(bytes).map_err(|error| damaged(&error))?;
-        if format != FORMAT {
-            return Err(Error::UnknownFormat(format!(
-                "this folder is in format {format}, and this version of hexad reads only format {FORMAT}"
-            )));
-        }
-        let stored: Stored = serde_json::from_slice(bytes).map_err(|error| damaged(&error))?;
-        if stored.checksum != stored.identity.checksum() {
-            return Err(damaged(&"its checksum is wrong"));
-        }
-        Ok(stored)
+        identity.format.check_is_known("this folder")?;
+        Ok(identity)
     }
 
     pub(crate) fn write(&self, disk: &Disk) -> Result<()> {
-        let stored = Stored { format: FORMAT, identity: self.clone(), checksum: self.checksum() };
-        let bytes = serde_json::to_vec_pretty(&stored).expect("it is plain data");
-        disk.write_atomically(FILE, &bytes)?;
-        disk.write_atomically(COPY_FILE, &seal(&bytes))
-    }
-
-    /// Covers all but the cluster's name, which both a node and `hexad recover` compare with the configuration.
-    fn checksum(&self) -> String {
-        let fields = (
-            self.epoch,
-            self.node,
-            &self.zone,
-            self.known_commit,
-            self.has_joined,
-            self.is_original,
-            self.has_lost_log,
-            &self.given_up,
-            &self.founding,
-            &self.recovery,
-        );
-        format!("{:032x}", xxh3_128(&serde_json::to_vec(&fields).expect("it is plain data")))
+        [FILE, COPY_FILE].into_iter().try_for_each(|name| disk.write_record(name, self))
     }
 
     /// Reads the folder of the node that `config` describes, and refuses one that is anybody else's. It writes
@@ -246,14 +241,16 @@ impl Identity {
     }
 }
 
-fn seal(bytes: &[u8]) -> Vec<u8> {
-    [bytes, &xxh3_128(bytes).to_le_bytes()].concat()
-}
-
-/// `None` if the checksum is wrong.
-fn unseal(sealed: &[u8]) -> Option<&[u8]> {
-    let (bytes, checksum) = sealed.split_last_chunk()?;
-    (xxh3_128(bytes).to_le_bytes() == *checksum).then_some(bytes)
+/// Fails if the file names a format that this build does not know. The identity of every format is JSON with this field.
+fn check_named_format(file: &[u8]) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Header {
+        format: Format,
+    }
+    match serde_json::from_slice(file) {
+        Ok(Header { format }) if format != format_12::FORMAT => format.check_is_known("this folder"),
+        _ => Ok(()),
+    }
 }
 
 #[cfg(test)]
@@ -272,6 +269,7 @@ mod tests {
                 shards: 2,
                 copies: config.copies,
                 access: Default::default(),
+                format: Format::NEWEST,
             },
             known_commit,
         )

@@ -13,6 +13,7 @@
 //! - `founding` is `hexad cluster init`.
 //! - `survivors` holds a recovered folder back until the recovery has reached every machine.
 //! - `supervision` registers a running node in the commit log, and stops one that turns out not to belong.
+//! - `upgrade` is `hexad cluster upgrade`.
 //! - [`Bootstrap`] takes a process through these steps to a running [`Node`].
 
 mod access;
@@ -20,9 +21,9 @@ mod discovery;
 mod epochs;
 mod founding;
 mod identity;
-pub(crate) mod notes;
 mod supervision;
 mod survivors;
+mod upgrade;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -43,6 +44,7 @@ pub(crate) use self::epochs::{CONTESTED_FILE, SUPERSEDED_FILE, UNTOLD_FILE};
 use self::founding::{Announce, Found};
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE, FOUNDING_VERSION};
 pub use self::identity::{Founding, Identity};
+pub use self::upgrade::Upgrade;
 use self::witnesses::AskRoster;
 use crate::{Node, NodeConfig};
 
@@ -130,6 +132,9 @@ impl Bootstrap {
         let found = env.retry_io(move |disk| Identity::read_own(disk, &own)).await?;
         self.answer_survivors(found.as_ref().map(|identity| identity.epoch));
         if let Some(identity) = &found {
+            let moved = identity.clone();
+            env.retry_io(move |disk| moved.leave_format_12(disk)).await?;
+            self.enter_format(identity.format);
             self.repair_identity(identity.clone()).await;
             self.wait_for_survivors(identity.epoch, &survivors).await;
             // Before any peer is told of the epoch, since that is when they compare histories.
@@ -283,6 +288,7 @@ impl Bootstrap {
     }
 
     fn adopt(&self, identity: Identity) {
+        self.enter_format(identity.format);
         self.0.env.net.set_epoch(identity.epoch);
         self.0.identity.set(identity).expect("a folder is given one identity");
     }

@@ -30,6 +30,7 @@ impl Message for Introduce {
     const NAME: &'static str = "node.introduce";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
+    const IS_NAMED: bool = true;
     type Reply = ();
 }
 
@@ -56,12 +57,14 @@ impl Bootstrap {
     pub(super) async fn supervise(self, node: Arc<Node>) {
         let this = node.clone();
         self.env().net.handle(move |_, request: Introduce| request.answer(this.clone()));
+        super::upgrade::answer_peers(&node);
         let saved = Mutex::new(SavedIdentity { identity: node.identity().clone(), is_loss_new: false });
         let Err(reason) = tokio::select! {
             biased;
             outcome = self.watch_epochs() => outcome,
             outcome = self.register(&node, &saved) => outcome,
             never = self.note_lost_logs(&node, &saved) => Ok(never),
+            never = self.follow_upgrades(&node, &saved) => Ok(never),
             outcome = self.watch_seeds(&node) => outcome,
             never = self.pass_on_later_writes() => Ok(never),
             never = self.seek_introduction(&node) => Ok(never),
@@ -135,6 +138,20 @@ impl Bootstrap {
             held.identity.known_commit = held.identity.known_commit.max(point.commit);
             (held.identity.has_lost_log, held.is_loss_new) = (false, false);
             self.save_until_done(&held.identity, "that a quorum has answered this node").await;
+        }
+    }
+
+    /// Keeps the folder's format at the cluster's.
+    async fn follow_upgrades(&self, node: &Node, saved: &Mutex<SavedIdentity>) -> Infallible {
+        let (mut layouts, mut format) = (node.log().watch_layout(), node.identity().format);
+        loop {
+            format =
+                layouts.wait_for(|it| it.format > format).await.expect("the log holds the sender").format;
+            let mut held = saved.lock().await;
+            held.identity.format = format;
+            self.save_until_done(&held.identity, "the cluster's format").await;
+            self.enter_format(format);
+            tracing::info!("the cluster is in format {format}");
         }
     }
 

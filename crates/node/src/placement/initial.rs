@@ -149,6 +149,35 @@ pub(super) mod tests {
         members
     }
 
+    /// Every start works the founding's placement out again, so these are part of the format.
+    #[test]
+    fn a_founding_gives_the_placement_that_it_gave_in_format_12() {
+        let mut described = String::new();
+        for zone_sizes in [&[1][..], &[1, 1, 1], &[2, 2, 2], &[3, 1], &[5, 4, 3, 2], &[133, 133, 133]] {
+            let mut founders = members(zone_sizes);
+            founders.reverse();
+            for (shards, copies) in [1, 2, 7, 133, 4096]
+                .into_iter()
+                .flat_map(|it| ["1", "2", "3", "auto"].map(|copies| (it, copies)))
+            {
+                let Ok(placement) = initial_placement(&founders, Some(shards), copies.parse().unwrap())
+                else {
+                    continue;
+                };
+                let copy =
+                    |member: &Member| format!("{}:{} ", member.id, placement.copies.number_of(member.id));
+                let holders = |shard: &Shard| format!("{}{:?} ", shard.id, Vec::from_iter(shard.serving()));
+                described.extend(
+                    placement.members().iter().map(copy).chain(placement.shards().iter().map(holders)),
+                );
+            }
+        }
+        assert_eq!(
+            (described.len(), xxhash_rust::xxh3::xxh3_64(described.as_bytes())),
+            (2_057_131, 7_273_264_060_377_337_945)
+        );
+    }
+
     #[test]
     fn no_two_voters_of_a_large_cluster_hold_the_same_shard() {
         let placement = initial_placement(

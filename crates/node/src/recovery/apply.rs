@@ -17,15 +17,14 @@ use hexad_log::recovery::{self as log, Frames, NewBase};
 use hexad_model::{Error, NodeId, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, ShardStore};
+use hexad_stored::{Stored, Syntax};
 use serde::{Deserialize, Serialize};
 
 use super::holders::Bridge;
 use super::mending::Mending;
 use super::{Plan, Report};
 use crate::load;
-use crate::membership::{
-    CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, UNTOLD_FILE, notes,
-};
+use crate::membership::{CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, UNTOLD_FILE};
 use crate::replicas::apply_tick;
 use crate::replicas::folders::{self, Folder};
 
@@ -48,13 +47,20 @@ struct Progress {
     kept_loads: BTreeSet<LoadId>,
 }
 
+impl Stored for Progress {
+    const KIND: &'static str = "recovery";
+    const VERSION: u32 = 1;
+    const IS_DOUBLED: bool = true;
+    const SYNTAX: Syntax = Syntax::Text;
+}
+
 impl Progress {
     fn read(disk: &Disk) -> Result<Option<Self>> {
-        notes::read(disk, PROGRESS_FILE)
+        disk.read_record(PROGRESS_FILE)
     }
 
     fn write(&self, disk: &Disk) -> Result<()> {
-        notes::write(disk, PROGRESS_FILE, self)
+        disk.write_record(PROGRESS_FILE, self)
     }
 }
 

@@ -484,6 +484,12 @@ impl<'a> Survivors<'a> {
             placement: Arc::new(placement),
             hubs: Arc::new(hubs),
             loads: Vec::new(),
+            // The stores may hold runs of a format whose commit is dropped.
+            format: self
+                .reports
+                .values()
+                .map(|it| it.identity.format)
+                .fold(newest.format.max(committed[0].format), Ord::max),
             // A token that was revoked stays so, even if that commit is dropped.
             ..if committed[0].version > newest.version { committed[0].clone() } else { newest.clone() }
         };

@@ -598,7 +598,7 @@ fn a_recovered_zone_that_has_taken_a_write_goes_on_and_the_old_nodes_name_what_i
         // The note is the only thing that keeps it stopped, so damage must not let it go.
         world.crash(1);
         assert!(world.disk(2).edit("superseded.json", |bytes| {
-            let digit = bytes.windows(9).position(|it| it == b"number\":2").unwrap() + 8;
+            let digit = bytes.windows(10).position(|it| it == b"number\": 2").unwrap() + 9;
             bytes[digit] = b'0';
         }));
         assert_eq!(cluster.restart(2).await.err().map(|error| error.to_string()), Some(refusal));

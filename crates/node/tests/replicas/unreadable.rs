@@ -119,12 +119,13 @@ fn a_passing_read_error_does_not_hide_the_only_replica_that_has_a_write() {
     });
 }
 
-/// Changes the version in a file's footer, and the footer's checksum with it.
+/// Gives both copies in a manifest the version 99, and their checksums with it.
 fn give_newer_format(file: &mut [u8]) {
-    let footer = file.last_chunk_mut::<28>().unwrap();
-    footer[12] += 1;
-    let checksum = xxh3_64(&footer[..16]) as u32;
-    footer[16..20].copy_from_slice(&checksum.to_le_bytes());
+    for copy in file.chunks_mut(file.len() / 2) {
+        let (body, checksum) = copy.split_last_chunk_mut().unwrap();
+        body[body.windows(8).position(|it| it == b"manifest").unwrap() + 8] = 99;
+        *checksum = xxh3_64(body).to_le_bytes();
+    }
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl Forks {
         })
     }
 
-    /// Completes when this node must stop because of another history, with the reason.
+    /// Completes when this node must stop because of another history, or its cluster's format, with the reason.
     pub async fn reason_to_stop(&self) -> Error {
         self.reason_to_stop.wait().await.clone()
     }
@@ -140,8 +140,12 @@ impl Forks {
         }
     }
 
+    pub(super) fn stop_for(&self, reason: Error) {
+        let _ = self.reason_to_stop.set(reason);
+    }
+
     fn stop(&self, peer: NodeId, fork: Fork) {
-        let _ = self.reason_to_stop.set(Error::Invalid(format!(
+        self.stop_for(Error::Invalid(format!(
             "{}. One of the two went on from old copies of the voters' disks. Move this folder aside and keep it, since \
              it may hold the only copy of some writes; or, to go on with this history, do that with the folders of the other",
             self.describe(peer, fork)

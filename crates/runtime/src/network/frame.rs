@@ -1,4 +1,4 @@
-//! The wire format: a fixed header, then a postcard payload.
+//! The wire format: a fixed header, then a postcard payload. Within that, some messages have [names](Message::IS_NAMED).
 //!
 //! ```text
 //! checksum u32 | payload length u32 | message type u32 | call number u64 | kind u8 | payload
@@ -11,12 +11,14 @@ use std::io;
 use std::sync::Arc;
 
 use hexad_model::{Error, Result};
+use hexad_stored::named::Named;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use super::Message;
 use super::backlog::{Backlog, TICK};
 use super::read_ahead::{AHEAD_BYTES_MAX, ReadAhead};
 
@@ -48,6 +50,10 @@ pub(super) struct Frame {
 }
 
 impl Frame {
+    pub fn payload(&self) -> &[u8] {
+        &self.bytes[HEADER_BYTES..]
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.bytes.len()
     }
@@ -81,9 +87,29 @@ pub(super) fn signal(kind: Kind, call: u64) -> Vec<u8> {
     seal(vec![0; HEADER_BYTES], kind, 0, call)
 }
 
-pub(super) fn decode<T: DeserializeOwned>(frame: &Frame) -> Result<T> {
-    postcard::from_bytes(&frame.bytes[HEADER_BYTES..])
+pub(super) fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
+    postcard::from_bytes(payload)
         .map_err(|error| Error::Internal(format!("cannot decode a peer's message: {error}")))
+}
+
+pub(super) fn encode_request<M: Message>(message: &M) -> Result<Vec<u8>> {
+    if M::IS_NAMED { encode(&Named(message)) } else { encode(message) }
+}
+
+pub(super) fn decode_request<M: Message>(payload: &[u8]) -> Result<M> {
+    if M::IS_NAMED { decode(payload).map(|Named(message)| message) } else { decode(payload) }
+}
+
+pub(super) fn encode_reply<M: Message>(reply: Result<M::Reply>) -> Result<Vec<u8>> {
+    if M::IS_NAMED { encode(&reply.map(Named)) } else { encode(&reply) }
+}
+
+pub(super) fn decode_reply<M: Message>(payload: &[u8]) -> Result<Result<M::Reply>> {
+    if M::IS_NAMED {
+        decode::<Result<_>>(payload).map(|it| it.map(|Named(reply)| reply))
+    } else {
+        decode(payload)
+    }
 }
 
 /// The length of the payload that follows this header.

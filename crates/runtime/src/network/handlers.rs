@@ -12,12 +12,17 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::frame::{Frame, Header, decode, encode};
+use super::frame::{Header, decode_reply, decode_request, encode_reply};
 use super::{Message, TrafficClass};
 use crate::Tasks;
 
 pub(super) fn message_type<M: Message>() -> u32 {
-    xxh3_64(M::NAME.as_bytes()) as u32
+    type_of_name(M::NAME)
+}
+
+#[inline]
+pub(super) fn type_of_name(name: &str) -> u32 {
+    xxh3_64(name.as_bytes()) as u32
 }
 
 /// A handler, as the reader of a socket sees it.
@@ -28,7 +33,7 @@ pub(super) trait AnyHandler: Any + Send + Sync {
     fn tasks(&self) -> &Tasks;
     fn decode_only(&self, payload: &[u8]);
     /// The future gives the encoded reply.
-    fn begin_frame(&self, from: NodeId, request: &Frame) -> Result<BoxFuture<'static, Result<Vec<u8>>>>;
+    fn begin_frame(&self, from: NodeId, request: &[u8]) -> Result<BoxFuture<'static, Result<Vec<u8>>>>;
 }
 
 type Function<M> = dyn Fn(NodeId, M) -> BoxFuture<'static, Result<<M as Message>::Reply>> + Send + Sync;
@@ -69,11 +74,11 @@ impl<M: Message> AnyHandler for Handler<M> {
     }
 
     fn decode_only(&self, payload: &[u8]) {
-        let _ = (postcard::from_bytes::<M>(payload), postcard::from_bytes::<Result<M::Reply>>(payload));
+        let _ = (decode_request::<M>(payload), decode_reply::<M>(payload));
     }
 
-    fn begin_frame(&self, from: NodeId, request: &Frame) -> Result<BoxFuture<'static, Result<Vec<u8>>>> {
-        Ok(self.begin(from, decode(request)?).map(|reply| encode(&reply)).boxed())
+    fn begin_frame(&self, from: NodeId, request: &[u8]) -> Result<BoxFuture<'static, Result<Vec<u8>>>> {
+        Ok(self.begin(from, decode_request(request)?).map(encode_reply::<M>).boxed())
     }
 }
 

@@ -1,11 +1,15 @@
 //! The first frame each way. It keeps out nodes of another cluster, another epoch, [another history](super::forks) or another format, a node
 //! that has taken over the address of the one that was meant, and the nodes of a [copy of the cluster](super::addresses).
+//!
+//! The header of each frame has the range of [formats](Formats) that its sender can work in: the newest in place of the
+//! type of message, and the oldest in place of the call's number. The payloads are the same in every format.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Epoch, Fork, NodeId};
+use hexad_model::{Epoch, Error, Fork, Format, Formats, NodeId};
+use hexad_stored::format_12;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
@@ -14,8 +18,6 @@ use super::forks::Claim;
 use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
 use super::{Shared, TrafficClass};
 
-/// Travels in the header, where every later format can find it.
-const FORMAT_VERSION: u32 = 8;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 /// Follows a refusal, so that a copy of the cluster does not flood the original, and its log, with greetings.
 const HEARSAY_PAUSE: Duration = Duration::from_millis(200);
@@ -37,7 +39,7 @@ struct Hello {
 #[derive(Clone, Serialize, Deserialize)]
 struct Refusal {
     reason: String,
-    /// The refusing node's, if that is the reason.
+    /// The refusing node's, if that or its format is the reason.
     epoch: Option<Epoch>,
     /// Where the two histories part, and the refusing node's, if that is the reason.
     fork: Option<Box<(Fork, Claim)>>,
@@ -52,6 +54,8 @@ pub(super) struct Peer {
     pub id: NodeId,
     /// It may be of any epoch, so it may send only the messages of [`TrafficClass::Discovery`].
     pub is_discovery: bool,
+    /// `None` for a node of [format 12](super::format_12).
+    pub newest_format: Option<Format>,
 }
 
 /// Gives the history that the peer claims, unless that is of another epoch.
@@ -64,7 +68,9 @@ pub(super) async fn greet(
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<Option<Claim>> {
     write(writer, &hello(network, to, traffic_class, is_hearsay)).await?;
-    let verdict: Verdict = decode(&read(reader).await?).map_err(io::Error::other)?;
+    let frame = read(reader).await?;
+    let formats = formats_in(&frame).ok_or_else(|| malformed(format!("refused: {}", from_format_12(to))))?;
+    let verdict: Verdict = decode(frame.payload()).map_err(io::Error::other)?;
     let refusal = match verdict {
         Ok((epoch, claim)) => match judge(network, epoch, &claim) {
             Ok(claim) => return Ok(claim),
@@ -86,6 +92,16 @@ pub(super) async fn greet(
     {
         network.later_epoch.send_replace(Some(theirs));
     }
+    let is_member =
+        refusal.epoch.is_some_and(|theirs| network.epoch.get().is_none_or(|&ours| ours == theirs));
+    if is_member && formats.oldest > Format::NEWEST {
+        network.forks.stop_for(Error::Invalid(format!(
+            "the cluster has been upgraded to format {}, and this version of hexad works in {}. Start this node with \
+             the version that node {to} runs",
+            formats.oldest,
+            Formats::KNOWN
+        )));
+    }
     if is_hearsay {
         tokio::time::sleep(HEARSAY_PAUSE).await;
     }
@@ -100,25 +116,42 @@ pub(super) async fn answer(
 ) -> io::Result<(Peer, Option<Claim>)> {
     let peer = check(network, &read(reader).await?);
     let verdict: Verdict = peer.clone().map(|_| (network.epoch.get().copied(), network.forks.claim()));
-    write(writer, &frame(&verdict)).await?;
+    write(writer, &frame(network, &verdict)).await?;
     peer.map_err(|refusal| malformed(refusal.reason))
 }
 
 pub(super) fn hello(network: &Shared, to: NodeId, traffic_class: TrafficClass, is_hearsay: bool) -> Vec<u8> {
-    frame(&Hello {
-        cluster: network.cluster.clone(),
-        epoch: network.epoch.get().copied(),
-        claim: network.forks.claim(),
-        from: network.node,
-        to,
-        address: network.addresses.candidates(network.node).into_iter().next(),
-        is_discovery: traffic_class == TrafficClass::Discovery,
-        is_hearsay,
-    })
+    frame(
+        network,
+        &Hello {
+            cluster: network.cluster.clone(),
+            epoch: network.epoch.get().copied(),
+            claim: network.forks.claim(),
+            from: network.node,
+            to,
+            address: network.addresses.candidates(network.node).into_iter().next(),
+            is_discovery: traffic_class == TrafficClass::Discovery,
+            is_hearsay,
+        },
+    )
 }
 
-fn frame(payload: &impl Serialize) -> Vec<u8> {
-    seal(encode(payload).expect("a greeting is short"), Kind::Hello, FORMAT_VERSION, 0)
+fn frame(network: &Shared, payload: &impl Serialize) -> Vec<u8> {
+    let Formats { oldest, newest } = network.format.and_later();
+    seal(encode(payload).expect("a greeting is short"), Kind::Hello, newest.0, oldest.0.into())
+}
+
+/// `None` from a node of format 12.
+fn formats_in(frame: &Frame) -> Option<Formats> {
+    let formats = Formats { oldest: Format(frame.call as u32), newest: Format(frame.message_type) };
+    (frame.message_type != format_12::HANDSHAKE).then_some(formats)
+}
+
+fn from_format_12(node: NodeId) -> String {
+    format!(
+        "node {node} runs a version of hexad with format 12, which cannot share a cluster with later ones. Stop every \
+         node, and start them all with the later version"
+    )
 }
 
 /// Fails if a peer of this node's epoch claims another history. Otherwise it gives the claim if that may yet turn out so.
@@ -133,10 +166,7 @@ fn judge(network: &Shared, epoch: Option<Epoch>, claim: &Claim) -> Result<Option
 
 fn check(network: &Shared, frame: &Frame) -> Result<(Peer, Option<Claim>), Refusal> {
     let refuse = |reason| Err(Refusal { reason, epoch: None, fork: None });
-    if frame.message_type != FORMAT_VERSION {
-        return refuse(format!("this node speaks format {FORMAT_VERSION}, not {}", frame.message_type));
-    }
-    let hello: Hello = match decode(frame) {
+    let hello: Hello = match decode(frame.payload()) {
         Ok(hello) => hello,
         Err(error) => return refuse(error.to_string()),
     };
@@ -160,12 +190,27 @@ fn check(network: &Shared, frame: &Frame) -> Result<(Peer, Option<Claim>), Refus
             hello.from, network.node
         ));
     }
+    let (epoch, own_formats, formats) =
+        (network.epoch.get().copied(), network.format.and_later(), formats_in(frame));
+    match formats {
+        Some(formats) if !formats.overlaps(own_formats) => {
+            let reason = format!(
+                "node {} works in {own_formats}, and node {} in {formats}. Start both with the later version of hexad",
+                network.node, hello.from
+            );
+            return Err(Refusal { reason, epoch, fork: None });
+        }
+        // Such a node is heard only if a recovery has parted it from this one.
+        None if epoch.zip(hello.epoch).is_none_or(|(own, theirs)| own == theirs) => {
+            return refuse(from_format_12(hello.from));
+        }
+        _ => {}
+    }
     let claim = judge(network, hello.epoch, &hello.claim).map_err(|fork| {
         network.forks.meet_caller(hello.from, fork);
         let reason = network.forks.describe(hello.from, fork);
         Refusal { reason, epoch: None, fork: Some(Box::new((fork, network.forks.claim()))) }
     })?;
-    let epoch = network.epoch.get().copied();
     // A member that calls on a node of no cluster, or of another, may be the only sign of the cluster that this
     // node should belong to. Callers from other epochs of its own cluster are not followed up: see `greet`.
     let cluster_id = |epoch: Option<Epoch>| epoch.map(|epoch| epoch.cluster_id);
@@ -186,7 +231,10 @@ fn check(network: &Shared, frame: &Frame) -> Result<(Peer, Option<Claim>), Refus
             format!("this node belongs to {}, and node {} to {}", name(epoch), hello.from, name(hello.epoch));
         return Err(Refusal { reason, epoch, fork: None });
     }
-    Ok((Peer { id: hello.from, is_discovery: hello.is_discovery }, claim))
+    Ok((
+        Peer { id: hello.from, is_discovery: hello.is_discovery, newest_format: formats.map(|it| it.newest) },
+        claim,
+    ))
 }
 
 async fn read(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<Frame> {

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Cause, Error, Result};
+use hexad_model::{Cause, Error, Format, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
@@ -17,7 +17,7 @@ use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, encode, malforme
 use super::handshake::Peer;
 use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
-use super::{Shared, Stream, TrafficClass, handshake};
+use super::{Shared, Stream, TrafficClass, format_12, handshake};
 use crate::Task;
 
 pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -67,6 +67,8 @@ pub(super) async fn serve(
     let outcome = tokio::select! {
         biased;
         outcome = connection.network.forks.parted_from(claim) => outcome,
+        // The peer then dials again, and is told that it is too old.
+        () = connection.network.format.passed(peer.newest_format.unwrap_or(Format::NEWEST)) => Ok(()),
         outcome = connection.outbox.drain_into(&mut writer) => outcome,
         outcome = connection.read_requests(&mut reader) => outcome,
         () = connection.watch() => Ok(()),
@@ -121,7 +123,11 @@ impl Inbound {
             if self.peer.is_discovery && handler.traffic_class() != TrafficClass::Discovery {
                 return Err(Error::Invalid("this connection is for discovery only".to_owned()));
             }
-            Ok((handler.begin_frame(self.peer.id, &request)?, handler))
+            let handling = match self.peer.newest_format {
+                Some(_) => handler.begin_frame(self.peer.id, request.payload()),
+                None => format_12::begin_frame(&*handler, self.peer.id, &request),
+            };
+            Ok((handling?, handler))
         });
         let (handling, handler) = match begun {
             Ok(begun) => begun,

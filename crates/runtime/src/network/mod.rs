@@ -13,6 +13,7 @@ mod addresses;
 mod arbitrary;
 mod backlog;
 mod forks;
+mod format_12;
 mod frame;
 mod handlers;
 mod handshake;
@@ -33,7 +34,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use hexad_model::{Epoch, Error, NodeId, Result};
+use hexad_model::{Epoch, Error, Format, NodeId, Result};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -45,13 +46,13 @@ use self::addresses::{AddressBook, Source};
 use self::backlog::Backlog;
 pub use self::forks::{Backing, Forks};
 pub use self::frame::MESSAGE_BYTES_MAX;
-use self::frame::{FrameReader, Kind, decode, encode};
+use self::frame::{FrameReader, Kind, decode_reply, encode_request};
 use self::handlers::{Handlers, message_type};
 pub use self::metered::{Meter, Metered, TLS_SEND_BYTES_MAX};
 pub use self::names::Names;
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
-use crate::{Memory, Tasks, ThreadPool};
+use crate::{ActiveFormat, Memory, Tasks, ThreadPool};
 
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -63,6 +64,11 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Whether its handler is aborted when the caller drops the call or loses its connection. Otherwise a
     /// handler always runs to its end.
     const CANCELLABLE: bool = false;
+    /// Whether it and its reply are sent with [named fields](hexad_stored::named), so that they can gain more. Otherwise
+    /// they can never change, and nor can any type in them.
+    const IS_NAMED: bool = matches!(Self::TRAFFIC_CLASS, TrafficClass::Discovery);
+    /// The format that brought it in. It cannot be sent until the cluster is in that one.
+    const SINCE: Format = Format::FIRST;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -154,6 +160,7 @@ struct Shared {
     /// A later epoch of this cluster, in which a peer that was dialled turned out to be.
     later_epoch: watch::Sender<Option<Epoch>>,
     forks: Forks,
+    format: ActiveFormat,
     /// Set while [`Network::has_duplicate_at`] runs.
     seeks_duplicate: AtomicBool,
     tasks: Tasks,
@@ -194,6 +201,7 @@ impl Network {
             epoch: OnceLock::new(),
             later_epoch: Default::default(),
             forks: Forks::new(node),
+            format: ActiveFormat::default(),
             seeks_duplicate: AtomicBool::new(false),
             tasks: tasks.clone(),
             dialer: Box::new(dialer),
@@ -235,7 +243,7 @@ impl Network {
             return Ok(self.0.handlers.call_locally(to, message).await?);
         }
         let mut connection = self.connection_with_room(to, M::TRAFFIC_CLASS).await;
-        let mut request = encode(&message)?;
+        let mut request = self.encode(&message)?;
         drop(message);
         let request_bytes = request.len();
         let call = loop {
@@ -247,7 +255,7 @@ impl Network {
             connection = self.connection(to, M::TRAFFIC_CLASS);
         };
         self.0.sent.count(request_bytes);
-        Ok(decode::<Result<M::Reply>>(&call.reply().await?)??)
+        Ok(decode_reply::<M>(call.reply().await?.payload())??)
     }
 
     /// Calls this node itself, within the caller's task. That saves waking another thread, but the handler
@@ -261,7 +269,7 @@ impl Network {
         if to == self.0.node {
             return self.0.handlers.send_locally(to, message);
         }
-        match encode(&message) {
+        match self.encode(&message) {
             Ok(request) if !self.0.leaving.takes(request.len()) => {}
             Ok(request) => {
                 self.0.sent.count(request.len());
@@ -283,7 +291,7 @@ impl Network {
             return Ok(());
         }
         self.connection_with_room(to, M::TRAFFIC_CLASS).await;
-        let request = encode(&message)?;
+        let request = self.encode(&message)?;
         self.0.sent.count(request.len());
         // The connection that had room may have closed since.
         self.connection(to, M::TRAFFIC_CLASS).push(frame::seal(request, Kind::Send, message_type::<M>(), 0));
@@ -365,6 +373,11 @@ impl Network {
         &self.0.forks
     }
 
+    /// The cluster's format. Peers that do not know it are not connected to.
+    pub fn format(&self) -> &ActiveFormat {
+        &self.0.format
+    }
+
     /// Changes whenever a peer that this node dials turns out to be in a later epoch of the same cluster.
     pub fn watch_later_epoch(&self) -> watch::Receiver<Option<Epoch>> {
         self.0.later_epoch.subscribe()
@@ -422,6 +435,18 @@ impl Network {
     /// Drops every handler, with all that it keeps alive. Callers get [`Error::Unreachable`] from now on.
     pub fn stop_handling(&self) {
         self.0.handlers.clear();
+    }
+
+    fn encode<M: Message>(&self, message: &M) -> Result<Vec<u8>> {
+        // The first test is of constants, so most messages take no lock.
+        if M::SINCE > Format::FIRST && M::SINCE > self.0.format.get() {
+            return Err(Error::Internal(format!(
+                "{} was sent before the upgrade to format {}",
+                M::NAME,
+                M::SINCE
+            )));
+        }
+        encode_request(message)
     }
 
     async fn connection_with_room(&self, to: NodeId, traffic_class: TrafficClass) -> Arc<Outbound> {

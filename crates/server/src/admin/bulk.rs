@@ -13,9 +13,9 @@ use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, CountQuads, CountTriples, GetHistory, GetIntroducer, GetLayout, Grant, History,
-    INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, SENT_AFTER_HEADER, TermsOf, Upload,
-    WriteQuads, addressee, append_for_admin, knows_introducer,
+    ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetHistory, GetIntroducer, GetLayout,
+    Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, SENT_AFTER_HEADER, TermsOf,
+    Upload, WriteQuads, addressee, append_for_admin, check_formats, knows_introducer, wrong_version,
 };
 use hexad_runtime::{Pool, Reservation};
 use http_body::Body as _;
@@ -29,6 +29,8 @@ use crate::connections::{BYTES_PER_SECOND_MIN, Connection};
 use crate::parameters::header_text;
 use crate::{Problem, Server};
 
+/// A client of format 12 names no formats, but asks here for the layout before it does anything.
+const FORMAT_12_PATH: &str = "/load/layout";
 const FILES_PATH: &str = "/load/files/{load}/{start}/{end}/{name}";
 /// The load, the start and the end of the shard, and the file's name.
 type FilePath = Path<(LoadId, Bucket, Bucket, String)>;
@@ -49,6 +51,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(ListStaged::PATH, post(answer::<ListStaged>))
         .route(WriteQuads::PATH, post(write))
         .route(FILES_PATH, put(receive_file))
+        .route(FORMAT_12_PATH, post(refuse_format_12))
 }
 
 /// The routes for a client with the write role, whose loads are [confined] to one graph.
@@ -65,6 +68,11 @@ pub fn confined_routes() -> Router<Arc<Server>> {
         .route(&path(LoadRecord::PATH), post(append_confined))
         .route(&path(WriteQuads::PATH), post(write_confined))
         .route(&path(FILES_PATH), put(receive_list))
+        .route(&path(FORMAT_12_PATH), post(refuse_format_12))
+}
+
+async fn refuse_format_12(State(server): State<Arc<Server>>) -> Problem {
+    wrong_version(server.node.log().layout().format).into()
 }
 
 /// Every request that can change anything comes through here, with the graph that its load is for.
@@ -208,6 +216,7 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
     body: Body,
     reply_to: impl FnOnce(C) -> F,
 ) -> Result<Response, Problem> {
+    check_formats(server.node.env().net.format().get(), header_text(headers, FORMATS_HEADER))?;
     check_addressee(server, headers).await?;
     let size_bytes = declared_bytes(&body)? as usize;
     let answer = async {

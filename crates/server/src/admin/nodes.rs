@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Extension, Router};
 use futures::future::join_all;
-use hexad_model::{Error, Member, NodeId, Placement};
+use hexad_model::{Error, Format, Member, NodeId, Placement};
 use hexad_node::{NodeStatus, PlacementOrder, is_vote_stuck};
 use hexad_runtime::{Message, Pool, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,7 @@ struct AskReport;
 #[derive(Serialize, Deserialize)]
 struct Report {
     status: NodeStatus,
+    newest_format: Format,
     budget_bytes: usize,
     reserved_bytes: usize,
     resident_bytes: Option<u64>,
@@ -43,6 +44,7 @@ struct Report {
 impl Message for AskReport {
     const NAME: &'static str = "server.report";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    const IS_NAMED: bool = true;
     type Reply = Report;
 }
 
@@ -68,6 +70,7 @@ fn report(server: &Server) -> Report {
     let memory = &server.node.env().memory;
     Report {
         status: server.node.status(),
+        newest_format: Format::NEWEST,
         budget_bytes: memory.budget(),
         reserved_bytes: Pool::ALL.map(|pool| memory.used(pool)).iter().sum(),
         resident_bytes: resident_bytes(),
@@ -80,6 +83,7 @@ pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route("/admin/cluster", get(cluster))
         .route("/admin/init", post(init))
+        .route("/admin/upgrade", post(upgrade))
         .route("/admin/nodes/{node}", delete(retire))
         .route("/admin/nodes/{node}/requests/{id}", delete(cancel))
 }
@@ -91,6 +95,10 @@ async fn init(State(server): State<Arc<Server>>) -> Problem {
         StatusCode::CONFLICT,
         format!("the cluster has been founded already: this node belongs to {epoch}"),
     )
+}
+
+async fn upgrade(State(server): State<Arc<Server>>) -> Result<axum::Json<hexad_node::Upgrade>, Problem> {
+    Ok(axum::Json(server.node.upgrade(server.deadline(Instant::now(), None)).await?))
 }
 
 async fn cluster(
@@ -126,6 +134,7 @@ async fn describe_cluster(server: &Server) -> Value {
     json!({
         "cluster": net.cluster(),
         "epoch": epoch,
+        "format": layout.format,
         "shards": shards,
         "copies": copies,
         "hubs": hubs,

@@ -72,7 +72,7 @@ pub(crate) struct DictionaryMerge {
 
 impl DictionaryMerge {
     pub fn new(runs: &[Arc<DictionaryRun>], shard: ShardId, sink: Sink) -> Result<Self> {
-        Self::onto(DictionaryWriter::new(sink), runs, shard, Commit::MAX)
+        Self::onto(sink.into_dictionary(), runs, shard, Commit::MAX)
     }
 
     /// Adds the terms that `shard` had at the commit `through` to `writer`, which has only those of earlier buckets.

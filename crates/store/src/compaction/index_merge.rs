@@ -172,7 +172,7 @@ impl IndexMerge {
         }
         Self {
             inputs,
-            writer: RunWriter::new(sink, runs[0].order),
+            writer: sink.into_run(runs[0].order),
             filter,
             settled,
             clears,

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use hexad_model::{Commit, Error, Id, Result, TermRef};
+use hexad_model::{Commit, Error, Format, Id, Result, TermRef};
 
 use super::table::Rank;
 use super::table_writer::{EntryWriter, INDEX_PAGE_BLOCKS_MAX, Output, TableWriter};
@@ -35,6 +35,12 @@ impl<W: Write> DictionaryWriter<W> {
             bucket_hashes: Vec::new(),
             inventory: Inventory::EMPTY,
         }
+    }
+
+    /// Has it write what a cluster in `format` does. Otherwise it writes what every cluster can read.
+    pub fn in_format(mut self, format: Format) -> Self {
+        self.output.format = format;
+        self
     }
 
     /// Adds a term of a bulk load, whose commit is not known yet. Ids must rise by bucket, then kind, then counter.

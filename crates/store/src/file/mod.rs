@@ -22,8 +22,9 @@ mod table_writer;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result, ShardId};
+use hexad_model::{Commit, Error, Format, GraphTarget, Id, Order, Result, ShardId};
 use hexad_runtime::{Disk, File};
+use hexad_stored::rows;
 use serde::{Deserialize, Serialize};
 
 pub use dictionary_writer::DictionaryWriter;
@@ -35,8 +36,8 @@ pub(crate) use table::{Directory, Rank, Stream, Table};
 
 use crate::entry::Key;
 
-/// The version of the layout of run files and of the manifest.
-const FORMAT: u32 = 4;
+/// The versions of the layout of run files, oldest first, each after the format that brought it in. All are read.
+const VERSIONS: &[(Format, u32)] = &[(Format::FIRST, 4)];
 const MAGIC: [u8; 8] = *b"hexadsto";
 /// The body's length and checksum, the format, a checksum of those three, and the magic.
 const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
@@ -118,17 +119,14 @@ fn corrupt(path: &Path, what: &str) -> Error {
     Error::Corrupt(format!("{}: {what}", path.display()))
 }
 
-/// Serialises `body` and adds a footer. Both a run's root and the manifest are kept like this.
-pub(crate) fn seal(body: &impl Serialize) -> Vec<u8> {
-    with_footer(postcard::to_stdvec(body).expect("plain data serialises"))
-}
-
-/// Adds a footer whose checksum covers `bytes`.
-pub(crate) fn with_footer(mut bytes: Vec<u8>) -> Vec<u8> {
+/// Serialises a run's root, and adds the footer of a cluster in `format`.
+pub(crate) fn seal(root: &Root, format: Format) -> Vec<u8> {
+    let (_, version) = VERSIONS.iter().rfind(|&&(since, _)| since <= format).expect("every format has runs");
+    let mut bytes = postcard::to_stdvec(root).expect("plain data serialises");
     let (len, checksum) = (bytes.len(), checksum_of(&bytes));
     bytes.extend((len as u32).to_le_bytes());
     bytes.extend(checksum.to_le_bytes());
-    bytes.extend(FORMAT.to_le_bytes());
+    bytes.extend(version.to_le_bytes());
     bytes.extend((checksum_of(&bytes[len..]) as u32).to_le_bytes());
     bytes.extend(MAGIC);
     bytes
@@ -139,32 +137,12 @@ fn checksum_in(footer: &[u8; FOOTER_BYTES]) -> u64 {
     u64::from_le_bytes(*footer[4..].first_chunk().expect("a footer is longer"))
 }
 
-/// The offsets in `bytes` at which a footer may end.
-pub(crate) fn footer_ends(bytes: &[u8]) -> impl Iterator<Item = u64> {
-    (MAGIC.len()..=bytes.len()).filter(|&end| bytes[..end].ends_with(&MAGIC)).map(|end| end as u64)
-}
-
 /// Reads what [`seal`] put at the end of a file. Also returns its checksum, which covers the whole file.
-pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)> {
-    unseal_before(file, file.len()?)
-}
-
-/// As [`unseal`], for sealed bytes that end at the offset `end`.
-pub(crate) fn unseal_before<T: for<'a> Deserialize<'a>>(file: &File, end: u64) -> Result<(T, u64)> {
-    let (body, checksum) = body_before(file, end)?;
-    match postcard::take_from_bytes(&body) {
-        Ok((body, [])) => Ok((body, checksum)),
-        _ => Err(Error::UnknownFormat(format!(
-            "{} passes its checksum but does not decode",
-            file.path().display()
-        ))),
-    }
-}
-
-/// The bytes that are covered by the footer which ends at the offset `end`, and their checksum.
-pub(crate) fn body_before(file: &File, end: u64) -> Result<(Vec<u8>, u64)> {
-    let extent = body_extent(file, end)?;
-    Ok((extent.read(file)?, extent.checksum))
+pub(crate) fn unseal(file: &File) -> Result<(Root, u64)> {
+    let extent = body_extent(file, file.len()?)?;
+    let unknown =
+        || Error::UnknownFormat(format!("{} passes its checksum but does not decode", file.path().display()));
+    Ok((rows::decode(&extent.read(file)?).ok_or_else(unknown)?, extent.checksum))
 }
 
 /// What the footer that ends at the offset `end` covers.
@@ -178,9 +156,9 @@ fn body_extent(file: &File, end: u64) -> Result<Extent> {
         return Err(damaged());
     }
     // Not `Corrupt`, which would have the node throw the folder away and copy a peer's.
-    if field(12) != FORMAT {
+    if !VERSIONS.iter().any(|&(_, version)| version == field(12)) {
         return Err(Error::UnknownFormat(format!(
-            "{} is in storage format {}, and this version of hexad reads only format {FORMAT}",
+            "{} is in storage format {}, which this version of hexad does not read",
             file.path().display(),
             field(12)
         )));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 
-use hexad_model::{Error, Id, Order, Result};
+use hexad_model::{Error, Format, Id, Order, Result};
 
 use super::table_writer::{EntryWriter, Output};
 use super::{Root, Summary};
@@ -39,6 +39,12 @@ impl<W: Write> RunWriter<W> {
             graphs: BTreeMap::new(),
             heavy_floor: 1,
         }
+    }
+
+    /// Has it write what a cluster in `format` does. Otherwise it writes what every cluster can read.
+    pub fn in_format(mut self, format: Format) -> Self {
+        self.output.format = format;
+        self
     }
 
     /// Adds a quad, as [`Order::key`] gives it. Each must be greater than the one before; if one is not, this

@@ -2,8 +2,10 @@
 
 use std::io::{self, Write};
 
-use hexad_model::Result;
+use hexad_model::{Order, Result};
 use hexad_runtime::{Disk, File};
+
+use super::{DictionaryWriter, RunWriter};
 
 const BUFFER_BYTES: usize = 128 << 10;
 /// One huge sync at the end would stall the commit log's syncs on the same disk.
@@ -23,6 +25,18 @@ impl Sink {
     pub fn create(disk: &Disk, path: &str) -> Result<Self> {
         let file = disk.create(path)?;
         Ok(Self { disk: disk.clone(), file, buffer: Vec::new(), unsynced_bytes: 0, is_finished: false })
+    }
+
+    /// A writer of one ordering, in the folder's format.
+    pub fn into_run(self, order: Order) -> RunWriter<Self> {
+        let format = self.disk.format().get();
+        RunWriter::new(self, order).in_format(format)
+    }
+
+    /// A writer of terms, in the folder's format.
+    pub fn into_dictionary(self) -> DictionaryWriter<Self> {
+        let format = self.disk.format().get();
+        DictionaryWriter::new(self).in_format(format)
     }
 
     /// Makes the contents durable. The name is durable once the folder is synced.

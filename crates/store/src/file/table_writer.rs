@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use hexad_model::{Error, Order, Result};
+use hexad_model::{Error, Format, Order, Result};
 
 use super::table::Rank;
 use super::{Directory, Extent, Root, checksum_of, seal};
@@ -15,11 +15,12 @@ pub(super) const INDEX_PAGE_BLOCKS_MAX: usize = 128;
 pub(super) struct Output<W> {
     sink: W,
     offset: u64,
+    pub format: Format,
 }
 
 impl<W: Write> Output<W> {
     pub fn new(sink: W) -> Self {
-        Self { sink, offset: 0 }
+        Self { sink, offset: 0, format: Format::FIRST }
     }
 
     pub fn write_page(&mut self, bytes: &[u8]) -> Result<Extent> {
@@ -30,7 +31,7 @@ impl<W: Write> Output<W> {
     }
 
     pub fn finish(mut self, root: &Root) -> Result<W> {
-        self.sink.write_all(&seal(root))?;
+        self.sink.write_all(&seal(root, self.format))?;
         self.sink.flush()?;
         Ok(self.sink)
     }

@@ -10,7 +10,7 @@ use hexad_runtime::Disk;
 use super::{DamagedStore, Inspected};
 use crate::Cache;
 use crate::compaction::DictionaryMerge;
-use crate::file::{DictionaryWriter, Sink, bucket_of_hash_key, bucket_of_term_key};
+use crate::file::{Sink, bucket_of_hash_key, bucket_of_term_key};
 use crate::manifest::Manifest;
 use crate::run::{Run, run_name};
 
@@ -68,7 +68,7 @@ pub(super) fn write(
     manifest: &mut Manifest,
 ) -> Result<()> {
     let number = manifest.next_run_number;
-    let mut writer = DictionaryWriter::new(Sink::create(disk, &format!("{dir}/{}", run_name(number)))?);
+    let mut writer = Sink::create(disk, &format!("{dir}/{}", run_name(number)))?.into_dictionary();
     for &(buckets, store) in sources {
         writer =
             DictionaryMerge::append(writer, &store.opened_runs().dictionaries, buckets, manifest.durable)?;

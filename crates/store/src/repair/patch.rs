@@ -13,9 +13,7 @@ use hexad_runtime::File;
 use crate::Cache;
 use crate::codec::Text;
 use crate::entry::Key;
-use crate::file::{
-    Arrival, DictionaryWriter, Sink, hash_entry, hash_key, id_of_hash_entry, id_of_term_key, term_key,
-};
+use crate::file::{Arrival, Sink, hash_entry, hash_key, id_of_hash_entry, id_of_term_key, term_key};
 use crate::run::{DictionaryRun, Run};
 
 /// The memory for the patches of one store. It is enough for some hundred pages.
@@ -95,7 +93,7 @@ impl Patch {
 
     /// Writes a sound run with the same entries as `run` had.
     pub fn write(&self, run: &DictionaryRun, sink: Sink) -> Result<()> {
-        let mut writer = DictionaryWriter::new(sink);
+        let mut writer = sink.into_dictionary();
         self.for_each_term(run, |arrival, term| writer.push_term(arrival, term))?;
         let (mut lost, mut count) = (self.hashes.iter().peekable(), self.hashes.len() as u64);
         for entry in readable_hashes(run) {

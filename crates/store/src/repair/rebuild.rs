@@ -70,7 +70,7 @@ impl Rebuild {
 
     /// The caller must compare the run's inventory again, since other pages may be readable now.
     pub fn write(&self, sink: Sink) -> Result<()> {
-        let (mut writer, mut hashes) = (DictionaryWriter::new(sink), Vec::<(Commit, Key)>::new());
+        let (mut writer, mut hashes) = (sink.into_dictionary(), Vec::<(Commit, Key)>::new());
         self.for_each_term(|arrival, term| {
             let bucket = bucket_of_term_key(arrival.key);
             if hashes.last().is_some_and(|(_, entry)| bucket_of_hash_key(entry[0]) != bucket) {

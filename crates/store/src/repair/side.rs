@@ -13,7 +13,7 @@ use hexad_model::{BUCKETS, Commit, Id, Order, Quad, Result, ShardId, Side};
 
 use super::sort::Sorter;
 use super::{DamagedStore, OrderingCopy};
-use crate::file::{RunWriter, Sink};
+use crate::file::Sink;
 use crate::manifest::Manifest;
 use crate::run::{Run, Runs, run_name};
 use crate::{Matches, ShardStore, Snapshot};
@@ -150,7 +150,7 @@ pub(super) fn write_quads(
     belongs: impl Fn(Quad) -> Result<bool>,
     sink: Sink,
 ) -> Result<()> {
-    let mut writer = RunWriter::new(sink, order);
+    let mut writer = sink.into_run(order);
     let (mut scan, mut matches) = (snapshot.scan(order, 0, vec![[Id(0); 3]]), Matches::default());
     while scan.next(&mut matches, SCAN_ROWS)? {
         for row in (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row])) {

@@ -14,7 +14,7 @@ use crate::Cache;
 use crate::clears::Clears;
 use crate::compaction::{IndexMerge, MERGE_MEMORY_BYTES, MERGE_WIDTH_MAX, for_each_entry};
 use crate::entry::Entry;
-use crate::file::{RunWriter, Sink};
+use crate::file::Sink;
 use crate::run::{IndexRun, Run, RunName, run_name};
 
 /// The entries that are sorted in memory at a time: 2.5 MiB of them.
@@ -99,7 +99,7 @@ impl<'a> Sorter<'a> {
     /// Empties `batch` into a run. Runs are merged as soon as there are enough of a size, so few are ever open.
     fn write_batch(&mut self, batch: &mut Vec<Entry>, order: Order) -> Result<()> {
         batch.sort_unstable_by(Entry::order);
-        let mut writer = RunWriter::new(self.create_run()?, order);
+        let mut writer = self.create_run()?.into_run(order);
         batch.drain(..).try_for_each(|entry| writer.push_entry(entry))?;
         writer.finish()?.finish()?;
         self.add_finished_run(0)?;

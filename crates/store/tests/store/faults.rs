@@ -178,12 +178,22 @@ fn another_format_or_shard_is_refused_but_not_called_corrupt() {
 
         let path = format!("shard/{MANIFEST_FILE}");
         let mut bytes = env.disk.read(&path).unwrap().unwrap();
+        // Its first copy alone, with a later version.
+        bytes.truncate(bytes.len() / 2 - 8);
+        let version = bytes.windows(8).position(|it| it == b"manifest").unwrap() + 8;
+        bytes[version] = 99;
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        env.disk.write_atomically(&path, &bytes).unwrap();
+        assert!(matches!(open(&env), Err(Error::UnknownFormat(message)) if message.contains("version 99")));
+
+        let mut bytes = RunWriter::new(Vec::new(), Order::Spo).finish().unwrap();
         let footer = bytes.last_chunk_mut::<28>().unwrap();
         footer[12] = 99;
         let checksum = xxh3_64(&footer[..16]) as u32;
         footer[16..20].copy_from_slice(&checksum.to_le_bytes());
-        env.disk.write_atomically(&path, &bytes).unwrap();
-        assert!(matches!(open(&env), Err(Error::UnknownFormat(message)) if message.contains("format 99")));
+        env.disk.write_atomically("run", &bytes).unwrap();
+        let verified = verify_file(&env.disk, "run", 1 << 20);
+        assert!(matches!(verified, Err(Error::UnknownFormat(message)) if message.contains("format 99")));
     });
 }
 

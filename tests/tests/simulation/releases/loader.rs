@@ -109,7 +109,7 @@ impl<'a> Load<'a> {
     }
 
     async fn layout(&self, at_least: Commit) -> Result<Layout> {
-        ask(self.cluster, |node| async move { GetLayout { at_least }.answer(&node).await }).await
+        ask(self.cluster, |node| async move { Ok(GetLayout { at_least }.answer(&node).await?.0) }).await
     }
 
     pub async fn carry_out(&self) -> Result<()> {

@@ -14,6 +14,7 @@ mod old_disks;
 mod requests;
 mod storm;
 mod takeovers;
+mod upgrade;
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -24,6 +25,7 @@ use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use rustix::process::Signal;
 
+pub use self::upgrade::Builds;
 use super::cluster::{Cluster, Node};
 use super::disk;
 use super::network::{self, Cut};
@@ -45,6 +47,8 @@ pub struct Nemesis<'a> {
     pub random: StdRng,
     /// For copies of nodes' folders.
     pub images: PathBuf,
+    /// For the fault `upgrade`.
+    pub builds: Option<Builds>,
 }
 
 /// One fault, aimed.
@@ -214,6 +218,7 @@ impl Nemesis<'_> {
             Kind::HostileQueries => self.hostile_queries(blow),
             Kind::RaceRefusals => self.race_refusals(blow),
             Kind::FailingService => self.failing_service(blow),
+            Kind::Upgrade => self.upgrade(blow),
             Kind::CutCopies => self.cut_copies(blow),
         }
     }

@@ -3,7 +3,7 @@
 use std::io::BufWriter;
 
 use hexad_log::ReservedIds;
-use hexad_model::{Bucket, Error, Id, Inline, Order, Result, ShardId, Side, TermKind, TermRef};
+use hexad_model::{Bucket, Error, Format, Id, Inline, Order, Result, ShardId, Side, TermKind, TermRef};
 use hexad_store::{DictionaryWriter, RunWriter};
 use sha2::{Digest, Sha256};
 
@@ -78,6 +78,7 @@ impl Encoder {
         shard: ShardId,
         ids: ReservedIds,
         term_bytes_max: usize,
+        format: Format,
     ) -> Self {
         let places = (shard.start..shard.end).flat_map(|bucket| TermKind::ALL.map(|kind| (kind, bucket)));
         let unused_ids = places.flat_map(move |(kind, bucket): (TermKind, Bucket)| {
@@ -86,7 +87,7 @@ impl Encoder {
                 .map(move |counter| Id::stored(kind, bucket, counter))
         });
         let terms = Terms {
-            writer: DictionaryWriter::new(file),
+            writer: DictionaryWriter::new(file).in_format(format),
             unused_ids: Box::new(unused_ids),
             term_bytes_max,
             previous_id: None,
@@ -97,7 +98,7 @@ impl Encoder {
 
     pub(super) fn of_triples(file: File, name: &str, rules: TripleRules) -> Self {
         let triples = Triples {
-            writer: RunWriter::new(file, rules.order),
+            writer: RunWriter::new(file, rules.order).in_format(rules.id_checker.layout.format),
             rules,
             previous: [Id(0); 3],
             unchecked_ids: Vec::new(),

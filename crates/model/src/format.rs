@@ -1,0 +1,76 @@
+//! The version of all that a cluster stores and sends.
+//!
+//! A build of hexad knows a range of formats, and a cluster is in one of them, which its [`Layout`](crate::Layout)
+//! names. A node that knows a later one uses nothing of it until the cluster has been upgraded, so until then the
+//! earlier build can come back.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// One version of the files, log entries, messages and runs, taken together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Format(pub u32);
+
+impl Format {
+    /// The first that was recorded. What is from before it is read as this one.
+    pub const FIRST: Self = Self(13);
+    /// The latest that this build knows, in which it founds a cluster.
+    pub const NEWEST: Self = Self(13);
+
+    /// Fails unless this build can work with `what`, which is in this format.
+    pub fn check_is_known(self, what: &str) -> Result<()> {
+        if Formats::KNOWN.contains(self) {
+            return Ok(());
+        }
+        Err(Error::UnknownFormat(format!(
+            "{what} is in format {self}, and this version of hexad works in {}",
+            Formats::KNOWN
+        )))
+    }
+}
+
+impl Default for Format {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The formats that a node or a loader can work in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Formats {
+    pub oldest: Format,
+    pub newest: Format,
+}
+
+impl Formats {
+    /// Those of this build.
+    pub const KNOWN: Self = Self { oldest: Format::FIRST, newest: Format::NEWEST };
+
+    pub fn contains(self, format: Format) -> bool {
+        (self.oldest..=self.newest).contains(&format)
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.oldest <= other.newest && other.oldest <= self.newest
+    }
+}
+
+impl fmt::Display for Formats {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { oldest, newest } = self;
+        if oldest == newest {
+            write!(f, "format {oldest}")
+        } else {
+            write!(f, "formats {oldest} to {newest}")
+        }
+    }
+}
