@@ -69,7 +69,10 @@ fn each_role_opens_its_own_doors_and_no_others() {
         (&|| cluster.request(2, "DELETE", "/store?default"), [401, 401, 403, 204, 204]),
         (&|| cluster.request(2, "GET", "/admin/cluster"), [401, 401, 403, 403, 200]),
         (&|| cluster.request(2, "POST", "/admin/tokens/mine?role=admin"), [401, 401, 403, 403, 201]),
-        (&|| cluster.request(2, "POST", "/load/layout").body("text/plain", [0]), [401, 401, 403, 403, 200]),
+        (
+            &|| cluster.request(2, "POST", "/load/named-layout").body("text/plain", [0]),
+            [401, 401, 403, 403, 200],
+        ),
     ];
     for (index, (request, expected)) in doors.into_iter().enumerate() {
         let statuses =
