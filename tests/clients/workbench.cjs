@@ -85,10 +85,11 @@ async function main(url, screenshots) {
   await run("INSERT DATA { <urn:sample> <urn:aliquot> [] }");
   await shown(".errorResult", /Failed to fetch.*may or may not/s);
 
-  // The table's download has every row and term of the answer on the screen, as the node would write them.
+  // The table's download is the node's own answer to the query on show, whatever the editor holds by now.
   const asCsv = async (query) => (await fetch(`${url}/sparql?${new URLSearchParams({ query })}`, { headers: { Accept: "text/csv" } })).text();
   const download = async () => {
     const [file] = await Promise.all([page.waitForEvent("download"), page.click(".tabPanel.active .yasr_downloadIcon")]);
+    assert.match(file.suggestedFilename(), /-commit-\d+\.(csv|ttl)$/);
     return readFileSync(await file.path(), "utf8");
   };
   const awkward = String.raw`VALUES ?v { UNDEF "" "a,\"b\"\n{{v}}\\" 0 false UNDEF }`;
@@ -103,7 +104,12 @@ async function main(url, screenshots) {
   }
   await run("CONSTRUCT WHERE { <urn:sample> ?p ?o }");
   await shown("td", "urn:aliquot");
-  assert.match(await download(), /urn:sample,urn:aliquot,_:/);
+  await write("ASK {}");
+  assert.match(await download(), /<urn:sample> <urn:aliquot> _:/);
+  await answerOnce((route) => route.abort());
+  const warning = page.waitForEvent("dialog").then(async (dialog) => (await dialog.dismiss(), dialog.message()));
+  await page.click(".tabPanel.active .yasr_downloadIcon");
+  assert.match(await warning, /Nothing was downloaded/);
 
   // However Run is pressed twice, an update is applied once. A later run applies it again.
   const tubes = async (name) => Number((await asCsv(`SELECT (COUNT(*) AS ?n) { <urn:${name}> <urn:tube> ?o }`)).split("\n")[1]);

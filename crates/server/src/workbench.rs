@@ -12,7 +12,7 @@ use crate::Server;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const STYLE: &str = "text/css; charset=utf-8";
-const FILES: [(&str, &str, &str); 15] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("../workbench/index.html")),
     ("/workbench/style.css", STYLE, include_str!("../workbench/style.css")),
     ("/workbench/main.js", SCRIPT, include_str!("../workbench/main.js")),
@@ -21,7 +21,6 @@ const FILES: [(&str, &str, &str); 15] = [
     ("/workbench/vocabulary.js", SCRIPT, include_str!("../workbench/vocabulary.js")),
     ("/workbench/completion.js", SCRIPT, include_str!("../workbench/completion.js")),
     ("/workbench/cells.js", SCRIPT, include_str!("../workbench/cells.js")),
-    ("/workbench/csv.js", SCRIPT, include_str!("../workbench/csv.js")),
     ("/workbench/keys.js", SCRIPT, include_str!("../workbench/keys.js")),
     ("/workbench/plan.js", SCRIPT, include_str!("../workbench/plan.js")),
     ("/workbench/cluster.js", SCRIPT, include_str!("../workbench/cluster.js")),

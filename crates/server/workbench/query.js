@@ -3,7 +3,6 @@
 
 import { drawCellsAsText } from "./cells.js";
 import { completeFromTheStore } from "./completion.js";
-import { csv } from "./csv.js";
 import { LastUpdate } from "./keys.js";
 import { byId, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
@@ -18,10 +17,12 @@ const states = new WeakMap();
 
 completeFromTheStore(Yasqe);
 drawCellsAsText(Yasr.plugins.table);
-Yasr.plugins.table.prototype.download = function (name) {
-  const getData = () => csv(this.yasr.results.getAsJson());
-  return { getData, contentType: "text/csv", title: "Download as CSV", filename: `${name || "answer"}.csv` };
+// The table's own CSV leaves out rows in which nothing is bound, and the "_:" of blank nodes.
+const downloadAsShown = Yasr.prototype.download;
+Yasr.prototype.download = function () {
+  return this.drawnPlugin === "table" ? downloadAnswer() : downloadAsShown.call(this);
 };
+Yasr.plugins.table.prototype.download = () => ({ title: "Run this query again and download its answer" });
 Yasr.registerPlugin("plan", PlanView);
 Yasqe.prototype.query = () => run("");
 
@@ -86,6 +87,26 @@ async function run(parameters) {
   yasr.setResponse(outcome, Math.round(performance.now() - start));
   // Yasr takes "{{name}}" in a literal for a template. It draws later, so we can put the true values back.
   if (outcome.data?.results) yasr.results.json = outcome.data;
+}
+
+/** Saves the node's own answer to the query on show. That may read a later commit, so the file's name gives it. */
+async function downloadAnswer() {
+  const tab = yasgui.getTab();
+  const { request } = stateOf(tab);
+  if (request.isDownloading) return;
+  request.isDownloading = true;
+  try {
+    const response = await sparql(request.text, { accept: "text/csv, text/turtle" });
+    const extension = response.headers.get("Content-Type").includes("csv") ? "csv" : "ttl";
+    const download = `${tab.getName()}-commit-${response.headers.get("Hexad-Commit")}.${extension}`;
+    const href = URL.createObjectURL(await response.blob());
+    Object.assign(document.createElement("a"), { href, download }).click();
+    URL.revokeObjectURL(href);
+  } catch (problem) {
+    alert(`Nothing was downloaded: ${problem.message}`);
+  } finally {
+    request.isDownloading = false;
+  }
 }
 
 const notice = (data) => ({ contentType: "text/plain", data });
