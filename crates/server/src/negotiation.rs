@@ -9,8 +9,8 @@ use crate::results::{Format, Shape};
 const SHORT_NAMES: [(&[&str], &str); 10] = [
     (&["csv"], "text/csv"),
     (&["tsv"], "text/tab-separated-values"),
-    (&["json"], "application/json"),
-    (&["xml"], "application/xml"),
+    (&["json", "srj"], "application/json"),
+    (&["xml", "srx", "sparql"], "application/xml"),
     (&["turtle", "ttl", "n3"], "text/turtle"),
     (&["n-triples", "ntriples", "nt"], "application/n-triples"),
     (&["n-quads", "nquads", "nq"], "application/n-quads"),

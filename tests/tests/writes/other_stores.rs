@@ -36,6 +36,8 @@ fn format_chooses_the_answers_format_ahead_of_accept() {
         ("format=json&output=json&results=json", "application/sparql-results+json"),
         ("format=application/sparql-results+json", "application/sparql-results+json"),
         ("format=xml", "application/sparql-results+xml"),
+        ("output=sparql&format=srx", "application/sparql-results+xml"),
+        ("format=srj", "application/sparql-results+json"),
         ("format=tsv&format=text/tab-separated-values", "text/tab-separated-values"),
         ("format=&output=auto", "text/tab-separated-values"),
         ("format=json&explain=plan", "application/json"),
