@@ -3,13 +3,11 @@
 //! A file or a pipe that ends between two statements looks whole. Only its size gives it away, beside the graph's.
 
 use hexad_model::{Error, Result};
-use hexad_node::load::CountTriples;
+use hexad_node::load::{CountTriples, UNGUARDED_TRIPLES_MAX};
 
 use crate::cluster::Cluster;
 use crate::settings::Settings;
 
-/// A graph of up to this many triples may shrink freely: an edit of a few lines is a large part of it.
-const UNGUARDED_TRIPLES_MAX: u64 = 1000;
 const KEPT_PERCENT_MIN: u64 = 90;
 
 /// Fails if a release of `release_triples` distinct triples is too small to replace its graph.

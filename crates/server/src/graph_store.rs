@@ -17,6 +17,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
 use hexad_model::{AnswerRows, Error};
+use hexad_node::load::UNGUARDED_TRIPLES_MAX;
 use hexad_node::{
     AnswerSink, Existence, Explain, QueryRequest, UpdateRequest, Updated, despite_overload, writer_name,
 };
@@ -271,6 +272,9 @@ impl Operation<'_> {
             document.format == RdfFormat::RdfXml || hexad_formats::is_compressed(&document.bytes)
         });
         let is_put = self.head.method == Method::PUT;
+        if is_put && documents.iter().all(|document| document.bytes.is_empty()) {
+            self.refuse_emptying_a_large_graph().await?;
+        }
         let replaces_graph = is_put && is_doubtful && self.has_triples().await?;
         let Parsed { quads: data, room, doubt, .. } =
             documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
@@ -302,14 +306,32 @@ impl Operation<'_> {
         Ok(self.graph == GraphName::DefaultGraph || self.has_triples().await?)
     }
 
+    /// No bytes are what curl sends for a file that is missing, and for a pipe whose producer has failed.
+    async fn refuse_emptying_a_large_graph(&self) -> Result<(), Problem> {
+        let first_triples = format!("SELECT ?p {} LIMIT {}", self.pattern(), UNGUARDED_TRIPLES_MAX + 1);
+        let count = format!("SELECT (COUNT(*) AS ?count) {{ {first_triples} }}");
+        if self.matches(&format!("{{ {{ {count} }} FILTER(?count > {UNGUARDED_TRIPLES_MAX}) }}")).await? {
+            return Err(Problem::bad_request(format!(
+                "the document is empty, as when its file is missing or its producer has failed, and the graph {} has \
+                 over {UNGUARDED_TRIPLES_MAX} triples; to remove them all, send DELETE to this URL",
+                self.graph
+            )));
+        }
+        Ok(())
+    }
+
     async fn has_triples(&self) -> Result<bool, Problem> {
+        self.matches(&self.pattern()).await
+    }
+
+    async fn matches(&self, pattern: &str) -> Result<bool, Problem> {
         Ok(match self.job.kind {
-            Kind::Query => self.ask_for_a_triple().await?,
-            Kind::Update => despite_overload(self.job.deadline, || self.ask_for_a_triple()).await?,
+            Kind::Query => self.ask(pattern).await?,
+            Kind::Update => despite_overload(self.job.deadline, || self.ask(pattern)).await?,
         })
     }
 
-    async fn ask_for_a_triple(&self) -> Result<bool, Error> {
+    async fn ask(&self, pattern: &str) -> Result<bool, Error> {
         // A write asks as an update's `WHERE` clause does, which waits for a core where a query would be refused.
         let (client, at) = match self.job.kind {
             Kind::Query => (self.job.client.clone(), None),
@@ -319,7 +341,7 @@ impl Operation<'_> {
         };
         let request = QueryRequest {
             id: self.job.id,
-            query: Arc::new(hexad_sparql::parse_query(&format!("ASK {}", self.pattern()), None)?),
+            query: Arc::new(hexad_sparql::parse_query(&format!("ASK {pattern}"), None)?),
             union_default_graph: false,
             deadline: self.job.deadline,
             explain: Explain::No,

@@ -87,6 +87,11 @@ impl Parameters {
         self.refuse_if(request, unsupported::way_around)
     }
 
+    /// Fails if a parameter that is left would change the meaning of an update, or may be meant to name its graph.
+    pub fn refuse_unsupported_in_update(&self) -> Result<(), Problem> {
+        self.refuse_if("an update", unsupported::way_around_in_update)
+    }
+
     /// Fails if any parameter is left that is not known to be harmless.
     pub fn refuse_unknown(&self, request: &str) -> Result<(), Problem> {
         self.refuse_if(request, |name, value| {

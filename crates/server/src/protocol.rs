@@ -77,7 +77,7 @@ async fn handle(
             };
             // An update's answer has no body, so it is as good in any format.
             parameters.take_formats();
-            parameters.refuse_unsupported("an update")?;
+            parameters.refuse_unsupported_in_update()?;
             conditions::refuse_unsupported(&head.headers)?;
             conditions::refuse_conditional(&head.headers, "an update")?;
             let job = job(Kind::Update, &text);

@@ -175,6 +175,14 @@ pub fn way_around(name: &str, value: &str) -> Option<&'static str> {
     family_of(name).filter(|family| !is_among(value, family.neutral)).map(|family| family.way_on)
 }
 
+/// As [`way_around`], for an update. There an unknown parameter that holds an IRI is taken for the choice of a graph,
+/// whatever its name: without it, the update would change the default graph.
+pub fn way_around_in_update(name: &str, value: &str) -> Option<&'static str> {
+    // Any `a:b` is an IRI, but so is many a gateway's key.
+    let is_iri = value.contains("://") || value.trim_start_matches('<').starts_with("urn:");
+    way_around(name, value).or((is_iri && !is_harmless(name, value)).then_some(ONE_DATASET))
+}
+
 /// Whether this parameter is known to change nothing about a write.
 pub fn is_harmless(name: &str, value: &str) -> bool {
     let is_switched_off = |family: &Family| family.neutral == OFF && is_among(value, OFF);
@@ -201,7 +209,11 @@ pub fn refusal(what: &str, way_on: &str) -> Problem {
 }
 
 fn family_of(name: &str) -> Option<&'static Family> {
-    let name = normalized(name);
+    let mut name = normalized(name);
+    // As in `default-grpah-uri`.
+    if name.ends_with("ri") && ["default", "named", "using"].iter().any(|start| name.starts_with(start)) {
+        name = "graph".into();
+    }
     FAMILIES.iter().find(|it| is_listed(&name, it.names) || it.stems.iter().any(|stem| name.contains(stem)))
 }
 

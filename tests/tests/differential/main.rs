@@ -183,7 +183,9 @@ impl Fuzzer {
 
     /// Runs a query or an update on a cluster that holds `store`. Returns the new store after an update.
     fn check(&mut self, text: &str, store: &Dataset) -> Result<Option<Dataset>> {
-        match (SparqlParser::new().parse_query(text), SparqlParser::new().parse_update(text)) {
+        // To the model the two are the same, but it would take a `DROP` and an `ADD` for spargebra's form of a `COPY`.
+        let update = SparqlParser::new().parse_update(&text.replace("DROP SILENT ", "CLEAR SILENT "));
+        match (SparqlParser::new().parse_query(text), update) {
             (Ok(query), _) if text.ends_with(generate::UNION_MARK) => {
                 let mut merged = store.clone();
                 merged.extend(
@@ -247,9 +249,16 @@ impl Fuzzer {
             reference::apply(update, store).ok().filter(|updated| updated.len() < 2 * store.len() + 100);
         let Some(updated) = updated else { return Ok(None) };
         self.count("updates");
+        let is_refused = reference::fails_to_refill(update, store, store);
+        let updated = if is_refused { store.clone() } else { updated };
         if let Some((writer, reader)) = self.endpoint().zip(self.endpoint()) {
             let expected = Answer::of_quads(updated.iter().map(|quad| quad.into_owned()));
-            writer.update(text).and_then(|()| reader.contents()?.check_equals(&expected)).context("hexad")?;
+            let outcome = match writer.update(text) {
+                Err(error) if is_refused && format!("{error:#}").contains("has emptied") => Ok(()),
+                Ok(()) if is_refused => Err(anyhow::anyhow!("it left a graph emptied")),
+                outcome => outcome,
+            };
+            outcome.and_then(|()| reader.contents()?.check_equals(&expected)).context("hexad")?;
         }
         Ok(Some(updated))
     }

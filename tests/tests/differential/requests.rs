@@ -180,6 +180,7 @@ impl<'a> Session<'a> {
                 }
                 _ => {}
             }
+            is_refused |= reference::fails_to_refill(&update, &store, &self.store);
             match reference::apply(&update, &store) {
                 Ok(updated) if updated.len() < 1000 => store = updated,
                 _ => return Ok(None),

@@ -17,6 +17,9 @@ use tokio::time::Instant;
 use super::Call;
 use crate::{AnswerSink, Explain, Node, QueryRequest, despite_overload, writer_name};
 
+/// A graph of up to this many triples may shrink freely: an edit of a few lines is a large part of it.
+pub const UNGUARDED_TRIPLES_MAX: u64 = 1000;
+
 /// The exact number of triples in a named graph, with every write that was acknowledged before the call.
 #[derive(Serialize, Deserialize)]
 pub struct CountTriples {

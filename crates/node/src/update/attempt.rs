@@ -129,10 +129,30 @@ async fn run_operation(
             .await?;
         }
         Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => template::clear(changes, graph)?,
-        Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
+        Operation::Create { silent: true, .. } => {}
+        // A document that could be read has become `INSERT DATA`. This one may be one of several that make a release,
+        // so a graph that was cleared counts as emptied even if the others are in it.
+        Operation::Load { silent: true, source, destination } => {
+            let is_emptied = template::is_cleared(changes, destination)
+                || is_empty_by_now(node, request, destination, changes, seen).await?;
+            if is_emptied && had_triples(node, request, destination, changes, seen).await? {
+                return Err(Error::Invalid(format!(
+                    "this update has emptied the graph {destination}, and {source} cannot be loaded into it; leave \
+                     out SILENT to see why, or leave out the LOAD to go on without it"
+                )));
+            }
+        }
         // Its steps follow it, as operations of their own.
-        Operation::Transfer { kind, silent, from, .. } => {
+        Operation::Transfer { kind, silent, from, to } => {
             if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
+                if is_empty_by_now(node, request, to, changes, seen).await?
+                    && had_triples(node, request, to, changes, seen).await?
+                {
+                    return Err(Error::Invalid(format!(
+                        "this update has emptied the graph {to}, and there is no graph {from} to fill it from; correct \
+                         its name, or leave out that operation"
+                    )));
+                }
                 if *silent {
                     return Ok(index + 1 + transfer::step_count(*kind));
                 }
@@ -213,6 +233,33 @@ async fn has_solution(
     seen.snapshot.get_or_insert(view.commit());
     seen.patterns.extend(view.read_patterns(&reads, changes).await?);
     Ok(view.select(pattern, &[], true, Some(1)).await?.rows() > 0)
+}
+
+/// Whether the operations so far have removed triples, and `graph` has none after them.
+async fn is_empty_by_now(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    graph: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    let has_removed = !changes.deletes.is_empty() || template::is_cleared(changes, graph);
+    Ok(has_removed && !has_solution(node, request, &any_triple_of(graph), changes, seen).await?)
+}
+
+/// Whether `graph` has a triple without the `changes`. It counts as read.
+async fn had_triples(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    graph: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    let pattern = any_triple_of(graph);
+    let view = View::unchanged(node, request, node.read_commit(request.deadline).await?);
+    seen.snapshot.get_or_insert(view.commit());
+    seen.patterns.extend(reads::reads_of(&pattern, None).iter().map(|read| changes.pattern(read)));
+    Ok(view.select(&pattern, &[], true, Some(1)).await?.rows() > 0)
 }
 
 fn is_small(operation: &Operation) -> bool {

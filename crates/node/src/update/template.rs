@@ -53,6 +53,13 @@ pub(super) fn clear(changes: &mut Changes, graphs: &algebra::GraphTarget) -> Res
     changes.clear(target)
 }
 
+/// Whether a `CLEAR` or `DROP` among the `changes` covers `graph`.
+pub(super) fn is_cleared(changes: &mut Changes, graph: &GraphName) -> bool {
+    let id = graph_id(changes, graph);
+    let targets = [GraphTarget::One(id), GraphTarget::Named, GraphTarget::All];
+    targets.iter().any(|target| target.contains(id) && changes.clears.contains(target))
+}
+
 fn graph_id(changes: &mut Changes, graph: &GraphName) -> Id {
     match graph {
         GraphName::NamedNode(iri) => changes.id(iri),

@@ -2,17 +2,23 @@
 //! that they stand for.
 
 use hexad_sparql::{Operation, Transfer, Update};
-use spargebra::algebra::GraphPattern;
+use rustc_hash::FxHashSet;
+use spargebra::algebra::{GraphPattern, GraphTarget};
 use spargebra::term::{GraphName, QuadPattern, TriplePattern, Variable};
 
 /// Replaces each transfer. This comes after the protocol's dataset has been applied, which must not reach them.
 ///
 /// A `COPY` or `MOVE` also stays, ahead of its [steps](step_count), as the check that its source exists. Otherwise a
 /// mistyped name, or a `MOVE` that is sent twice, would empty the destination. `SILENT` hides only the check's error.
-/// So does an `ADD` beside a `CLEAR` or `DROP`, since together they can be a `COPY` or `MOVE` that is written out.
+///
+/// An `ADD` stays too, since with other operations it can be a `COPY` or `MOVE` that is written out. It counts as silent
+/// unless the request clears or drops another graph than its source.
 pub(super) fn expand(update: &mut Update) {
-    let empties_a_graph =
-        update.operations.iter().any(|it| matches!(it, Operation::Clear { .. } | Operation::Drop { .. }));
+    let target_of = |operation: &Operation| match operation {
+        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => Some(graph.clone()),
+        _ => None,
+    };
+    let cleared: FxHashSet<GraphTarget> = update.operations.iter().filter_map(target_of).collect();
     for operation in std::mem::take(&mut update.operations) {
         let Operation::Transfer { kind, silent, from, to } = operation else {
             update.operations.push(operation);
@@ -21,8 +27,9 @@ pub(super) fn expand(update: &mut Update) {
         if from == to {
             continue;
         }
-        let needs_source = kind != Transfer::Add || empties_a_graph && !silent;
-        if needs_source && from != GraphName::DefaultGraph {
+        if from != GraphName::DefaultGraph {
+            let clears_only_source = cleared.iter().all(|target| *target == from.clone().into());
+            let silent = silent || kind == Transfer::Add && clears_only_source;
             update.operations.push(Operation::Transfer { kind, silent, from: from.clone(), to: to.clone() });
         }
         let first_step = update.operations.len();

@@ -66,7 +66,8 @@ pub async fn load_documents(
             Err(problem)
                 if *silent && matches!(problem.status, StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN) =>
             {
-                Vec::new()
+                // It stays a `LOAD`, so that the update can tell whether it would leave a graph emptied.
+                continue;
             }
             Err(problem) => return Err(problem),
         };

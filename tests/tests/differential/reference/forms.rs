@@ -99,6 +99,29 @@ fn described_iris(pattern: &GraphPattern) -> Vec<Term> {
     }
 }
 
+/// Whether a transfer in `update`, which runs on `store`, finds no source for a graph that has been emptied since the
+/// request began, on `original`. hexad refuses such a request.
+pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset) -> bool {
+    update.operations.iter().enumerate().any(|(index, operation)| {
+        let Operation::DeleteInsert { insert, pattern, .. } = operation else { return false };
+        let ([quad], GraphPattern::Graph { name: NamedNodePattern::NamedNode(from), .. }) =
+            (&insert[..], &**pattern)
+        else {
+            return false;
+        };
+        let to = match &quad.graph_name {
+            GraphNamePattern::NamedNode(iri) => GraphName::from(iri.clone()),
+            _ => GraphName::DefaultGraph,
+        };
+        // spargebra's rewriting of each kind of transfer has this step.
+        let add = spargebra::SparqlParser::new().parse_update(&format!("ADD {from} TO {to}"));
+        let so_far = Update { operations: update.operations[..=index].to_vec(), ..update.clone() };
+        add.is_ok_and(|add| add.operations.first() == Some(operation))
+            && !original.graph(&to).is_empty()
+            && apply(&so_far, store).is_ok_and(|now| now.graph(from).is_empty() && now.graph(&to).is_empty())
+    })
+}
+
 /// The store after an update.
 pub fn apply(update: &Update, store: &Dataset) -> Result<Dataset> {
     let mut store = store.clone();

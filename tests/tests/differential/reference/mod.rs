@@ -15,7 +15,7 @@ mod paths;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
 
-pub use forms::{Expected, apply};
+pub use forms::{Expected, apply, fails_to_refill};
 use hexad_tests::answers::Solution;
 use oxrdf::{Dataset, Graph, GraphNameRef, NamedNode, NamedOrBlankNode, Term, Triple, TripleRef};
 use spargebra::algebra::{GraphPattern, QueryDataset};

@@ -1,0 +1,81 @@
+//! A write that would empty a graph only because some part of it went wrong is refused. Its deliberate twin is not.
+
+use hexad_tests::Cluster;
+
+fn size(cluster: &Cluster) -> usize {
+    cluster.select(1, "SELECT * { { ?s ?p ?o } UNION { GRAPH <urn:g> { ?s ?p ?o } } }").len()
+}
+
+#[test]
+fn a_silent_fill_may_fail_unless_the_request_has_emptied_its_destination() {
+    let cluster = Cluster::start(1);
+    let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
+    for (text, status, size_after) in [
+        ("DROP SILENT GRAPH :g ; LOAD SILENT :typo INTO GRAPH :g", 400, 2),
+        ("CLEAR DEFAULT ; LOAD SILENT :typo", 400, 2),
+        ("CLEAR ALL ; INSERT DATA { GRAPH :g { :g :release 2 } } ; LOAD SILENT :typo INTO GRAPH :g", 400, 2),
+        ("DELETE WHERE { GRAPH :g { ?s ?p ?o } } ; LOAD SILENT :typo INTO GRAPH :g", 400, 2),
+        ("DELETE WHERE { GRAPH :g { ?s ?p ?o } } ; ADD :typo TO :g", 400, 2),
+        ("DROP NAMED ; ADD SILENT :typo TO :g", 400, 2),
+        ("DROP SILENT GRAPH :g ; MOVE SILENT :typo TO :g", 400, 2),
+        ("CLEAR DEFAULT ; COPY SILENT :typo TO DEFAULT", 400, 2),
+        ("LOAD SILENT :typo INTO GRAPH :g ; ADD :typo TO :g", 204, 2),
+        ("CLEAR DEFAULT ; LOAD SILENT :typo INTO GRAPH :g ; ADD SILENT :typo TO :g", 204, 1),
+        ("DROP SILENT GRAPH :new ; LOAD SILENT :typo INTO GRAPH :new ; ADD SILENT :typo TO :new", 204, 2),
+        ("LOAD SILENT :typo INTO GRAPH :g ; DROP GRAPH :g", 204, 1),
+        ("COPY DEFAULT TO :g ; ADD SILENT :optional TO :g", 204, 2),
+        ("ADD :inbox TO :g ; CLEAR GRAPH :inbox", 204, 2),
+    ] {
+        update("DROP ALL ; INSERT DATA { :s :p 0 GRAPH :g { :s :p 1 } }").ok();
+        let reply = update(text);
+        assert_eq!((reply.status, size(&cluster)), (status, size_after), "{text}: {}", reply.text());
+        assert!(status == 204 || reply.text().contains("has emptied"), "{text}: {}", reply.text());
+    }
+}
+
+#[test]
+fn a_put_of_no_bytes_empties_only_a_small_graph() {
+    let cluster = Cluster::start(1);
+    for path in ["/store?graph=urn:g", "/store?default"] {
+        let put = |triples: usize| {
+            let document: String = (0..triples).map(|number| format!("<urn:s> <urn:p> {number} .")).collect();
+            cluster.request(1, "PUT", path).body("text/turtle", document)
+        };
+        put(1000).send().ok();
+        put(0).header("Idempotency-Key", path).send().ok();
+        assert_eq!(size(&cluster), 0);
+
+        put(1001).send().ok();
+        let reply = put(0).send();
+        assert!(reply.status == 400 && reply.text().contains("DELETE"), "{} {}", reply.status, reply.text());
+        // A repeat is told of its first commit, whatever the graph holds by now.
+        put(0).header("Idempotency-Key", path).send().ok();
+        assert_eq!(size(&cluster), 1001);
+
+        put(1).send().ok();
+        cluster.request(1, "DELETE", path).send().ok();
+    }
+}
+
+#[test]
+fn a_mistyped_parameter_does_not_turn_an_update_on_the_default_graph() {
+    let cluster = Cluster::start(1);
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    let delete = || cluster.update_request(1, "DELETE { ?s ?p ?o } WHERE { ?s ?p ?o }");
+    for name in ["using-grpah-uri", "usnig-grap", "with", "g"] {
+        for graph in ["urn:g", "http://example.org/g", "<http://example.org/g>"] {
+            let reply = delete().parameter(name, graph).send();
+            assert!(reply.status == 400 && reply.text().contains("using-graph-uri"), "{name}={graph}");
+        }
+    }
+    for name in ["default-grpah-uri", "named-grap-uri"] {
+        assert_eq!(cluster.query_request(1, "ASK {}").parameter(name, "urn:g").send().status, 400, "{name}");
+    }
+    assert_eq!(size(&cluster), 1);
+
+    let of_real_clients = "format=json output=json results=json queryLn=SPARQL infer=false access-token=a:b apikey=1 \
+        email=a@example.org submit=Run _=1 default-graph-uri= signal_void=on queryId=urn:uuid:1 callback=http://example.org/";
+    let pairs = of_real_clients.split_whitespace().filter_map(|pair| pair.split_once('='));
+    pairs.fold(delete(), |request, (name, value)| request.parameter(name, value)).send().ok();
+    assert_eq!(size(&cluster), 0);
+}
