@@ -27,3 +27,13 @@ A file of quads that names one still loads as it is written, since a dump must l
 **What remains.** The lists can never be complete. Most names are from memory; only GraphDB's main ones and those of the two Python clients were checked against a source. A name that is computed, as by `IRI(…)`, is not seen, nor is an option in a comment or in an unused prefix.
 
 **Tests.** writes: `other_stores::*`, and more formats in `tests/clients/python_clients.py`.
+
+**Attempts to break it.** One script ran against bca937f and against the fix: SPARQLWrapper with nine formats and three forms of query, rdflib with five kinds of graph and eight calls, pandas, and 20 sets of parameters. What newly failed:
+
+| request | verdict |
+| --- | --- |
+| `format=srj`, `srx` or `sparql` | Needless: they name formats that we write. They are taken now. |
+| A format that cannot hold the answer, as Turtle for a `SELECT`; `output=text`; `format=html` | Kept. These got another format than they asked for. |
+| rdflib's `Dataset(store)`: `query`, `update` and `addN` | Kept. On bca937f `add` and `addN` wrote to two different graphs, and a query on a named graph gave 0 rows for 1. But rdflib hides the text of a 400, and `default_union=True` does not mend `addN`, so the changelog now gives the way on. |
+
+A misspelling that lacks the stem, as `using-grpah-uri`, was still ignored, and [no longer is](emptied-by-accident.md).

@@ -14,3 +14,5 @@ The other parsers made nothing up, but blamed an IRI or a character. They now sh
 of an error, so no valid text can be refused by it: `?a<<e:b>` is a comparison. JSON-LD's `@direction` used to get the advice to expand the document, which would not have helped.
 
 **Test.** syntaxes: `rdf_1_2`; parser: `rdf_1_2_is_refused_by_name`.
+
+**Attempts to break it.** Twenty real RDF/XML files (Debian's LADSPA descriptions and the W3C's SPARQL test data) gave the same status and number of triples as on bca937f. `its:dir` in an XML literal, `version` and `annotation` in another namespace, and Turtle with a prefix `version:` and `~` or `<<` inside terms all load. The attributes are refused under another prefix and inside a collection. Nothing was found. No large ontology was tried.

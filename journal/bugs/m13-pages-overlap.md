@@ -19,3 +19,5 @@ against the fix itself: see the design.
 | a computed column, under a partial order | 600,000 | 513,008 in 158 s | all, in 124 s |
 | `DISTINCT` | 200,000 | all, in 1 s | all, in 1 s |
 | groups by a sum of doubles | 200,000 | 174,271 in 6 s | all, in 6 s |
+
+**Attempts to break it.** On six processes with 60,000 triples, 32 queries were paged with each page sent to a random node, and compared with their whole answers. They covered `SELECT`, both kinds of `CONSTRUCT`, `DESCRIBE`, `DISTINCT`, `REDUCED`, ties among equal values of different types, aggregates as columns and as keys, paths, `UNION`, `OPTIONAL`, `MINUS`, slices in subqueries and in `GRAPH ?g`, `stream=true` and the union graph. No row was lost. No node failed and no shard moved meanwhile.

@@ -21,3 +21,5 @@ and `CLEAR DEFAULT; LOAD SILENT` then left the graph empty. They now keep none. 
 The commands' own connections to a node, and those to S3, were left as they are: a failure there is reported, never hidden.
 
 **Test.** federation: `kept_connections`, whose server closes or resets every connection at its second request. Both tests fail on bca937f.
+
+**Attempts to break it.** A mock endpoint closed every connection on reading its second request. All 39 queries and updates with `SERVICE SILENT` still got its answer. Nothing was found. TLS was not tried.

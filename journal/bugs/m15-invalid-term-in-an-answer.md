@@ -26,3 +26,5 @@ without a word. A raw control character or a byte that is not UTF-8 makes the do
 how an endpoint's time-out looks, so both readers now take such characters. Answers in CSV and TSV are refused before they are read, as before.
 
 **Test.** federation: `invalid_terms`, with 13 terms in both formats. Both tests fail on bca937f.
+
+**Attempts to break it.** A mock endpoint sent, in JSON, a good row beside each of 13 odd ones: among them a relative IRI, a blank node's label with a space, an empty language, `rdf:langString` without one, a number as a value, and `null`. `SELECT` kept both rows each time, `CONSTRUCT` every bound one, and `INSERT` either succeeded with a valid term or got a 400. Nothing was found.

@@ -17,3 +17,5 @@ Found by: the review of bca937f that drew up the list of bugs.
 **Cost.** Such a 404 takes a commit, which changes no triple. A keyed `DELETE` now looks for one triple first, as an unkeyed one always did. Neither was timed.
 
 **Test.** graph_store: `deleting_a_graph_that_does_not_exist_gets_a_404_and_so_does_its_repeat`. It repeats the request after the graph has been made and every node killed, and sends one key to three nodes at once.
+
+**Attempts to break it.** On six processes: the keyed 404 repeated on another node after the graph had been made, a keyed 204 repeated after the graph had gone, a graph named by its path, and `If-Match: *` (412). All held.

@@ -37,3 +37,5 @@ A staged load that is refused leaves its new terms in the dictionary, as any abo
 **Tests.** cut_short: `a_release_of_under_nine_tenths_replaces_nothing_unless_that_is_allowed` (both paths, repeats, `--lenient`, `--allow-empty`, and both limits to the triple) and
 `a_release_is_compared_with_what_its_graph_has_grown_to_meanwhile`, which fail on bca937f; `a_writer_to_the_graph_does_not_keep_a_whole_release_from_replacing_it`.
 releases: `a_write_token_is_enough_to_replace_one_graph` has the refusal for that role. The releases of that file and of the checker shrink on purpose, and now pass the flag.
+
+**Attempts to break it.** On six processes, against 5,000 triples: 4,499 of them, that file named twice, 50 triples written 100 times, `--lenient` with 98% of the lines invalid, and an empty file with `--allow-empty`. All were refused, and 4,500 loaded. These files are small, so the staged path was only read. One relative is [now refused](emptied-by-accident.md), a `PUT` of no bytes. A part of a release still replaces a graph by `PUT` or by `CLEAR ; LOAD`, as the standards require.

@@ -15,6 +15,8 @@ The other option was to make the drop a `DELETE … WHERE` that depends on the s
 
 **A relative.** `CLEAR GRAPH :g ; ADD :typo TO :g` emptied `:g` without any `SILENT`. In a request with a `CLEAR` or `DROP`, an `ADD` now needs its source. Elsewhere it still does nothing, as documented.
 
-**Left as it is.** `DROP GRAPH :g ; ADD SILENT …` and `DROP GRAPH :g ; LOAD SILENT …` still drop: that is an operation of its own, and the standard says that the silent one succeeds. The default graph always exists, so `COPY DEFAULT TO :g` from an empty one empties `:g`, as the standard requires.
+**Left as it is.** The default graph always exists, so `COPY DEFAULT TO :g` from an empty one empties `:g`, as the standard requires.
 
 **Test.** writes: `a_silent_copy_or_move_from_a_graph_that_does_not_exist_changes_nothing`.
+
+**Attempts to break it.** `DROP SILENT GRAPH :g ; MOVE SILENT :typo TO :g` and its like still emptied `:g`, and the rule for `ADD` needlessly refused `ADD :inbox TO :g ; CLEAR GRAPH :inbox` with an empty inbox. [Both are fixed](emptied-by-accident.md). By reading, `MOVE DEFAULT TO :g` that is sent twice without a key still empties `:g`.

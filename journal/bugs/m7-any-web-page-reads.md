@@ -22,3 +22,5 @@ Found by: the review of bca937f that drew up the list of bugs.
 **What remains.** A browser that sends no `Sec-Fetch-Site` can still have a page's `GET` run, and time it, though not see its answer. That is an old browser, or any browser towards a node that has been told to listen beyond loopback without TLS (`insecure = true`).
 
 **Tests.** access: `origins::*`. `tests/clients/foreign_page.cjs` tries six ways from two origins in Chromium, and counts the refusals at the node.
+
+**Attempts to break it.** On six processes, with curl: a foreign `Origin`, `Origin: null` and `Sec-Fetch-Site: same-site` each got a 403 from `/sparql`, `/store`, `/.well-known/void` and `/metrics`. `/health`, `/ready` and `/` answer, without a header that would let the page read them. Nothing was found.

@@ -15,3 +15,5 @@ Found by: the review of bca937f that drew up the list of bugs.
 Keeping the key for as long as the text is unchanged would be simpler, but a counter that is raised twice on purpose would be raised once.
 
 **Test.** `tests/clients/workbench.cjs` tries a quick and a slow double click, two key presses and a held key, and then a deliberate second run.
+
+**Attempts to break it.** The double clicks and held keys of the test were run again in Chromium on six processes, and the code was read for relatives. Nothing was found. A page that is reloaded forgets the key of an update in doubt.

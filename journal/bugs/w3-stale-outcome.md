@@ -9,3 +9,5 @@ Found by: the review of bca937f that drew up the list of bugs.
 **Fix.** Each tab keeps its latest request, and the number is drawn from the selected tab's. A run replaces the old outcome at once. A stopped update says that it may have been committed, and keeps its key, so that running it again settles the matter.
 
 **Test.** `tests/clients/workbench.cjs` stops an update before and after the node has it, and answers one tab while another is selected.
+
+**Attempts to break it.** The test's cases were run again in Chromium on six processes, and the code was read for relatives. Nothing was found.
