@@ -183,7 +183,7 @@ step_w3c() {
 # Random queries, against our reference, spareval and Jena.
 step_random_queries() {
   needs packages test-build quick-build
-  own_cores 4
+  own_cores 8
   HEXAD_FUZZ_QUERIES=2000 HEXAD_JENA='/usr/share/java/*' suite differential
 }
 

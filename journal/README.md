@@ -55,6 +55,7 @@ figures come from a machine that was busy with other work, or from single runs o
 **How we know**
 - [The seeded simulation](simulation.md) and [the independent check](independent-check.md), with the bugs that each found
 - [An operator in the simulation](simulated-operator.md), and why the log waits while most voters have empty folders
+- [Quick builds](quick-builds.md): code that was compiled hundreds of times; and [a quick CI](quick-ci.md)
 - [Hunting each area until nothing is found](hunts.md), with the count of each pass
 - [The promises, with the tests that were written for each](promises-and-their-tests.md), and [a manual in place of a diary](manual.md)
 - [Conformance](conformance.md), and [what reading the engine found](reading-the-engine.md)

@@ -1,0 +1,58 @@
+# A quick CI
+
+**The problem.** `.ci/run` took 39 minutes on 32 cores. Its steps ran one after another, and most of them use one core or less. But many tests on real processes have limits on time,
+so simply starting everything at once would make it fail by chance.
+
+The figures are from single runs, on a machine with 60 to 130 threads waiting for its 32 cores. CPU seconds leave out nodes that `hexad cluster up` detaches, except in the checker's runs.
+
+| step | cores | seconds | CPU seconds |
+| --- | --- | --- | --- |
+| the builds: tests (our crates only), `quick`, `release` | | | 2,100, 1,860, 1,650 |
+| the ordinary tests, 1,398 of them | 8 | 549 | 2,090 |
+| about 2,700 seeds of the simulation, estimated from 56 | | | 3,900 |
+| the checker's four runs | 4 | 130, 78, 113, 36 | 98, 52, 87, 9 |
+| random queries | 4 | 453 | 496 |
+| the open bugs | 2 | 151 | 166 |
+| large updates, clients, W3C | 4 | 110, 104, 19 | 24, 127, 1 |
+| round trips, the manual, machines | 2 | 71, 55, 36 | 9, 29, 7 |
+| keys, the oracle, planted bugs, JSON-LD | | 76, 30, 39, 20 | 72, 66, 37, 22 |
+
+That is about 15,000 CPU seconds with the dependencies and clippy, or eight minutes of 32 cores. The longest chain is the release build, at about ten minutes of one thread, and the one short step that tests it.
+
+## Sharing the cores
+
+| option | why, or why not |
+| --- | --- |
+| `nice 19` for builds and simulations | A node lowers its own threads' priority, for long queries as far as 19. A build would be their equal. |
+| a fixed half of the cores for each kind | The checker uses a fifth of its four cores. The rest would be wasted. |
+| **own cores for each timed step, and `SCHED_IDLE` for all that only computes** | Timed steps cannot take each other's cores. An idle-class thread gets a fifth of the share of even `nice 19`, and gives way as soon as another wakes. |
+
+Only the last was built. Its weakness is a single long thread, which gets no more than each of the simulation's many. So the release build has cores of its own, and only the largest simulation has a thread for every core.
+On a machine that is busy with other work, idle-class steps nearly stop: 17 CPU seconds of lint took 115 s. The simulation takes five minutes without a finished seed for a hang, so below 16 cores the steps take turns.
+
+The longer suites used to wait for the release build. They now test the build of [the profile `quick`](quick-builds.md), and only `tests/machines.sh` tests the release.
+
+## The ordinary tests
+
+`cargo test` runs one binary after another, and each lasts as long as its slowest test. Those slowest tests added up to over 1,580 s, in the run in which cargo-nextest ran everything in 549 s.
+It runs no more real-time tests at once than there are cores, as `cargo test` did, and the simulated ones beside them in the idle class. Building nextest where it is missing took 450 CPU seconds.
+
+## The simulation
+
+We expected a hot spot in the simulated disk or network. There is none: they take 3% together, and no function of ours takes over 1.1%. Tokio takes 14%, and the C library's allocator 12%.
+
+| 56 runs, the three binaries side by side | CPU seconds |
+| --- | --- |
+| before | 102 |
+| [one type of task, and boxed entry points](quick-builds.md) | 91 |
+| and jemalloc | 82 |
+
+Earlier single runs gave 88 and 94 for the first two rows, so that gain may be noise. All three binaries gave the same tallies for every test, so the seeds still mean the same runs.
+
+Many small functions are not inlined at `opt-level = 1`. A further build at level 3 would cost about 1,900 CPU seconds, so it would have to halve the simulation's time just to pay for itself.
+The build of `quick` cannot be used, as it has no checks for overflow. Neither was tried.
+
+## Other people's releases
+
+The first run of the clients failed, with no change of ours: a new release of one of Comunica's dependencies had broken its parser. npm now gets a date (`--before`), and pip a file of versions.
+A lock file would do the same for npm, but has 6,500 lines.
