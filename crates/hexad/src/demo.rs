@@ -58,6 +58,7 @@ async fn show(args: &Args, dir: &Path) -> Result<()> {
         only: Vec::new(),
         config: None,
         host: None,
+        replaces_lost_disk: false,
         wait: START_SECONDS_MAX,
         overrides: Overrides::default(),
         owner: i32::try_from(std::process::id()).ok(),

@@ -54,6 +54,12 @@ pub struct Args {
     /// The address to listen on for clients, such as 0.0.0.0 [default: this node's host]
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
+    /// If the folder is empty, it replaces a disk that is gone for good
+    ///
+    /// Without this, only a running majority lets an empty voter in, since its disk may just have failed to mount. Give
+    /// it for one start, and never in a service's unit.
+    #[arg(long)]
+    replaces_lost_disk: bool,
     #[command(flatten)]
     overrides: Overrides,
     /// Stop when this process has gone
@@ -238,6 +244,7 @@ impl Plan {
                 copies: config.copy_count()?,
                 access: config.http_settings()?.access_policy(),
                 settings: config.node_settings()?,
+                replaces_lost_disk: args.replaces_lost_disk,
             },
             http: config.http_settings()?,
             http_address,

@@ -31,6 +31,8 @@ pub struct LogConfig {
     /// Whether the folder was empty so recently that no quorum has yet told it how far the log has come. It may then
     /// stand in for a disk that holds commits after `known_commit`.
     pub is_folder_new: bool,
+    /// The operator's word that, if this voter starts without its log, the disk which had it is gone for good.
+    pub replaces_lost_disk: bool,
     /// The log is trimmed a segment at a time.
     pub segment_bytes: u64,
     /// Up to this size, the log is kept for a replica that is behind even if two other zones are not.
@@ -53,6 +55,7 @@ impl LogConfig {
             founding_format: Format::FIRST,
             known_commit: 0,
             is_folder_new: false,
+            replaces_lost_disk: false,
             segment_bytes: SEGMENT_BYTES,
             retained_bytes: 512 << 20,
             has_replicas: false,

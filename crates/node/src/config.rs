@@ -23,6 +23,11 @@ pub struct NodeConfig {
     /// The policy in the cluster's file. [`Node::access_policy`](crate::Node::access_policy) is the one in force.
     pub access: AccessPolicy,
     pub settings: Settings,
+    // Off by default. It lets the log go on when a voter's disk is lost and no majority runs. It is off because an empty
+    // folder may be a sound disk that failed to mount, with the last copy of a write. Turn it on for one start, when the
+    // disk is known to be gone. See journal/bugs/m8-unmounted-disk.md.
+    /// The operator's word that this folder, if it is empty or has lost its log, replaces a disk that is gone for good.
+    pub replaces_lost_disk: bool,
 }
 
 /// What an operator may tune. Nodes should agree on `voters_max`, and need not on the rest.

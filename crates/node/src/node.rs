@@ -48,6 +48,7 @@ impl Node {
         let log_config = LogConfig {
             known_commit: identity.known_commit,
             is_folder_new: identity.has_lost_log || (!identity.has_joined && !identity.is_original),
+            replaces_lost_disk: config.replaces_lost_disk,
             has_replicas: true,
             founding_format: identity.founding.format,
             ..LogConfig::new(identity.founding.placement()?)

@@ -48,6 +48,7 @@ pub struct TestConfig {
     pub memory_bytes: usize,
     pub access: AccessPolicy,
     pub settings: Settings,
+    pub replaces_lost_disk: bool,
 }
 
 impl TestConfig {
@@ -71,6 +72,7 @@ impl TestConfig {
             memory_bytes: 256 << 20,
             access: AccessPolicy::default(),
             settings,
+            replaces_lost_disk: false,
         }
     }
 
@@ -107,6 +109,7 @@ impl TestConfig {
             copies: self.copies,
             access: self.access.clone(),
             settings: self.settings.clone(),
+            replaces_lost_disk: self.replaces_lost_disk,
         }
     }
 }
@@ -150,6 +153,11 @@ impl TestCluster {
         started.expect("a node starts on an empty disk");
         cluster.wait_ready().await;
         cluster
+    }
+
+    /// The same cluster, in the hands of an operator who starts nodes with `--replaces-lost-disk`.
+    pub fn replacing_lost_disks(&self) -> Self {
+        Self { config: TestConfig { replaces_lost_disk: true, ..self.config.clone() }, ..self.clone() }
     }
 
     /// Starts a node on whatever its disk holds, after killing it if it runs. A new id joins the cluster.

@@ -32,6 +32,9 @@ pub struct Readiness {
     /// Why its voter will not go on from the folders that the nodes have now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing_commits: Option<String>,
+    /// Whether that ends once the empty voters are started with `--replaces-lost-disk`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub waits_for_disks: bool,
     /// Whether it is unready because the votes are changing. That can befall a node which was ready a moment ago.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waits_for_votes: bool,
@@ -56,6 +59,7 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
         commit: status.commit,
         outage: log.outage,
         missing_commits: log.missing_commits,
+        waits_for_disks: log.waits_for_disks,
         waits_for_votes: status.state != NodeState::Ready && server.node.waits_for_votes(),
         retired: server.node.is_retired(),
     };

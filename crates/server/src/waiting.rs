@@ -117,6 +117,7 @@ async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
         commit: 0,
         outage: None,
         missing_commits: None,
+        waits_for_disks: false,
         waits_for_votes: false,
         retired: false,
     };

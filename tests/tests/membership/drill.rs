@@ -64,7 +64,7 @@ fn a_copy_whose_nodes_start_one_by_one_serves_its_own_data_and_leaves_the_origin
     let (original, copy) = original_and_copy(&["a", "b", "c"], &[]);
     fs::remove_dir_all(copy.data_dir(2)).unwrap();
     for id in [1, 2] {
-        copy.start(&[id]);
+        copy.up(id, &[&format!("--only={id}"), "--replaces-lost-disk"]).unwrap();
         assert_eq!(copy.write(id, 99).status, 503, "it has found the original's voters");
     }
     copy.start(&[3]);

@@ -35,7 +35,7 @@ fn a_folder_that_has_lost_every_nodes_data_founds_nothing() {
     assert!(cluster.status().iter().all(|node| node.state == "down"));
 
     (2..=3).for_each(|id| fs::rename(aside(id), cluster.data_dir(id)).unwrap());
-    cluster.up();
+    cluster.up_with(&["--replaces-lost-disk"]);
     assert_eq!(cluster.select(1, COUNT), [["1"]]);
 }
 
@@ -47,7 +47,7 @@ fn when_every_founder_has_been_retired_new_and_emptied_nodes_still_find_the_clus
     manage(&cluster, &["retire", "1", "2", "3"]).unwrap();
     cluster.down();
     fs::remove_dir_all(cluster.data_dir(5)).unwrap();
-    manage(&cluster, &["up", "--nodes=7"]).unwrap();
+    manage(&cluster, &["up", "--nodes=7", "--replaces-lost-disk"]).unwrap();
     assert_eq!(zones(&cluster), "abca");
     assert_eq!(cluster.select(5, COUNT), [["1"]]);
 }

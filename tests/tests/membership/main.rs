@@ -65,7 +65,7 @@ fn an_emptied_founder_neither_starts_nor_can_be_made_to_start_a_second_cluster()
     machines.stop(&[1, 2, 3]);
     fs::remove_dir_all(machines.data_dir(1)).unwrap();
 
-    machines.start(&[1]);
+    machines.up(1, &["--only=1", "--replaces-lost-disk"]).unwrap();
     assert_eq!((machines.get(1, "/ready").status, machines.write(1, 99).status), (503, 503));
     assert!(machines.init(1).unwrap_err().contains("nodes [2, 3] do not answer"));
     machines.start(&[2]);

@@ -9,17 +9,17 @@ use hexad_tests::{Cluster, NodeId, wait_until};
 use crate::files_under;
 use crate::ledger::under_load;
 
-const COUNT: &str = "SELECT ?p (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?p ORDER BY ?p";
+pub const COUNT: &str = "SELECT ?p (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?p ORDER BY ?p";
 
 /// The files of a node that is stopped.
-struct Image(Vec<(PathBuf, Vec<u8>)>);
+pub struct Image(Vec<(PathBuf, Vec<u8>)>);
 
 impl Image {
-    fn of(folder: &Path) -> Self {
+    pub fn of(folder: &Path) -> Self {
         Self(files_under(folder).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect())
     }
 
-    fn restore(&self, folder: &Path) {
+    pub fn restore(&self, folder: &Path) {
         fs::remove_dir_all(folder).unwrap();
         for (path, bytes) in &self.0 {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -28,7 +28,7 @@ impl Image {
     }
 }
 
-fn insert(cluster: &Cluster, at: NodeId, predicate: &str, count: usize) {
+pub fn insert(cluster: &Cluster, at: NodeId, predicate: &str, count: usize) {
     for number in 0..count {
         let update = format!("INSERT DATA {{ <urn:{number}> <urn:{predicate}> 1 }}");
         wait_until("a write goes through", || cluster.update(at, &update).is_ok());
@@ -63,7 +63,11 @@ fn the_default_cluster_waits_for_one_machine_while_a_zone_is_old_or_empty() {
                 let folder = cluster.data_dir(*id);
                 if is_empty { fs::remove_dir_all(folder).unwrap() } else { image.restore(folder) }
             }
-            cluster.ids().into_iter().filter(|&id| id != away).for_each(|id| cluster.restart(id));
+            cluster
+                .ids()
+                .into_iter()
+                .filter(|&id| id != away)
+                .for_each(|id| cluster.up_with(&[&format!("--only={id}"), "--replaces-lost-disk"]));
             assert_waits(&cluster, 3, &[away]);
             cluster.up();
             ledger.entries(30);

@@ -4,6 +4,7 @@ mod absent;
 mod blocked_log;
 mod further_copies;
 mod ledger;
+mod lost_disks;
 mod no_allocation;
 mod stalled_disk;
 

@@ -1,7 +1,7 @@
 //! The simulated machines and the nodes that run on them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hexad_model::{Error, Layout, Member, NodeId, Result};
 use hexad_node::testing::TestConfig;
-use hexad_node::{Bootstrap, Node, Settings};
+use hexad_node::{Bootstrap, Node, NodeConfig, Settings};
 use hexad_runtime::sim::World;
 use hexad_runtime::{Pool, Random};
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub struct Cluster {
     machines: RefCell<BTreeMap<NodeId, Process>>,
     /// Each with the machines that its file listed.
     bootstraps: RefCell<BTreeMap<NodeId, (Bootstrap, Vec<Member>)>>,
+    /// The machines that have come back with an empty folder, and whose disk the operator has taken for lost.
+    replaced: RefCell<BTreeSet<NodeId>>,
 }
 
 impl Cluster {
@@ -88,6 +90,7 @@ impl Cluster {
             history: RefCell::default(),
             machines: RefCell::default(),
             bootstraps: RefCell::default(),
+            replaced: RefCell::default(),
         }
     }
 
@@ -96,13 +99,26 @@ impl Cluster {
     }
 
     /// Starts a node, unless it is running or the operator keeps it off. A new id joins the cluster.
+    ///
+    /// A machine whose disk has been emptied gets `--replaces-lost-disk` from then on, since it may be stopped again
+    /// before it has caught up. No other does, so a start that needs the flag without cause fails the run.
     pub fn start(&self, id: NodeId) {
+        let has_run = self.machines.borrow().contains_key(&id) && self.is_founded.load(Relaxed);
+        if has_run && self.world.disk(id).files().is_empty() {
+            self.replaced.borrow_mut().insert(id);
+        }
+        self.start_declaring(id, self.replaced.borrow().contains(&id));
+    }
+
+    /// As [`Cluster::start`], with or without `--replaces-lost-disk`.
+    pub fn start_declaring(&self, id: NodeId, replaces_lost_disk: bool) {
         let site = self.site.borrow();
         if self.world.is_running(id) || site.held.contains(&id) || site.retired.contains(&id) {
             return;
         }
         // The cluster's file lists every machine so far.
         let config = site.node_config(&self.config, id, id.max(self.last_id()));
+        let config = NodeConfig { replaces_lost_disk, ..config };
         let env = self.world.start(id);
         let bootstrap = Bootstrap::new(env.clone(), config.clone());
         self.bootstraps.borrow_mut().insert(id, (bootstrap.clone(), config.seeds));

@@ -1,7 +1,8 @@
 //! One run in which the power fails everywhere under load, and one voter's machine stays away.
 //!
 //! The cluster must refuse every request, and name that machine. A zone's disks may be old or empty. When the machine
-//! returns, the cluster must take writes again unaided. In another run, it is most of the voters' disks that stay away.
+//! returns, the cluster must take writes again unaided. In other runs, it is disks that stay away: most of the voters',
+//! or the last one that has some writes.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -40,6 +41,16 @@ pub async fn run_with_unmounted_disks(world: World, seed: u64) -> History {
         (config.nodes, config.zones) = ([3, 6][seed as usize % 2], 3);
     });
     under_load(&cluster, unmount_most_disks(&cluster)).await
+}
+
+/// A run in which the last sound disk with some writes fails to mount, and nobody says that it is lost.
+pub async fn run_with_last_copy_unmounted(world: World, seed: u64) -> History {
+    let cluster = Cluster::found_with(world, seed, |config| {
+        (config.nodes, config.zones) = ([3, 6][seed as usize % 2], 3);
+        // Most replicas go back in time, and must catch up from the log. No vote may move meanwhile.
+        (config.settings.log_retained_bytes, config.settings.dead_after) = (1 << 30, 120 * SECOND);
+    });
+    under_load(&cluster, unmount_last_copy(&cluster)).await
 }
 
 async fn under_load(cluster: &Cluster, strike: impl Future<Output = Result<(), String>>) -> History {
@@ -131,6 +142,29 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
     eventually(cluster, "become whole", &is_whole).await
 }
 
+async fn unmount_last_copy(cluster: &Cluster) -> Result<(), String> {
+    let Cluster { world, random, .. } = cluster;
+    let mut ids = cluster.ids();
+    let all_vote = || cluster.layout().is_some_and(|it| it.placement.voters().count() == ids.len());
+    eventually(cluster, "become whole", async || cluster.is_whole() && all_vote()).await?;
+    sleep(random.duration(SECOND, 3 * SECOND)).await;
+
+    random.shuffle(&mut ids);
+    let (laggards, holders) = ids.split_at((ids.len() - 1) / 2);
+    let (&unmounted, old) = holders.split_first().expect("they are a majority");
+    let images = Vec::from_iter(old.iter().map(|&id| (id, world.disk(id).image())));
+    laggards.iter().for_each(|&id| world.isolate(id));
+    sleep(random.duration(2 * SECOND, 4 * SECOND)).await;
+    ids.iter().for_each(|&id| world.crash(id));
+    world.heal();
+    images.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+    let disk = world.disk(unmounted).image();
+    world.disk(unmounted).wipe();
+    tracing::info!(unmounted, ?old, "the power is back");
+    ids.iter().for_each(|&id| cluster.start_declaring(id, false));
+    wait_for_disks(cluster, &[(unmounted, disk)]).await
+}
+
 async fn unmount_most_disks(cluster: &Cluster) -> Result<(), String> {
     let Cluster { world, random, .. } = cluster;
     let mut ids = cluster.ids();
@@ -148,7 +182,12 @@ async fn unmount_most_disks(cluster: &Cluster) -> Result<(), String> {
     unmounted.iter().for_each(|&id| world.disk(id).wipe());
     tracing::info!(?unmounted, "the power is back");
     ids.iter().for_each(|&id| cluster.start(id));
+    wait_for_disks(cluster, &disks).await
+}
 
+/// The cluster must refuse every request. Then these machines are stopped, and get these disks back.
+async fn wait_for_disks(cluster: &Cluster, disks: &[(NodeId, DiskImage)]) -> Result<(), String> {
+    let (world, unmounted) = (&cluster.world, Vec::from_iter(disks.iter().map(|&(id, _)| id)));
     let number = clients::new_write(cluster);
     for _ in 0..REFUSALS {
         sleep(2 * SECOND).await;
@@ -157,7 +196,7 @@ async fn unmount_most_disks(cluster: &Cluster) -> Result<(), String> {
             return Err(format!("the cluster went on without the disks of nodes {unmounted:?}"));
         }
     }
-    for (id, image) in &disks {
+    for (id, image) in disks {
         world.crash(*id);
         world.disk(*id).restore(image);
     }

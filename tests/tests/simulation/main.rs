@@ -76,6 +76,16 @@ fn voters_that_lagged_wait_for_the_unmounted_disks_of_the_others() {
 }
 
 #[test]
+fn voters_wait_for_an_unmounted_disk_that_nobody_has_declared_lost() {
+    check_seeds(|seed| {
+        catch_unwind(|| {
+            sim::run(seed, async |world| cold_starts::run_with_last_copy_unmounted(world, seed).await)
+        })
+        .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
 fn the_promises_hold_when_files_cannot_be_read() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed, true).await))

@@ -83,6 +83,11 @@ trust_empty_folders() {
     replace crates/log/src/voter/survey.rs '!allows_stand_ins(' 'false && !allows_stand_ins('
 }
 
+# Any empty folder declares its voter's disk lost.
+declare_every_disk_lost() {
+    replace crates/log/src/voter/abstention.rs '&& !is_loss_declared' '&& !is_loss_declared && false'
+}
+
 # A voter is known by its number alone, and a process that has been replaced goes on.
 count_a_replaced_process() {
     replace crates/log/src/incarnation/mod.rs 'if latest <= known.own {' 'if true {'
@@ -116,6 +121,7 @@ declare -A tests=(
     [replay_a_deposed_leader]=recovery_from_one_zone
     [found_on_an_empty_folder]=changes_and_mistakes
     [trust_empty_folders]=unmounted_disks
+    [declare_every_disk_lost]=nobody_has_declared_lost
     [count_a_replaced_process]=an_operator
     [accept_a_stale_report]=an_operator_loses_only
     [stop_at_a_damaged_entry]=a_recovery_

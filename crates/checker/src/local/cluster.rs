@@ -134,6 +134,12 @@ impl Cluster {
         self.watch_new_processes()
     }
 
+    /// As `start`, with the operator's word that the empty folders among them replace disks that are gone.
+    pub fn start_replacing_lost_disks(&self, nodes: &[Node]) -> Result<()> {
+        self.manage("up", &["--only", &ids(nodes), "--replaces-lost-disk"])?;
+        self.watch_new_processes()
+    }
+
     /// As `start`, for nodes that may refuse to run.
     pub fn launch(&self, nodes: &[Node]) -> Result<()> {
         self.manage("up", &["--only", &ids(nodes)]).map(drop)
@@ -179,7 +185,7 @@ impl Cluster {
         std::fs::write(&file, settings)?;
         for (old, new) in nodes.iter().zip(replacements) {
             let mut child = Command::new(&self.binary)
-                .args(["node", &format!("--id={}", old.id), "--config"])
+                .args(["node", "--replaces-lost-disk", &format!("--id={}", old.id), "--config"])
                 .args([&file, Path::new("--dir"), &new.data_dir])
                 .stderr(std::fs::File::create(self.log_of(new))?)
                 .spawn()?;

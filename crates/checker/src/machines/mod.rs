@@ -145,7 +145,7 @@ fn strike(options: &Options, cluster: &Cluster, harm: Harm, nodes: &[Node], hold
                 nodes.iter().try_for_each(|node| std::fs::remove_dir_all(&node.data_dir))?;
             }
             hold();
-            cluster.start(nodes)
+            if harm == Harm::Wipe { cluster.start_replacing_lost_disks(nodes) } else { cluster.start(nodes) }
         }
     }
 }

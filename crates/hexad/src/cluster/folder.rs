@@ -224,7 +224,13 @@ impl Folder {
     /// The node outlives us, and Ctrl-C in our terminal does not reach it. It keeps our CPU affinity.
     ///
     /// `config` is what the folder's file holds.
-    pub fn start(&self, id: NodeId, config: &Config, owner: Option<i32>) -> Result<Child> {
+    pub fn start(
+        &self,
+        id: NodeId,
+        config: &Config,
+        owner: Option<i32>,
+        replaces_lost_disk: bool,
+    ) -> Result<Child> {
         let pid_file = PidFile::new(self.pid_path(id)).lock()?;
         if !self.was_started_with(id, config)? {
             fs::write(self.settings_path(id), config.text_for(id)?)?;
@@ -240,6 +246,7 @@ impl Folder {
             .arg("--pid-file")
             .arg(self.pid_path(id))
             .args(owner.map(|pid| format!("--owner={pid}")))
+            .args(replaces_lost_disk.then_some("--replaces-lost-disk"))
             .stdin(pid_file)
             .stdout(log.try_clone()?)
             .stderr(log)

@@ -61,6 +61,12 @@ pub struct Args {
     /// Which of that file's machines this is [default: all of them]
     #[arg(long, requires = "config")]
     pub host: Option<String>,
+    /// The empty folders among the nodes being started replace disks that are gone for good
+    ///
+    /// Without this, only a running majority lets an empty voter in, since its disk may just have failed to mount. It is
+    /// not remembered, and says nothing of nodes that are running already.
+    #[arg(long)]
+    pub replaces_lost_disk: bool,
     /// How long to wait for the nodes to be ready
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     pub wait: u64,
@@ -124,7 +130,9 @@ pub async fn run(args: Args) -> Result<()> {
     folder.save(&config, host.as_deref())?;
     // Voters first: everybody else waits for them.
     missing.sort_by_key(|member| !member.voter);
-    let start = |member: &&Member| Ok((member.id, folder.start(member.id, &config, args.owner)?));
+    let start = |member: &&Member| {
+        Ok((member.id, folder.start(member.id, &config, args.owner, args.replaces_lost_disk)?))
+    };
     let children: Result<BTreeMap<NodeId, Child>> = missing.iter().map(start).collect();
     drop(launcher);
 
@@ -151,6 +159,12 @@ pub async fn run(args: Args) -> Result<()> {
             "the nodes are running, but answer 503: {reason}. If the missing disks are gone for good, this goes on \
              from the folders as they are, without any writes that only those held:\n  \
              hexad cluster down --dir {dir}\n  hexad recover --dir {dir} --give-up-absent\n  hexad cluster up --dir {dir}",
+            dir = args.dir.display()
+        ),
+        Waited::DisksAway(reason) => bail!(
+            "the nodes are running, but answer 503: {reason}. That flag counts only for the nodes that a command \
+             starts. So first:\n  hexad cluster down --dir {dir}\nThen put the disks back and run this again; or, if \
+             they are gone for good:\n  hexad cluster up --dir {dir} --replaces-lost-disk",
             dir = args.dir.display()
         ),
         Waited::NoCluster if is_new => println!(
@@ -325,6 +339,8 @@ enum Waited {
     NoCluster,
     /// Every node runs, but for this reason their folders are not enough, so waiting longer would not help.
     MissingCommits(String),
+    /// The same, but it would be enough to declare the disks of the empty voters lost.
+    DisksAway(String),
 }
 
 /// Until each node is ready; or with `--only`, until it listens. A node that exits is reported at once.
@@ -353,10 +369,17 @@ async fn wait(
             return Ok(Waited::NoCluster);
         }
         let has_all_answers = is_everybody && !is_brief && answers.iter().all(Option::is_some);
-        match answers.iter().flatten().find_map(|it| it.missing_commits.clone()).filter(|_| has_all_answers) {
-            Some(reason) => {
+        let dead_end = |it: &Readiness| {
+            it.missing_commits.clone().map(if it.waits_for_disks {
+                Waited::DisksAway
+            } else {
+                Waited::MissingCommits
+            })
+        };
+        match answers.iter().flatten().find_map(dead_end).filter(|_| has_all_answers) {
+            Some(dead_end) => {
                 if missing_since.get_or_insert_with(Instant::now).elapsed() > MISSING_COMMITS_TIME_MAX {
-                    return Ok(Waited::MissingCommits(reason));
+                    return Ok(dead_end);
                 }
             }
             None => missing_since = None,
@@ -382,7 +405,10 @@ async fn wait(
             if !children.contains_key(&member.id) && !folder.is_running(member.id) {
                 let _launcher = folder.lock()?;
                 if !folder.is_running(member.id) {
-                    children.insert(member.id, folder.start(member.id, &folder.config()?, args.owner)?);
+                    children.insert(
+                        member.id,
+                        folder.start(member.id, &folder.config()?, args.owner, args.replaces_lost_disk)?,
+                    );
                 }
             }
         }

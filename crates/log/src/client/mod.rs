@@ -60,6 +60,8 @@ pub struct LogStatus {
     pub outage: Option<String>,
     /// Why this voter will not go on from the logs that it has heard of. It takes another disk, or a recovery.
     pub missing_commits: Option<String>,
+    /// Whether the reason is only that some voters are empty, and lack [`LogConfig::replaces_lost_disk`].
+    pub waits_for_disks: bool,
 }
 
 pub(crate) struct Shared {
@@ -83,6 +85,8 @@ pub(crate) struct Shared {
     pub known_commit: watch::Sender<Commit>,
     /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit, until the log is lost.
     pub is_folder_new: AtomicBool,
+    /// Whether this process has run a voter that was admitted.
+    pub was_admitted: AtomicBool,
     /// How often the voter's log has gone from its folder while this process ran.
     pub logs_lost: AtomicU64,
     /// Whether the voter waits for [`Log::go_on_after_loss`].
@@ -108,6 +112,7 @@ impl Log {
             tick_room: TickRoom::new(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
             is_folder_new: AtomicBool::new(config.is_folder_new),
+            was_admitted: AtomicBool::new(false),
             logs_lost: AtomicU64::new(0),
             is_loss_unsaved: watch::Sender::new(false),
             has_met_quorum: AtomicBool::new(false),
@@ -289,6 +294,7 @@ impl Log {
             is_in_touch,
             outage: self.0.outage(),
             missing_commits: view.missing_commits,
+            waits_for_disks: view.waits_for_disks,
             disk_bytes: voter.map_or(0, |voter| voter.store.disk_bytes()),
             problem: view.problem.or_else(|| {
                 let failure = self.0.voter_failure.lock().clone()?;

@@ -84,9 +84,13 @@ pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing
         );
         text += match allows_stand_ins(placement, &missing) {
             true => {
-                "Start what is down. Only for a disk that is gone for good, start an empty node in its place. "
+                "Start what is down. Only for a disk that is gone for good, start an empty node in its place, \
+                 with `--replaces-lost-disk`. "
             }
-            false => "Start what is down. Empty nodes can take the place of some of them, but not of all. ",
+            false => {
+                "Start what is down. Empty nodes, started with `--replaces-lost-disk`, can take the place of some of \
+                 them, but not of all. "
+            }
         };
         text += "Or stop every node and run `hexad recover`, which drops the writes that only the absent folders hold";
     }

@@ -10,6 +10,8 @@
 //!
 //! The other voters, for their part, count only its latest [incarnation](crate::incarnation).
 
+use std::sync::atomic::Ordering;
+
 use hexad_model::{Commit, Error, NodeId, Result};
 use protobuf::Message as _;
 use raft::prelude::{ConfChange, ConfChangeType, EntryType, Message, MessageType};
@@ -33,6 +35,8 @@ pub(super) struct Abstention {
     /// The newest commit that a leader has announced.
     pub leader_commit: Commit,
     pub problem: Option<String>,
+    /// Whether the operator would end that problem by declaring disks lost.
+    pub waits_for_disks: bool,
 }
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
@@ -48,6 +52,14 @@ impl Abstention {
     pub fn new(last: Position, hard_state: &HardState, is_folder_new: bool) -> Self {
         let is_stand_in = (last.index == 0 && is_folder_new) || last < hard_state.stand_in_until;
         Self { is_stand_in, ..Self::default() }
+    }
+
+    pub fn note_problem(&mut self, problem: String, waits_for_disks: bool) {
+        (self.problem, self.waits_for_disks) = (Some(problem), waits_for_disks);
+    }
+
+    pub fn clear_problem(&mut self) {
+        (self.problem, self.waits_for_disks) = (None, false);
     }
 
     pub fn has_surveyed(&self) -> bool {
@@ -93,6 +105,11 @@ impl Voter {
         let additions = parsed.filter(|change| change.change_type == ConfChangeType::AddNode);
         let mut whole_log = self.state.as_ref().map(|state| state.history.clone()).unwrap_or_default();
         unapplied.iter().for_each(|entry| whole_log.push(entry.index, entry.term));
+        // The operator spoke of the folder as it was at the start, and not of a log that has gone since.
+        let is_loss_declared =
+            self.shared.config.replaces_lost_disk && self.shared.logs_lost.load(Ordering::SeqCst) == 0;
+        // A process whose log went after it was admitted still knows each commit that it noted, and says so as a member.
+        let has_forgotten = self.abstention.is_stand_in && !self.shared.was_admitted.load(Ordering::Relaxed);
         SurveyReply {
             term: raft.term,
             incarnations: self.shared.incarnations.vector(),
@@ -103,6 +120,7 @@ impl Voter {
             lost_entry: Some(self.store.synced_at_start)
                 .filter(|&synced| synced > self.last() && !self.abstention.is_over()),
             is_stand_in: self.abstention.is_stand_in,
+            may_get_disk_back: has_forgotten && !is_loss_declared,
             is_abstaining: !self.abstention.is_over(),
             is_leader: self.is_leader(),
             hears_leader: self.is_leader()
@@ -114,7 +132,7 @@ impl Voter {
     }
 
     pub(super) fn accept_floor(&mut self, floor: Position, term: u64, is_vouched_for: bool) {
-        self.abstention.problem = None;
+        self.abstention.clear_problem();
         match self.abstention.stage {
             Stage::Surveying => {
                 // Old copies of every folder look like a restart, and would elect in the terms that the originals went
@@ -153,6 +171,7 @@ impl Voter {
         if synced >= floor {
             tracing::info!(term = self.raw.raft.term, last = self.last().index, "caught up; voting again");
             (self.abstention.stage, self.abstention.is_stand_in) = (Stage::Over, false);
+            self.shared.was_admitted.store(true, Ordering::Relaxed);
             self.save_stand_in_until(Position::default());
             if self.store.acknowledged_at_start > synced.index {
                 self.syncs.push(Job { has_caught_up: true, ..Job::default() });

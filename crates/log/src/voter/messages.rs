@@ -215,6 +215,12 @@ pub(crate) struct Seen {
     pub layout_version: Commit,
 }
 
+impl Seen {
+    pub fn last_commit(&self) -> Commit {
+        self.commit.max(self.history.through())
+    }
+}
+
 /// From a voter that has restarted.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Survey {
@@ -235,6 +241,9 @@ pub(crate) struct SurveyReply {
     /// Whether it began on an empty folder and has not caught up, so that it says nothing of what this voter once
     /// acknowledged.
     pub is_stand_in: bool,
+    /// Whether it is a stand-in that knows nothing of its own disk, which nobody has declared lost. That one may only have
+    /// failed to mount.
+    pub may_get_disk_back: bool,
     pub is_abstaining: bool,
     pub is_leader: bool,
     /// Whether it leads, or has lately heard from a leader.

@@ -120,6 +120,8 @@ pub(crate) struct View {
     pub problem: Option<String>,
     /// Why it will not vote, if its last conclusive survey found that commits may be missing.
     pub missing_commits: Option<String>,
+    /// Whether those would be on disks that the operator may declare lost.
+    pub waits_for_disks: bool,
 }
 
 /// What a voter says of itself with every Raft message other than entries.
@@ -306,7 +308,9 @@ impl Voter {
             Input::Surveyed(Finding::Floor { floor, term, is_vouched_for }) => {
                 self.accept_floor(floor, term, is_vouched_for)
             }
-            Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),
+            Input::Surveyed(Finding::Lost(problem)) => self.abstention.note_problem(problem, false),
+            Input::Surveyed(Finding::DisksAway(problem)) => self.abstention.note_problem(problem, true),
+            Input::Surveyed(Finding::Outdated) => self.abstention.clear_problem(),
             Input::Synced(result, room) => self.synced(result, room),
             Input::HoldRoom(bytes) => self.hold_room(bytes),
             Input::RoomHeld(node, room) => self.note_room(node, room),
@@ -426,6 +430,7 @@ impl Voter {
             disk_problem: self.disk_problem(),
             problem: self.disk_problem().or_else(|| self.abstention.problem.clone()),
             missing_commits: self.abstention.problem.clone().filter(|_| !self.abstention.is_over()),
+            waits_for_disks: self.abstention.waits_for_disks && !self.abstention.is_over(),
         };
         self.shared.hear(view.news);
         self.view.send_if_modified(|old| std::mem::replace(old, view.clone()) != view);

@@ -10,7 +10,9 @@
 //!   over. One of them was in the entry's majority. That one has either run ever since, or has reached a floor of its
 //!   own, which covered the entry by the same argument.
 //!
-//! A *stand-in* is an empty folder in a voter's place. It answers, and so declares that voter's disk lost.
+//! A *stand-in* is an empty folder in a voter's place. That voter's disk may be sound and only unmounted, and may be
+//! the last holder. So a stand-in's answer counts as that voter's only if the operator has declared the disk lost, or
+//! if the log went from under a running process, which remembers what it helped to acknowledge.
 
 use std::collections::BTreeMap;
 
@@ -20,32 +22,43 @@ use super::messages::SurveyReply;
 use crate::state::{majority, voters_of};
 use crate::storage::Position;
 
-/// Why the newest log among some answers holds every committed entry.
+/// Why the newest log among some answers would hold every committed entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Basis {
     AllVoters,
     AdmittedMajority,
+    /// Every voter's machine has answered, but some from an empty folder whose disk may yet come back. That is enough
+    /// only to found the log.
+    AllMachines,
 }
 
 /// Judges the `replies` of the voters of `placement`. `None` if they are not enough.
 pub(super) fn basis(placement: &Placement, replies: &BTreeMap<NodeId, SurveyReply>) -> Option<Basis> {
     let voters = voters_of(placement);
-    if voters.iter().all(|voter| replies.contains_key(voter)) {
+    let have_all_answered = voters.iter().all(|voter| replies.contains_key(voter));
+    if have_all_answered && !replies.values().any(|reply| reply.may_get_disk_back) {
         return Some(Basis::AllVoters);
     }
-    if has_confirmed_leader(replies, voters.len()) {
+    if is_majority_enough(replies, &voters) {
         return Some(Basis::AdmittedMajority);
+    }
+    have_all_answered.then_some(Basis::AllMachines)
+}
+
+/// Whether those that are admitted hold every committed entry, whatever the other `voters` have.
+fn is_majority_enough(replies: &BTreeMap<NodeId, SurveyReply>, voters: &[NodeId]) -> bool {
+    if has_confirmed_leader(replies, voters.len()) {
+        return true;
     }
     // A leader that works will answer, and one without a majority soon steps down by itself.
     if replies.values().any(|reply| reply.hears_leader) {
-        return None;
+        return false;
     }
     // The count is only about these voters. Around a change, entries are committed by a majority of others.
-    let newest = replies.values().map(|reply| reply.last).max()?;
+    let newest = replies.values().map(|reply| reply.last).max();
     let has_same_voters =
-        |reply: &SurveyReply| reply.last == newest && reply.voters.as_ref() == Some(&voters);
-    (replies.values().any(has_same_voters) && has_admitted_majority(replies, voters.len()))
-        .then_some(Basis::AdmittedMajority)
+        |reply: &SurveyReply| Some(reply.last) == newest && reply.voters.as_deref() == Some(voters);
+    replies.values().any(has_same_voters) && has_admitted_majority(replies, voters.len())
 }
 
 /// Whether most of the `voters` have answered and are admitted. The one that asks never is.

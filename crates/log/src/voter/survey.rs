@@ -13,8 +13,8 @@
 //!
 //! If more disks were lost than the log can survive, replicas may hold commits that no voter has. Going on
 //! would give those numbers to other commits, so without a leader all members are asked what they have seen.
-//! Nor does the log go on if too many voters have empty folders. They may have committed without the rest, and their
-//! disks may only be unmounted.
+//! Nor does the log go on if too many voters have empty folders, since they may have committed without the rest. For
+//! fewer it takes a running majority or the operator's word, since their disks may only be unmounted.
 //!
 //! Voters that have all just started may all be old copies, whose votes have since gone to other members. Any member
 //! that could have got one may be the only node to know that, so each of them must answer too. Half of the voters do
@@ -26,7 +26,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, Fork, NodeId};
+use hexad_model::{Commit, Fork, NodeId, Placement};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Canvass, Seen, Survey, SurveyReply};
@@ -64,6 +64,10 @@ pub(super) enum Finding {
     NoLog,
     /// The voters that answer lack entries that were committed, or may have been.
     Lost(String),
+    /// Some voters have empty folders, and nobody has said that their disks are lost.
+    DisksAway(String),
+    /// The last survey found that, and this one has too few answers to say whether it still holds.
+    Outdated,
 }
 
 /// Surveys again and again, for as long as the voter abstains.
@@ -74,14 +78,17 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
     let started = Instant::now();
     // The latest answer of each member. In a large cluster, some may be late in every single survey.
     let mut members = BTreeMap::new();
+    let mut were_disks_away = false;
     while !voter.view.borrow().is_voting {
         let finding = match survey(&shared, started, &mut members).await {
             vouched_for @ Some(Finding::Floor { is_vouched_for: true, .. }) => vouched_for,
             // Only a running quorum says which of two histories is the cluster's.
             finding => shared.env.net.forks().rivalry().map(Finding::Lost).or(finding),
         };
+        let finding = finding.or(were_disks_away.then_some(Finding::Outdated));
+        were_disks_away = matches!(finding, Some(Finding::DisksAway(_)));
         let mut pause = PAUSE;
-        if let Some(Finding::Lost(problem)) = &finding {
+        if let Some(Finding::Lost(problem) | Finding::DisksAway(problem)) = &finding {
             tracing::error!("{problem}");
             pause = PAUSE_WHEN_LOST;
         }
@@ -103,37 +110,48 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
     if has_leader {
         members.clear();
     } else {
-        members.extend(canvass(shared, &voters).await?);
+        let seen = canvass(shared, &voters).await?;
+        // What a stand-in remembers may be all that is left of a commit.
+        if first.iter().any(|(node, reply)| reply.is_stand_in && !seen.contains_key(node)) {
+            return None;
+        }
+        members.extend(seen);
     }
-    let (_, second) = pass(shared, &voters).await?;
+    let (second_basis, second) = pass(shared, &voters).await?;
     if !shared.incarnations.establish(incarnation) {
         return None;
     }
     shared.incarnations.save(shared.env.node).await;
     let replies = || first.values().chain(second.values());
     let floor = replies().map(|reply| reply.last).max().unwrap_or_default();
+    let stand_ins = Vec::from_iter(second.iter().filter(|(_, it)| it.is_stand_in).map(|(&node, _)| node));
     if may_have_lost_a_commit(&second, floor, voters.len()) {
         return Some(Finding::Lost(format!(
             "the entries from {} on may have been acknowledged, and are damaged on every voter that answers and had \
-             them; see `hexad recover`",
-            floor.index + 1
+             them. {}",
+            floor.index + 1,
+            ways_on(placement, &stand_ins)
         )));
     }
 
-    let seen_commits = members.values().map(|seen| seen.commit.max(seen.history.through()));
+    let seen_commits = members.values().map(Seen::last_commit);
     let committed =
         replies().map(|reply| reply.lost_through).chain(seen_commits).fold(layout.version, Commit::max);
     let committed_term = members.values().map(|seen| seen.history.last_term()).max().unwrap_or(0);
     // The founding commit is the same everywhere, so if that is all that was lost it can be made again. A log that is
     // long enough may still be a deposed leader's, which its term shows.
     if floor.index.max(FOUNDING_COMMIT) < committed || floor.term.max(FOUNDING_TERM) < committed_term {
-        return Some(Finding::Lost(match first_basis {
-            Basis::AllVoters if floor.index < committed => format!(
-                "the commits from {} on are lost or damaged on every voter; see `hexad recover`",
-                floor.index + 1
-            ),
-            _ => "some node knows of commits that no voter which answers has; see `hexad recover`".to_owned(),
-        }));
+        let loss = match first_basis {
+            Basis::AllVoters | Basis::AllMachines if floor.index < committed => {
+                format!("the commits from {} on are lost or damaged on every voter", floor.index + 1)
+            }
+            _ => "some node knows of commits that no voter which answers has".to_owned(),
+        };
+        let witness = members.iter().max_by_key(|(_, seen)| (seen.history.last_term(), seen.last_commit()));
+        let evidence = witness.map_or_else(String::new, |(&node, seen)| {
+            format!(", and {} has seen commit {}", name_machines(placement, &[node]), seen.last_commit())
+        });
+        return Some(Finding::Lost(format!("{loss}{evidence}. {}", ways_on(placement, &stand_ins))));
     }
     // Two members of different histories cannot reach each other, but this one may be from before they parted. The whole
     // of the newest log is compared, since the entries that it would commit may be of the other history.
@@ -146,11 +164,8 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
              {commit}. Stop every node, move the folders of one history aside and keep them, and start the nodes again"
         )));
     }
-    let stand_ins: Vec<NodeId> =
-        second.iter().filter(|(_, it)| it.is_stand_in).map(|(&node, _)| node).collect();
-    if committed.max(*shared.known_commit.borrow()) > FOUNDING_COMMIT
-        && !allows_stand_ins(placement, &stand_ins)
-    {
+    let has_begun = committed.max(*shared.known_commit.borrow()) > FOUNDING_COMMIT;
+    if has_begun && !allows_stand_ins(placement, &stand_ins) {
         return Some(Finding::Lost(format!(
             "{} of the {} voters have started on empty folders or without a log, and their own may hold commits that the others \
              lack. They are {}. If those disks are only unmounted, put them back; if they are gone for good, stop \
@@ -159,6 +174,23 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
             voters.len(),
             name_machines(placement, &stand_ins)
         )));
+    }
+    // A founding that is cut short leaves empty folders too, but never the first voter's, which is written first.
+    let may_be_founding = !has_begun && voters.first().is_some_and(|first| !stand_ins.contains(first));
+    if [first_basis, second_basis].contains(&Basis::AllMachines) && !may_be_founding {
+        let away =
+            Vec::from_iter(second.iter().filter(|(_, it)| it.may_get_disk_back).map(|(&node, _)| node));
+        // An admitted majority is about to elect a leader, and then lets them in.
+        let is_passing = away.is_empty() || has_admitted_majority(&second, voters.len());
+        return (!is_passing).then(|| {
+            Finding::DisksAway(format!(
+                "the log waits for the disk of {}, which started on an empty folder or without a log. That disk may \
+                 hold the only copy of an acknowledged write. If it is only unmounted, stop the node, put the disk \
+                 back and start the node again. If it is gone for good, stop the node and start it with \
+                 `--replaces-lost-disk`",
+                name_machines(placement, &away)
+            ))
+        });
     }
     // A node that was being given a vote may have used it, and may be the last to know. It runs no voter until it has
     // that layout, so it answers as a member.
@@ -199,6 +231,21 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
     }
     let term = replies().map(|reply| reply.term).max().unwrap_or_default();
     Some(Finding::Floor { floor, term, is_vouched_for })
+}
+
+/// What an operator can do about commits that the voters lack. A recovery comes last, since it gives them up.
+fn ways_on(placement: &Placement, stand_ins: &[NodeId]) -> String {
+    let disks = match stand_ins {
+        [] => "If voters have started on old copies of their disks".to_owned(),
+        _ => format!(
+            "If the disk of {} is only unmounted, or others are old copies",
+            name_machines(placement, stand_ins)
+        ),
+    };
+    format!(
+        "{disks}, stop those nodes, put their current disks back and start them again. Otherwise stop every node and \
+         run `hexad recover`, which says what it would drop"
+    )
 }
 
 /// Asks every voter once. `None` if too few answer, or if the voters turn out to be others.

@@ -11,7 +11,7 @@ use crate::for_each_seed;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-async fn insert(cluster: &TestCluster, at: NodeId, predicate: &str, count: usize) {
+pub async fn insert(cluster: &TestCluster, at: NodeId, predicate: &str, count: usize) {
     for number in 0..count {
         cluster
             .insert(at, &[[format!("<x:/s{number}"), format!("<x:/{predicate}"), "<x:/o".into()]])
@@ -21,7 +21,7 @@ async fn insert(cluster: &TestCluster, at: NodeId, predicate: &str, count: usize
 }
 
 /// Every running node must give these numbers of triples for the predicates `kept` and `new`.
-async fn assert_everywhere(cluster: &TestCluster, expected: [usize; 2]) {
+pub async fn assert_everywhere(cluster: &TestCluster, expected: [usize; 2]) {
     for node in cluster.running() {
         for (predicate, count) in ["kept", "new"].into_iter().zip(expected) {
             assert_eq!(count_rows(&node, &format!("?s <{predicate}> ?o")).await, count, "{predicate}");
@@ -154,7 +154,7 @@ fn one_of_two_zones_waits_for_the_other_which_may_come_back_empty() {
             if is_empty {
                 world.disk(1).wipe();
             }
-            cluster.restart(1).await.unwrap();
+            cluster.replacing_lost_disks().restart(1).await.unwrap();
             cluster.wait_ready().await;
         }
         insert(&cluster, 1, "new", 1).await;
@@ -175,7 +175,7 @@ fn emptied_voters_do_not_give_a_majority_to_the_half_that_was_left_behind() {
             [1, 2, 6].into_iter().for_each(|node| world.crash(node));
             (3..=5).for_each(|node| world.resume(node));
             emptied.iter().for_each(|&node| world.disk(node).wipe());
-            restart_all(&cluster, emptied).await;
+            restart_all(&cluster.replacing_lost_disks(), emptied).await;
             assert_waits(&cluster, 4, silent).await;
 
             restart_all(&cluster, silent).await;
@@ -197,7 +197,7 @@ fn voters_wait_while_half_have_lost_their_logs_but_not_their_folders() {
             emptied.iter().for_each(|&node| world.start(node).disk.remove_dir(removed).unwrap());
             // The second time, they have begun new logs.
             for _ in 0..2 {
-                restart_all(&cluster, &[5, 1, 2, 3, 4, 6]).await;
+                restart_all(&cluster.replacing_lost_disks(), &[5, 1, 2, 3, 4, 6]).await;
                 assert_waits(&cluster, 5, &emptied).await;
             }
 
@@ -224,7 +224,7 @@ fn voters_wait_while_half_have_nothing_left_in_the_folders_of_their_logs() {
                 let disk = world.start(node).disk;
                 disk.remove_dir(folder).and_then(|()| disk.create_dir(folder)).unwrap();
             }
-            restart_all(&cluster, &[1, 2, 3, 4, 5, 6]).await;
+            restart_all(&cluster.replacing_lost_disks(), &[1, 2, 3, 4, 5, 6]).await;
             assert_waits(&cluster, 1, &emptied).await;
         });
     }
@@ -240,7 +240,7 @@ fn voters_wait_while_half_or_more_are_empty_stand_ins_in_several_zones() {
             (1..=6).for_each(|node| world.crash(node));
             let images = Vec::from_iter(emptied.iter().map(|&node| (node, world.disk(node).image())));
             emptied.iter().for_each(|&node| world.disk(node).wipe());
-            restart_all(&cluster, &[5, 1, 2, 3, 4, 6]).await;
+            restart_all(&cluster.replacing_lost_disks(), &[5, 1, 2, 3, 4, 6]).await;
             assert!(assert_waits(&cluster, 5, emptied).await.contains("empty folders"));
 
             emptied.iter().for_each(|&node| world.crash(node));

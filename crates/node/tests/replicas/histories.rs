@@ -184,7 +184,11 @@ fn at_a_cold_start_on_two_histories_all_wait_until_one_is_moved_aside() {
             let disks = cut_power(&cluster);
             // The older folder may have taken the layout of either side.
             let middle = if is_one_older { &common[&2] } else { &disks[&2] };
-            start_on(&cluster, [(&1, &disks[&1]), (&2, middle), (&3, &DiskImage::default())]).await;
+            start_on(
+                &cluster.replacing_lost_disks(),
+                [(&1, &disks[&1]), (&2, middle), (&3, &DiskImage::default())],
+            )
+            .await;
             cluster.wait_ready().await;
             assert_second_history(&cluster, shape.second).await;
         });

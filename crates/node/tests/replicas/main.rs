@@ -19,6 +19,7 @@ mod lagging_zone;
 mod left_out;
 mod leftovers;
 mod lending;
+mod lost_disks;
 mod lost_runs;
 mod lost_sides;
 mod membership;

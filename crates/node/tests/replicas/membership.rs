@@ -128,7 +128,7 @@ fn an_only_replica_that_moved_after_its_split_is_derived_from_the_parent_on_anot
         world.disk(holder).restore(&copy);
         world.disk(emptied).wipe();
         cluster.restart(holder).await.unwrap();
-        cluster.restart(emptied).await.unwrap();
+        cluster.replacing_lost_disks().restart(emptied).await.unwrap();
         cluster.wait_ready().await;
         assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 305);
         assert_eq!(count_rows(&cluster.node(1), "?s ?p <o>").await, 305);
@@ -286,7 +286,7 @@ fn an_old_copy_of_a_recovered_zone_that_went_on_alone_is_not_mixed_with_the_othe
             (1..=3).for_each(|id| world.crash(id));
             world.disk(1).wipe();
             for id in [2, 3, 1] {
-                cluster.restart(id).await.unwrap();
+                cluster.replacing_lost_disks().restart(id).await.unwrap();
             }
             cluster.wait_ready().await;
             for node in cluster.running() {
@@ -342,7 +342,7 @@ fn a_voter_that_lagged_does_not_go_on_with_two_whose_disks_are_unmounted() {
         let disk = world.disk(1).image();
         (1..=2).for_each(|id| world.disk(id).wipe());
         for id in [3, 1, 2] {
-            cluster.restart(id).await.unwrap();
+            cluster.replacing_lost_disks().restart(id).await.unwrap();
         }
         sleep(LONG).await;
         let refusal = write(&cluster, 3, "stray").await.unwrap_err();
@@ -375,7 +375,7 @@ fn a_founder_that_never_got_an_entry_is_not_taken_for_one_that_has_lost_its_disk
         (1..=3).for_each(|id| world.crash(id));
         world.disk(3).restore(&only_identity);
         world.disk(2).wipe();
-        let cluster = TestCluster::start_with(world, config).await;
+        let cluster = TestCluster::start_with(world, TestConfig { replaces_lost_disk: true, ..config }).await;
         write(&cluster, 3, "first").await.unwrap();
     });
 }
@@ -645,7 +645,7 @@ fn a_cluster_goes_on_when_every_node_has_moved_and_one_has_lost_its_disk_on_the_
         world.disk(2).wipe();
 
         let moved = |id| {
-            let mut config = cluster.config.node(id);
+            let mut config = cluster.replacing_lost_disks().config.node(id);
             for member in config.seeds.iter_mut().chain([&mut config.me]) {
                 member.peer_address = format!("moved{}:1", member.id);
             }

@@ -310,7 +310,7 @@ fn moves_and_splits_survive_any_faults() {
     for_each_seed(async |world| {
         let cluster = impatient_cluster(world, 6).await;
         let traffic = Traffic::start(&cluster);
-        let mut chaos = Chaos { cluster: cluster.clone(), nodes: 6, images: Vec::new() };
+        let mut chaos = Chaos { cluster: cluster.replacing_lost_disks(), nodes: 6, images: Vec::new() };
         for _ in 0..5 {
             let doomed_zone = world.random().below(3) as NodeId;
             for _ in 0..12 {

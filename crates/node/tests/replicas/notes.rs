@@ -150,13 +150,15 @@ fn a_voter_that_loses_its_log_while_it_runs_is_a_stand_in_after_a_restart() {
             (1..=2).for_each(|node| world.crash(node));
             let unmounted = world.disk(1).image();
             world.disk(1).wipe();
-            restart_all(&cluster, &[2, 3, 1]).await;
+            restart_all(&cluster.replacing_lost_disks(), &[2, 3, 1]).await;
             // The reason may name damage and no stand-ins, since a voter can begin a segment before it notices.
             assert_waits(&cluster, 3, &[]).await;
 
             (1..=3).for_each(|node| world.crash(node));
             world.disk(1).restore(&unmounted);
-            assert!(start_and_read(&cluster, &[1, 2, 3]).await.is_superset(&written(0..3)));
+            assert!(
+                start_and_read(&cluster.replacing_lost_disks(), &[1, 2, 3]).await.is_superset(&written(0..3))
+            );
         });
     }
 }

@@ -67,7 +67,7 @@ impl Nemesis<'_> {
                 && said.contains("hexad recover")
         };
         self.window(&blow, Due::OnlyErrors, || {
-            self.cluster.start(returning)?;
+            self.cluster.start_replacing_lost_disks(returning)?;
             self.hold(&blow, 3 * HOLD)?;
             let is_explained = || self.cluster.manage("status", &[]).is_ok_and(names_them);
             ensure!(

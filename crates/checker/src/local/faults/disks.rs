@@ -114,7 +114,7 @@ impl Nemesis<'_> {
         let blow = blow.sparing_none(&a);
         self.window(&blow, Due::OnlyErrors, || {
             network::heal()?;
-            self.cluster.start(&b)?;
+            self.cluster.start_replacing_lost_disks(&b)?;
             self.hold(&blow, 3 * HOLD)
         })?;
         self.cluster.start(&a)
@@ -129,7 +129,7 @@ impl Nemesis<'_> {
             lost.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
             let blow = blow.sparing_none(&b);
             self.window(&blow, Due::OnlyErrors, || {
-                self.cluster.start(&lost).and(self.hold(&blow, 2 * HOLD))
+                self.cluster.start_replacing_lost_disks(&lost).and(self.hold(&blow, 2 * HOLD))
             })?;
             // With B back the cluster may mend itself, or wait for an operator.
             self.cluster.start(&b)?;

@@ -27,7 +27,7 @@ impl Nemesis<'_> {
         blow.struck.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
         let alone = blow.sparing_none(&blow.all);
         self.window(&alone, Due::OnlyErrors, || {
-            self.cluster.start(&blow.struck)?;
+            self.cluster.start_replacing_lost_disks(&blow.struck)?;
             self.hold(&alone, 2 * HOLD)?;
             ensure!(run(&mut init).is_err(), "emptied nodes cannot found a second cluster");
             self.hold(&alone, HOLD)

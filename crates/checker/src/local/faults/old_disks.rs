@@ -77,7 +77,7 @@ impl Nemesis<'_> {
             emptied.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
             let blow = blow.sparing_none(&emptied);
             self.window(&blow, Due::OnlyErrors, || {
-                self.cluster.start(&all)?;
+                self.cluster.start_replacing_lost_disks(&all)?;
                 self.hold(&blow, 3 * HOLD)
             })?;
             self.cluster.kill(&all)?;

@@ -56,7 +56,9 @@ impl Nemesis<'_> {
             let (some, rest) = split(all, |node| chosen.contains(&node.id));
             match self.random.random_range(0..if has_disks { 13 } else { 8 }) {
                 0 => self.cluster.kill(&some)?,
-                1 => self.cluster.kill(&some).and_then(|()| self.cluster.start(&some))?,
+                1 => {
+                    self.cluster.kill(&some).and_then(|()| self.cluster.start_replacing_lost_disks(&some))?
+                }
                 2 => self.cluster.signal(&some, Signal::STOP),
                 3 => isolate(&some, &rest)?,
                 4 => network::cut(&some, &rest, Cut::Calls)?,
@@ -78,13 +80,13 @@ impl Nemesis<'_> {
             1 => self.restore(node, "storm")?,
             _ => drop(disk::damage(&node.data_dir, &["log", "shards"], &mut self.random)),
         }
-        self.cluster.start(std::slice::from_ref(node))
+        self.cluster.start_replacing_lost_disks(std::slice::from_ref(node))
     }
 
     fn end_storm(&self, all: &[Node]) -> Result<()> {
         all.iter().try_for_each(|node| disk::make_room(&node.data_dir))?;
         network::heal()?;
         self.cluster.signal(all, Signal::CONT);
-        self.cluster.start(all)
+        self.cluster.start_replacing_lost_disks(all)
     }
 }

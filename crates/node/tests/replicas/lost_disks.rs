@@ -1,0 +1,176 @@
+//! An empty voter counts as a lost disk only on the operator's word. Without that, it takes a running majority.
+
+use std::time::Duration;
+
+use hexad_model::NodeId;
+use hexad_node::testing::{TestCluster, try_count_rows};
+use hexad_runtime::sim::ReadFaults;
+use tokio::time::sleep;
+
+use crate::absent::{assert_everywhere, insert, restart_all};
+use crate::for_each_seed;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// For half a minute node `at` must refuse reads and writes. Gives the last reason.
+pub async fn refusal(cluster: &TestCluster, at: NodeId) -> String {
+    let mut last = String::new();
+    for _ in 0..4 {
+        let write = cluster.insert(at, &[["<x:/refused", "<x:/new", "<x:/o"]]).await;
+        let read = try_count_rows(&cluster.node(at), "?s ?p ?o").await;
+        let (read, write) = (read.expect_err("a read is answered"), write.expect_err("a write is taken"));
+        assert!(read.is_unavailable() && write.is_unavailable(), "{read}; {write}");
+        last = read.to_string();
+    }
+    last
+}
+
+async fn assert_waits_for_disk(cluster: &TestCluster, at: NodeId, empty: NodeId) -> String {
+    let reason = refusal(cluster, at).await;
+    assert!(reason.contains(&format!("waits for the disk of node {empty} (zone ")), "{reason}");
+    assert!(reason.contains("put the disk back") && reason.contains("`--replaces-lost-disk`"), "{reason}");
+    reason
+}
+
+#[test]
+fn the_last_copy_of_a_write_is_waited_for_when_its_disk_or_its_log_is_not_mounted() {
+    for missing in [None, Some("log"), Some("log/voter")] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 3).await;
+            insert(&cluster, 1, "kept", 5).await;
+            let old = world.disk(2).image();
+            world.crash(3);
+            insert(&cluster, 1, "new", 1).await;
+            (1..=2).for_each(|node| world.crash(node));
+            world.disk(2).restore(&old);
+            let sound = world.disk(1).image();
+            match missing {
+                None => world.disk(1).wipe(),
+                Some(folder) => world.start(1).disk.remove_dir(folder).unwrap(),
+            }
+            // The second time, the folder is no longer empty.
+            for _ in 0..2 {
+                restart_all(&cluster, &[2, 3, 1]).await;
+                let reason = refusal(&cluster, 2).await;
+                assert!(reason.contains("node 1 (zone ") && reason.contains("unmounted"), "{reason}");
+            }
+
+            world.crash(1);
+            world.disk(1).restore(&sound);
+            cluster.restart(1).await.unwrap();
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 1]).await;
+        });
+    }
+}
+
+#[test]
+fn a_running_majority_lets_an_empty_zone_in_unasked() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        insert(&cluster, 1, "kept", 5).await;
+        let first = (cluster.leader().unwrap() - 1) % 3 + 1;
+        for node in [first, first + 3] {
+            world.crash(node);
+            world.disk(node).wipe();
+        }
+        restart_all(&cluster, &[first, first + 3]).await;
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0]).await;
+    });
+}
+
+#[test]
+fn the_operators_word_counts_for_one_node_and_one_start() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let declaring = cluster.replacing_lost_disks();
+        insert(&cluster, 1, "kept", 5).await;
+        (1..=6).for_each(|node| world.crash(node));
+        [2, 5].into_iter().for_each(|node| world.disk(node).wipe());
+        restart_all(&declaring, &[1, 2, 3, 4, 6]).await;
+        cluster.restart(5).await.unwrap();
+        assert!(!assert_waits_for_disk(&cluster, 1, 5).await.contains("node 2 (zone "));
+
+        cluster.restart(2).await.unwrap();
+        declaring.restart(5).await.unwrap();
+        assert_waits_for_disk(&cluster, 1, 2).await;
+
+        // While the machine is off, the error must not say that only a recovery would help.
+        world.crash(2);
+        let reason = refusal(&cluster, 1).await;
+        assert!(
+            reason.contains("Start what is down") && reason.contains("`--replaces-lost-disk`"),
+            "{reason}"
+        );
+
+        declaring.restart(2).await.unwrap();
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0]).await;
+    });
+}
+
+#[test]
+fn the_operators_word_does_not_cover_a_log_that_goes_later() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        insert(&cluster, 1, "kept", 5).await;
+        (1..=3).for_each(|node| world.crash(node));
+        // The disk fails at first, and then its log drops out of sight.
+        world.disk(1).fail_reads(ReadFaults::File("log/voter/base".into()));
+        cluster.replacing_lost_disks().restart(1).await.unwrap();
+        sleep(SECOND).await;
+        cluster.node(1).env().disk.remove_dir("log/voter").unwrap();
+        sleep(120 * SECOND).await;
+        restart_all(&cluster, &[2, 3]).await;
+        assert_waits_for_disk(&cluster, 2, 1).await;
+
+        cluster.replacing_lost_disks().restart(1).await.unwrap();
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0]).await;
+    });
+}
+
+#[test]
+fn a_voter_whose_log_goes_while_it_runs_holds_the_others_up_for_what_it_remembers() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        insert(&cluster, 1, "kept", 5).await;
+        let old = world.disk(2).image();
+        world.crash(3);
+        insert(&cluster, 1, "new", 1).await;
+        world.crash(2);
+        world.disk(2).restore(&old);
+        cluster.node(1).env().disk.remove_dir("log/voter").unwrap();
+        sleep(120 * SECOND).await;
+        restart_all(&cluster, &[2, 3]).await;
+        assert!(refusal(&cluster, 2).await.contains("has seen commit"));
+    });
+}
+
+/// The one folder that is left knows of nothing but the founding, so the log would be founded a second time.
+#[test]
+fn a_voter_that_has_missed_every_commit_does_not_found_the_log_with_unmounted_ones() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        for node in 1..=3 {
+            world.crash(node);
+            world.disk(node).wipe();
+        }
+        let processes = [1, 2, 3].map(|node| cluster.boot(node));
+        let third = async {
+            cluster.start_node(&processes[2]).await.unwrap();
+            world.disk(3).image()
+        };
+        let (first, second) = (cluster.start_node(&processes[0]), cluster.start_node(&processes[1]));
+        let (.., at_founding) = futures::join!(first, second, processes[0].found_when_possible(), third);
+        cluster.wait_ready().await;
+        insert(&cluster, 1, "kept", 5).await;
+
+        (1..=3).for_each(|node| world.crash(node));
+        (1..=2).for_each(|node| world.disk(node).wipe());
+        world.disk(3).restore(&at_founding);
+        restart_all(&cluster, &[3, 1, 2]).await;
+        assert!(refusal(&cluster, 3).await.contains("unmounted"));
+    });
+}

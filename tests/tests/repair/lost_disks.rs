@@ -1,0 +1,46 @@
+//! Cold starts on disks that are unmounted, lost or old, through the launcher.
+
+use std::fs;
+
+use hexad_tests::Cluster;
+
+use crate::absent::{COUNT, Image, insert};
+
+/// Runs `hexad cluster up`, which must fail, and gives what it says.
+fn refusal(cluster: &Cluster, flags: &[&str]) -> String {
+    let output =
+        cluster.hexad(&[&["cluster", "up", "--dir", cluster.dir().to_str().unwrap()], flags].concat());
+    assert!(!output.status.success(), "the cluster has gone on");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn an_empty_folder_replaces_a_disk_only_when_that_start_says_so() {
+    let cluster = Cluster::start(3);
+    insert(&cluster, 1, "kept", 5);
+    cluster.down();
+    fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    cluster.up_with(&["--replaces-lost-disk"]);
+
+    cluster.kill(2);
+    let old = Image::of(cluster.data_dir(2));
+    cluster.up();
+    cluster.kill(3);
+    insert(&cluster, 1, "rare", 1);
+    cluster.kill_all(&[1, 2]);
+    old.restore(cluster.data_dir(2));
+    let unmounted = Image::of(cluster.data_dir(1));
+    fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+
+    let said = refusal(&cluster, &[]);
+    let command = format!("hexad cluster up --dir {} --replaces-lost-disk", cluster.dir().display());
+    assert!(said.contains("node 1 (zone a, ") && said.contains(&command), "{said}");
+    let reply = cluster.query(2, COUNT);
+    assert!(reply.status == 503 && reply.text().contains("`--replaces-lost-disk`"), "{}", reply.text());
+    assert!(cluster.log(1).contains("`--replaces-lost-disk`"));
+
+    cluster.down();
+    unmounted.restore(cluster.data_dir(1));
+    cluster.up();
+    assert_eq!(cluster.select(2, COUNT), [["<urn:kept>", "5"], ["<urn:rare>", "1"]]);
+}
