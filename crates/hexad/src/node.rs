@@ -1,16 +1,16 @@
 //! `hexad node`: one node, in the foreground.
 //!
 //! SIGTERM drains it: it takes no new clients, answers those that it has, and hands over what it leads.
-//! SIGINT stops it at once, which is as safe as any crash.
+//! SIGINT stops it at once, which is as safe as any crash. Either way it first notes the last commit that it has seen.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hexad_model::NodeId;
-use hexad_node::{Bootstrap, NodeConfig};
+use hexad_node::{Bootstrap, Node, NodeConfig};
 use hexad_runtime::{Env, EnvConfig};
 use hexad_server::{Listener, Server};
 use rustix::process::{Pid, test_kill_process};
@@ -160,12 +160,17 @@ pub fn run(args: Args) -> Result<()> {
             stop.cancel();
             std::future::pending().await
         };
+        let running = OnceLock::new();
         tokio::select! {
-            outcome = plan.serve(stop.clone(), &guard) => outcome,
+            outcome = plan.serve(stop.clone(), &guard, &running) => return outcome,
             never = drain_on_signal => never,
-            _ = interrupt.recv() => Ok(()),
-            () = owner_gone(args.owner) => Ok(()),
+            _ = interrupt.recv() => {}
+            () = owner_gone(args.owner) => {}
         }
+        if let Some(node) = running.get() {
+            node.note_last_commit().await;
+        }
+        Ok(())
     });
     runtime.shutdown_background();
     outcome
@@ -256,7 +261,13 @@ impl Plan {
         })
     }
 
-    async fn serve(self, stop: CancellationToken, guard: &allocator::Guard) -> Result<()> {
+    /// Puts the node in `running` once it has started.
+    async fn serve(
+        self,
+        stop: CancellationToken,
+        guard: &allocator::Guard,
+        running: &OnceLock<Arc<Node>>,
+    ) -> Result<()> {
         let listener = Listener::bind(self.http_address, self.http_tls)
             .with_context(|| format!("cannot listen on {}", self.http_address))?;
         let me = self.node.me.clone();
@@ -277,6 +288,7 @@ impl Plan {
             started = stop.run_until_cancelled(starting) => started,
         };
         let Some(node) = started.transpose()? else { return Ok(()) };
+        running.get_or_init(|| node.clone());
         // Before any write is taken. From then on, empty folders mean that data has been lost.
         if let Some(path) = &self.founding_permit {
             remove_durably(path).with_context(|| format!("cannot remove {}", path.display()))?;

@@ -1,7 +1,7 @@
 //! Stopping on purpose.
 //!
 //! Any node may crash at any moment, so none of this is needed for a right answer. It only spares the others
-//! an election and a few retries.
+//! an election and a few retries, and leaves the folder knowing of the last second's commits.
 
 use std::time::Duration;
 
@@ -25,5 +25,11 @@ impl Node {
             }
         };
         let _ = timeout(WAIT_MAX, settled).await;
+        self.note_last_commit().await;
+    }
+
+    /// Syncs the name of the last commit that this node has seen, unless the disk fails or is slow to do so.
+    pub async fn note_last_commit(&self) {
+        self.last_commit.sync_at_once().await;
     }
 }

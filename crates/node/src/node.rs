@@ -10,6 +10,7 @@ use hexad_runtime::Env;
 use hexad_scheduler::{Health, Peers, Scheduler};
 use tokio::time::sleep;
 
+use crate::membership::last_commit::LastCommit;
 use crate::query::Queries;
 use crate::status::AskStatus;
 use crate::write::Dictionary;
@@ -32,6 +33,7 @@ pub struct Node {
     pub(crate) load_turn: crate::load::CommitTurn,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
+    pub(crate) last_commit: Arc<LastCommit>,
     pub(crate) lease: placement::Lease,
     pub(crate) pending_votes: placement::PendingVotes,
 }
@@ -45,6 +47,7 @@ impl Node {
     /// Opens a folder whose identity has been checked, without waiting for any other node.
     pub(crate) async fn open(env: Env, config: NodeConfig, identity: Identity) -> Result<Arc<Self>> {
         env.retry_io(crate::recovery::make_final).await?;
+        let last_commit = LastCommit::start(&env, identity.epoch);
         let log_config = LogConfig {
             known_commit: identity.known_commit,
             is_folder_new: identity.has_lost_log || (!identity.has_joined && !identity.is_original),
@@ -80,6 +83,7 @@ impl Node {
             dictionary,
             queries,
             arrival: OnceLock::new(),
+            last_commit,
             lease: placement::Lease::default(),
             pending_votes: placement::PendingVotes::default(),
         });

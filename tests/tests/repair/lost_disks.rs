@@ -44,3 +44,28 @@ fn an_empty_folder_replaces_a_disk_only_when_that_start_says_so() {
     cluster.up();
     assert_eq!(cluster.select(2, COUNT), [["<urn:kept>", "5"], ["<urn:rare>", "1"]]);
 }
+
+#[test]
+fn members_that_were_stopped_at_once_after_a_write_keep_old_voters_from_going_on_without_it() {
+    let cluster = Cluster::builder().nodes(6).set("voters_max", "3").set("flush_interval", "1h").start();
+    insert(&cluster, 1, "kept", 5);
+    let images = || [1, 2, 3].map(|id| (id, Image::of(cluster.data_dir(id))));
+    (1..=3).for_each(|id| cluster.pause(id));
+    let old = images();
+    (1..=3).for_each(|id| cluster.resume(id));
+    insert(&cluster, 1, "rare", 1);
+    let expected = [["<urn:kept>", "5"], ["<urn:rare>", "1"]];
+    assert_eq!(cluster.select(4, COUNT), expected);
+    cluster.down();
+
+    let current = images();
+    old.iter().for_each(|(id, image)| image.restore(cluster.data_dir(*id)));
+    let said = refusal(&cluster, &["--replaces-lost-disk"]);
+    assert!(said.contains("has seen commit") && said.contains("put their current disks back"), "{said}");
+    assert_eq!(cluster.query(1, COUNT).status, 503);
+
+    cluster.down();
+    current.iter().for_each(|(id, image)| image.restore(cluster.data_dir(*id)));
+    cluster.up();
+    assert_eq!(cluster.select(1, COUNT), expected);
+}

@@ -2,7 +2,7 @@
 //!
 //! The cluster must refuse every request, and name that machine. A zone's disks may be old or empty. When the machine
 //! returns, the cluster must take writes again unaided. In other runs, it is disks that stay away: most of the voters',
-//! or the last one that has some writes.
+//! the last one that has some writes, or all the voters' current ones.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -51,6 +51,17 @@ pub async fn run_with_last_copy_unmounted(world: World, seed: u64) -> History {
         (config.settings.log_retained_bytes, config.settings.dead_after) = (1 << 30, 120 * SECOND);
     });
     under_load(&cluster, unmount_last_copy(&cluster)).await
+}
+
+/// A run in which the power comes back with old disks in every voter, beside members that have flushed nothing since.
+pub async fn run_with_old_voters(world: World, seed: u64) -> History {
+    let cluster = Cluster::found_with(world, seed, |config| {
+        (config.nodes, config.settings.voters_max) = [(6, 3), (9, 6)][seed as usize % 2];
+        (config.zones, config.settings.flush_interval) = (3, 3600 * SECOND);
+        // A new hub is a new layout, which every member saves.
+        (config.settings.log_retained_bytes, config.settings.hub_entries_min) = (1 << 30, Some(1 << 30));
+    });
+    under_load(&cluster, restore_all_voters(&cluster)).await
 }
 
 async fn under_load(cluster: &Cluster, strike: impl Future<Output = Result<(), String>>) -> History {
@@ -140,6 +151,22 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
         eventually(cluster, &format!("take a write with node {away} back"), writes).await?;
     }
     eventually(cluster, "become whole", &is_whole).await
+}
+
+async fn restore_all_voters(cluster: &Cluster) -> Result<(), String> {
+    let Cluster { world, random, .. } = cluster;
+    eventually(cluster, "become whole", async || cluster.is_whole()).await?;
+    sleep(random.duration(SECOND, 3 * SECOND)).await;
+    let layout = cluster.layout().expect("the nodes run");
+    let images = || Vec::from_iter(layout.placement.voters().map(|it| (it.id, world.disk(it.id).image())));
+
+    let old = images();
+    sleep(random.duration(2 * SECOND, 4 * SECOND)).await;
+    cluster.ids().into_iter().for_each(|id| world.crash(id));
+    let current = images();
+    old.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+    cluster.ids().into_iter().for_each(|id| cluster.start(id));
+    wait_for_disks(cluster, &current).await
 }
 
 async fn unmount_last_copy(cluster: &Cluster) -> Result<(), String> {

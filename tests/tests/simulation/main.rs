@@ -86,6 +86,14 @@ fn voters_wait_for_an_unmounted_disk_that_nobody_has_declared_lost() {
 }
 
 #[test]
+fn voters_on_old_disks_wait_beside_members_that_saw_later_commits() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| cold_starts::run_with_old_voters(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
 fn the_promises_hold_when_files_cannot_be_read() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed, true).await))

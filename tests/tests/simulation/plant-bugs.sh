@@ -88,6 +88,11 @@ declare_every_disk_lost() {
     replace crates/log/src/voter/abstention.rs '&& !is_loss_declared' '&& !is_loss_declared && false'
 }
 
+# A member that restarts knows only of the commits that its stores have flushed.
+forget_the_last_commit() {
+    replace crates/node/src/membership/last_commit.rs 'it.epoch == epoch' 'it.epoch == epoch && false'
+}
+
 # A voter is known by its number alone, and a process that has been replaced goes on.
 count_a_replaced_process() {
     replace crates/log/src/incarnation/mod.rs 'if latest <= known.own {' 'if true {'
@@ -122,6 +127,7 @@ declare -A tests=(
     [found_on_an_empty_folder]=changes_and_mistakes
     [trust_empty_folders]=unmounted_disks
     [declare_every_disk_lost]=nobody_has_declared_lost
+    [forget_the_last_commit]=saw_later_commits
     [count_a_replaced_process]=an_operator
     [accept_a_stale_report]=an_operator_loses_only
     [stop_at_a_damaged_entry]=a_recovery_

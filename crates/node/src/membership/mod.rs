@@ -6,6 +6,7 @@
 //! reach a member, and takes the cluster's identity from there.
 //!
 //! - `identity` is the file in each folder.
+//! - `last_commit` is the file by which a node remembers how far the log had come.
 //! - `access` keeps a node's file from changing who may use the cluster by accident.
 //! - `discovery` asks the nodes that the configuration lists what they belong to.
 //! - `witnesses` holds a voter back whose folder may be from before the cluster grew.
@@ -21,6 +22,7 @@ mod discovery;
 mod epochs;
 mod founding;
 mod identity;
+pub(crate) mod last_commit;
 mod supervision;
 mod survivors;
 mod upgrade;
@@ -142,6 +144,7 @@ impl Bootstrap {
             histories.extend(env.retry_io(hexad_log::saved_history).await?);
             histories.iter().try_for_each(|history| env.net.forks().learn_from_folder(history))?;
             hexad_log::learn_from_entries(env).await?;
+            last_commit::learn(env, identity.epoch).await?;
         }
         let saved = env.retry_io(hexad_log::saved_layout).await?;
         self.0.saved_layout.get_or_init(|| saved.clone());

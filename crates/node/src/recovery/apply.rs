@@ -24,7 +24,9 @@ use super::holders::Bridge;
 use super::mending::Mending;
 use super::{Plan, Report};
 use crate::load;
-use crate::membership::{CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, UNTOLD_FILE};
+use crate::membership::{
+    CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, UNTOLD_FILE, last_commit,
+};
 use crate::replicas::apply_tick;
 use crate::replicas::folders::{self, Folder};
 
@@ -166,7 +168,7 @@ impl Plan {
             disk.rename(format!("{WORK_FOLDER}/{name}"), name)?;
         }
         disk.remove_dir(WORK_FOLDER)?;
-        STOP_NOTES.into_iter().try_for_each(|name| disk.remove(name))?;
+        STOP_NOTES.into_iter().chain([last_commit::FILE]).try_for_each(|name| disk.remove(name))?;
         disk.sync_dir("")?;
         current.identity.clone().recovered_into(self.epoch, self.recovery.clone()).write(disk)?;
         let progress = Progress { is_finished: true, ..progress };
@@ -310,9 +312,12 @@ impl Plan {
 pub(super) fn keep_contents(disk: &Disk, parent: &str) -> Result<String> {
     let unfinished = format!("{WORK_FOLDER}/original");
     disk.create_dir(&unfinished)?;
-    for name in
-        REPLACED.into_iter().chain(STOP_NOTES).chain([load::FOLDER, IDENTITY_FILE, IDENTITY_COPY_FILE])
-    {
+    for name in REPLACED.into_iter().chain(STOP_NOTES).chain([
+        load::FOLDER,
+        last_commit::FILE,
+        IDENTITY_FILE,
+        IDENTITY_COPY_FILE,
+    ]) {
         if disk.exists(name)? {
             disk.hard_link_all(name, format!("{unfinished}/{name}"))?;
         }

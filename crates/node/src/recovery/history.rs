@@ -16,7 +16,7 @@ use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
 
 use super::Report;
 
-/// A store, or the committed part of a log.
+/// A store, the committed part of a log, or what a node has noted as its last commit.
 #[derive(Clone, Copy)]
 pub(super) struct Committed<'a> {
     node: NodeId,
@@ -53,6 +53,7 @@ pub(super) fn committed_histories<'a>(
         let stores = report.stores.iter().map(|store| (&store.lineage.terms, store.durable));
         let damaged = report.damaged_stores.iter().filter_map(|store| store.lineage.as_ref());
         let stores = stores.chain(damaged.map(|(lineage, durable)| (&lineage.terms, *durable)));
+        let stores = stores.chain([(report.seen.terms(), report.seen.through())]);
         histories.extend(Committed::all_in(node, stores, &report.log));
     }
     for one in &histories {

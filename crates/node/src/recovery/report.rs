@@ -2,7 +2,7 @@
 
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
+use hexad_model::{Commit, Epoch, Error, History, Id, RandomId, Result, ShardId};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, Lineage, ShardStore, highest_ids_in};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::apply::original_files;
 use super::mending::Mending;
 use crate::Identity;
-use crate::membership::FOUNDING_VERSION;
+use crate::membership::{FOUNDING_VERSION, last_commit};
 use crate::replicas::folders::{self, Folder};
 
 /// What one folder holds.
@@ -22,6 +22,8 @@ pub struct Report {
     /// The later epoch that the folder's node has met, if any.
     pub(super) superseded_by: Option<Epoch>,
     pub(super) log: LogReport,
+    /// The latest commits that the node has seen, whether or not it holds them.
+    pub(super) seen: History,
     /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
     /// The others, and those that a repair takes back to an earlier commit or leaves with misplaced hubs.
@@ -134,6 +136,7 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
     damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
     Ok(Some(Report {
+        seen: last_commit::read(&env.disk, identity.epoch)?,
         identity,
         nonce: RandomId(env.random.u128()),
         superseded_by: later,

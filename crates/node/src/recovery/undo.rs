@@ -13,6 +13,7 @@ use super::apply::{
     KEPT_FOLDER, PROGRESS_FILE, REPLACED, STOP_NOTES, WORK_FOLDER, keep_contents, note_unfinished,
     original_files,
 };
+use crate::membership::last_commit;
 use crate::{Identity, load};
 
 const UNDONE_FOLDER: &str = "undone-recovery";
@@ -133,6 +134,11 @@ fn restore(disk: &Disk, original: &str) -> Result<Option<String>> {
         if disk.exists(format!("{original}/{name}"))? {
             disk.hard_link_all(format!("{original}/{name}"), name)?;
         }
+    }
+    disk.remove(last_commit::FILE)?;
+    let noted = format!("{original}/{}", last_commit::FILE);
+    if disk.exists(&noted)? {
+        disk.hard_link(noted, last_commit::FILE)?;
     }
     identity.write(disk)?;
     disk.remove_dir(WORK_FOLDER)?;

@@ -16,6 +16,7 @@ mod failover;
 mod fetch_faults;
 mod histories;
 mod lagging_zone;
+mod last_commit;
 mod left_out;
 mod leftovers;
 mod lending;

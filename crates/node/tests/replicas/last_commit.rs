@@ -1,0 +1,158 @@
+//! Every node notes the last commit that it has seen, so that voters on old disks cannot go on beside it.
+
+use std::time::Duration;
+
+use hexad_model::NodeId;
+use hexad_node::recovery::undo::Undo;
+use hexad_node::recovery::{self, Plan, Report};
+use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_runtime::sim::{DiskImage, World};
+use tokio::time::{Instant, sleep};
+
+use crate::absent::{assert_everywhere, insert, restart_all};
+use crate::for_each_seed;
+use crate::lost_disks::refusal;
+
+const SECOND: Duration = Duration::from_secs(1);
+const FILE: &str = "last-commit";
+const ALL: [NodeId; 6] = [1, 2, 3, 4, 5, 6];
+const VOTERS: [NodeId; 3] = [1, 2, 3];
+
+/// Makes five writes, copies every disk, and makes five more. No store is flushed meanwhile.
+async fn write_after_copying(world: &World) -> (TestCluster, [DiskImage; 6]) {
+    let mut config = TestConfig::with_three_voters(6);
+    (config.settings.flush_interval, config.settings.log_retained_bytes) = (3600 * SECOND, 1 << 30);
+    let cluster = TestCluster::start_with(world, config).await;
+    insert(&cluster, 1, "kept", 5).await;
+    sleep(3 * SECOND).await;
+    let old = ALL.map(|node| world.disk(node).image());
+    insert(&cluster, 4, "new", 5).await;
+    (cluster, old)
+}
+
+/// Cuts the power everywhere, and gives these nodes their `images`. Returns the disks as they were.
+fn swap_disks(world: &World, nodes: &[NodeId], images: &[DiskImage; 6]) -> [DiskImage; 6] {
+    ALL.into_iter().for_each(|node| world.crash(node));
+    let former = ALL.map(|node| world.disk(node).image());
+    nodes.iter().for_each(|&node| world.disk(node).restore(&images[node as usize - 1]));
+    former
+}
+
+/// With old disks everywhere else, node 4 alone must hold the cluster up until they are put right.
+async fn assert_node_four_remembers(cluster: &TestCluster, old: &[DiskImage; 6], writes: usize) {
+    let current = swap_disks(&cluster.world, &[1, 2, 3, 5, 6], old);
+    restart_all(cluster, &ALL).await;
+    let reason = refusal(cluster, 1).await;
+    assert!(reason.contains("node 4 (zone zone1, node4) has seen commit"), "{reason}");
+    assert!(
+        reason.contains("put their current disks back") && reason.contains("`hexad recover`"),
+        "{reason}"
+    );
+
+    swap_disks(&cluster.world, &VOTERS, &current);
+    restart_all(cluster, &ALL).await;
+    cluster.wait_ready().await;
+    assert_everywhere(cluster, [5, writes]).await;
+}
+
+#[test]
+fn a_member_remembers_commits_after_a_second_or_a_clean_stop() {
+    for is_clean in [false, true] {
+        for_each_seed(async |world| {
+            let (cluster, old) = write_after_copying(world).await;
+            match is_clean {
+                true => cluster.node(4).hand_over().await,
+                false => sleep(SECOND * 5 / 4).await,
+            }
+            assert_node_four_remembers(&cluster, &old, 5).await;
+        });
+    }
+}
+
+#[test]
+fn the_note_outlasts_damage_and_is_mended_while_the_node_is_idle() {
+    for_each_seed(async |world| {
+        let (cluster, old) = write_after_copying(world).await;
+        sleep(2 * SECOND).await;
+        assert!(world.disk(4).edit(FILE, |bytes| bytes.fill(0)));
+        sleep(35 * SECOND).await;
+        assert!(world.disk(4).corrupt(FILE));
+        assert_node_four_remembers(&cluster, &old, 5).await;
+    });
+}
+
+#[test]
+fn a_full_or_stalled_disk_holds_up_neither_writes_nor_a_stop_and_the_note_catches_up() {
+    for is_full in [false, true] {
+        for_each_seed(async |world| {
+            let (cluster, old) = write_after_copying(world).await;
+            world.disk(4).set_capacity(is_full.then_some(0));
+            world.disk(4).stall(!is_full);
+            insert(&cluster, 1, "new", 8).await;
+            sleep(2 * SECOND).await;
+            let asked_at = Instant::now();
+            cluster.node(4).hand_over().await;
+            assert!(asked_at.elapsed() < 2 * SECOND);
+
+            world.disk(4).set_capacity(None);
+            world.disk(4).stall(false);
+            sleep(3 * SECOND).await;
+            assert_node_four_remembers(&cluster, &old, 8).await;
+        });
+    }
+}
+
+/// The members sync their notes at the last moment, when the voters have had the least time to note the same.
+#[test]
+fn no_note_holds_up_a_start_after_a_power_cut_whether_it_is_current_damaged_or_missing() {
+    for_each_seed(async |world| {
+        let (cluster, _) = write_after_copying(world).await;
+        for round in 0..12 {
+            let cut = async {
+                sleep(world.random().duration(SECOND / 10, SECOND / 2)).await;
+                cluster.node(ALL[round % 6]).note_last_commit().await;
+            };
+            tokio::select! {
+                biased;
+                () = cut => ALL.into_iter().for_each(|node| world.crash(node)),
+                () = insert(&cluster, 5, "busy", usize::MAX) => unreachable!(),
+            }
+            world.disk(ALL[(round + 1) % 6]).edit(FILE, |bytes| bytes.fill(7));
+            world.start(ALL[(round + 2) % 6]).disk.remove(FILE).unwrap();
+            restart_all(&cluster, &ALL).await;
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 5]).await;
+        }
+    });
+}
+
+#[test]
+fn a_recovery_names_the_commits_that_members_noted_and_forgets_them_until_it_is_undone() {
+    for_each_seed(async |world| {
+        let (cluster, old) = write_after_copying(world).await;
+        sleep(2 * SECOND).await;
+        let current = swap_disks(world, &VOTERS, &old);
+        let envs = ALL.map(|node| world.start(node));
+        let reports: Vec<Report> = envs.iter().map(|env| recovery::inspect(env).unwrap().unwrap()).collect();
+        let plan = Plan::new(&reports).unwrap();
+        assert!(!plan.keeps_everything() && plan.newest_seen >= plan.commit + 5);
+        envs.iter().zip(&reports).for_each(|(env, report)| drop(plan.apply(env, report).unwrap()));
+        for node in ALL {
+            cluster.launch(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0]).await;
+        sleep(2 * SECOND).await;
+
+        for node in ALL {
+            let disk = world.start(node).disk;
+            Undo::plan(&disk, 2).unwrap().apply(&disk).unwrap();
+        }
+        restart_all(&cluster, &ALL).await;
+        assert!(refusal(&cluster, 1).await.contains("has seen commit"));
+        swap_disks(world, &VOTERS, &current);
+        restart_all(&cluster, &ALL).await;
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 5]).await;
+    });
+}
