@@ -197,7 +197,9 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     disk.sync_dir(FOLDER)?;
     let mut set_aside = Vec::new();
     for path in disk.list(FOLDER)?.iter().map(|name| format!("{FOLDER}/{name}")) {
-        if path.ends_with(".tmp") {
+        // The commit index is never synced, so any power cut may leave its file half made. The next note replaces that.
+        // This folder may yet turn out to be of another history, and must then stay as it was.
+        if path.strip_suffix(".tmp").is_some_and(|name| name != COMMIT_INDEX_FILE || has_shared_files) {
             disk.remove(path)?;
         } else if path.ends_with(SET_ASIDE_SUFFIX) {
             set_aside.push(path);
