@@ -27,6 +27,8 @@ the wait for witnesses and the handshake all use it with no change of their own.
 | Only the last number and term. | A history that begins after a gap makes the node forget the terms before it, by which forks are found, and a recovery takes a term that it cannot compare for a contradiction. The last 64 terms cost about a kilobyte at most. |
 | Sync before acknowledging. | Every write would wait for members that it does not need. |
 
+**Found on the way.** The new file shifts what a simulated power cut leaves. One run then showed a voter of another history, started behind a cut, removing `log/voter/committed.tmp`, although it must change no file. A start now leaves that one.
+
 **What is left.** A crash forgets up to a second. If every voter's disk is then replaced by a copy from within that second, those writes are lost unseen.
 
 **Tests.** replicas: `last_commit.rs`; repair: `members_that_were_stopped_at_once_after_a_write_keep_old_voters_from_going_on_without_it`; simulation: `voters_on_old_disks_wait_beside_members_that_saw_later_commits`,

@@ -30,6 +30,9 @@ The 503, the log and `cluster up` name the machines and both ways on. The errors
 **A wrong first version.** It also asked for the flag when a log was removed under a running voter, and two existing tests, in which the cluster mends that unaided, stopped. They were right. A write is acknowledged only once a majority
 has noted its commit, so a process that was admitted still knows of every such commit, and tells the survey as a member. It needs no flag. A survey without a leader now insists on that answer from each stand-in, where a late one used to be left out.
 
+**A false alarm that now mattered.** In seed 15 of the simulation with unreadable files, a node got a vote, met an I/O error before it had begun its log, and on trying again took the log for lost. A power cut at that moment did the same.
+That used to cost nothing, and now asked for the flag although no disk had gone. A log no longer counts as gone if the folder has a layout but has never saved an incarnation, or shows that it discarded its last log. A recovery judges by the same signs.
+
 **Cost.** A cold start with a new disk in a voter takes one flag. With two voters every replacement does, since the other is no majority.
 
 **Tests.** replicas: `lost_disks.rs`; repair: `an_empty_folder_replaces_a_disk_only_when_that_start_says_so`; simulation: `voters_wait_for_an_unmounted_disk_that_nobody_has_declared_lost`, for which `plant-bugs.sh` has `declare_every_disk_lost`.

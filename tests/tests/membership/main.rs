@@ -160,7 +160,9 @@ fn queries_loads_and_restarts_work_after_every_address_has_changed() {
         machines.listed.iter_mut().zip(hosts).for_each(|(machine, host)| machine.1 = host);
         for restart in 0..2 {
             machines.stop(&[1, 2, 3]);
-            machines.start(&[1, 2, 3]);
+            for id in 1..=3 {
+                machines.up(id, &[&format!("--only={id}"), "--replaces-lost-disk"]).unwrap();
+            }
             machines.wait_ready(&[1, 2, 3]);
             load(&machines, round * 2 + restart);
         }

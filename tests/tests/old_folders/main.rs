@@ -72,7 +72,7 @@ fn repairs_a_wiped_node_and_a_damaged_one(name: &str) {
 
     // This is before the first start, so all that the node is sent was written by the old version.
     fs::remove_dir_all(cluster.data_dir(zone("c")[0])).unwrap();
-    cluster.up();
+    cluster.up_with(&["--replaces-lost-disk"]);
 
     let damaged = zone("a")[0];
     cluster.kill(damaged);

@@ -21,7 +21,7 @@ use super::history::another_history;
 use crate::state::{LayoutChange, voters};
 
 /// So that a node finds the voters when it starts, and so that a recovery without a log knows the hubs.
-const LAYOUT_FILE: &str = "log/layout";
+pub(crate) const LAYOUT_FILE: &str = "log/layout";
 const CHANGES_MAX: usize = 64;
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
 const WAIT_MAX: Duration = Duration::from_secs(5);

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use self::contact::Contact;
 pub use self::history::learn_from_entries;
 use self::layouts::Layouts;
-pub(crate) use self::layouts::SavedLayout;
+pub(crate) use self::layouts::{LAYOUT_FILE, SavedLayout};
 pub use self::layouts::{saved_history, saved_layout};
 use self::read::Reader;
 use self::standing::Reporter;

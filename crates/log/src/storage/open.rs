@@ -52,7 +52,16 @@ pub fn is_log_gone(disk: &Disk) -> Result<bool> {
         Segment::named(name).is_some()
             || [NOTE_FILE, SNAPSHOT_FILE].contains(&format!("{FOLDER}/{name}").as_str())
     };
-    Ok(!disk.list(FOLDER)?.iter().any(is_of_log))
+    Ok(!disk.list(FOLDER)?.iter().any(is_of_log) && !is_log_yet_to_begin(disk)?)
+}
+
+/// Whether the other files show that no log is missing. A node can save the layout that gives it a vote, and then lose
+/// power or meet an I/O error before it has begun one.
+fn is_log_yet_to_begin(disk: &Disk) -> Result<bool> {
+    // A voter saves its incarnation, beside the layout, before it counts towards any quorum.
+    let has_never_voted =
+        disk.exists(crate::client::LAYOUT_FILE)? && !disk.exists(crate::incarnation::FILE)?;
+    Ok(has_never_voted || disk.exists(DISCARDED_FOLDER)?)
 }
 
 /// Opens the log for a voter. This blocks.

@@ -148,6 +148,30 @@ fn a_voter_whose_log_goes_while_it_runs_holds_the_others_up_for_what_it_remember
     });
 }
 
+#[test]
+fn a_power_cut_between_getting_a_vote_and_beginning_a_log_takes_no_flag() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        insert(&cluster, 1, "kept", 5).await;
+        cluster.restart(4).await.unwrap();
+        cluster.wait_ready().await;
+        restart_all(&cluster, &[5, 6]).await;
+        let mut layouts = cluster.node(4).log().watch_layout();
+        let has_vote = layouts.wait_for(|it| it.placement.voters().any(|voter| voter.id == 4));
+        let version = has_vote.await.unwrap().version;
+        cluster.node(4).log().sync_layout(version).unwrap();
+
+        (1..=6).for_each(|node| world.crash(node));
+        // The layout and the log's first file are written side by side. Here the layout has won.
+        let disk = world.start(4).disk;
+        disk.remove_dir("log/voter").unwrap();
+        assert_eq!(disk.list("log").unwrap(), ["layout"]);
+        restart_all(&cluster, &[1, 2, 3, 4, 5, 6]).await;
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0]).await;
+    });
+}
+
 /// The one folder that is left knows of nothing but the founding, so the log would be founded a second time.
 #[test]
 fn a_voter_that_has_missed_every_commit_does_not_found_the_log_with_unmounted_ones() {
