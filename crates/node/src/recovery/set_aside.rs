@@ -6,7 +6,7 @@
 
 use hexad_log::LastWrite;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, Layout, NodeId, Result};
+use hexad_model::{Commit, Epoch, Error, History, Layout, NodeId, Result};
 use hexad_runtime::Disk;
 use hexad_store::Lineage;
 
@@ -14,6 +14,7 @@ use super::Plan;
 use super::history::{Committed, committed_histories};
 use super::report::{before_recovery, read_identity};
 use crate::Identity;
+use crate::membership::last_commit;
 use crate::replicas::folders;
 
 /// What a folder that is left out knows of the cluster's commits.
@@ -24,6 +25,8 @@ pub struct SetAside {
     /// Its own epoch, or a later one that its node has met.
     latest_epoch: Epoch,
     last_write: Option<LastWrite>,
+    /// The latest commits that its node has seen, whether or not it holds them.
+    seen: History,
     /// Each with the last commit that its store has synced.
     lineages: Vec<(Lineage, Commit)>,
 }
@@ -43,6 +46,7 @@ impl SetAside {
         }
         Ok(Some(Self {
             latest_epoch: identity.superseded_by(disk)?.unwrap_or(identity.epoch),
+            seen: last_commit::read(disk, identity.epoch)?,
             identity,
             log: log::inspect(disk)?,
             last_write: LastWrite::read(disk)?,
@@ -69,6 +73,7 @@ impl SetAside {
 
     fn histories(&self) -> impl Iterator<Item = Committed<'_>> {
         let stores = self.lineages.iter().map(|(lineage, durable)| (&lineage.terms, *durable));
+        let stores = stores.chain([(self.seen.terms(), self.seen.through())]);
         Committed::all_in(self.node(), stores, &self.log)
     }
 

@@ -155,3 +155,24 @@ fn a_change_of_voters_counts_before_the_survivors_have_noted_it() {
         }
     });
 }
+
+#[test]
+fn a_member_without_a_vote_that_has_only_seen_a_later_write_is_not_set_aside_unasked() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::with_three_voters(6);
+        config.settings.flush_interval = Duration::from_secs(600);
+        let cluster = TestCluster::start_with(world, config).await;
+        [3, 6].into_iter().for_each(|node| world.kill(node));
+        let commit = cluster.insert(1, &Vec::from_iter(written(0..1))).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        (1..=6).for_each(|node| world.crash(node));
+        let plan = plan(&cluster, &[3, 6]);
+        let last_named = || {
+            let losses = plan.losses_in(&set_aside(world, &[4])).unwrap();
+            losses.first().map(|loss| loss.rsplit(' ').next().unwrap().parse::<Commit>().unwrap())
+        };
+        assert!(last_named() >= Some(commit));
+        world.start(4).disk.remove("last-commit").unwrap();
+        assert!(last_named() < Some(commit), "nothing else shows the write");
+    });
+}
