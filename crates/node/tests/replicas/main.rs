@@ -37,6 +37,7 @@ mod sick_disks;
 mod traffic;
 mod two_zones;
 mod unreadable;
+mod upgrade;
 mod votes;
 mod wreckage;
 mod writes;
