@@ -316,3 +316,4 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [`hexad update` said that nothing changed when it was sent again during an outage](bugs/update-sent-again-in-an-outage.md)
 - [`recover --undo` dropped acknowledged writes unasked on a machine without a voter](bugs/undoing-without-a-log.md)
 - [`recover --undo` passed over the nodes that had been retired since the recovery](bugs/undoing-and-retired-nodes.md)
+- [A damaged folder stayed until the zone's other shards next flushed](bugs/damaged-folder-waits-for-a-flush.md)

@@ -30,6 +30,8 @@ pub(crate) struct Report {
     pub stores: BTreeMap<ShardId, StoreProgress>,
     /// With this base, the node could discard something.
     pub wanted_base: Commit,
+    /// With this one, it could remove a whole folder. That is worth a flush of every store in the zone.
+    pub urgent_base: Commit,
     /// Whether it cannot afford to wait for a replica that lags.
     pub is_short_of_room: bool,
 }
@@ -59,6 +61,7 @@ pub struct Standing {
 pub(crate) struct Reporter {
     standing: Mutex<Standing>,
     wanted_base: AtomicU64,
+    urgent_base: AtomicU64,
     /// Whether the voter keeps more entries for its zone than it has room for.
     pub is_log_crowded: AtomicBool,
 }
@@ -88,6 +91,7 @@ impl Log {
             process_id: shared.incarnations.own().process_id,
             stores,
             wanted_base: reporter.wanted_base.load(Ordering::Relaxed),
+            urgent_base: reporter.urgent_base.load(Ordering::Relaxed),
             is_short_of_room: is_short_of_room || reporter.is_log_crowded.load(Ordering::Relaxed),
         };
         let Ok(Ok(Some(told))) = timeout(ANSWER_TIMEOUT, shared.env.net.call(leader, report)).await else {
@@ -107,6 +111,11 @@ impl Log {
     /// Whether the base of this node's zone has reached `commit`. If it has not, the leader is asked to raise it.
     pub fn has_base(&self, commit: Commit) -> bool {
         self.0.reporter.has_base(commit)
+    }
+
+    /// Has every store of this node's zone sync `commit` now, and not at its next flush.
+    pub fn hasten_base(&self, commit: Commit) {
+        self.0.reporter.urgent_base.fetch_max(commit, Ordering::Relaxed);
     }
 
     /// Whether something on this node waits for its zone's base to rise.

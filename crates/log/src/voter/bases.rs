@@ -247,7 +247,8 @@ impl Voter {
         for (name, zone) in state.zones.iter() {
             bases.review_relief(state, name, zone);
             let in_zone = waits.iter().filter(|wait| wait.0 == name).map(|wait| wait.1);
-            let urgent = in_zone.chain(bases.relief.get(name).map(|relief| relief.0)).max();
+            let asked = bases.reports_in(state, name).map(|it| it.urgent_base).filter(|&it| it > zone.base);
+            let urgent = in_zone.chain(asked).chain(bases.relief.get(name).map(|relief| relief.0)).max();
             bases.urgent.extend(urgent.map(|commit| (name.to_owned(), commit)));
         }
     }

@@ -123,6 +123,7 @@ async fn remove_set_aside(
         while store.applied() < point.newest || replica.state() != ReplicaState::Current {
             sleep(RETRY_GAP_MIN).await;
         }
+        shared.log.hasten_base(point.newest);
         replica.flush_wanted.notify_one();
         while !shared.log.has_base(point.newest) || store.durable() < point.newest {
             sleep(RETRY_GAP_MIN).await;

@@ -42,6 +42,24 @@ fn a_replica_that_was_split_away_goes_early_if_it_is_damaged_or_its_node_restart
     });
 }
 
+/// The damaged folder stays until every shard of its zone has synced past it, and the others have no cause to.
+#[test]
+fn a_damaged_folder_goes_without_waiting_for_the_next_flush_of_the_other_shards() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.flush_interval = Duration::from_secs(3600);
+        let cluster = TestCluster::start_with(world, config).await;
+        cluster.insert(1, &[["<s", "<p", "<o"]]).await.unwrap();
+        world.kill(1);
+        let manifest = world.disk(1).files().into_iter().find(|file| file.ends_with("/manifest")).unwrap();
+        assert!(world.disk(1).corrupt(&manifest));
+        cluster.restart(1).await.unwrap();
+        cluster
+            .wait_until("the damaged folder has gone", || !world.disk(1).files().contains(&manifest))
+            .await;
+    });
+}
+
 /// It cannot be rebuilt, and it cannot follow the log to where it was given up.
 #[test]
 fn a_replica_that_moved_away_while_it_was_too_far_behind_is_scrubbed_too() {
