@@ -88,6 +88,13 @@ step_format_12_build() {
   git archive bca937f0 | tests/upgrade/build.sh format-12
 }
 
+# These sources, with a later format.
+step_next_format_build() {
+  needs build-tools
+  spare_cores
+  git ls-files -z | tar -c --null -T - | tests/upgrade/build.sh next-format tests/upgrade/next-format.patch
+}
+
 # Lint
 
 step_lint_rust() {
@@ -165,6 +172,13 @@ step_checker_disasters() {
 # The quickest of crates/checker/old-seeds.sh.
 step_checker_tokens() {
   HEXAD_TOKEN=hexad_checker checker --seed 5008 --faults revoke:node,revoke:leader --also tokens
+}
+
+# The main job's rates suit the later build, which is hardly optimised.
+step_rolling_upgrade() {
+  needs next-format-build
+  checker --seed 1 --faults upgrade --next-binary target/next-format/debug/hexad \
+    --triples 100000 --rate 20 --write-rate 1000 --seconds 150 --writers 1 --readers 1 --rest-ms 150
 }
 
 step_beside_format_12() {

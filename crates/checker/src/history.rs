@@ -286,7 +286,7 @@ pub enum Due {
     Nothing,
     /// At most one zone is lost: the other nodes stop for 2 s at most.
     Service,
-    /// As `Service`, and however busy the machine, none of the main job's requests fails.
+    /// As `Service`, and however busy the machine, none of the main job's requests gets a 503 or a 504.
     EveryRequest,
     Reads,
     /// Every node, struck or not, reads and writes before the fault ends.

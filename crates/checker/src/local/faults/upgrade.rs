@@ -71,9 +71,10 @@ impl Nemesis<'_> {
         let mut upgrade = self.cluster.hexad();
         upgrade.args(["cluster", "upgrade", "--endpoint", &others[0].http]);
         expect_refusal(&mut upgrade, &format!("nodes [{}] run a version", last[0].id))?;
-        self.cluster.kill(last)?;
-        expect_refusal(&mut upgrade, &format!("nodes [{}] do not answer", last[0].id))?;
-        self.cluster.start(last)?;
+        self.without(blow, last, || {
+            self.cluster.kill(last)?;
+            expect_refusal(&mut upgrade, &format!("nodes [{}] do not answer", last[0].id))
+        })?;
 
         // Waits for the loads under way, since one of the old build would be refused from now on.
         drop(self.clients.load_permits.write());
@@ -92,7 +93,7 @@ impl Nemesis<'_> {
         self.window(&nobody, Due::EveryRequest, || {
             run(&mut upgrade).and_then(|_| self.hold(&nobody, 2 * HOLD))
         })?;
-        self.try_old_build(&builds, &last[0], &others[0])?;
+        self.without(blow, last, || self.try_old_build(&builds, &last[0], &others[0]))?;
         // Each now reads what it has written in the new format.
         self.restart_in_turn(blow, &blow.all)
     }
@@ -141,8 +142,6 @@ impl Nemesis<'_> {
         disk::wipe(&node.data_dir)?;
         expect_refusal(&mut start, "the cluster has been upgraded")?;
         self.restore(node, "first")?;
-        expect_refusal(&mut start, "the cluster has been upgraded")?;
-        self.cluster.start(slice::from_ref(node))?;
-        self.settle().map(drop)
+        expect_refusal(&mut start, "the cluster has been upgraded")
     }
 }
