@@ -15,7 +15,7 @@ use hexad_model::NodeId;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::protocol::ShardIndex;
+use crate::physical::ShardIndex;
 
 #[derive(Debug, Clone, Default, PartialEq)]
 pub(crate) struct Cells {

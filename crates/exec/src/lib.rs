@@ -14,6 +14,7 @@
 //! worker        one node's side of an attempt: inboxes, tasks, exchange, dictionary calls
 //! operator      the steps of a pipeline
 //! graph         components, reachability and multiway joins, over edges in memory
+//! physical      the plan as plain data: pipelines, and the routes between them
 //! budget        each attempt's share of memory, disk and cores
 //! rows          columns of ids; hash tables, sorting and spilling for them
 //! ```
@@ -27,6 +28,7 @@ mod cells;
 mod coordinator;
 mod graph;
 mod operator;
+mod physical;
 mod protocol;
 mod routes;
 mod rows;

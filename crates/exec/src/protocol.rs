@@ -15,15 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::Growth;
 use crate::cells::{Cells, ShardSet};
-use crate::operator::{self, Dataset, Op};
+use crate::physical::{self, Dataset, ENTRY, Pipeline, RelationId, Route, ShardIndex};
 use crate::rows::Batch;
 
-/// A position in [`Header::routes`], or [`ENTRY`].
-pub(crate) type ShardIndex = u16;
-/// Stands for the node that took the request.
-pub(crate) const ENTRY: ShardIndex = ShardIndex::MAX;
-/// Names a set of rows that is spread over the shards.
-pub(crate) type RelationId = u32;
 /// One shard's part of a relation.
 pub(crate) type Part = (RelationId, ShardIndex);
 
@@ -84,7 +78,7 @@ pub(crate) trait Copied {
 
 impl Copied for RunCell {
     fn copy_bytes(&self) -> usize {
-        let pipelines = self.pipelines.iter().map(|pipeline| operator::size_bytes(&pipeline.ops));
+        let pipelines = self.pipelines.iter().map(|pipeline| physical::size_bytes(&pipeline.ops));
         let sources = self.tasks.iter().map(|task| task.source.size_bytes());
         self.header.text_bytes() + pipelines.chain(sources).sum::<usize>()
     }
@@ -92,7 +86,7 @@ impl Copied for RunCell {
 
 impl Copied for RunTask {
     fn copy_bytes(&self) -> usize {
-        self.header.text_bytes() + operator::size_bytes(&self.pipeline.ops) + self.task.source.size_bytes()
+        self.header.text_bytes() + physical::size_bytes(&self.pipeline.ops) + self.task.source.size_bytes()
     }
 }
 
@@ -172,13 +166,6 @@ pub(crate) struct FetchSlice {
     pub node: NodeId,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Pipeline {
-    pub ops: Vec<Op>,
-    /// The most columns that a row has on its way.
-    pub width: usize,
-}
-
 /// What becomes of a stage's rows.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Output {
@@ -202,7 +189,7 @@ impl Output {
 pub(crate) enum Source {
     Rows(Batch),
     Relation(RelationId),
-    /// What [`crate::operator::GraphOp::Unseen`] has let through.
+    /// What [`crate::physical::GraphOp::Unseen`] has let through.
     Seen(RelationId),
     /// The shard's named graphs.
     Graphs(Var),
@@ -229,25 +216,6 @@ pub(crate) struct Due {
     pub task: u32,
     pub from: ShardIndex,
     pub batches: u32,
-}
-
-/// Where a task's rows go.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Route {
-    Stay,
-    /// To the shard that owns the variable's value.
-    Home {
-        var: Var,
-        count_hubs: bool,
-    },
-    /// To wherever the value's incoming edges are: its home or, for a hub, every shard.
-    Object(Var),
-    Hash {
-        vars: Vec<Var>,
-        shards: Vec<ShardIndex>,
-    },
-    /// A copy to each.
-    To(Vec<ShardIndex>),
 }
 
 /// From a task to its head, or from a head to the coordinator.

@@ -17,7 +17,7 @@ use super::summary::final_ops;
 use super::{AnswerSink, Coordinator, Fragment, stage};
 use crate::budget::{Grant, SMALL_BYTES};
 use crate::operator::{self, Rows};
-use crate::protocol::{ENTRY, Route};
+use crate::physical::{ENTRY, Route};
 use crate::rows::{Batch, Buffer};
 use crate::worker::{Context, Terms};
 

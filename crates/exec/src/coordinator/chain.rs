@@ -12,7 +12,7 @@ use super::evaluate::accepts_rows;
 use super::fragment::FILTER_CAP_FACTOR;
 use super::pushdown::{self, Pushdown};
 use super::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::{Op, Operand};
+use crate::physical::{Op, Operand};
 
 impl Coordinator<'_> {
     /// Evaluates a plan that has a [`Plan::row_input`], with `input` passed in.

@@ -11,7 +11,7 @@ use hexad_sparql::{Arithmetic, Expr, Function};
 
 use super::star::Star;
 use super::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::{JoinKind, Op, Operand};
+use crate::physical::{JoinKind, Op, Operand};
 
 /// With fewer rows than this to test, it is not worth asking how large a pattern is by itself.
 const ALONE_ROWS_MIN: f64 = 5_000.0;

@@ -7,7 +7,8 @@ use hexad_model::NodeId;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::protocol::{ENTRY, Free, Header, Part, RunCell, ShardIndex};
+use crate::physical::{ENTRY, ShardIndex};
+use crate::protocol::{Free, Header, Part, RunCell};
 use crate::worker::Engine;
 
 /// Nodes are told to free what is no longer needed once this many stages have left some. Most queries end sooner, and

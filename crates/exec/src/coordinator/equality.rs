@@ -8,7 +8,7 @@ use hexad_plan::{Keyed, Plan, Var, equals_only_itself};
 use hexad_sparql::{Comparison, Expr};
 
 use super::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::{Op, Operand};
+use crate::physical::{Op, Operand};
 
 impl Coordinator<'_> {
     /// Joins the two sides of a group that were given a key for their equality.

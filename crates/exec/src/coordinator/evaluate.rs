@@ -14,8 +14,9 @@ use super::fragment::Start;
 use super::pushdown::Pushdown;
 use super::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::budget::Grant;
-use crate::operator::{self, Graphs, Op, Operand};
-use crate::protocol::{Route, ShardIndex, Source};
+use crate::operator;
+use crate::physical::{Graphs, Op, Operand, Route, ShardIndex};
+use crate::protocol::Source;
 use crate::rows::Batch;
 
 /// Each arm of a `UNION`, and each graph, adds branches to a fragment. Every branch has its own tasks, and its own copy

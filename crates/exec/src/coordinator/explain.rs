@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::{AnswerSink, Coordinator, Fragment};
-use crate::operator::{JoinKind, Op, Place};
-use crate::protocol::{ENTRY, Route, Usage};
+use crate::physical::{ENTRY, JoinKind, Op, Place, Route};
+use crate::protocol::Usage;
 
 /// The number of stages follows the data. Those after this many, or after this much text, are only added up.
 const LISTED_STAGES_MAX: usize = 1_000;

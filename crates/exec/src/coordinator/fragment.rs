@@ -10,8 +10,8 @@ use hexad_sparql::Expr;
 
 use super::ending::Dropped;
 use crate::budget::Grant;
-use crate::operator::{Fold, Op, Operand, Place, Reduce};
-use crate::protocol::{Due, RelationId, Route, ShardIndex, Source};
+use crate::physical::{Fold, Op, Operand, Place, Reduce, RelationId, Route, ShardIndex};
+use crate::protocol::{Due, Source};
 use crate::rows::Batch;
 
 /// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.

@@ -12,7 +12,7 @@ use super::range::Seeks;
 use super::statistics::defer_graphs_that_are_named;
 use super::triple::side_of;
 use super::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::Op;
+use crate::physical::Op;
 
 /// Before a pattern that multiplies rows by more than this, equal rows are merged.
 const EXPANSION_MIN: f64 = 2.0;

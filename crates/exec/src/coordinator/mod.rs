@@ -48,8 +48,8 @@ use self::explain::Trace;
 use self::fragment::{Fragment, Location, RequiredProperties};
 use crate::budget::Grant;
 use crate::cells::Cells;
-use crate::operator::{Dataset, Graphs, Operand};
-use crate::protocol::{ENTRY, Header, OverlaySlice, RelationId, ShardIndex, Stall};
+use crate::physical::{Dataset, ENTRY, Graphs, Operand, RelationId, ShardIndex};
+use crate::protocol::{Header, OverlaySlice, Stall};
 use crate::worker::{Context, Engine, SharedOverlay};
 
 /// Up to this many nodes all talk to each other. Passing rows on would cost them more than it saves.

@@ -5,8 +5,8 @@ use hexad_plan::{Var, VarSet};
 
 use super::fragment::Start;
 use super::{Coordinator, Fragment, Location, RequiredProperties};
-use crate::operator::{Fold, Join, JoinKind, Op, Operand, Reduce, truth};
-use crate::protocol::{Route, ShardIndex, Source};
+use crate::physical::{Fold, Join, JoinKind, Op, Operand, Reduce, Route, ShardIndex, truth};
+use crate::protocol::Source;
 use crate::rows::Batch;
 
 /// An exchange that is free to choose its receivers uses one for this many rows.

@@ -6,7 +6,7 @@ use hexad_sparql::Expr;
 
 use super::range::Seeks;
 use super::{Fragment, RequiredProperties};
-use crate::operator::Op;
+use crate::physical::Op;
 
 /// While more than this many parts of a group are left, fewer are planned at a time.
 const HUGE_GROUP_PARTS: usize = 256;

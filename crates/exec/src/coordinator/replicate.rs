@@ -5,8 +5,8 @@ use hexad_plan::VarSet;
 use rustc_hash::FxHashSet;
 
 use super::{Coordinator, Fragment};
-use crate::operator::{GraphOp, Load, Loaded, Op};
-use crate::protocol::{Route, ShardIndex};
+use crate::operator::Loaded;
+use crate::physical::{GraphOp, Load, Op, Route, ShardIndex};
 
 /// Every copy is shipped in full, so more than this many would cost more time than they save.
 const COPIES_MAX: f64 = 64.0;

@@ -9,7 +9,7 @@ use hexad_sparql::{Expr, Function};
 use rustc_hash::FxHashMap;
 
 use super::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::{Call, JoinKind, Op, Operand};
+use crate::physical::{Call, JoinKind, Op, Operand};
 
 /// Whether each `SERVICE SILENT`, known by its address, has failed at each endpoint that it has called.
 pub(super) type SilentFailures = FxHashMap<(usize, Id), bool>;

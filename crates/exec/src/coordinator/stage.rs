@@ -12,11 +12,8 @@ use super::explain::Stage;
 use super::fragment::{Branch, Relation, Start};
 use super::{Coordinator, Fragment, Location};
 use crate::budget::Growth;
-use crate::operator::Op;
-use crate::protocol::{
-    Delivery, Due, ENTRY, Input, Output, Pipeline, Push, Report, Route, RunCell, Sent, ShardIndex, Source,
-    Task, Usage,
-};
+use crate::physical::{ENTRY, Op, Pipeline, Route, ShardIndex};
+use crate::protocol::{Delivery, Due, Input, Output, Push, Report, RunCell, Sent, Source, Task, Usage};
 use crate::rows::Batch;
 use crate::worker::Addressed;
 

@@ -5,8 +5,7 @@ use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var};
 use hexad_sparql::Expr;
 
 use super::{Coordinator, Fragment, Location, RequiredProperties};
-use crate::operator::{Match, Op};
-use crate::protocol::Route;
+use crate::physical::{Match, Op, Route};
 
 /// A larger star is worth planning.
 const TRIPLES_MAX: usize = 8;

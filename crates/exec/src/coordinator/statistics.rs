@@ -17,7 +17,8 @@ use tokio::time::Instant;
 
 use super::Coordinator;
 use super::star::centres_of_union;
-use crate::protocol::{Estimate, ShardIndex};
+use crate::physical::ShardIndex;
+use crate::protocol::Estimate;
 
 const KEEP: Duration = Duration::from_secs(10);
 const KEPT_MAX: usize = 4_096;

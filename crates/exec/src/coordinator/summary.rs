@@ -10,8 +10,8 @@ use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
 use super::fragment::{FILTER_CAP_FACTOR, Start};
 use super::{Coordinator, Fragment, Location, RequiredProperties};
-use crate::operator::{Fold, Function, Op, Ranking, Reduce};
-use crate::protocol::{ENTRY, Route, ShardIndex, Source};
+use crate::physical::{ENTRY, Fold, Function, Op, Ranking, Reduce, Route, ShardIndex};
+use crate::protocol::Source;
 use crate::rows::Batch;
 
 /// A `LIMIT` up to this is kept in memory by each task, which then ships no more than that.

@@ -7,7 +7,7 @@ use hexad_model::{HubState, Id, Order, Result, Side};
 use hexad_plan::{Graph, Slot, Triple, VarSet};
 
 use super::{Coordinator, Fragment, Location, RequiredProperties};
-use crate::operator::{Graphs, Match, Op, Place};
+use crate::physical::{Graphs, Match, Op, Place};
 
 impl Coordinator<'_> {
     pub(super) fn is_hub(&self, id: Id) -> bool {

@@ -29,7 +29,7 @@ pub(crate) use self::components::Condensation;
 pub(crate) use self::multiway::{Multiway, Part};
 pub(crate) use self::reach::{Counters, Mask, Search};
 pub(crate) use self::sampling::{JoinOrder, choose_order};
-pub(crate) use self::tries::{Edge, Shape, Tries, VARS_MAX};
+pub(crate) use self::tries::Tries;
 use crate::worker::Context;
 
 /// Following an edge in memory costs about this many times less than handling a row.

@@ -10,8 +10,8 @@ use hexad_runtime::Random;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::tries::VARS_MAX;
 use super::{Meter, Node, Tries};
+use crate::physical::VARS_MAX;
 
 const SAMPLES: usize = 256;
 /// The same edges in the same order give the same sample, so that a plan can be reproduced.

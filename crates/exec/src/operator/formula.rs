@@ -8,8 +8,9 @@ use hexad_sparql::{Comparison, Computed, Evaluator, Expr, compare_ids};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Rows, truth};
+use super::Rows;
 use crate::budget::{Grant, SMALL_BYTES};
+use crate::physical::truth;
 use crate::rows::Batch;
 use crate::worker::{Context, Terms};
 

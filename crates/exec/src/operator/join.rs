@@ -11,10 +11,9 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Id, Result};
 use hexad_plan::Var;
-use serde::{Deserialize, Serialize};
 
-use super::{Op, Parts, Rows, once, pipeline, read, truth};
-use crate::protocol::RelationId;
+use super::{Parts, Rows, once, pipeline, read};
+use crate::physical::{Join, JoinKind, Op, truth};
 use crate::rows::{Batch, Buffer, Extent, RankedBitmap, SievedTable, Table, multiply};
 use crate::worker::Context;
 
@@ -28,28 +27,6 @@ const BITMAP_EXTRA_ROW_BYTES: usize = 48;
 const BITMAP_EXTRA_ROWS_MAX: usize = 32 << 10;
 /// Up to this many build rows with the same keys are all compared with a row. Among more, it is looked up.
 const SCANNED_ROWS_MAX: f64 = 32.0;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Join {
-    pub build: RelationId,
-    /// These must be equal, unbound or not. Any other variable of both sides must be compatible.
-    pub keys: Vec<Var>,
-    pub kind: JoinKind,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum JoinKind {
-    Inner,
-    /// Also keeps the rows that have no partner.
-    Left,
-    /// Binds the variable to whether the row has a partner.
-    Mark(Var),
-    /// Keeps the rows that have no partner. With `needs_overlap`, a partner must share a bound variable
-    /// other than the keys.
-    Minus {
-        needs_overlap: bool,
-    },
-}
 
 pub(super) fn join<'a>(context: &'a Context, join: &'a Join, input: Rows<'a>) -> Rows<'a> {
     match context.take_input(join.build) {

@@ -9,57 +9,18 @@ use std::ops;
 use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Id, Order, Result};
-use hexad_plan::Var;
 use hexad_store::{Estimate, Matches, Snapshot};
-use serde::{Deserialize, Serialize};
 
+use super::Rows;
 use super::sift::Semijoin;
-use super::{GraphSet, Graphs, Rows};
+use crate::physical::{GraphSet, Graphs, Match, Place};
 use crate::rows::{Batch, add, multiply, sorted_rows};
 use crate::worker::Context;
 
 /// So many quads that a scan only counts take about as long as one that it reads.
 const SUMMED_QUADS_PER_ROW: usize = 64;
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Match {
-    pub order: Order,
-    /// In the columns of `order`. Those that are known come first.
-    pub places: [Place; 3],
-    pub graphs: Graphs,
-    /// Whether a triple counts once however many of `graphs` hold it. It is then in the first of them.
-    pub merged: bool,
-    pub graph: Option<Place>,
-    /// Variables that nothing reads afterwards.
-    pub dropped: Vec<Var>,
-    /// Whether the number of times that a row occurs matters.
-    pub counted: bool,
-    /// For a pattern without bound variables: the sorted ranges of its first free column to which it is confined.
-    pub within: Option<Vec<ops::Range<Id>>>,
-    /// Whether it is a scan that may be long enough to be worth cutting into key ranges.
-    pub may_be_long: bool,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Place {
-    Const(Id),
-    Bound(Var),
-    Free(Var),
-}
-
 impl Match {
-    fn prefix_len(&self) -> usize {
-        self.places.iter().take_while(|place| !matches!(place, Place::Free(_))).count()
-    }
-
-    /// The constants that it begins with.
-    pub fn constant_prefix(&self) -> Vec<Id> {
-        self.places
-            .iter()
-            .map_while(|place| if let Place::Const(id) = place { Some(*id) } else { None })
-            .collect()
-    }
-
     /// No index begins with the graph. So a long scan of one graph would read all the others too, but for this.
     pub fn snapshot(&self, context: &Context) -> Snapshot {
         match self.graphs {
@@ -73,29 +34,6 @@ impl Match {
     pub fn entries(&self, context: &Context) -> Result<u64> {
         Ok(estimate(&self.snapshot(context), self.order, &self.constant_prefix(), self.within.as_deref())?
             .entries)
-    }
-
-    /// The variables that it binds, each with its column in the index.
-    pub fn free(&self) -> impl Iterator<Item = (usize, Var)> {
-        let places = self.places.into_iter().chain(self.graph).enumerate();
-        places.filter_map(
-            |(column, place)| if let Place::Free(var) = place { Some((column, var)) } else { None },
-        )
-    }
-
-    /// The pairs of columns that must be equal, because they bind one variable.
-    fn repeats(&self) -> Vec<(usize, usize)> {
-        let first = |var| self.free().find(|(_, other)| *other == var).map(|(column, _)| column);
-        self.free()
-            .filter_map(|(column, var)| Some((first(var).filter(|first| *first < column)?, column)))
-            .collect()
-    }
-
-    /// How many of the first columns it reads, if the entries that agree in those need only be counted.
-    fn columns_before_sums(&self) -> Option<usize> {
-        let is_dropped = |place: &&Place| matches!(place, Place::Free(var) if self.dropped.contains(var));
-        let columns = 3 - self.places.iter().rev().take_while(is_dropped).count();
-        (columns < 3 && !self.merged && self.repeats().is_empty()).then_some(columns)
     }
 }
 

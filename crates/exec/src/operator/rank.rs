@@ -7,42 +7,16 @@
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use hexad_plan::Var;
 use hexad_sparql::ordinal;
-use serde::{Deserialize, Serialize};
 
-use super::{Op, Rows};
+use super::Rows;
+use crate::physical::Ranking;
 use crate::worker::Context;
 
 /// The first rows that it hands on are this many times the `top`, and each later lot is this many times larger.
 const LOT_GROWTH: usize = 4;
 /// A smaller lot would not pay for its own pass through the operators that follow.
 const LOT_ROWS_MIN: f64 = 32.0;
-
-/// The first key of an `ORDER BY` whose `top` rows are wanted.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Ranking {
-    pub var: Var,
-    pub descending: bool,
-    pub top: usize,
-}
-
-impl Ranking {
-    /// Adds it to a pipeline, before as many of the last operators as treat each row by itself and leave its key alone.
-    pub fn push_down(self, ops: &mut Vec<Op>) {
-        let may_follow = |op: &&Op| match op {
-            Op::Match(pattern) => pattern.free().all(|(_, var)| var != self.var),
-            Op::Extend { var, .. } | Op::Assign { var, .. } => *var != self.var,
-            Op::Filter(_) | Op::Project { .. } | Op::Nested { outcome: Some(_), .. } => true,
-            Op::Nested { ops, .. } => ops.iter().all(|op| match op {
-                Op::Match(pattern) => pattern.free().all(|(_, var)| var != self.var),
-                _ => true,
-            }),
-            _ => false,
-        };
-        ops.insert(ops.len() - ops.iter().rev().take_while(may_follow).count(), Op::Rank(self));
-    }
-}
 
 pub(super) fn best_first<'a>(context: &'a Context, ranking: Ranking, mut input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {

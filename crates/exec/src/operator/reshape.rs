@@ -5,7 +5,8 @@ use futures::TryStreamExt;
 use hexad_model::{Id, Inline, TermKind};
 use hexad_plan::Var;
 
-use super::{Operand, Rows, map};
+use super::{Rows, map};
+use crate::physical::Operand;
 use crate::rows::Batch;
 use crate::worker::Context;
 

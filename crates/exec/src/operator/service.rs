@@ -12,10 +12,10 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
-use serde::{Deserialize, Serialize};
 
 use super::{Rows, once, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
+use crate::physical::Call;
 use crate::rows::{Batch, Buffer};
 use crate::worker::{Context, Terms};
 
@@ -49,18 +49,6 @@ pub trait Federation: Send + Sync + 'static {
         columns: Vec<String>,
         reserve: &'a mut (dyn FnMut(usize) -> Result<()> + Send),
     ) -> BoxStream<'a, Result<AnswerRows>>;
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Call {
-    pub endpoint: Var,
-    /// The endpoint as the query writes it, for error messages.
-    pub endpoint_text: String,
-    pub remote: Remote,
-    /// Is bound to the endpoint in the rows whose request failed silently.
-    pub failed_endpoint: Var,
-    /// Whether all of a task's rows for one endpoint go in one request, however many they are.
-    pub is_single_request: bool,
 }
 
 pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>) -> Rows<'a> {

@@ -6,9 +6,8 @@
 use hexad_model::{Id, Result};
 use hexad_store::Matches;
 
-use super::GraphSet;
-use super::matching::{Match, Place};
 use crate::budget::Grant;
+use crate::physical::{GraphSet, Match, Place};
 use crate::rows::{Batch, Bitmap, Extent};
 use crate::worker::Context;
 

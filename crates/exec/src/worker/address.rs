@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use hexad_model::{HubState, Hubs, Id};
 
 use super::Context;
-use crate::protocol::{Route, ShardIndex};
+use crate::physical::{Route, ShardIndex};
 use crate::rows::{Batch, hash_rows};
 
 #[derive(Default)]

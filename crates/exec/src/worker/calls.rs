@@ -12,7 +12,8 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use super::{Context, Engine};
-use crate::protocol::{Bundle, Copied, ShardIndex};
+use crate::physical::ShardIndex;
+use crate::protocol::{Bundle, Copied};
 
 /// About what a call takes while it is under way: a future here, and a task where it is served.
 pub(super) const CALL_BYTES: usize = 4 << 10;

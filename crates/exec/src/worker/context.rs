@@ -12,7 +12,8 @@ use serde::Serialize;
 
 use super::{AttemptState, Engine};
 use crate::budget::{Grant, Growth};
-use crate::protocol::{Header, Input, RelationId, ShardIndex, Target, Transfer, Usage};
+use crate::physical::{RelationId, ShardIndex};
+use crate::protocol::{Header, Input, Target, Transfer, Usage};
 use crate::rows::Buffer;
 
 /// A task starts with batches this large. Larger ones are faster, and are granted if there is room.

@@ -20,7 +20,8 @@ use hexad_model::{Hubs, Result};
 use rustc_hash::FxHashSet;
 
 use super::{Addressed, Context};
-use crate::protocol::{Due, Output, Push, RelationId, Report, Route, Sent, ShardIndex};
+use crate::physical::{RelationId, Route, ShardIndex};
+use crate::protocol::{Due, Output, Push, Report, Sent};
 use crate::rows::Batch;
 
 const PENDING_BYTES_MAX: usize = 2 << 20;

@@ -14,7 +14,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::exchange::Exchange;
 use super::task::{self, Role};
 use super::{Addressed, Context, Engine, Tidy};
-use crate::protocol::{Delivery, Report, RunCell, RunTask, ShardIndex, Task};
+use crate::physical::ShardIndex;
+use crate::protocol::{Delivery, Report, RunCell, RunTask, Task};
 use crate::rows::Buffer;
 
 pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Result<Report> {

@@ -20,7 +20,8 @@ use super::Engine;
 use super::temporary::TemporaryTerms;
 use crate::budget::{Forecast, Grant, Growth, Share};
 use crate::operator::GraphState;
-use crate::protocol::{Due, Header, Input, Part, Push, RelationId, ShardIndex, SliceId};
+use crate::physical::{RelationId, ShardIndex};
+use crate::protocol::{Due, Header, Input, Part, Push, SliceId};
 use crate::rows::Buffer;
 
 /// What an inbox takes besides its rows, and what each batch adds to that.

@@ -18,7 +18,8 @@ use tokio::sync::mpsc;
 
 use super::Context;
 use crate::budget::Grant;
-use crate::operator::{self, Fold, Match, Op, Reduce, Rows};
+use crate::operator::{self, Rows};
+use crate::physical::{self, Fold, Match, Op, Reduce};
 use crate::protocol::{Source, Usage};
 use crate::rows::Batch;
 
@@ -68,7 +69,7 @@ pub(super) fn split<'a>(
         return Ok(None);
     }
     let (first, rest) = ops.split_at(ops.iter().take_while(|op| takes_any_part(context, op)).count());
-    if operator::size_bytes(ops) > COPIED_OPS_BYTES_MAX {
+    if physical::size_bytes(ops) > COPIED_OPS_BYTES_MAX {
         return Ok(None);
     }
     let mut first = first.to_vec();
@@ -183,7 +184,7 @@ fn queued_batch_bytes(width: usize) -> usize {
 /// Without room for a `queue`, the slice hands over one batch at a time.
 fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: bool) -> Result<Running> {
     let job = Arc::new(Job::for_call(task.job.priority()));
-    let context = task.fork(job.clone(), operator::ids_per_row(&slice.ops, width))?;
+    let context = task.fork(job.clone(), physical::ids_per_row(&slice.ops, width))?;
     let (sender, output) = mpsc::channel(if has_room { QUEUED_BATCHES } else { 1 });
     let work = async move {
         let _at_work = context.state.share.start_task();

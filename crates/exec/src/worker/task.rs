@@ -13,6 +13,7 @@ use super::exchange::Exchange;
 use super::overlay::lay_over;
 use super::{Context, Engine, Tidy, head, parallel};
 use crate::operator::{self, Rows};
+use crate::physical;
 use crate::protocol::{Delivery, Estimate, Report, RunTask, Source};
 use crate::rows::Batch;
 
@@ -70,7 +71,7 @@ async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Ro
     let state = engine.state(header.id)?;
     let _turn = if header.takes_turns { Some(state.turn.lock().await) } else { None };
     let _at_work = state.share.start_task();
-    let ids_per_row = operator::ids_per_row(&pipeline.ops, pipeline.width);
+    let ids_per_row = physical::ids_per_row(&pipeline.ops, pipeline.width);
     let mut context = Context::new(engine, job, header, shard, task.number, ids_per_row)?;
     context.snapshot = Some(match task.overlay.take() {
         Some(slice) => Box::pin(lay_over(&context, snapshot, slice)).await?,

@@ -10,7 +10,8 @@ use hexad_plan::Var;
 
 use super::Context;
 use crate::budget::Grant;
-use crate::protocol::{Intern, ShardIndex, TermsOf};
+use crate::physical::ShardIndex;
+use crate::protocol::{Intern, TermsOf};
 use crate::rows::{Batch, sorted_rows};
 
 /// The least room that a term is given before the rows are fetched in smaller groups.

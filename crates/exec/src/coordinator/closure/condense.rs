@@ -10,8 +10,7 @@ use hexad_plan::VarSet;
 use super::Path;
 use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
 use crate::graph::Condensation;
-use crate::operator::{End, Fold, GraphOp, Load, Op, Purpose, Reach, Reduce};
-use crate::protocol::Route;
+use crate::physical::{End, Fold, GraphOp, Load, Op, Purpose, Reach, Reduce, Route};
 
 /// What it costs, in rows of a search among the shards: for each edge, and for its own stages.
 const EDGE_ROWS: f64 = 2.0;

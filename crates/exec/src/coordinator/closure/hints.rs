@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::Path;
 use crate::coordinator::{Coordinator, Fragment};
 use crate::graph::{Adjacency, EdgeLists, Meter, Node, Numbering};
-use crate::operator::GraphSet;
+use crate::physical::GraphSet;
 
 /// The copies may take one part in so many of the memory for caches.
 const HINTS_SHARE: usize = 16;

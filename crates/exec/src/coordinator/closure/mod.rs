@@ -18,7 +18,7 @@ use hexad_plan::{Closure, Kind, Slot, Triple, Var, VarSet};
 
 pub(super) use self::hints::Hints;
 use super::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::Operand;
+use crate::physical::Operand;
 use crate::rows::Batch;
 
 /// A walk takes whole rows if they are as few as this, and otherwise their different origins if those are.

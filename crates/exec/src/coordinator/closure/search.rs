@@ -11,8 +11,8 @@ use hexad_model::Result;
 use super::Path;
 use crate::coordinator::fragment::Start;
 use crate::coordinator::{Coordinator, Fragment, Location};
-use crate::operator::{GraphOp, Op};
-use crate::protocol::{Route, Source};
+use crate::physical::{GraphOp, Op, Route};
+use crate::protocol::Source;
 
 /// A round's stages cost about as much as this many of its rows.
 const ROUND_ROWS: f64 = 2_000.0;

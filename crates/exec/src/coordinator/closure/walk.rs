@@ -18,8 +18,7 @@ use crate::budget::Grant;
 use crate::coordinator::fragment::Start;
 use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
 use crate::graph::Meter;
-use crate::operator::Op;
-use crate::protocol::Route;
+use crate::physical::{Op, Route};
 use crate::rows::{Batch, Buffer};
 
 /// The most edges that it reads, and the most ids in the rows that it gives.

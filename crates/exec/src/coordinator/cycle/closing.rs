@@ -11,7 +11,7 @@ use hexad_plan::{Slot, Triple, Var, VarSet};
 use hexad_scheduler::tuning::MORSEL;
 
 use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::{CHOICES_MAX, Choice, Degree, GraphOp, Op, id_of, number_of};
+use crate::physical::{CHOICES_MAX, Choice, Degree, GraphOp, Op, id_of, number_of};
 use crate::rows::Batch;
 
 /// Sampling takes three stages, which only a step that takes or gives this many rows is worth.

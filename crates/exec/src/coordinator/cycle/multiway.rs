@@ -10,8 +10,9 @@ use hexad_sparql::Expr;
 
 use crate::coordinator::fragment::Start;
 use crate::coordinator::{Coordinator, Fragment, Location, RequiredProperties};
-use crate::graph::{Edge, Numbering, Shape, Tries, VARS_MAX};
-use crate::operator::{GraphOp, Intersect, Load, Loaded, Op, Operand, Purpose, id_of};
+use crate::graph::{Numbering, Tries};
+use crate::operator::Loaded;
+use crate::physical::{Edge, GraphOp, Intersect, Load, Op, Operand, Purpose, Shape, VARS_MAX, id_of};
 use crate::protocol::Source;
 use crate::rows::Batch;
 

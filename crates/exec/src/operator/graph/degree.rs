@@ -4,45 +4,14 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{HubState, Id, Order, Side};
 use hexad_plan::Var;
-use serde::{Deserialize, Serialize};
 
-use super::{id_of, number_of};
 use crate::operator::{Rows, map};
+use crate::physical::{Choice, Degree};
 use crate::rows::sorted_rows;
 use crate::worker::Context;
 
-/// The most patterns that can be compared.
-pub(crate) const CHOICES_MAX: usize = 4;
 /// An estimate seeks twice in each layer of the store, which costs about as much as handling this many rows.
 const ESTIMATE_ROWS: usize = 50;
-
-/// For rows that are on the shard of their `node`. Keeps in `least` the least [`Choice`] that each row has met.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Degree {
-    pub predicate: Id,
-    pub node: Var,
-    /// Which end of the pattern the node is.
-    pub side: Side,
-    pub choice: usize,
-    pub least: Var,
-}
-
-/// One of the patterns that could extend a row, and about how many matches it has for the row.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Choice {
-    pub degree: u64,
-    pub number: usize,
-}
-
-impl Choice {
-    pub fn from_id(id: Id) -> Self {
-        Self { degree: number_of(id) / CHOICES_MAX as u64, number: number_of(id) as usize % CHOICES_MAX }
-    }
-
-    fn id(self) -> Id {
-        id_of(self.degree * CHOICES_MAX as u64 + self.number as u64)
-    }
-}
 
 pub(super) fn degree<'a>(context: &'a Context, degree: &'a Degree, mut input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {

@@ -6,14 +6,11 @@ use std::sync::Arc;
 use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::Result;
-use hexad_plan::Var;
-use serde::{Deserialize, Serialize};
 
-use super::number_of;
 use crate::budget::Grant;
 use crate::graph::{Meter, Multiway, Part, Tries};
 use crate::operator::Rows;
-use crate::protocol::RelationId;
+use crate::physical::{Intersect, number_of};
 use crate::rows::Batch;
 use crate::worker::Context;
 
@@ -21,19 +18,6 @@ use crate::worker::Context;
 const RUN_STEPS: usize = 32 << 10;
 /// Batches this large stay in the processor's cache on their way to the next operator.
 const BATCH_ROWS: usize = 4 << 10;
-
-/// Takes rows that each hold the number of a part.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Intersect {
-    pub graph: RelationId,
-    /// How many tasks on each shard use the graph. The last of them frees it.
-    pub tasks: usize,
-    pub part: Var,
-    pub parts: u64,
-    /// The shape's variables in the order in which they are bound, and what the query calls each of those.
-    pub order: Vec<usize>,
-    pub vars: Vec<Var>,
-}
 
 pub(super) fn intersect<'a>(
     context: &'a Context,

@@ -5,40 +5,17 @@ use std::sync::Arc;
 use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Error, Result};
-use hexad_plan::Var;
 use serde::{Deserialize, Serialize};
 
-use super::number_of;
 use crate::budget::Grant;
-use crate::graph::{
-    Adjacency, Condensation, EdgeLists, JoinOrder, Meter, Numbering, Shape, Tries, choose_order,
-};
+use crate::graph::{Adjacency, Condensation, EdgeLists, JoinOrder, Meter, Numbering, Tries, choose_order};
 use crate::operator::Rows;
-use crate::protocol::{RelationId, ShardIndex};
+use crate::physical::{Load, Purpose, ShardIndex, number_of};
 use crate::rows::{Batch, Notes};
 use crate::worker::Context;
 
 /// Memory is reserved for this many edges at a time, each of which might bring two new nodes.
 const PIECE_EDGES: usize = 2 << 10;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Load {
-    /// Names the graph.
-    pub graph: RelationId,
-    pub from: Var,
-    pub to: Var,
-    pub purpose: Purpose,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Purpose {
-    Closure,
-    /// The variable `relation` says which relation of the shape each edge belongs to.
-    Join {
-        relation: Var,
-        shape: Shape,
-    },
-}
 
 /// A shard's word that it holds the graph. It travels as the note of the one row that [`Load`] gives.
 #[derive(Debug, Serialize, Deserialize)]

@@ -13,45 +13,19 @@ mod visited;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use hexad_model::{Error, Id, Inline, Result};
-use hexad_plan::Var;
+use hexad_model::{Error, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-pub(crate) use self::degree::{CHOICES_MAX, Choice, Degree};
-pub(crate) use self::intersect::Intersect;
-pub(crate) use self::load::{Load, Loaded, Purpose};
-pub(crate) use self::reach::{End, Reach};
+pub(crate) use self::load::Loaded;
 use self::visited::Visited;
 pub(crate) use self::visited::read_visited;
 use super::Rows;
 use crate::budget::Grant;
 use crate::graph::{Condensation, Tries};
-use crate::protocol::{Part, RelationId};
+use crate::physical::{GraphOp, RelationId};
+use crate::protocol::Part;
 use crate::worker::Context;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum GraphOp {
-    /// Lets through the rows that this shard has not met before, in this task or an earlier one.
-    Unseen {
-        set: RelationId,
-        vars: Vec<Var>,
-    },
-    Load(Load),
-    Reach(Reach),
-    Intersect(Intersect),
-    Degree(Degree),
-    /// Keeps the rows for which [`Degree`] has left the choice with this number in `least`.
-    KeepChoice {
-        least: Var,
-        number: usize,
-    },
-    /// Keeps one row in so many, at random.
-    Sample {
-        stride: u64,
-    },
-}
 
 impl GraphOp {
     pub(super) fn apply<'a>(&'a self, context: &'a Context, input: Rows<'a>) -> Rows<'a> {
@@ -67,22 +41,6 @@ impl GraphOp {
             Self::Sample { stride } => Ok(degree::sample(context, *stride, input)),
         };
         rows.unwrap_or_else(|error| futures::stream::iter([Err(error)]).boxed())
-    }
-
-    /// For `explain=analyze`.
-    pub fn describe(&self, vars_text: impl Fn(&[Var]) -> String) -> String {
-        match self {
-            Self::Unseen { .. } => "keep what is newly reached".into(),
-            Self::Load(Load { purpose: Purpose::Closure, .. }) => {
-                "find the strongly connected components".into()
-            }
-            Self::Load(_) => "load the edges, and sample their join".into(),
-            Self::Intersect(join) => format!("multiway join of {}", vars_text(&join.vars)),
-            Self::Degree(degree) => format!("count the edges of {}", vars_text(&[degree.node])),
-            Self::KeepChoice { number, .. } => format!("keep if pattern {} has the fewest edges", number + 1),
-            Self::Sample { stride } => format!("sample one in {stride}"),
-            Self::Reach(reach) => format!("search the components from {}", vars_text(&[reach.origin])),
-        }
     }
 }
 
@@ -114,15 +72,4 @@ fn take<T>(context: &Context, entries: &Entries<T>, number: RelationId) -> Resul
 /// An entry is missing only if the node has restarted, or given the attempt up.
 fn lost(context: &Context) -> Error {
     context.engine.cannot("what an earlier stage left here was lost")
-}
-
-/// Lets a column hold a number that is no term of the query's, such as a count.
-pub(crate) fn id_of(number: u64) -> Id {
-    Inline::Integer(number as i64).id().expect("nothing is counted as far as 2^59")
-}
-
-/// The inverse of [`id_of`].
-pub(crate) fn number_of(id: Id) -> u64 {
-    let Some(Inline::Integer(number)) = Inline::from_id(id) else { unreachable!("the column holds numbers") };
-    number as u64
 }

@@ -3,35 +3,12 @@
 use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Id, Result};
-use hexad_plan::Var;
-use serde::{Deserialize, Serialize};
 
 use crate::graph::{Condensation, Counters, Mask, Meter, Node, Search};
 use crate::operator::Rows;
-use crate::protocol::RelationId;
+use crate::physical::{End, Reach};
 use crate::rows::Batch;
 use crate::worker::Context;
-
-/// Takes origins, each of which occurs once. Their other columns are dropped.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Reach {
-    pub graph: RelationId,
-    pub origin: Var,
-    pub end: End,
-    /// Whether a path may have no steps.
-    pub zero_steps: bool,
-}
-
-/// What becomes of the nodes that an origin reaches.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum End {
-    /// Each gives a row.
-    Bind(Var),
-    /// The origin occurs once for each, which is recorded as its weight.
-    Count,
-    /// The origin is kept if it is among them.
-    Origin,
-}
 
 pub(super) fn reach<'a>(context: &'a Context, reach: &'a Reach, mut input: Rows<'a>) -> Result<Rows<'a>> {
     let loaded = super::take(context, &context.state.graphs.condensations, reach.graph)?;

@@ -13,7 +13,7 @@ use hexad_plan::Var;
 
 use crate::budget::Grant;
 use crate::operator::{Parts, Rows, read};
-use crate::protocol::RelationId;
+use crate::physical::RelationId;
 use crate::rows::{Buffer, SievedTable, Table};
 use crate::worker::Context;
 

@@ -63,7 +63,7 @@ impl GraphSet<'_> {
     }
 
     /// Whether `graphs` are all the same one of these.
-    pub(super) fn contains_all(self, graphs: &[Id]) -> bool {
+    pub fn contains_all(self, graphs: &[Id]) -> bool {
         let Some(&first) = graphs.first() else { return true };
         self.contains(first) && graphs.iter().fold(true, |same, graph| same & (*graph == first))
     }

@@ -1,0 +1,58 @@
+//! The plan as plain data: pipelines of steps, and the routes between them.
+//!
+//! The planner makes these values, messages carry them, and the operators carry them out. Nothing here reads a store or
+//! knows of a node.
+
+mod dataset;
+mod graph;
+mod op;
+mod pattern;
+mod reduce;
+mod shape;
+
+use hexad_plan::Var;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::dataset::{Dataset, GraphSet, Graphs};
+pub(crate) use self::graph::{
+    CHOICES_MAX, Choice, Degree, End, GraphOp, Intersect, Load, Purpose, Reach, id_of, number_of,
+};
+pub(crate) use self::op::{Call, Join, JoinKind, Op, Operand, Ranking, ids_per_row, size_bytes, truth};
+pub(crate) use self::pattern::{Match, Place};
+pub(crate) use self::reduce::{Fold, Function, Reduce};
+pub(crate) use self::shape::{Edge, Shape, VARS_MAX};
+
+/// A position among an attempt's shards, or [`ENTRY`].
+pub(crate) type ShardIndex = u16;
+
+/// Stands for the node that took the request.
+pub(crate) const ENTRY: ShardIndex = ShardIndex::MAX;
+
+/// Names a set of rows that is spread over the shards.
+pub(crate) type RelationId = u32;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Pipeline {
+    pub ops: Vec<Op>,
+    /// The most columns that a row has on its way.
+    pub width: usize,
+}
+
+/// Where a task's rows go.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Route {
+    Stay,
+    /// To the shard that owns the variable's value.
+    Home {
+        var: Var,
+        count_hubs: bool,
+    },
+    /// To wherever the value's incoming edges are: its home or, for a hub, every shard.
+    Object(Var),
+    Hash {
+        vars: Vec<Var>,
+        shards: Vec<ShardIndex>,
+    },
+    /// A copy to each.
+    To(Vec<ShardIndex>),
+}
