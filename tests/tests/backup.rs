@@ -373,3 +373,16 @@ fn a_dump_that_cannot_even_try_to_connect_ends_in_an_invalid_line() {
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("missing.pem"));
     assert!(output.stdout.ends_with(b"this dump is incomplete\n"));
 }
+
+#[test]
+fn a_dump_replaces_an_earlier_dump_but_not_a_file_that_was_meant_to_be_loaded() {
+    let cluster = Cluster::start(1);
+    let [source, earlier] = ["genes.ttl", "all.nt.gz"].map(|name| cluster.dir().join(name));
+    let only_copy = "<urn:the> <urn:only> <urn:copy> .";
+    std::fs::write(&source, only_copy).unwrap();
+    run(&cluster, &["dump", source.to_str().unwrap()], 1);
+    assert_eq!(std::fs::read_to_string(source).unwrap(), only_copy);
+    for _ in 0..2 {
+        run(&cluster, &["dump", earlier.to_str().unwrap()], 0);
+    }
+}

@@ -498,3 +498,21 @@ fn a_writer_to_the_graph_does_not_keep_a_whole_release_from_replacing_it() {
     });
     assert_eq!(size(&cluster), 2000);
 }
+
+#[test]
+fn an_update_whose_producer_dies_after_the_removal_is_not_sent() {
+    let cluster = Cluster::start(1);
+    run(&cluster, &REPLACE, triples(3), 0);
+    for half in [
+        "DROP GRAPH <urn:g> ;",
+        "CLEAR ALL ; # and now the new release\nPREFIX : <relative>\n",
+        "INSERT DATA { <a> <b> 1 } ; DELETE WHERE { GRAPH <urn:g> { ?s ?p ?o } };\n",
+    ] {
+        assert!(run(&cluster, &["update"], half, 1).contains("leave that `;` out"), "{half}");
+        assert_eq!(size(&cluster), 3, "{half}");
+    }
+    for (whole, left) in [("DROP ALL ; INSERT DATA { <a> <b> 1 } ;", 1), ("DROP ALL # not cut;", 0)] {
+        run(&cluster, &["update"], whole, 0);
+        assert_eq!(size(&cluster), left, "{whole}");
+    }
+}

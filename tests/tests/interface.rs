@@ -289,3 +289,35 @@ fn the_demo_shows_two_answers_and_stops_every_node_on_ctrl_c() {
     assert_eq!(shown.iter().filter(|line| line.starts_with("5 rows in")).count(), 2, "{shown:#?}");
     assert!((1..=6).all(|node| TcpStream::connect((format!("127.0.0.{node}"), port.number)).is_err()));
 }
+
+#[test]
+fn the_demo_keeps_its_folder_only_if_its_user_has_written() {
+    use std::io::BufRead;
+
+    for (verb, text, kept) in [("query", "ASK {}", 0), ("update", "INSERT DATA { <urn:mine> <urn:p> 1 }", 1)]
+    {
+        let (port, temporary) = (Port::reserve(), tempfile::tempdir().unwrap());
+        let mut demo = hexad();
+        demo.args(["demo", "--nodes=3", "--triples=100000", "--port", &port.number.to_string()]);
+        let mut demo =
+            demo.env("TMPDIR", temporary.path()).stdout(std::process::Stdio::piped()).spawn().unwrap();
+        let mut lines = std::io::BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert!(lines.any(|line| line.contains("Ctrl-C")));
+        let endpoint = format!("--endpoint=http://127.0.0.1:{}", port.number);
+        assert!(hexad().args([verb, text, &endpoint]).output().unwrap().status.success());
+        let pid = rustix::process::Pid::from_child(&demo);
+        rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
+        assert!(demo.wait().unwrap().success());
+
+        let left = Vec::from_iter(temporary.path().read_dir().unwrap().map(|entry| entry.unwrap().path()));
+        assert_eq!(left.len(), kept, "{verb}");
+        if let [folder] = &left[..] {
+            assert!(lines.any(|line| line.contains(folder.to_str().unwrap())));
+            let moved = tempfile::tempdir().unwrap();
+            std::fs::rename(folder, &moved).unwrap();
+            let cluster = Cluster::stopped_in(moved, port, None);
+            cluster.up();
+            assert_eq!(cluster.select(1, "SELECT * { <urn:mine> ?p ?o }").len(), 1);
+        }
+    }
+}

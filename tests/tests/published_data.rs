@@ -510,3 +510,32 @@ fn json_whose_context_is_in_a_link_header_is_not_read_without_it() {
     // With this type the header means nothing.
     put().body("application/ld+json", TEXT).send().ok();
 }
+
+#[test]
+fn a_folder_replaces_nothing_if_a_file_that_may_be_data_would_be_passed_over() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (root, whole) = (folder.path(), folder.path().to_str().unwrap());
+    write(root, "a.nt", "<urn:a> <urn:p> <urn:o> .");
+    for note in ["LICENSE", "notes.txt", "a.nt.md5", "SHA256SUMS"] {
+        write(root, note, "No data");
+    }
+    for name in ["b.n3", "b.json", "b.nt.1", "b.nt.lz4", "b.ttl.txt", "release.n3", "xaa"] {
+        let path = write(root, name, "<urn:b> <urn:p> <urn:o> .");
+        assert!(load(&cluster, &[whole], 1).contains(&format!("{name} may be a part of the release")));
+        std::fs::remove_file(path).unwrap();
+    }
+    assert!(subjects(&cluster).is_empty());
+    load(&cluster, &[whole], 0);
+    assert_eq!(subjects(&cluster), ["<urn:a>"]);
+}
+
+#[test]
+fn keys_that_no_context_mentions_are_named_once() {
+    let cluster = Cluster::start(1);
+    let json = r#"{"@context": {"p": "urn:p", "ignored": null}, "@id": "urn:a", "consent": "withdrawn",
+        "ignored": 1, "nothing": null, "p": {"@id": "urn:b", "consent": "given", "age": 4}}"#;
+    let said = load(&cluster, &[&write(cluster.dir(), "a.jsonld", json)], 0);
+    let mut named = Vec::from_iter(said.lines().filter_map(|line| line.split('"').nth(1)));
+    named.sort_unstable();
+    assert_eq!(named, ["age", "consent"]);
+}

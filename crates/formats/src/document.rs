@@ -47,6 +47,9 @@ pub trait Sink {
     /// Tells a lenient sink that the line which was just left out does not even look like a statement.
     fn note_other_text(&mut self) {}
 
+    /// Tells of a key in JSON-LD that no context mentions, and whose value is therefore dropped.
+    fn note_unmapped_key(&mut self, _key: &str) {}
+
     /// Gets a context that a JSON-LD document refers to, if its place is allowed. It is asked for once for each document.
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
         Err(Error::Invalid(format!("the context {url} is not in the document, and may not be fetched")))
@@ -309,6 +312,10 @@ impl<S: Sink> Sink for Scoped<'_, S> {
 
     fn note_other_text(&mut self) {
         self.sink.note_other_text();
+    }
+
+    fn note_unmapped_key(&mut self, key: &str) {
+        self.sink.note_unmapped_key(key);
     }
 
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {

@@ -99,6 +99,11 @@ impl<'a> Meter<'a> {
         leave_out(self.sink, problem)
     }
 
+    /// Tells the sink of a JSON-LD key whose value is dropped.
+    pub fn note_unmapped_key(&mut self, key: &str) {
+        self.sink.note_unmapped_key(key);
+    }
+
     /// Asks the sink for a JSON-LD context.
     pub fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
         self.sink.fetch_context(url)

@@ -1,4 +1,4 @@
-//! `hexad demo`: the quickest way to see a cluster work. It leaves nothing behind.
+//! `hexad demo`: the quickest way to see a cluster work. It leaves nothing behind, but what its user has written.
 
 use std::io::Write;
 use std::path::Path;
@@ -6,6 +6,9 @@ use std::time::Instant;
 
 use anyhow::Result;
 use hexad_bench::{Class, Graph, Part};
+use hexad_log::LastWrite;
+use hexad_model::Commit;
+use hexad_runtime::Disk;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::client::{self, Endpoint};
@@ -31,24 +34,43 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let scratch = tempfile::Builder::new().prefix("hexad-demo-").tempdir()?;
+    let scratch = tempfile::Builder::new().prefix("hexad-demo-").tempdir()?.keep();
+    let mut loaded_at = None;
     let [mut interrupt, mut terminate, mut hang_up] =
         [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?];
     let outcome = tokio::select! {
-        outcome = show(&args, scratch.path()) => outcome,
+        outcome = show(&args, &scratch, &mut loaded_at) => outcome,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
         _ = hang_up.recv() => Ok(()),
     };
-    let folder = Folder::new(scratch.path())?;
+    let folder = Folder::new(&scratch)?;
     if folder.has_cluster() {
         cluster::down(&folder).await?;
+    }
+    // The demo has the default endpoint, so `hexad load` goes into it. In doubt, the folder stays.
+    if loaded_at.is_some_and(|commit| has_write_after(&folder, commit).unwrap_or(true)) {
+        let dir = scratch.display();
+        println!("What you wrote is kept in {dir}, a temporary folder that the system may clear.");
+        println!("To go on with it: mv {dir} my-cluster && hexad cluster up --dir my-cluster");
+    } else {
+        std::fs::remove_dir_all(scratch)?;
     }
     outcome
 }
 
-/// Returns only if something fails.
-async fn show(args: &Args, dir: &Path) -> Result<()> {
+fn has_write_after(folder: &Folder, commit: Commit) -> Result<bool> {
+    for node in folder.config()?.entries() {
+        let disk = Disk::new(folder.data_dir(node.member.id))?;
+        if LastWrite::read(&disk)?.is_some_and(|write| write.commit > commit) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns only if something fails. `loaded_at` gets a commit that holds the demo's own graph.
+async fn show(args: &Args, dir: &Path, loaded_at: &mut Option<Commit>) -> Result<()> {
     let graph = Graph::new(args.triples, SEED)?;
     up::run(up::Args {
         dir: dir.into(),
@@ -75,6 +97,7 @@ async fn show(args: &Args, dir: &Path) -> Result<()> {
     anyhow::ensure!(loaded.success(), "the graph was not loaded");
 
     let endpoint = Endpoint { endpoint: url.clone(), token: None, ca: None };
+    *loaded_at = Some(client::query::latest_commit(&endpoint).await?);
     let examples = [
         ("A star: one compound, and the proteins that it targets", Class::CompoundStar),
         (

@@ -65,6 +65,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // With `http_proxy` set, every HTTP client would send that proxy the tokens and data meant for this machine.
+    let exempt = std::env::var("NO_PROXY").or_else(|_| std::env::var("no_proxy")).unwrap_or_default();
+    // SAFETY: no thread that could read the environment has been started.
+    unsafe { std::env::set_var("NO_PROXY", format!("localhost,127.0.0.0/8,::1,{exempt}")) };
+
     // Clap's own status would be 2. To a script around `hexad load`, "nothing changed" is 1.
     let command = match Command::try_parse() {
         Ok(command) => command,
@@ -102,10 +107,10 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Recover(args) => recover::run(args)?,
         Command::Query(args) => block_on(client::query::run(args))?,
         Command::Update(args) => return block_on(client::update::run(args)),
-        Command::Load(bulk) => return Ok(block_on(bulk.run(hexad_load::load)?)),
+        Command::Load(bulk) => return block_on(bulk.run(hexad_load::load)),
         Command::Dump(bulk) => block_on(bulk.dump())?,
-        Command::Backup(bulk) => block_on(bulk.run(hexad_load::backup)?)?,
-        Command::Restore(bulk) => return Ok(block_on(bulk.run(hexad_load::restore)?)),
+        Command::Backup(bulk) => block_on(bulk.run(hexad_load::backup))??,
+        Command::Restore(bulk) => return block_on(bulk.run(hexad_load::restore)),
         Command::Generate(args) => args.run()?,
         Command::Bench(args) => args.run()?,
         Command::Token(command) => block_on(command.run())?,

@@ -144,6 +144,10 @@ impl Walk<'_, '_, '_> {
                     object.properties.push(Property { key, iri, value });
                 }
                 // A key that no context maps is not part of the graph, and nor is what is below it.
+                (None, _) if *value != Json::Null && self.context.term(key)?.is_none() => {
+                    self.context.meter.note_unmapped_key(key);
+                }
+                // A null, as the value or in the context, drops it on purpose.
                 (None, _) => {}
             }
         }

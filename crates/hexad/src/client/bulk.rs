@@ -15,11 +15,12 @@ pub struct Bulk<A: clap::Args> {
 }
 
 impl<A: clap::Args> Bulk<A> {
-    pub fn run<F>(self, command: impl FnOnce(Connection, A) -> F) -> Result<F> {
-        Ok(command(self.connection()?, self.args))
+    pub async fn run<T>(self, command: impl AsyncFnOnce(Connection, A) -> T) -> Result<T> {
+        Ok(command(self.connection().await?, self.args).await)
     }
 
-    fn connection(&self) -> Result<Connection> {
+    async fn connection(&self) -> Result<Connection> {
+        self.endpoint.check_scheme().await?;
         Ok(Connection {
             http: self.endpoint.client_builder()?.build()?,
             endpoint: self.endpoint.base_url().into(),
@@ -30,7 +31,7 @@ impl<A: clap::Args> Bulk<A> {
 impl Bulk<DumpArgs> {
     /// A dump is run even without a connection, since it has to mark its output as incomplete.
     pub async fn dump(self) -> Result<()> {
-        let connection = self.connection().map_err(|error| Error::Invalid(format!("{error:#}")));
+        let connection = self.connection().await.map_err(|error| Error::Invalid(format!("{error:#}")));
         Ok(hexad_load::dump(connection, self.args).await?)
     }
 }

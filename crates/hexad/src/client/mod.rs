@@ -1,6 +1,7 @@
 //! What every command needs to talk to a node, and the commands that do little else.
 
 mod bulk;
+mod cut_off;
 pub mod query;
 mod rows;
 mod text;
@@ -95,6 +96,22 @@ impl Endpoint {
         Ok(builder(&self.endpoint, self.ca.as_deref())?.default_headers(headers).redirect(Policy::none()))
     }
 
+    /// Fails if the token would cross the network in clear, to a port that does not even speak plain HTTP.
+    async fn check_scheme(&self) -> Result<()> {
+        let url = Url::parse(&self.endpoint)?;
+        if self.token.is_none() || url.scheme() == "https" || hexad_formats::is_loopback(&url) {
+            return Ok(());
+        }
+        let without_token = builder(&self.endpoint, None)?.redirect(Policy::none()).build()?;
+        let probe = without_token.get(format!("{}/health", self.base_url()));
+        probe.timeout(PING_TIMEOUT * PINGS_MISSED_MAX).send().await.with_context(|| {
+            format!(
+                "{url} does not answer, so the token was not sent. If it has certificates, write https://"
+            )
+        })?;
+        Ok(())
+    }
+
     /// Awaits `work`, unless the node stops answering pings first. Only the node knows its default timeout.
     async fn attend<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let silence = async {
@@ -115,6 +132,7 @@ impl Endpoint {
 
     /// A refusal is an error.
     pub async fn call(&self, method: Method, path: &str) -> Result<Response> {
+        self.check_scheme().await?;
         let request = self.request(method, path, Some(CALL_TIMEOUT))?;
         self.attend(async { checked(request.send().await?, "").await }).await
     }

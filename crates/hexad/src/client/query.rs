@@ -60,6 +60,7 @@ impl Format {
 
 pub async fn run(args: Args) -> Result<()> {
     let (text, _) = args.text.read()?;
+    args.endpoint.check_scheme().await?;
     args.endpoint.attend(print_answer(&args, text)).await
 }
 
@@ -98,4 +99,11 @@ pub async fn as_table(endpoint: &Endpoint, text: &str) -> Result<String> {
     let request =
         endpoint.post_sparql("application/sparql-query", text, None)?.header(ACCEPT, Format::Table.accept());
     rows::render(&checked(request.send().await?, text).await?.bytes().await?, text)
+}
+
+/// The commit that a query would read now.
+pub async fn latest_commit(endpoint: &Endpoint) -> Result<hexad_model::Commit> {
+    let request = endpoint.post_sparql("application/sparql-query", "ASK {}", None)?;
+    let response = checked(request.send().await?, "").await?;
+    Ok(response.headers().get("hexad-commit").context("the answer names no commit")?.to_str()?.parse()?)
 }

@@ -8,7 +8,7 @@ use hexad_model::REFUSED_HEADER;
 use reqwest::{RequestBuilder, StatusCode};
 
 use super::text::Text;
-use super::{Endpoint, checked};
+use super::{Endpoint, checked, cut_off};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown, \
@@ -28,12 +28,17 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     // Ctrl-C may have ended the producer after `DROP GRAPH … ;`, and be about to end us.
     if is_from_stream {
         tokio::time::sleep(SIGNAL_SPREAD_TIME).await;
+        cut_off::check(&text)?;
     }
     let may_be_repeat = args.idempotency_key.is_some();
     let has_no_time = args.text.timeout.is_some_and(|seconds| seconds <= 0.0 || seconds.is_nan());
     let key = args.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
-    let doubt = match args.endpoint.attend(send(request.header("Idempotency-Key", &key), &text)).await {
+    let outcome = match args.endpoint.check_scheme().await {
+        Ok(()) => args.endpoint.attend(send(request.header("Idempotency-Key", &key), &text)).await,
+        Err(error) => Ok(Outcome::TurnedAway(error)),
+    };
+    let doubt = match outcome {
         Ok(Outcome::Committed(commit)) => {
             println!("Committed as {commit}.");
             return Ok(ExitCode::SUCCESS);
@@ -49,7 +54,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Err(doubt) => doubt,
     };
     eprintln!(
-        "error: {doubt:#}\nThe outcome is unknown. To settle it, send it again with --idempotency-key {key}"
+        "error: {doubt:#}\nThe outcome is unknown. A repeat after ten minutes could apply it twice. \
+         To settle it before then, send it again with --idempotency-key {key}"
     );
     Ok(ExitCode::from(OUTCOME_UNKNOWN))
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use hexad_node::Identity;
-use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, write_since};
+use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, revived_rights, write_since};
 use hexad_runtime::Disk;
 
 use super::{Args, set_aside};
@@ -99,6 +99,12 @@ fn check(args: &Args, disk: &Disk, number: u32) -> Result<Undo> {
         bail!(
             "the cluster has taken writes since the recovery, up to commit {commit}. Add --roll-back to drop them"
         );
+    }
+    let revived = revived_rights(disk, &step)?.join(", ");
+    if !revived.is_empty() {
+        let effect = format!("undoing brings back what was revoked since the recovery: {revived}");
+        ensure!(args.roll_back, "{effect}. Add --roll-back, and revoke that again once the cluster runs");
+        eprintln!("warning: {effect}. Revoke that again once the cluster runs.");
     }
     // Such a folder is often a mount point.
     ensure!(

@@ -1,12 +1,13 @@
 //! `hexad dump`.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use hexad_formats::{DUMP_BEGINS, dump_ends};
+use hexad_formats::{DUMP_BEGINS, decompress, dump_ends, format_of_name};
 use hexad_model::{Error, Result};
+use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
 
 use super::{ExportOptions, Exported, compress, export};
@@ -16,6 +17,8 @@ use crate::standard_output::check_standard_output;
 
 /// Ends the output of a dump that failed, so that a parser at the other end of a pipe fails too.
 const INCOMPLETE: &[u8] = b"\"<< this dump is incomplete\n";
+/// No dump is compressed with a larger window.
+const WINDOW_BYTES_MAX: usize = 8 << 20;
 
 #[derive(Debug, clap::Args)]
 pub struct DumpArgs {
@@ -80,6 +83,16 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
             path.display()
         )));
     }
+    // `hexad dump genes.ttl` is more likely a slip for `hexad load`.
+    let name = path.to_string_lossy();
+    if replaced.as_ref().is_some_and(|metadata| metadata.len() > 0)
+        && format_of_name(&name).is_some_and(|format| format != RdfFormat::NQuads)
+        && !is_dump(path).unwrap_or(false)
+    {
+        return Err(Error::Invalid(format!(
+            "{name} holds other data than a dump, and is left as it is. Delete it, or choose another name"
+        )));
+    }
     let extension = path.extension().map(|extension| extension.to_string_lossy().to_ascii_lowercase());
     let encode = match extension.as_deref() {
         Some("zst" | "zstd") => compress,
@@ -87,8 +100,8 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
         _ => |text: &str| Ok(text.as_bytes().to_vec()),
     };
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    // Nobody may read the new dump who could not read the one that it replaces.
-    let mode = replaced.map_or(0o666, |metadata| metadata.permissions().mode() & 0o777);
+    // Nobody may read the new dump who could not read the one that it replaces, or else the nodes' folders.
+    let mode = replaced.map_or(0o600, |metadata| metadata.permissions().mode() & 0o777);
     let create = |path: &Path| File::options().write(true).create_new(true).mode(mode).open(path);
     let file =
         Mutex::new(tempfile::Builder::new().suffix(".partial").make_in(folder, create).map_err(failed)?);
@@ -105,6 +118,12 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     // The new name is durable only once its folder is, which may itself be new.
     hexad_runtime::sync_ancestors(path)?;
     Ok(exported)
+}
+
+fn is_dump(path: &Path) -> io::Result<bool> {
+    let mut start = [0; DUMP_BEGINS.len()];
+    decompress(&path.to_string_lossy(), File::open(path)?, WINDOW_BYTES_MAX)?.read_exact(&mut start)?;
+    Ok(start == DUMP_BEGINS.as_bytes())
 }
 
 fn gzip(text: &str) -> Result<Vec<u8>> {

@@ -10,6 +10,7 @@ mod ill_typed;
 pub(crate) mod source;
 pub(crate) mod unfinished;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -36,6 +37,8 @@ const BLOCK_BYTES: usize = 512 << 10;
 const LEFT_OUT_PERCENT_MAX: u64 = 10;
 /// A short source may lose this many statements all the same, if that is at most half of them.
 const LEFT_OUT_FEW: u64 = 10;
+/// A document may have millions of different keys, and these are enough to see what is wrong.
+const UNMAPPED_KEYS_MAX: usize = 20;
 
 /// A document's position among the inputs, and the lines before a block of it.
 type Place = (usize, u64);
@@ -72,6 +75,8 @@ struct Input<'a> {
     /// What is wrong with one of the statements that have too long a term, and how many there are. The load fails only
     /// at the end of the input, so that it can say so.
     too_long: Mutex<Option<(Error, u64)>>,
+    /// The keys of JSON-LD that a warning has named.
+    unmapped_keys: Mutex<BTreeSet<String>>,
 }
 
 /// How many statements a source has given, and how many of its statements `--lenient` has left out.
@@ -140,6 +145,7 @@ pub(crate) fn parse(
         memory,
         contexts,
         too_long,
+        unmapped_keys: Mutex::default(),
         counts: sources.iter().map(|_| Counts::default()).collect(),
     };
     let parsed = Mutex::new(Parsed::new(partitions));
@@ -259,6 +265,23 @@ impl Sink for ChunkSink<'_, '_, '_> {
 
     fn note_other_text(&mut self) {
         self.counts.has_other_text.store(true, Relaxed);
+    }
+
+    fn note_unmapped_key(&mut self, key: &str) {
+        let mut named = self.input.unmapped_keys.lock();
+        if named.len() == UNMAPPED_KEYS_MAX {
+            return;
+        }
+        let (name, key) = (&self.source.name, format!("{key:.200}"));
+        if named.insert(key.clone()) {
+            let more =
+                if named.len() == UNMAPPED_KEYS_MAX { " Further such keys are not named." } else { "" };
+            self.input.progress.suspend(|| {
+                eprintln!(
+                    "warning: {name}: no @context maps the key {key:?}, so its values are not loaded.{more}"
+                )
+            });
+        }
     }
 
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {

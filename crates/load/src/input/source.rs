@@ -21,6 +21,22 @@ use crate::signals::Stream;
 /// file beside it.
 const DOWNLOAD_SUFFIXES: [&str; 7] =
     [".part", ".partial", ".tmp", ".download", ".crdownload", ".filepart", ".aria2"];
+/// How the names of a release's notes, checksums and signatures begin or end, in small letters.
+const NOTE_PREFIXES: [&str; 7] = ["readme", "licen", "copying", "notice", "change", "release", "version"];
+const NOTE_SUFFIXES: [&str; 12] = [
+    ".md",
+    ".txt",
+    ".pdf",
+    ".log",
+    ".md5",
+    ".sha1",
+    ".sha256",
+    ".sha512",
+    "sums",
+    ".asc",
+    ".sig",
+    ".metalink",
+];
 const GROUP_OR_OTHERS_MAY_READ: u32 = 0o044;
 
 pub(crate) type Reader = Box<dyn Read + Send>;
@@ -63,6 +79,16 @@ impl Folder {
                 .iter()
                 .filter_map(|suffix| name.strip_suffix(suffix))
                 .any(|name| self.is_data(name))
+    }
+}
+
+/// Whether a file of this name plainly holds no data. `release.n3` and `genes.ttl.txt` may.
+fn is_note(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    let stem = NOTE_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix));
+    match stem {
+        Some(stem) => !name.ends_with(".txt") || format_of_name(stem).is_none(),
+        None => !name.contains('.') && NOTE_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
     }
 }
 
@@ -125,6 +151,11 @@ impl Source {
             }
             if is_file && folder.is_data(&name) {
                 sources.push(Self::from_path(entry.path(), format, base_iri)?);
+            } else if replaces_graph && !is_note(&entry.file_name().to_string_lossy()) {
+                return Err(Error::Invalid(format!(
+                    "{name} may be a part of the release, but its name gives no syntax. Rename it, move it out of \
+                     the folder, or name the files to load"
+                )));
             } else {
                 eprintln!("warning: {name} is not loaded, since it is not a file whose name gives a syntax.");
             }

@@ -48,6 +48,25 @@ pub fn write_since(disk: &Disk, number: u32) -> Result<Option<Commit>> {
     Ok(LastWrite::read(disk)?.map(|write| write.commit).filter(|&commit| commit > recovery.commit))
 }
 
+/// The rights that were taken away after the recovery, and that `step` gives back. This blocks.
+pub fn revived_rights(disk: &Disk, step: &Undo) -> Result<Vec<String>> {
+    let Undo::Restore(original) = step else { return Ok(Vec::new()) };
+    // As in `write_since`.
+    if original_files(disk)?.is_some() {
+        return Ok(Vec::new());
+    }
+    let rights_in = |disk: &Disk| {
+        let log = hexad_log::recovery::inspect(&disk.read_only())?;
+        let newest = log.layouts_known_committed().max_by_key(|layout| layout.version);
+        Ok::<_, Error>(newest.map(|it| (it.tokens.clone(), it.access.clone().unwrap_or_default())))
+    };
+    let (tokens, policy) = rights_in(disk)?.unwrap_or_default();
+    let (former_tokens, former_policy) = rights_in(&disk.within(original))?.unwrap_or_default();
+    let revoked = former_tokens.iter().filter(|&(name, token)| tokens.get(name) != Some(token));
+    let of_policy = (policy != former_policy).then(|| "the former first token and anonymous role".to_owned());
+    Ok(revoked.map(|(name, _)| format!("the token {name}")).chain(of_policy).collect())
+}
+
 /// The first of these folders' nodes that has run in epoch `number`, unless they prove that it has taken no write.
 /// Call it if no log [shows one](write_since). This blocks.
 ///

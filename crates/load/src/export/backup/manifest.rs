@@ -18,6 +18,9 @@ pub(super) struct Manifest {
     pub parts: Vec<Part>,
     /// The checksum of the three fields above.
     xxh3: Option<String>,
+    /// Whether it took a token to read the cluster. Earlier versions did not say.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_token: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,7 +43,8 @@ impl Part {
 
 impl Manifest {
     pub fn new(commit: Commit, quads: u64, parts: Vec<Part>) -> Self {
-        let manifest = Self { format_version: FORMAT_VERSION, commit, quads, parts, xxh3: None };
+        let manifest =
+            Self { format_version: FORMAT_VERSION, commit, quads, parts, xxh3: None, needs_token: false };
         Self { xxh3: Some(manifest.checksum()), ..manifest }
     }
 

@@ -11,12 +11,14 @@
 mod location;
 mod manifest;
 
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
-use hexad_model::{Commit, Error, Result};
+use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends, is_loopback};
+use hexad_model::{Commit, Error, Layout, Member, Result};
 use hexad_node::load::QuadsAfter;
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
@@ -47,6 +49,11 @@ pub struct BackupArgs {
 pub struct RestoreArgs {
     #[arg(value_name = "PLACE", help = PLACE_HELP)]
     place: String,
+    // Off by default, and it has no gain to measure. Tokens are not in a backup, so nothing else would protect the data.
+    // Turn it on to publish that data. See journal/bugs/commands-that-leak.md.
+    /// Restore data that needed a token into a cluster that others can read without one
+    #[arg(long)]
+    allow_public: bool,
     #[command(flatten)]
     resources: Resources,
 }
@@ -55,7 +62,8 @@ pub struct RestoreArgs {
 pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     let cluster = Cluster::connect(connection).await?;
     if !args.place.contains("://") {
-        std::fs::create_dir_all(&args.place)
+        // As private as the nodes' own folders.
+        (DirBuilder::new().recursive(true).mode(0o700).create(&args.place))
             .map_err(|error| Error::Disk(format!("{}: {error}", args.place)))?;
         hexad_runtime::sync_ancestors(Path::new(&args.place))?;
     }
@@ -113,7 +121,8 @@ fn write_backup(
     let mut last = filling.into_inner();
     last.extend(compress(&dump_ends(quads))?);
     put_part(last)?;
-    let manifest = Manifest::new(commit, quads, parts.lock().clone());
+    let mut manifest = Manifest::new(commit, quads, parts.lock().clone());
+    manifest.needs_token = needs_token(&cluster.layout());
     let json = serde_json::to_vec_pretty(&manifest).map_err(|error| Error::Internal(error.to_string()))?;
     cluster.runtime.block_on(claim.put(&manifest_name(&claim.tag), json))?;
     Ok(manifest)
@@ -133,12 +142,30 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
     let settings = Settings { origin: Origin::Backup, ..args.resources.settings() };
     command::run(connection, settings, move |cluster| {
         let location = Arc::new(cluster.runtime.block_on(Location::find(&args.place))?);
-        let Manifest { quads, parts, .. } = cluster.runtime.block_on(read_manifest(&location))?;
+        let Manifest { quads, parts, needs_token, .. } = cluster.runtime.block_on(read_manifest(&location))?;
         let empty_at = Some(check_empty(cluster)?);
+        if needs_token && !args.allow_public && is_public(&cluster.layout()) {
+            return Err(Error::Invalid(
+                "this data needed a token, and anybody who reaches this cluster may read it without one. Turn \
+                 tokens on, without http.anonymous_role, or add --allow-public"
+                    .into(),
+            ));
+        }
         let sources = parts.into_iter().map(|part| source(cluster, location.clone(), part)).collect();
         Ok(Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at })
     })
     .await
+}
+
+fn needs_token(layout: &Layout) -> bool {
+    layout.access.as_ref().is_some_and(|it| it.admin_token_sha256.is_some() && it.anonymous_role.is_none())
+}
+
+/// Whether strangers may read. A cluster on loopback without any settings for access, as in a drill, is private.
+fn is_public(layout: &Layout) -> bool {
+    let is_local = |member: &Member| member.http.parse().is_ok_and(|url| is_loopback(&url));
+    let invites_anybody = layout.access.as_ref().is_some_and(|policy| policy.anonymous_role.is_some());
+    invites_anybody || !needs_token(layout) && !layout.placement.members().iter().all(is_local)
 }
 
 async fn read_manifest(location: &Location) -> Result<Manifest> {

@@ -1,0 +1,27 @@
+//! Tells an update whose producer has died after removing the old data, and before writing the new.
+//!
+//! SPARQL allows a `;` after the last operation, so `DROP GRAPH <g> ;` is a whole request, and also the start of most
+//! requests that replace a graph.
+
+use anyhow::{Result, ensure};
+use hexad_sparql::{Operation, parse_update};
+
+/// Fails if the text ends in a `;`, after an operation that only removes a graph's triples, or those of a pattern.
+pub fn check(text: &str) -> Result<()> {
+    // Only after a `;` can another operation follow, whatever comments and prefixes stand between. A text that is
+    // invalid for another reason is the node's to explain.
+    let Ok(longer) = parse_update(&format!("{text}\nINSERT DATA {{}}"), Some("http://localhost/")) else {
+        return Ok(());
+    };
+    let only_removes = match longer.operations.iter().nth_back(1) {
+        Some(Operation::Clear { .. } | Operation::Drop { .. }) => true,
+        Some(Operation::DeleteInsert { delete, insert, .. }) => insert.is_empty() && !delete.is_empty(),
+        _ => false,
+    };
+    ensure!(
+        !only_removes,
+        "the input ends in a `;` after an operation that removes triples, as if its producer had failed; nothing was \
+         sent. If it is whole, leave that `;` out, or put the update in a file"
+    );
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! With their defaults, commands give neither data nor tokens to anybody who should not have them.
+
+use std::sync::mpsc::channel;
+
+use hexad_tests::{binary, web_server};
+
+use super::*;
+
+#[track_caller]
+fn said(output: std::process::Output, status: i32) -> String {
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(status), "{said}");
+    said
+}
+
+#[test]
+fn a_proxy_gets_nothing_that_is_meant_for_this_machine() {
+    let (seen, visits) = channel();
+    let proxy = web_server(move |visit| seen.send(visit.path).unwrap());
+    let builder = Cluster::builder().nodes(1).env("HTTP_PROXY", &proxy).env("NO_PROXY", "");
+    let cluster = builder.set("http.services", "['http://127.0.0.1:{port}/sparql']").start();
+    let run = |endpoint: &str, args: &[&str]| {
+        let variables = [("HTTP_PROXY", &*proxy), ("NO_PROXY", ""), ("HEXAD_ENDPOINT", endpoint)];
+        hexad().envs(variables).args(args).output().unwrap()
+    };
+    let service = format!("ASK {{ SERVICE <{}/sparql> {{ ?s ?p ?o }} }}", cluster.url(1));
+    for args in [&["update", INSERT][..], &["query", &service], &["dump"]] {
+        said(run(cluster.url(1), args), 0);
+    }
+    said(run("http://elsewhere.invalid", &["query", ANYTHING]), 1);
+    let visits = Vec::from_iter(visits.try_iter());
+    assert!(!visits.is_empty() && visits.iter().all(|url| url.contains("elsewhere.invalid")), "{visits:?}");
+}
+
+#[test]
+fn a_token_is_not_sent_in_clear_to_a_port_that_does_not_answer_so() {
+    // As the proxy, this stands for the network. Like a port with TLS, it hangs up.
+    let (seen, heads) = channel();
+    let network = web_server(move |visit| seen.send(visit.head.concat()).unwrap());
+    for args in [&["update", INSERT][..], &["query", ANYTHING], &["dump"], &["load"], &["token", "list"]] {
+        let mut command = hexad();
+        command.envs([("HTTP_PROXY", &*network), ("NO_PROXY", ""), ("HEXAD_TOKEN", "secret")]);
+        let output = command.env("HEXAD_ENDPOINT", "http://elsewhere.invalid").args(args).output().unwrap();
+        assert!(!heads.try_iter().any(|head| head.contains("secret")), "{args:?}");
+        assert!(said(output, 1).contains("write https://"), "{args:?}");
+    }
+}
+
+#[test]
+fn only_their_owner_may_read_a_new_dump_or_backup() {
+    let cluster = Cluster::start(1);
+    for verb in ["dump", "backup"] {
+        let (mut command, path) = (Command::new("sh"), cluster.dir().join(verb));
+        command.args(["-c", r#"umask 022 && exec "$@""#, "sh"]).arg(binary());
+        said(command.args([verb, "--endpoint", cluster.url(1)]).arg(&path).output().unwrap(), 0);
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{verb}");
+    }
+}
+
+#[test]
+fn a_restore_does_not_publish_what_needed_a_token() {
+    let (builder, admin) = locked();
+    let source = builder.nodes(1).start();
+    let place = source.dir().join("backup").display().to_string();
+    said(source.hexad(&["update", INSERT, "--token", &admin]), 0);
+    said(source.hexad(&["backup", &place, "--token", &admin]), 0);
+    said(source.hexad(&["update", "DROP ALL", "--token", &admin]), 0);
+    said(source.hexad(&["restore", &place, "--token", &admin]), 0);
+    said(Cluster::start(1).hexad(&["restore", &place]), 0);
+
+    let (builder, admin) = locked();
+    let public = builder.nodes(1).set("http.anonymous_role", "'read'").start();
+    assert!(said(public.hexad(&["restore", &place, "--token", &admin]), 1).contains("--allow-public"));
+    assert!(public.select(1, "SELECT * { ?s ?p ?o }").is_empty());
+    said(public.hexad(&["restore", &place, "--token", &admin, "--allow-public"]), 0);
+    assert_eq!(public.select(1, "SELECT * { ?s ?p ?o }").len(), 1);
+}
+
+#[test]
+fn undoing_a_recovery_revives_no_token_unasked() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).start();
+    let dir = cluster.dir().to_str().unwrap();
+    let recover =
+        |flags: &[&str], status| said(cluster.hexad(&[&["recover", "--dir", dir], flags].concat()), status);
+    create(&cluster, &admin, "leaver", "read");
+    create(&cluster, &admin, "stayer", "read");
+    cluster.down();
+    recover(&[], 0);
+    cluster.up();
+    said(cluster.hexad(&["token", "revoke", "leaver", "--token", &admin]), 0);
+    cluster.kill(1);
+    let refusal = recover(&["--undo"], 1);
+    assert!(
+        refusal.contains("the token leaver. Add --roll-back") && !refusal.contains("stayer"),
+        "{refusal}"
+    );
+    assert!(recover(&["--undo", "--roll-back"], 0).contains("the token leaver"));
+}
