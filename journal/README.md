@@ -58,6 +58,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Quick builds](quick-builds.md): code that was compiled hundreds of times; and [a quick CI](quick-ci.md)
 - [Hunting each area until nothing is found](hunts.md), with the count of each pass
 - [The promises, with the tests that were written for each](promises-and-their-tests.md), and [a manual in place of a diary](manual.md)
+- [Which warnings were only wrong defaults](defaults.md)
 - [Conformance](conformance.md), and [what reading the engine found](reading-the-engine.md)
 - [Other people's queries](unseen-queries.md), and [tuning the peers](tuning-the-peers.md)
 - The benchmark's [graph](benchmark-graph.md) and [oracle](benchmark-oracle.md), and [a mix of queries that nobody has tuned for](varied-mix.md)
@@ -311,6 +312,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [Voters that had lost their notes went on without their last entries](bugs/lost-notes-hide-lost-entries.md)
 - [`--endpoint` with parameters made a command use another graph](bugs/endpoint-with-parameters.md)
 - [`SERVICE SILENT` hid that a sound endpoint refused hexad's own `VALUES`](bugs/silent-hides-a-refusal-of-our-values.md)
+- [Five defaults of the commands lost data](bugs/commands-that-lose-data.md), and [five gave away data or tokens](bugs/commands-that-leak.md)
 - [`hexad cluster up` hangs, and starts nothing, if one node's disk has stalled](bugs/launcher-beside-a-stalled-disk.md)
 - [`hexad recover` asked for no `--roll-back`, once voters without their logs had been started](bugs/lost-log-that-a-start-hides.md)
 - [`hexad update` said that nothing changed when it was sent again during an outage](bugs/update-sent-again-in-an-outage.md)

@@ -18,4 +18,4 @@ a network namespace; rewriting the port would have tested other text than the re
 **The obvious recipe changes data.** By default `pandas.read_csv` and R's `read.csv` take the symbol `NA` for a missing value, drop an accession's leading zeros, and skip blank lines, which an unbound
 value in a single column can be. The recipes read text.
 
-**Rereading the caveats found bugs.** Several warnings described a default that loses data, such as a `PUT` that empties a graph when curl cannot find its file. A warning is no fix.
+**Rereading the caveats found bugs.** Several warnings described a default that loses data, such as a `PUT` that empties a graph when curl cannot find its file. [The audit](defaults.md) has them all.

@@ -1,0 +1,36 @@
+# Which warnings were only wrong defaults
+
+**The problem.** Several losses that the documents called unavoidable had turned out to be defaults. So we read every caveat in the README and docs/ of bca937f, and tried each, or read its code.
+The worst finds were not in the caveats but beside them: the same mistake by another way in, such as a `PUT` where `hexad load` had a guard.
+
+## Changed
+
+- [Five defaults of the commands that lost data](bugs/commands-that-lose-data.md), and [five that leaked](bugs/commands-that-leak.md).
+- `CLEAR GRAPH <g> ; ADD <mistyped> TO <g>` emptied the graph.
+- `using-graph-iri=`, for `-uri`, was ignored, so a `DELETE … WHERE` emptied the default graph.
+- `hexad update` said to send an update again with its key, and not that this is safe for only ten minutes.
+
+## Found in the server
+
+Each took a graph of 5,000 triples to 0 or 50, with a success status. [The manual](../docs/limits.md) lists those that are still open.
+
+- `DROP SILENT GRAPH <g> ; LOAD SILENT <missing or forbidden> INTO GRAPH <g>`.
+- `curl -X PUT --data-binary @mistyped.ttl`, for which curl sends an empty body.
+- A hundredth of a release, by `PUT` or by `CLEAR` and `LOAD`.
+
+## Left as they are
+
+| default | why |
+| --- | --- |
+| `load --replace` takes a pipe, although one that ends early looks whole. | Scripts rely on it, and the check of the size catches the worst. A plain file whose writer has died has the same bytes as a shorter release. Only a history that can be reverted would make both harmless. |
+| `hexad load` resolves `<#x>` against the file's URL, and so stores a local path. | RFC 3986 says so, and other stores do it. `--base` changes it. |
+| Every user of the machine is the administrator of a cluster on loopback without tokens. | A first cluster is meant to need no credentials. The manual now says so. |
+| `DROP GRAPH <mistyped>` succeeds. | Otherwise `DROP GRAPH <g> ; LOAD …` would fail on its first run. Nothing is lost. |
+| A recovery that keeps every write but loses some idempotency keys only warns. | `--roll-back` also allows writes to be dropped, so asking for it here would teach operators to pass it when nothing is lost, and would not stop a client's repeat. The fix is for the log to refuse unknown keys for ten minutes after such a recovery. It is not built. |
+
+## No default can end these
+
+- **Every disk that had a write is old.** All that the nodes can read or hear is what it would be after a power cut at that earlier time, from which they must start. Only a witness outside the disks could tell.
+- **A proxy repeats a write that has no key.** Two equal requests are legitimate.
+- **A `SERVICE` cuts its answer without a sign.** Those are the bytes of a whole answer.
+- **What the standards fix:** `\w` does not match the `_` of `GO_0008150`, a `FILTER` drops a row with an error, one unbound value leaves a `SUM` unbound, and CSV has no types.
