@@ -87,7 +87,7 @@ fn an_update_from_a_pipe_leaves_time_for_the_signal_that_may_have_ended_it() {
     let mut update = start(&format!("http://{}", listener.local_addr().unwrap()), &["update"]);
     let mut input = update.stdin.take().unwrap();
     // More than a pipe holds, so the command is reading by the time that it is written.
-    input.write_all(("DROP ALL ;".to_owned() + &"# padding\n".repeat(20_000)).as_bytes()).unwrap();
+    input.write_all(("DROP ALL ".to_owned() + &"# padding\n".repeat(20_000)).as_bytes()).unwrap();
     let ended = Instant::now();
     drop(input);
     drop(listener.accept().unwrap());
@@ -366,7 +366,7 @@ fn every_sending_of_a_small_load_names_a_commit_from_before_the_first() {
     });
     let mut load = hexad();
     load.args(["load", "--endpoint", cluster.url(1)]);
-    load.env("http_proxy", &proxy).env("HTTP_PROXY", &proxy).env_remove("no_proxy").env_remove("NO_PROXY");
+    load.env("http_proxy", &proxy).env("HTTP_PROXY", &proxy).env("NO_PROXY", "<-loopback>");
     let load = load.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     finish(load, triples(10).as_bytes(), 0);
     let dates = Vec::from_iter(dates.try_iter());
@@ -409,7 +409,7 @@ fn a_proxys_page_is_not_taken_for_the_receipt_of_a_file() {
     });
     let mut load = hexad();
     load.args(["load", "--endpoint", cluster.url(1)]);
-    load.env("http_proxy", &proxy).env("HTTP_PROXY", &proxy).env_remove("no_proxy").env_remove("NO_PROXY");
+    load.env("http_proxy", &proxy).env("HTTP_PROXY", &proxy).env("NO_PROXY", "<-loopback>");
     let load = load.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     assert!(finish(load, triples(1000).as_bytes(), 1).contains("does not answer like a node"));
     assert_eq!(size(&cluster), 0);

@@ -45,6 +45,6 @@ pub use dump_marks::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
 pub use file_version::FileVersion;
 pub use foreign::refuse_by_name;
 pub use lines::{Block, Blocks};
-pub use places::{CONTEXT_MEDIA_TYPES, alternate_context, is_loopback, is_within};
+pub use places::{CONTEXT_MEDIA_TYPES, alternate_context, is_within};
 pub use xml::in_declared_charset;
 pub use xml_results::read_xml_solutions;

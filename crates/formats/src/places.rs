@@ -1,16 +1,7 @@
 //! Which URLs an operator's permission to fetch from one place covers.
 
 use percent_encoding::percent_decode_str;
-use url::{Host, Url};
-
-/// Whether a request to `url` stays on this machine.
-pub fn is_loopback(url: &Url) -> bool {
-    url.host().is_some_and(|host| match host {
-        Host::Domain(name) => name == "localhost",
-        Host::Ipv4(address) => address.is_loopback(),
-        Host::Ipv6(address) => address.is_loopback(),
-    })
-}
+use url::Url;
 
 /// Whether `url` is `place`, or below it. A place that has parameters is one document, with nothing below it.
 pub fn is_within(url: &Url, place: &Url) -> bool {

@@ -344,7 +344,7 @@ impl Machine {
     }
 
     pub fn is_loopback(&self) -> bool {
-        self.host.parse::<IpAddr>().map_or(self.host == "localhost", |address| address.is_loopback())
+        hexad_runtime::is_loopback(&self.host)
     }
 
     pub fn first_ports(&self) -> (u16, u16) {

@@ -67,8 +67,11 @@ enum Command {
 fn main() -> ExitCode {
     // With `http_proxy` set, every HTTP client would send that proxy the tokens and data meant for this machine.
     let exempt = std::env::var("NO_PROXY").or_else(|_| std::env::var("no_proxy")).unwrap_or_default();
-    // SAFETY: no thread that could read the environment has been started.
-    unsafe { std::env::set_var("NO_PROXY", format!("localhost,127.0.0.0/8,::1,{exempt}")) };
+    // That is Chromium's spelling, for somebody who does want to watch such requests.
+    if !exempt.contains("<-loopback>") {
+        // SAFETY: no thread that could read the environment has been started.
+        unsafe { std::env::set_var("NO_PROXY", format!("localhost,127.0.0.0/8,::1,{exempt}")) };
+    }
 
     // Clap's own status would be 2. To a script around `hexad load`, "nothing changed" is 1.
     let command = match Command::try_parse() {

@@ -24,7 +24,7 @@ pub use format::ActiveFormat;
 pub use memory::{Memory, Pool, Reservation, Unpooled};
 pub use network::{
     Backing, Forks, MESSAGE_BYTES_MAX, Message, Meter, Metered, Names, Network, PeerTls, RpcError,
-    TLS_SEND_BYTES_MAX, Traffic, TrafficClass,
+    TLS_SEND_BYTES_MAX, Traffic, TrafficClass, is_loopback,
 };
 pub use prefetch::{CACHE_LINE_BYTES, prefetch};
 pub use random::Random;

@@ -99,7 +99,10 @@ impl Endpoint {
     /// Fails if the token would cross the network in clear, to a port that does not even speak plain HTTP.
     async fn check_scheme(&self) -> Result<()> {
         let url = Url::parse(&self.endpoint)?;
-        if self.token.is_none() || url.scheme() == "https" || hexad_formats::is_loopback(&url) {
+        if self.token.is_none()
+            || url.scheme() == "https"
+            || url.host_str().is_some_and(hexad_runtime::is_loopback)
+        {
             return Ok(());
         }
         let without_token = builder(&self.endpoint, None)?.redirect(Policy::none()).build()?;

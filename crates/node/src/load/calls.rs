@@ -127,6 +127,36 @@ impl Call for GetLayout {
     }
 }
 
+/// Asks who may read the cluster.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetAudience;
+
+/// Who may read a cluster.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Audience {
+    TokenHolders,
+    /// It is on loopback, and has no settings for access.
+    ThisMachine,
+    Anybody,
+}
+
+impl Call for GetAudience {
+    const PATH: &'static str = "/load/audience";
+    type Reply = Audience;
+
+    async fn answer(self, node: &Node) -> Result<Audience> {
+        let (layout, identity) = (node.log().layout(), node.identity());
+        let policy = identity.access_policy(Some(&layout));
+        let is_local =
+            layout.placement.members().iter().all(|member| hexad_runtime::is_loopback(member.host()));
+        Ok(match (policy.anonymous_role, &policy.admin_token_sha256) {
+            (None, Some(_)) => Audience::TokenHolders,
+            (None, None) if is_local => Audience::ThisMachine,
+            _ => Audience::Anybody,
+        })
+    }
+}
+
 /// One sequence of commits. A recovery begins another, in which the same commit numbers, load ids
 /// and term ids may mean something else. So a client must not carry what it learned in one history into the next.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -31,8 +31,9 @@ mod staging;
 
 pub(crate) use backlog::{CommitTurn, are_files_scarce, report_backlog};
 pub use calls::{
-    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
-    IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, append_for_admin, knows_introducer,
+    ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetHistory, GetIntroducer, GetLayout, History,
+    INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, append_for_admin,
+    knows_introducer,
 };
 pub(crate) use confined::answer_peers;
 pub use formats::{FORMATS_HEADER, check_formats, known_formats, wrong_version};

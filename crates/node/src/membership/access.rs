@@ -17,7 +17,7 @@ use crate::node::confirmed_layout;
 
 impl Identity {
     /// The policy of this folder's cluster, as of `layout`.
-    pub(super) fn access_policy<'a>(&'a self, layout: Option<&'a Layout>) -> &'a AccessPolicy {
+    pub(crate) fn access_policy<'a>(&'a self, layout: Option<&'a Layout>) -> &'a AccessPolicy {
         layout.and_then(|layout| layout.access.as_deref()).unwrap_or(&self.founding.access)
     }
 

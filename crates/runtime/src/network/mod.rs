@@ -49,7 +49,7 @@ pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{FrameReader, Kind, decode_reply, encode_request};
 use self::handlers::{Handlers, message_type};
 pub use self::metered::{Meter, Metered, TLS_SEND_BYTES_MAX};
-pub use self::names::Names;
+pub use self::names::{Names, is_loopback};
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
 use crate::{ActiveFormat, Memory, Tasks, ThreadPool};

@@ -122,6 +122,12 @@ impl Names {
     }
 }
 
+/// Whether this name or address stands for this machine alone. It asks no name server.
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost"
+        || host.trim_matches(['[', ']']).parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;

@@ -13,9 +13,10 @@ use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetHistory, GetIntroducer, GetLayout,
-    Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, SENT_AFTER_HEADER, TermsOf,
-    Upload, WriteQuads, addressee, append_for_admin, check_formats, knows_introducer, wrong_version,
+    ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetHistory, GetIntroducer,
+    GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit,
+    SENT_AFTER_HEADER, TermsOf, Upload, WriteQuads, addressee, append_for_admin, check_formats,
+    knows_introducer, wrong_version,
 };
 use hexad_runtime::{Pool, Reservation};
 use http_body::Body as _;
@@ -41,6 +42,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(LoadRecord::PATH, post(append))
         .route(GetHistory::PATH, post(answer::<GetHistory>))
         .route(GetIntroducer::PATH, post(answer::<GetIntroducer>))
+        .route(GetAudience::PATH, post(answer::<GetAudience>))
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))

@@ -17,9 +17,9 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends, is_loopback};
-use hexad_model::{Commit, Error, Layout, Member, Result};
-use hexad_node::load::QuadsAfter;
+use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
+use hexad_model::{Commit, Error, Result};
+use hexad_node::load::{Audience, GetAudience, QuadsAfter};
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
 
@@ -100,6 +100,7 @@ fn write_backup(
     claim: &Claim<'_>,
     parts: &Mutex<Vec<Part>>,
 ) -> Result<Manifest> {
+    let needs_token = cluster.ask_anyone(&GetAudience)? == Audience::TokenHolders;
     let put_part = |mut bytes: Vec<u8>| {
         let mut parts = parts.lock();
         bytes.splice(..0, compress(if parts.is_empty() { DUMP_BEGINS } else { DUMP_CONTINUES })?);
@@ -122,7 +123,7 @@ fn write_backup(
     last.extend(compress(&dump_ends(quads))?);
     put_part(last)?;
     let mut manifest = Manifest::new(commit, quads, parts.lock().clone());
-    manifest.needs_token = needs_token(&cluster.layout());
+    manifest.needs_token = needs_token;
     let json = serde_json::to_vec_pretty(&manifest).map_err(|error| Error::Internal(error.to_string()))?;
     cluster.runtime.block_on(claim.put(&manifest_name(&claim.tag), json))?;
     Ok(manifest)
@@ -144,7 +145,7 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
         let location = Arc::new(cluster.runtime.block_on(Location::find(&args.place))?);
         let Manifest { quads, parts, needs_token, .. } = cluster.runtime.block_on(read_manifest(&location))?;
         let empty_at = Some(check_empty(cluster)?);
-        if needs_token && !args.allow_public && is_public(&cluster.layout()) {
+        if needs_token && !args.allow_public && cluster.ask_anyone(&GetAudience)? == Audience::Anybody {
             return Err(Error::Invalid(
                 "this data needed a token, and anybody who reaches this cluster may read it without one. Turn \
                  tokens on, without http.anonymous_role, or add --allow-public"
@@ -155,17 +156,6 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
         Ok(Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at })
     })
     .await
-}
-
-fn needs_token(layout: &Layout) -> bool {
-    layout.access.as_ref().is_some_and(|it| it.admin_token_sha256.is_some() && it.anonymous_role.is_none())
-}
-
-/// Whether strangers may read. A cluster on loopback without any settings for access, as in a drill, is private.
-fn is_public(layout: &Layout) -> bool {
-    let is_local = |member: &Member| member.http.parse().is_ok_and(|url| is_loopback(&url));
-    let invites_anybody = layout.access.as_ref().is_some_and(|policy| policy.anonymous_role.is_some());
-    invites_anybody || !needs_token(layout) && !layout.placement.members().iter().all(is_local)
 }
 
 async fn read_manifest(location: &Location) -> Result<Manifest> {
