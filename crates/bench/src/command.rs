@@ -77,6 +77,10 @@ pub struct BenchArgs {
     /// Queries a second.
     #[arg(long, value_name = "N", default_value_t = 200.0)]
     pub rate: f64,
+    /// Sends the queries as this many clients of the store's. With an administrator's --token, each gets a token of
+    /// its own for the run. Without one, the store must be on this machine, and each gets a loopback address.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub clients: u16,
     /// Triples written a second; 0 for no writes.
     #[arg(long, value_name = "N", default_value = "50000", value_parser = parse_count)]
     pub write_rate: u64,
@@ -155,13 +159,13 @@ impl BenchArgs {
         let runtime = tokio::runtime::Runtime::new()?;
         if let Some(scenario) = self.scenario {
             let findings =
-                runtime.block_on(async { scenario.run(&Session::start(self, graph).await?).await })?;
+                runtime.block_on(Session::with(self, graph, async |session| scenario.run(session).await))?;
             std::fs::write(&json, serde_json::to_string_pretty(&findings)? + "\n")
                 .with_context(|| format!("cannot write {}", json.display()))?;
             ensure!(findings.missed() == 0, "{} targets were missed", findings.missed());
             return Ok(());
         }
-        let report = runtime.block_on(async { Session::start(self, graph).await?.run().await })?;
+        let report = runtime.block_on(Session::with(self, graph, Session::run))?;
         println!("{}", report.to_string().trim_end());
         for (path, text) in [(json, serde_json::to_string_pretty(&report)? + "\n"), (plot, report.plot())] {
             std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;

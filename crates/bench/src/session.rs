@@ -40,7 +40,33 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn start(args: BenchArgs, graph: Graph) -> Result<Session> {
+    /// Makes sure of the store, and does `work` as the clients and at the time that were asked for.
+    pub async fn with<T>(
+        args: BenchArgs,
+        graph: Graph,
+        work: impl AsyncFnOnce(&Session) -> Result<T>,
+    ) -> Result<T> {
+        let session = Session::start(args, graph).await?;
+        let outcome = async {
+            if session.args.clients > 1 {
+                session.client.query_as_many(session.args.clients.into()).await?;
+            }
+            if let Some(start) = session.args.start_at {
+                let wait =
+                    start.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?).context("--start-at has passed")?;
+                tokio::time::sleep(wait).await;
+            }
+            work(&session).await
+        }
+        .await;
+        // Nobody else has seen the tokens, so one that is left does no harm, and is no reason to lose the report.
+        if let Err(error) = session.client.revoke_tokens().await {
+            eprintln!("{error:#}");
+        }
+        outcome
+    }
+
+    async fn start(args: BenchArgs, graph: Graph) -> Result<Session> {
         let (graph, client) = (Arc::new(graph), Arc::new(Client::new(&args.client)?));
         let first = Query::Lookup { entity: Entity::new(Kind::Gene, 0) }.text(&graph);
         let names_commits =
@@ -75,11 +101,6 @@ impl Session {
              a new one.\n{}",
             verdict.faults.join("\n")
         );
-        if let Some(start) = session.args.start_at {
-            let wait =
-                start.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?).context("--start-at has passed")?;
-            tokio::time::sleep(wait).await;
-        }
         Ok(session)
     }
 

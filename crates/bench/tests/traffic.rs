@@ -2,10 +2,11 @@
 
 mod reference;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock, Mutex};
 
-use axum::extract::State;
+use axum::extract::{ConnectInfo, Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -46,6 +47,9 @@ struct Store {
     keys: HashMap<String, (u64, u32)>,
     has_dropped_a_row: bool,
     scrapes: u64,
+    tokens: HashSet<String>,
+    /// The token of each that has sent a request, or else its address.
+    clients: HashSet<String>,
 }
 
 impl Store {
@@ -102,12 +106,28 @@ impl Store {
 
 type Shared = State<Arc<Mutex<Store>>>;
 
-async fn sparql(State(store): Shared, headers: HeaderMap, text: String) -> Response {
+async fn sparql(
+    State(store): Shared,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
+    text: String,
+) -> Response {
     let mut store = store.lock().unwrap();
+    let token = headers.get("authorization").map(|value| value.to_str().unwrap().to_owned());
+    store.clients.insert(token.unwrap_or(from.ip().to_string()));
     match headers.get("idempotency-key") {
         Some(key) => store.update(&text, key.to_str().unwrap()),
         None => store.query(&text),
     }
+}
+
+async fn make_token(State(store): Shared, Path(name): Path<String>) -> String {
+    assert!(store.lock().unwrap().tokens.insert(name.clone()));
+    format!(r#"{{"token": "{name}"}}"#)
+}
+
+async fn revoke_token(State(store): Shared, Path(name): Path<String>) {
+    store.lock().unwrap().tokens.remove(&name);
 }
 
 async fn metrics(State(store): Shared) -> String {
@@ -130,6 +150,7 @@ struct Command {
 struct Rig {
     url: String,
     folder: TempDir,
+    store: Arc<Mutex<Store>>,
     _runtime: tokio::runtime::Runtime,
 }
 
@@ -145,14 +166,22 @@ impl Rig {
             keys: HashMap::new(),
             has_dropped_a_row: false,
             scrapes: 0,
+            tokens: HashSet::new(),
+            clients: HashSet::new(),
         };
-        let routes = axum::Router::new().route("/sparql", post(sparql)).route("/metrics", get(metrics));
+        let store = Arc::new(Mutex::new(store));
+        let routes = axum::Router::new()
+            .route("/sparql", post(sparql))
+            .route("/metrics", get(metrics))
+            .route("/admin/tokens/{name}", post(make_token).delete(revoke_token))
+            .with_state(store.clone())
+            .into_make_service_with_connect_info::<SocketAddr>();
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        runtime.spawn(axum::serve(listener, routes.with_state(Arc::new(Mutex::new(store)))).into_future());
-        Rig { url, folder: TempDir::new().unwrap(), _runtime: runtime }
+        runtime.spawn(axum::serve(listener, routes).into_future());
+        Rig { url, folder: TempDir::new().unwrap(), store, _runtime: runtime }
     }
 
     /// `DIR` in `more` stands for the rig's folder. An error comes back as its text.
@@ -184,6 +213,18 @@ impl Rig {
 
 fn number(report: &Value, path: &str) -> f64 {
     report.pointer(path).and_then(Value::as_f64).unwrap_or_else(|| panic!("no {path} in {report}"))
+}
+
+#[test]
+fn each_client_has_an_address_of_its_own_or_a_token_that_is_revoked_afterwards() {
+    for credentials in ["", "--token first"] {
+        let rig = Rig::start(Quirk::None);
+        let report = rig.run(&format!("--only lookup --clients 12 {credentials}")).unwrap();
+        assert_eq!(number(&report, "/queries/errors"), 0.0);
+        let store = rig.store.lock().unwrap();
+        assert_eq!(store.clients.len(), 12 + 1, "the writers are one more: {:?}", store.clients);
+        assert!(store.tokens.is_empty());
+    }
 }
 
 #[test]

@@ -1,18 +1,20 @@
 //! The SPARQL 1.1 Protocol, spread in turn over several endpoints.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
-use hyper::{HeaderMap, Request, StatusCode, Uri};
+use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::connections::{Connections, Reply};
+use super::identities::{Identities, Identity, Token};
 use crate::command::parse_seconds;
 
 /// How long an endpoint that failed is passed over, with `--failover`.
@@ -63,11 +65,15 @@ struct Endpoint {
     connections: Connections,
     path_and_query: Uri,
     shunned_until: Mutex<Instant>,
+    index: usize,
+    requests: AtomicUsize,
 }
 
 struct Endpoints {
     all: Vec<Endpoint>,
     turn: AtomicUsize,
+    /// Unset while all requests are one client's.
+    identities: OnceLock<Identities>,
 }
 
 pub struct Client {
@@ -111,7 +117,7 @@ impl Reply {
 
 impl Endpoints {
     fn new(urls: &[Uri], limit: usize, args: &ClientArgs) -> Result<Endpoints> {
-        let endpoint = |url: &Uri| {
+        let endpoint = |(index, url): (usize, &Uri)| {
             let mut query = form_urlencoded::Serializer::new(url.query().unwrap_or_default().to_owned());
             for parameter in &args.param {
                 let (name, value) = parameter.split_once('=').context("a --param is written NAME=VALUE")?;
@@ -123,9 +129,17 @@ impl Endpoints {
                 connections: Connections::new(url, limit, args.ca.as_deref())?,
                 path_and_query: format!("{path}?{}", query.finish()).trim_end_matches('?').parse()?,
                 shunned_until: Mutex::new(Instant::now()),
+                index,
+                requests: AtomicUsize::new(0),
             })
         };
-        Ok(Endpoints { all: urls.iter().map(endpoint).collect::<Result<_>>()?, turn: AtomicUsize::new(0) })
+        let all = urls.iter().enumerate().map(endpoint).collect::<Result<_>>()?;
+        Ok(Endpoints { all, turn: AtomicUsize::new(0), identities: OnceLock::new() })
+    }
+
+    fn next_sender(&self, to: &Endpoint) -> Identity<'_> {
+        let Some(identities) = self.identities.get() else { return Identity::default() };
+        identities.sender(to.index, self.all.len(), to.requests.fetch_add(1, SeqCst))
     }
 
     /// The next that is not shunned, if there is any.
@@ -136,12 +150,15 @@ impl Endpoints {
     }
 }
 
+fn bearer(token: &str) -> Result<HeaderValue> {
+    format!("Bearer {token}").parse().context("the token is not valid")
+}
+
 impl Client {
     pub fn new(args: &ClientArgs) -> Result<Client> {
         let mut headers = HeaderMap::new();
         if let Some(token) = &args.token {
-            headers
-                .insert(AUTHORIZATION, format!("Bearer {token}").parse().context("the token is not valid")?);
+            headers.insert(AUTHORIZATION, bearer(token)?);
         }
         let update_urls =
             if args.update_endpoint.is_empty() { &args.endpoint } else { &args.update_endpoint };
@@ -153,6 +170,52 @@ impl Client {
             highest_commit: AtomicU64::new(0),
             failovers: AtomicU64::new(0),
         })
+    }
+
+    /// From now on, queries come from so many clients in turn. Call [`Client::revoke_tokens`] afterwards, even if this
+    /// fails. Updates stay one client's, since an idempotency key belongs to a token.
+    pub async fn query_as_many(&self, clients: usize) -> Result<()> {
+        if self.args.token.is_none() {
+            for endpoint in &self.readers.all {
+                let advice =
+                    "--clients needs an administrator's --token, unless the store is on this machine";
+                endpoint.connections.loopback_address().await.context(advice)?;
+            }
+            self.readers.identities.get_or_init(|| Identities::Addresses(clients));
+            return Ok(());
+        }
+        let run = SystemTime::UNIX_EPOCH.elapsed()?.as_micros();
+        let mut tokens = Vec::new();
+        let making = async {
+            for client in 1..=clients {
+                tokens.push(self.make_token(format!("bench-{run:x}-{client}")).await?);
+            }
+            anyhow::Ok(())
+        };
+        let made = making.await;
+        self.readers.identities.get_or_init(|| Identities::Tokens(tokens));
+        made.context("cannot make a token for each of --clients, which takes an administrator's --token")
+    }
+
+    async fn make_token(&self, name: String) -> Result<Token> {
+        let reply = self.administer(Method::POST, &format!("/admin/tokens/{name}?role=read")).await?;
+        let reply: serde_json::Value = serde_json::from_str(&reply)?;
+        Ok(Token { name, authorization: bearer(reply["token"].as_str().context("the reply has no token")?)? })
+    }
+
+    /// Those that [`Client::query_as_many`] made.
+    pub async fn revoke_tokens(&self) -> Result<()> {
+        let Some(Identities::Tokens(tokens)) = self.readers.identities.get() else { return Ok(()) };
+        for Token { name, .. } in tokens {
+            let revoked = self.administer(Method::DELETE, &format!("/admin/tokens/{name}")).await;
+            revoked
+                .with_context(|| format!("the tokens from {name} on are left for `hexad token revoke`"))?;
+        }
+        Ok(())
+    }
+
+    async fn administer(&self, method: Method, path: &str) -> Result<String> {
+        timeout(self.args.timeout, self.call(&self.readers.next().connections, method, path)).await?
     }
 
     pub fn highest_commit(&self) -> u64 {
@@ -187,9 +250,13 @@ impl Client {
     }
 
     pub async fn get(&self, node: &Connections, path: &str) -> Result<String> {
-        let mut request = Request::get(path).body(Full::default())?;
+        self.call(node, Method::GET, path).await
+    }
+
+    async fn call(&self, node: &Connections, method: Method, path: &str) -> Result<String> {
+        let mut request = Request::builder().method(method).uri(path).body(Full::default())?;
         *request.headers_mut() = self.headers.clone();
-        let reply = node.send(request, true).await?;
+        let reply = node.send(None, request, true).await?;
         ensure!(reply.status.is_success(), "{}", reply.complaint());
         Ok(String::from_utf8(reply.body.concat())?)
     }
@@ -232,7 +299,11 @@ impl Client {
         tried.lock().push(endpoint.host.clone());
         let mut addressed = request.clone();
         *addressed.uri_mut() = endpoint.path_and_query.clone();
-        let mut first = std::pin::pin!(endpoint.connections.send(addressed, keep_body));
+        let Identity { address, authorization } = endpoints.next_sender(endpoint);
+        if let Some(authorization) = authorization {
+            addressed.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        }
+        let mut first = std::pin::pin!(endpoint.connections.send(address, addressed, keep_body));
         let Some(patience) = self.args.failover.filter(|_| spare_tries > 0) else {
             return first.await;
         };

@@ -2,6 +2,7 @@
 //! never stands in front of a small one.
 
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -15,8 +16,9 @@ use hyper::header::{HOST, HeaderValue};
 use hyper::{HeaderMap, Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -38,7 +40,8 @@ pub struct Connections {
     port: u16,
     authority: HeaderValue,
     tls: Option<TlsConnector>,
-    idle: Mutex<Vec<Sender>>,
+    /// By the address that they were opened from, where one was chosen.
+    idle: Mutex<FxHashMap<Option<Ipv4Addr>, Vec<Sender>>>,
     permits: Semaphore,
 }
 
@@ -61,18 +64,23 @@ impl Connections {
     }
 
     /// Returns once the last byte has come. Dropping the future hangs up. The request must be safe to repeat.
-    pub async fn send(&self, mut request: Request<Full<Bytes>>, keep_body: bool) -> Result<Reply> {
+    pub async fn send(
+        &self,
+        from: Option<Ipv4Addr>,
+        mut request: Request<Full<Bytes>>,
+        keep_body: bool,
+    ) -> Result<Reply> {
         request.headers_mut().insert(HOST, self.authority.clone());
         let _permit = self.permits.acquire().await?;
         // A server may close an idle connection just as we use it. That is no failure of the request.
-        let reused = match self.take_idle().await {
+        let reused = match self.take_idle(from).await {
             Some(mut sender) => sender.send_request(request.clone()).await.ok().map(|head| (sender, head)),
             None => None,
         };
         let (sender, response) = match reused {
             Some(exchange) => exchange,
             None => {
-                let mut sender = self.connect().await?;
+                let mut sender = self.connect(from).await?;
                 let response = sender.send_request(request).await?;
                 (sender, response)
             }
@@ -87,21 +95,35 @@ impl Connections {
                 reply.body.push(piece);
             }
         }
-        self.idle.lock().push(sender);
+        self.idle.lock().entry(from).or_default().push(sender);
         Ok(reply)
     }
 
-    async fn take_idle(&self) -> Option<Sender> {
+    async fn take_idle(&self, from: Option<Ipv4Addr>) -> Option<Sender> {
         loop {
-            let mut sender = self.idle.lock().pop()?;
+            let mut sender = self.idle.lock().get_mut(&from)?.pop()?;
             if sender.ready().await.is_ok() {
                 return Some(sender);
             }
         }
     }
 
-    async fn connect(&self) -> Result<Sender> {
-        let connected = TcpStream::connect((self.host.as_str(), self.port)).await;
+    /// The server's address, if it can be reached from any address in 127.0.0.0/8.
+    pub async fn loopback_address(&self) -> Result<SocketAddr> {
+        let mut addresses = lookup_host((self.host.as_str(), self.port)).await?;
+        let found = addresses.find(|address| address.is_ipv4() && address.ip().is_loopback());
+        found.with_context(|| format!("{} is not in 127.0.0.0/8", self.host))
+    }
+
+    async fn dial(&self, from: Option<Ipv4Addr>) -> Result<TcpStream> {
+        let Some(from) = from else { return Ok(TcpStream::connect((self.host.as_str(), self.port)).await?) };
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((from, 0).into()).with_context(|| format!("cannot send from {from}"))?;
+        Ok(socket.connect(self.loopback_address().await?).await?)
+    }
+
+    async fn connect(&self, from: Option<Ipv4Addr>) -> Result<Sender> {
+        let connected = self.dial(from).await;
         let socket = connected.with_context(|| format!("cannot connect to {}:{}", self.host, self.port))?;
         socket.set_nodelay(true)?;
         match &self.tls {

@@ -4,6 +4,7 @@
 
 mod client;
 mod connections;
+mod identities;
 mod nodes;
 mod readers;
 mod writers;

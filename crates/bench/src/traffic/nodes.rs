@@ -15,8 +15,12 @@ use super::{Client, Window};
 const READ_EVERY: Duration = Duration::from_secs(15);
 const PATIENCE: Duration = Duration::from_secs(3);
 
-const COUNTERS: [&str; 3] =
-    ["process_cpu_seconds_total", "hexad_network_sent_bytes_total", "hexad_http_sent_bytes_total"];
+const COUNTERS: [&str; 4] = [
+    "process_cpu_seconds_total",
+    "hexad_network_sent_bytes_total",
+    "hexad_network_sent_messages_total",
+    "hexad_http_sent_bytes_total",
+];
 const MEMORY_GAUGES: [&str; 2] = ["hexad_memory_resident_bytes", "hexad_memory_peak_bytes"];
 
 /// A figure is `None` if the node never gave it.
@@ -25,6 +29,7 @@ pub struct NodeUse {
     pub node: String,
     pub cpu_s: Option<f64>,
     pub sent_to_peers_bytes: Option<f64>,
+    pub sent_to_peers_messages: Option<f64>,
     pub sent_to_clients_bytes: Option<f64>,
     /// Since the node started.
     pub peak_memory_bytes: Option<f64>,
@@ -53,7 +58,7 @@ async fn watch_node(
     mut stop: watch::Receiver<()>,
 ) -> Result<NodeUse> {
     let connections = client.connect_to(&url)?;
-    let (mut latest, mut used, mut peak) = ([None; 3], [None; 3], None);
+    let (mut latest, mut used, mut peak) = ([None; COUNTERS.len()], [None; COUNTERS.len()], None);
     let (mut next, mut is_last) = (window.start, false);
     while !is_last {
         is_last = tokio::select! {
@@ -71,9 +76,16 @@ async fn watch_node(
         }
         peak = MEMORY_GAUGES.iter().filter_map(|name| sum_of(&text, name)).chain(peak).reduce(f64::max);
     }
-    let [cpu_s, sent_to_peers_bytes, sent_to_clients_bytes] = used;
+    let [cpu_s, sent_to_peers_bytes, sent_to_peers_messages, sent_to_clients_bytes] = used;
     let node = url.authority().map(ToString::to_string).unwrap_or_default();
-    Ok(NodeUse { node, cpu_s, sent_to_peers_bytes, sent_to_clients_bytes, peak_memory_bytes: peak })
+    Ok(NodeUse {
+        node,
+        cpu_s,
+        sent_to_peers_bytes,
+        sent_to_peers_messages,
+        sent_to_clients_bytes,
+        peak_memory_bytes: peak,
+    })
 }
 
 /// Of a metric, over all its labels.
