@@ -85,6 +85,7 @@ step_release_build() {
 step_format_12_build() {
   needs build-tools
   spare_cores
+  [[ $(git rev-parse --is-shallow-repository) == false ]] || git fetch --quiet --unshallow
   git archive bca937f0 | tests/upgrade/build.sh format-12
 }
 
