@@ -53,7 +53,8 @@ pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<Wi
                     let mut temporary = state.temporary_terms.lock();
                     terms.push(temporary.term(first.counter())?.ok_or_else(|| lost(&engine))?);
                 }
-                _ if snapshot.terms_within(
+                _ if engine.texts.read_through(
+                    snapshot,
                     &rest[..stored],
                     request.max_bytes - terms.size_bytes(),
                     &mut terms,

@@ -13,6 +13,7 @@ mod stalls;
 mod task;
 mod temporary;
 mod terms;
+mod texts;
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
@@ -37,6 +38,7 @@ use self::overlay::Offer;
 pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::stalls::OnStall;
 pub(crate) use self::terms::Terms;
+use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES, Share};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
@@ -66,6 +68,7 @@ pub struct Engine {
     pub(crate) budget: Arc<Budget>,
     pub(crate) caches: Caches,
     pub(crate) scheduler: Scheduler,
+    pub(crate) texts: TextCache,
     pub(crate) peers: Peers,
     /// Set by whoever speaks HTTP.
     pub federation: OnceLock<Box<dyn Federation>>,
@@ -110,6 +113,7 @@ impl Engine {
             budget: Budget::new(env, limits)?,
             caches: Caches::new(env),
             scheduler: scheduler.clone(),
+            texts: TextCache::new(&env.memory),
             peers: peers.clone(),
             federation: OnceLock::new(),
             host: Box::new(host),
@@ -177,6 +181,11 @@ impl Engine {
 
     pub fn tasks_running(&self) -> usize {
         self.tasks_running.load(Relaxed)
+    }
+
+    /// Empties the cache of text. A query that is still running may bring some back.
+    pub fn forget_texts(&self) {
+        self.texts.clear();
     }
 
     pub fn spilled_bytes(&self) -> u64 {

@@ -33,6 +33,8 @@ const REQUEST_BUCKETS: usize = 64;
 /// About what it costs a shard to find the text of one term among many.
 const COST_PER_TERM: Duration = Duration::from_nanos(500);
 const NO_TERM: u32 = AnswerRows::UNBOUND;
+/// Marks a cell that is still a position in a request. No list has so many terms.
+const REQUESTED: u32 = 1 << 31;
 
 /// The terms of some columns, for a range of rows. Inline and unbound ids have none.
 pub(crate) struct Terms {
@@ -150,22 +152,33 @@ impl Context {
             let turn = (usize::from(id.bucket()) / REQUEST_BUCKETS) & (turns - 1);
             turn * shards + usize::from(self.router.home(id))
         };
-        // First each cell is a position in its request.
-        let mut wanted: Vec<Vec<Id>> = vec![Vec::new(); turns * shards];
-        let mut columns = Vec::new();
+        let mut wanted: Vec<Vec<Id>> = Vec::new();
+        let (mut list, mut columns) = (TermList::default(), Vec::with_capacity(vars.len()));
         for &var in vars {
             let (ids, mut cells) = (&batch.column(var)[rows.clone()], vec![NO_TERM; rows.len()]);
+            let (mut cache, mut previous, mut cell) = (self.engine.texts.search(), Id::UNBOUND, NO_TERM);
             for row in sorted_rows(ids).into_iter().map(|row| row as usize).filter(|&row| has_text(ids[row]))
             {
-                let request = &mut wanted[request_of(ids[row])];
-                if request.last() != Some(&ids[row]) {
-                    request.push(ids[row]);
+                let id = ids[row];
+                if std::mem::replace(&mut previous, id) != id {
+                    cell = if list.size_bytes() < max_bytes && cache.append(id, &mut list) {
+                        list.len() as u32 - 1
+                    } else {
+                        wanted.resize_with(turns * shards, Vec::new);
+                        let request = &mut wanted[request_of(id)];
+                        request.push(id);
+                        REQUESTED | (request.len() as u32 - 1)
+                    };
                 }
-                cells[row] = request.len() as u32 - 1;
+                cells[row] = cell;
             }
             columns.push((var, cells));
         }
+        if wanted.is_empty() {
+            return Ok(Some((list, columns)));
+        }
 
+        let max_bytes = max_bytes.saturating_sub(list.size_bytes());
         let total: usize = wanted.iter().map(Vec::len).sum();
         // The entry node fetches the text of an answer batch after batch, and so would wait its turn again for each.
         // A shard's task is one of many, and their fetches are much of a long query's work.
@@ -175,31 +188,41 @@ impl Context {
         };
         let requests = wanted.iter().filter(|ids| !ids.is_empty()).count();
         let request_bytes_min = (slack_bytes / requests.max(1)).min(FETCH_BYTES_MIN);
-        let ask = |(shard, ids): (ShardIndex, &mut Vec<Id>)| {
+        let ask = |(shard, ids): (ShardIndex, &Vec<Id>)| {
             let max_bytes = (max_bytes / total).saturating_mul(ids.len()).max(request_bytes_min);
-            let ids = Batch::blank(ids.len()).bind([(0, std::mem::take(ids))]);
+            let ids = Batch::blank(ids.len()).bind([(0, ids.clone())]);
             (shard, TermsOf { target: self.header.target(shard, priority), ids, max_bytes })
         };
         let mut calls = Vec::new();
-        for of_turn in wanted.chunks_mut(shards) {
+        for of_turn in wanted.chunks(shards) {
             calls.push(
                 self.call_each((0..).zip(of_turn).filter(|(_, ids)| !ids.is_empty()).map(ask).collect()),
             );
         }
-        let (mut list, mut offsets) = (TermList::default(), vec![0; turns * shards]);
+        let mut offsets = vec![0; turns * shards];
         for (turn, replies) in try_join_all(calls).await?.into_iter().enumerate() {
             for (shard, (terms, epoch)) in replies {
                 self.note_epoch(shard, epoch);
                 let Some(terms) = terms else { return Ok(None) };
-                offsets[turn * shards + usize::from(shard)] = list.len() as u32;
+                let request = turn * shards + usize::from(shard);
+                if terms.len() != wanted[request].len() {
+                    return Err(Error::Internal("a shard sent the wrong number of terms".into()));
+                }
+                // A shard of this node has offered its terms already.
+                if !self.is_here(shard) {
+                    self.engine.texts.remember(&wanted[request], &terms, total);
+                }
+                offsets[request] = list.len() as u32;
                 list.append(terms);
             }
         }
         for (var, cells) in &mut columns {
-            for (cell, id) in
-                cells.iter_mut().zip(&batch.column(*var)[rows.clone()]).filter(|(cell, _)| **cell != NO_TERM)
+            for (cell, id) in cells
+                .iter_mut()
+                .zip(&batch.column(*var)[rows.clone()])
+                .filter(|(cell, _)| (REQUESTED..NO_TERM).contains(*cell))
             {
-                *cell += offsets[request_of(*id)];
+                *cell = *cell - REQUESTED + offsets[request_of(*id)];
             }
         }
         Ok(Some((list, columns)))
