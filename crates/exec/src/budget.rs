@@ -112,6 +112,14 @@ impl Budget {
         })
     }
 
+    /// A number that bears on speed alone. When plans are scrambled it may be up to a million times off.
+    pub fn tuned(&self, value: f64) -> f64 {
+        if !self.limits.scramble_plans {
+            return value;
+        }
+        value * self.env.random.choose(&[1e-6, 1e-4, 1e-3, 0.1, 1.0, 1.0, 1e3]).unwrap_or(&1.0)
+    }
+
     pub fn disk(&self) -> Disk {
         self.env.disk.for_spills()
     }

@@ -130,12 +130,19 @@ impl Scheduler {
     /// Work calls this after handling some `rows`. If the morsel is used up, it lets the queue decide who goes on,
     /// and fails if the query is out of time.
     pub async fn checkpoint(&self, job: &Job, rows: usize) -> Result<()> {
-        let Some(mut morsel) = CURRENT_MORSEL.get() else { return Ok(()) };
+        if self.uses_up_morsel(rows) { self.give_way(job).await } else { Ok(()) }
+    }
+
+    /// The half of [`Scheduler::checkpoint`] that never waits: whether it is time to [give way](Scheduler::give_way).
+    pub fn uses_up_morsel(&self, rows: usize) -> bool {
+        let Some(mut morsel) = CURRENT_MORSEL.get() else { return false };
         morsel.simulated_cost += self.0.cpu.simulated_cost(rows);
         CURRENT_MORSEL.set(Some(morsel));
-        if !morsel.is_used_up() {
-            return Ok(());
-        }
+        morsel.is_used_up()
+    }
+
+    /// Ends the morsel, and fails if the query is out of time when it gets the next.
+    pub async fn give_way(&self, job: &Job) -> Result<()> {
         let mut has_yielded = false;
         poll_fn(|context| {
             if std::mem::replace(&mut has_yielded, true) {

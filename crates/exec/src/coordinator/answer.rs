@@ -16,10 +16,10 @@ use super::fragment::Start;
 use super::summary::final_ops;
 use super::{AnswerSink, Coordinator, Fragment, stage};
 use crate::budget::{Grant, SMALL_BYTES};
-use crate::operator::{self, Rows};
+use crate::operator::{Driver, Feed, Site, Terms};
 use crate::physical::{ENTRY, Route};
 use crate::rows::{Batch, Buffer};
-use crate::worker::{Context, Terms};
+use crate::worker::Context;
 
 /// The longest number or date that an id can hold, with its datatype and its places in a piece.
 const INLINE_TERM_BYTES: usize = 80;
@@ -29,12 +29,8 @@ impl Coordinator<'_> {
         let select = &self.program.select;
         let fragment = self.select_at(select, ENTRY).await?;
         let (context, ops) = (&self.context, final_ops(select));
-        let batches = operator::pipeline(
-            context,
-            &ops,
-            operator::read(context, self.received(fragment).await?),
-            usize::MAX,
-        );
+        let batches =
+            Driver::new(context, &ops, Feed::buffer(context, self.received(fragment).await?), usize::MAX)?;
         let mut pieces = pin!(with_text(context, &select.columns, batches));
         let mut next = pieces.try_next().await?;
         while let Some((rows, _terms)) = next {
@@ -62,11 +58,11 @@ impl Coordinator<'_> {
 fn with_text<'a>(
     context: &'a Context,
     columns: &'a [Var],
-    mut batches: Rows<'a>,
+    mut batches: Driver<'a>,
 ) -> impl Stream<Item = Result<(AnswerRows, Terms)>> {
     try_stream! {
         let mut inline_grant = context.grant();
-        while let Some(batch) = batches.try_next().await? {
+        while let Some(batch) = batches.next().await? {
             let rows_max = context.batch_rows(if batch.weights.is_some() { 2 * batch.len } else { batch.len });
             let rows_max = reserve_inline_text(&mut inline_grant, &batch, columns, rows_max);
             for rows in batch.expand(rows_max) {

@@ -308,7 +308,7 @@ impl Coordinator<'_> {
         let (buffer, mut grant, mut graphs) = (self.collect(listed).await?, self.context.grant(), Vec::new());
         grant
             .reserve_required(buffer.rows * size_of::<Fragment>(), "visiting each named graph or endpoint")?;
-        let mut batches = operator::read(&self.context, buffer);
+        let mut batches = operator::paced(&self.context, operator::read(&self.context, buffer));
         while let Some(batch) = batches.try_next().await? {
             graphs.extend_from_slice(&batch.column(var));
         }

@@ -227,7 +227,7 @@ impl Coordinator<'_> {
     }
 
     pub(super) fn absorb_own_usage(&mut self) -> Result<()> {
-        let usage = std::mem::take(&mut *self.context.usage.lock());
+        let usage = self.context.take_usage();
         self.absorb(usage)
     }
 

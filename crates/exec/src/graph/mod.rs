@@ -30,7 +30,7 @@ pub(crate) use self::multiway::{Multiway, Part};
 pub(crate) use self::reach::{Counters, Mask, Search};
 pub(crate) use self::sampling::{JoinOrder, choose_order};
 pub(crate) use self::tries::Tries;
-use crate::worker::Context;
+use crate::operator::Site;
 
 /// Following an edge in memory costs about this many times less than handling a row.
 const STEPS_PER_ROW: usize = 8;
@@ -39,13 +39,13 @@ const STEPS_PER_PAUSE: usize = 16 << 10;
 
 /// Counts an algorithm's steps, and lets the scheduler interrupt it now and then.
 pub(crate) struct Meter<'a> {
-    context: &'a Context,
+    site: &'a dyn Site,
     steps: usize,
 }
 
 impl<'a> Meter<'a> {
-    pub fn new(context: &'a Context) -> Self {
-        Self { context, steps: 0 }
+    pub fn new(site: &'a dyn Site) -> Self {
+        Self { site, steps: 0 }
     }
 
     /// Fails if the query has been abandoned or is out of time.
@@ -55,6 +55,6 @@ impl<'a> Meter<'a> {
         if self.steps < STEPS_PER_PAUSE {
             return Ok(());
         }
-        self.context.pace(std::mem::take(&mut self.steps) / STEPS_PER_ROW).await
+        self.site.pace(std::mem::take(&mut self.steps) / STEPS_PER_ROW).await
     }
 }

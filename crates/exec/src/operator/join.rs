@@ -7,15 +7,17 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use async_stream::try_stream;
-use futures::TryStreamExt;
 use hexad_model::{Id, Result};
 use hexad_plan::Var;
 
-use super::{Parts, Rows, once, pipeline, read};
-use crate::physical::{Join, JoinKind, Op, truth};
+use super::driver::Inner;
+use super::feed::{Batches, read};
+use super::parts::Parts;
+use super::step::{BoxOperator, Input, Operator, Step, from_fn};
+use super::{Driver, Feed, Site};
+use crate::budget::Grant;
+use crate::physical::{Join, JoinKind, truth};
 use crate::rows::{Batch, Buffer, Extent, RankedBitmap, SievedTable, Table, multiply};
-use crate::worker::Context;
 
 const SPLITS_MAX: u64 = 2;
 /// The table, its lists, and a copy of the rows.
@@ -28,66 +30,143 @@ const BITMAP_EXTRA_ROWS_MAX: usize = 32 << 10;
 /// Up to this many build rows with the same keys are all compared with a row. Among more, it is looked up.
 const SCANNED_ROWS_MAX: f64 = 32.0;
 
-pub(super) fn join<'a>(context: &'a Context, join: &'a Join, input: Rows<'a>) -> Rows<'a> {
-    match context.take_input(join.build) {
-        Ok(build) => join_part(context, join, build, input, 0),
-        Err(error) => Box::pin(futures::stream::iter([Err(error)])),
+/// `depth` is how often the rows have been cut into parts already.
+pub(super) fn join<'a>(
+    site: &'a dyn Site,
+    join: &'a Join,
+    build: Arc<Buffer>,
+    depth: u64,
+) -> BoxOperator<'a> {
+    // The table is built at the first step, so that a pause can come between those of a long chain of joins.
+    let (mut build, mut chosen) = (Some(build), None);
+    from_fn(move |input| {
+        if let Some(build) = build.take() {
+            site.spend(0);
+            chosen = Some(choose(site, join, build, depth)?);
+        }
+        chosen.as_mut().expect("the first step has chosen").step(input)
+    })
+}
+
+fn choose<'a>(site: &'a dyn Site, join: &'a Join, build: Arc<Buffer>, depth: u64) -> Result<BoxOperator<'a>> {
+    let (mut grant, keys) = (site.grant(), &join.keys);
+    let bytes = 2 * build.bytes + build.rows * INDEX_ROW_BYTES + bitmap_extra_bytes(build.rows, keys);
+    let fits = grant.try_reserve_spillable(bytes);
+    if !fits && !keys.is_empty() && depth < SPLITS_MAX && build.rows > site.batch_rows(0) {
+        let cutting = Some([(); 2].map(|()| Parts::new(site, keys, depth)));
+        let (uncut, pairs, inner) = (Some(Box::new(read(site, build)) as _), Vec::new(), Inner::default());
+        return Ok(Box::new(PartitionedJoin { site, join, depth, uncut, cutting, pairs, inner }));
+    }
+    let index = fits.then(|| Index::of_all(&build, keys)).transpose()?;
+    let (pieces, batch, matched, probe) = Default::default();
+    Ok(Box::new(HashJoin { site, join, build, fits, _grant: grant, pieces, index, batch, matched, probe }))
+}
+
+/// Cuts both sides into parts on disk, and joins each pair of parts.
+struct PartitionedJoin<'a> {
+    site: &'a dyn Site,
+    join: &'a Join,
+    depth: u64,
+    /// What is left of the build side.
+    uncut: Option<Box<dyn Batches + 'a>>,
+    /// The build side and the input, until that has ended.
+    cutting: Option<[Parts<'a>; 2]>,
+    pairs: Vec<(Arc<Buffer>, Arc<Buffer>)>,
+    inner: Inner<'a>,
+}
+
+impl Operator for PartitionedJoin<'_> {
+    fn step(&mut self, input: &mut Input) -> Result<Step> {
+        if let Some([builds, probes]) = &mut self.cutting {
+            if let Some(batch) = self.uncut.as_mut().and_then(Iterator::next) {
+                return builds.push(batch?).map(|()| Step::Worked);
+            }
+            self.uncut = None;
+            input.take().map(|batch| probes.push(batch)).transpose()?;
+            if !input.has_ended {
+                return Ok(Step::Starved);
+            }
+        }
+        if let Some([builds, probes]) = self.cutting.take() {
+            let pairs = builds.finish().into_iter().zip(probes.finish());
+            self.pairs = pairs.filter(|(_, probe)| probe.rows > 0).rev().collect();
+        }
+        if let Some(step) = self.inner.step()? {
+            return Ok(step);
+        }
+        let Some((build, probe)) = self.pairs.pop() else { return Ok(Step::Done) };
+        let part = join(self.site, self.join, build, self.depth + 1);
+        Ok(self.inner.start(Driver::of_one(self.site, part, Feed::buffer(self.site, probe))))
     }
 }
 
-fn join_part<'a>(
-    context: &'a Context,
+struct HashJoin<'a> {
+    site: &'a dyn Site,
     join: &'a Join,
     build: Arc<Buffer>,
-    mut input: Rows<'a>,
-    depth: u64,
-) -> Rows<'a> {
-    Box::pin(try_stream! {
-        let mut grant = context.grant();
-        let fits = grant.try_reserve_spillable(2 * build.bytes + build.rows * INDEX_ROW_BYTES + bitmap_extra_bytes(build.rows, &join.keys));
-        if !fits && !join.keys.is_empty() && depth < SPLITS_MAX && build.rows > context.batch_rows(0) {
-            let builds = Parts::new(context, &join.keys, depth).fill(read(context, build)).await?;
-            let probes = Parts::new(context, &join.keys, depth).fill(input).await?;
-            for (build, probe) in builds.into_iter().zip(probes).filter(|(_, probe)| probe.rows > 0) {
-                for await batch in join_part(context, join, build, read(context, probe), depth + 1) {
-                    yield batch?;
-                }
-            }
-            return;
+    /// Whether `index` has the whole build side. Otherwise it has one of its `pieces` after another, for each batch.
+    fits: bool,
+    _grant: Grant,
+    pieces: Option<Box<dyn Batches + 'a>>,
+    index: Option<Index>,
+    batch: Batch,
+    /// Which rows of the batch have a partner.
+    matched: Vec<bool>,
+    probe: Option<Probe>,
+}
+
+impl Operator for HashJoin<'_> {
+    fn step(&mut self, input: &mut Input) -> Result<Step> {
+        let (site, join) = (self.site, self.join);
+        if let Some((probe, index)) = self.probe.as_mut().zip(self.index.as_ref()) {
+            let joined = index.probe(site, join, &self.batch, probe, &mut self.matched)?;
+            self.probe.take_if(|probe| probe.next == probe.found.len());
+            return Ok(if joined.is_empty() { Step::Worked } else { Step::Rows(joined) });
         }
-        let whole = fits.then(|| Index::of_all(&build, &join.keys)).transpose()?;
-        while let Some(batch) = input.try_next().await? {
+        self.index.take_if(|_| !self.fits);
+        if self.batch.is_empty() {
             // A join can give two batches for one, so empty ones would multiply along a chain of joins.
-            if batch.is_empty() {
-                continue;
-            }
-            let mut matched = vec![false; batch.len];
-            if let Some(index) = &whole {
-                for await joined in index.probe(context, join, &batch, &mut matched) {
-                    yield joined?;
-                }
-            } else {
-                for await piece in read(context, build.clone()) {
-                    let index = Index::new(piece?, &join.keys);
-                    for await joined in index.probe(context, join, &batch, &mut matched) {
-                        yield joined?;
-                    }
-                }
-            }
-            match join.kind {
-                JoinKind::Inner => {}
-                JoinKind::Left | JoinKind::Minus { .. } => yield batch.filter(|row| !matched[row]),
-                JoinKind::Mark(var) => yield marked(batch, var, &matched),
-            }
+            let Some(batch) = input.take().filter(|batch| !batch.is_empty()) else { return Ok(input.lack()) };
+            (self.matched, self.batch) = (vec![false; batch.len], batch);
+            self.pieces = (!self.fits).then(|| Box::new(read(site, self.build.clone())) as _);
+        } else if let Some(piece) = self.pieces.as_mut().and_then(Iterator::next) {
+            self.index = Some(Index::new(piece?, &join.keys));
+        } else {
+            let (batch, matched) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.matched));
+            return Ok(match join.kind {
+                JoinKind::Inner => Step::Worked,
+                JoinKind::Left | JoinKind::Minus { .. } => Step::Rows(batch.filter(|row| !matched[row])),
+                JoinKind::Mark(var) => Step::Rows(marked(batch, var, &matched)),
+            });
         }
-    })
+        self.probe = self.index.as_ref().map(|index| Probe {
+            found: index.keys.find(&self.batch),
+            next: 0,
+            compared: 0,
+            rows_max: site.batch_rows(0),
+            scanned_max: site.tuned(SCANNED_ROWS_MAX) as usize,
+        });
+        Ok(Step::Worked)
+    }
+}
+
+/// How far a batch has been compared with an [`Index`].
+struct Probe {
+    /// The rows whose key it has, each with the key's number.
+    found: Vec<(u32, u32)>,
+    /// A position in `found`, and how many of that row's candidates are done.
+    next: usize,
+    compared: usize,
+    /// The most comparisons in the next step.
+    rows_max: usize,
+    scanned_max: usize,
 }
 
 fn bitmap_extra_bytes(rows: usize, keys: &[Var]) -> usize {
     if keys.len() == 1 { rows.min(BITMAP_EXTRA_ROWS_MAX) * BITMAP_EXTRA_ROW_BYTES } else { 0 }
 }
 
-fn marked(batch: Batch, var: Var, matched: &[bool]) -> Batch {
+pub(super) fn marked(batch: Batch, var: Var, matched: &[bool]) -> Batch {
     batch.bind([(var, matched.iter().copied().map(truth).collect())])
 }
 
@@ -195,55 +274,61 @@ impl Index {
         lookups.min_by_key(|[equal, unbound]| equal.len() + unbound.len()).map(Vec::from)
     }
 
-    /// Sets `matched` for the rows that have a partner, and yields the joined rows if the kind has any.
-    fn probe<'a>(
-        &'a self,
-        context: &'a Context,
-        join: &'a Join,
-        batch: &'a Batch,
-        matched: &'a mut [bool],
-    ) -> Rows<'a> {
-        Box::pin(try_stream! {
-            let shared = self.rows.columns.iter().filter_map(|(var, theirs)| Some((batch.get(*var)?, theirs)));
-            let shared: Vec<(&[Id], &Vec<Id>)> = shared.collect();
-            let needs_overlap = join.kind == JoinKind::Minus { needs_overlap: true };
-            let are_partners = |row: usize, other: usize| {
-                let mut pairs = shared.iter().map(|(ours, theirs)| (ours[row], theirs[other]));
-                pairs.clone().all(|(a, b)| a == b || !a.is_bound() || !b.is_bound())
-                    && (!needs_overlap || pairs.any(|(a, b)| a.is_bound() && b.is_bound()))
-            };
-            let yields_pairs = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
-            let (mut ours, mut theirs, mut compared) = (Vec::new(), Vec::new(), 0);
-            let mut rows_max = context.batch_rows(0);
-            let can_narrow = needs_overlap || !shared.is_empty();
-            let scanned_max = if can_narrow { context.engine.tuned(SCANNED_ROWS_MAX) as usize } else { usize::MAX };
-            for (row, number) in self.keys.find(batch) {
-                let (mut group, mut listed) = (self.starts[number as usize]..self.starts[number as usize + 1], Vec::new());
-                if group.len() > scanned_max
-                    && let Some(candidates) = self.candidates(group.clone(), batch, row as usize, needs_overlap)
-                {
-                    (group, listed) = (0..0, candidates);
+    /// Takes `probe` a step further. Sets `matched` for the rows that have a partner, and gives the joined rows if the kind
+    /// has any.
+    fn probe(
+        &self,
+        site: &dyn Site,
+        join: &Join,
+        batch: &Batch,
+        probe: &mut Probe,
+        matched: &mut [bool],
+    ) -> Result<Batch> {
+        let shared = self.rows.columns.iter().filter_map(|(var, theirs)| Some((batch.get(*var)?, theirs)));
+        let shared: Vec<(&[Id], &Vec<Id>)> = shared.collect();
+        let needs_overlap = join.kind == JoinKind::Minus { needs_overlap: true };
+        let are_partners = |row: usize, other: usize| {
+            let mut pairs = shared.iter().map(|(ours, theirs)| (ours[row], theirs[other]));
+            pairs.clone().all(|(a, b)| a == b || !a.is_bound() || !b.is_bound())
+                && (!needs_overlap || pairs.any(|(a, b)| a.is_bound() && b.is_bound()))
+        };
+        let yields_pairs = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
+        let (mut ours, mut theirs, mut compared) = (Vec::new(), Vec::new(), 0);
+        let scanned_max = if needs_overlap || !shared.is_empty() { probe.scanned_max } else { usize::MAX };
+        while let Some(&(row, number)) = probe.found.get(probe.next) {
+            let (mut group, mut listed) =
+                (self.starts[number as usize]..self.starts[number as usize + 1], Vec::new());
+            if group.len() > scanned_max
+                && let Some(candidates) = self.candidates(group.clone(), batch, row as usize, needs_overlap)
+            {
+                (group, listed) = (0..0, candidates);
+            }
+            let (skipped, compared_before) = (std::mem::take(&mut probe.compared), compared);
+            let mut others = group.chain(listed.into_iter().flatten().copied());
+            if skipped > 0 {
+                others.nth(skipped - 1);
+            }
+            for other in others {
+                compared += 1;
+                if are_partners(row as usize, other as usize) {
+                    matched[row as usize] = true;
+                    if !yields_pairs {
+                        break;
+                    }
+                    ours.push(row);
+                    theirs.push(other);
                 }
-                for other in group.chain(listed.into_iter().flatten().copied()) {
-                    compared += 1;
-                    if are_partners(row as usize, other as usize) {
-                        matched[row as usize] = true;
-                        if !yields_pairs {
-                            break;
-                        }
-                        ours.push(row);
-                        theirs.push(other);
-                    }
-                    if compared >= rows_max {
-                        context.pace(std::mem::take(&mut compared)).await?;
-                        yield self.pair(batch, &std::mem::take(&mut ours), &std::mem::take(&mut theirs))?;
-                        rows_max = context.batch_rows(rows_max * 4);
-                    }
+                if compared >= probe.rows_max {
+                    site.spend(compared);
+                    probe.compared = skipped + compared - compared_before;
+                    probe.rows_max = site.batch_rows(probe.rows_max * 4);
+                    return self.pair(batch, &ours, &theirs);
                 }
             }
-            context.pace(batch.work_rows() + compared).await?;
-            yield self.pair(batch, &ours, &theirs)?;
-        })
+            probe.next += 1;
+        }
+        site.spend(batch.work_rows() + compared);
+        self.pair(batch, &ours, &theirs)
     }
 
     fn pair(&self, batch: &Batch, ours: &[u32], theirs: &[u32]) -> Result<Batch> {
@@ -255,36 +340,4 @@ impl Index {
         }
         Ok(joined.bind(other.columns))
     }
-}
-
-/// Runs `ops` on each batch, and remembers which rows led to anything.
-pub(super) fn nested<'a>(
-    context: &'a Context,
-    ops: &'a [Op],
-    row: Var,
-    outcome: Option<Var>,
-    mut input: Rows<'a>,
-) -> Rows<'a> {
-    Box::pin(try_stream! {
-        while let Some(batch) = input.try_next().await? {
-            let mut matched = vec![false; batch.len];
-            // A test needs only the columns that it reads.
-            let is_needed = |var: Var| outcome.is_none() || ops.iter().any(|op| op.may_read(var));
-            let columns = batch.columns.iter().filter(|(var, _)| is_needed(*var)).cloned().collect();
-            let weights = batch.weights.as_ref().filter(|_| outcome.is_none()).cloned();
-            let numbered = Batch { len: batch.len, columns, weights, notes: batch.notes.clone() }
-                .bind([(row, (0..batch.len as u64).map(Id).collect())]);
-            for await found in pipeline(context, ops, once(context, numbered), usize::MAX) {
-                let mut found = found?;
-                found.remove(row).into_iter().flatten().for_each(|number| matched[number.0 as usize] = true);
-                if outcome.is_none() {
-                    yield found;
-                }
-            }
-            yield match outcome {
-                Some(var) => marked(batch, var, &matched),
-                None => batch.filter(|row| !matched[row]),
-            };
-        }
-    })
 }

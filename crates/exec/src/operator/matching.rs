@@ -6,33 +6,32 @@
 
 use std::ops;
 
-use async_stream::try_stream;
-use futures::TryStreamExt;
 use hexad_model::{Id, Order, Result};
-use hexad_store::{Estimate, Matches, Snapshot};
+use hexad_store::{Estimate, Matches, Scan, Snapshot};
+use smallvec::SmallVec;
 
-use super::Rows;
+use super::Site;
 use super::sift::Semijoin;
+use super::step::{BoxOperator, Input, Operator, Step};
 use crate::physical::{GraphSet, Graphs, Match, Place};
 use crate::rows::{Batch, add, multiply, sorted_rows};
-use crate::worker::Context;
 
 /// So many quads that a scan only counts take about as long as one that it reads.
 const SUMMED_QUADS_PER_ROW: usize = 64;
 
 impl Match {
     /// No index begins with the graph. So a long scan of one graph would read all the others too, but for this.
-    pub fn snapshot(&self, context: &Context) -> Snapshot {
+    pub fn snapshot(&self, site: &dyn Site) -> Snapshot {
         match self.graphs {
             // No graph has the greatest id.
-            Graphs::Only(graph) if self.may_be_long => context.snapshot().for_graph(graph.unwrap_or(Id::MAX)),
-            _ => context.snapshot().clone(),
+            Graphs::Only(graph) if self.may_be_long => site.snapshot().for_graph(graph.unwrap_or(Id::MAX)),
+            _ => site.snapshot().clone(),
         }
     }
 
     /// About how many entries it reads, if it has no bound variable.
-    pub fn entries(&self, context: &Context) -> Result<u64> {
-        Ok(estimate(&self.snapshot(context), self.order, &self.constant_prefix(), self.within.as_deref())?
+    pub fn entries(&self, site: &dyn Site) -> Result<u64> {
+        Ok(estimate(&self.snapshot(site), self.order, &self.constant_prefix(), self.within.as_deref())?
             .entries)
     }
 }
@@ -54,76 +53,124 @@ pub(crate) fn estimate(
     Ok(total)
 }
 
-/// It reads at most `rows_wanted` entries for each batch that it gives.
-pub(super) fn join_index<'a>(
-    context: &'a Context,
+struct IndexJoin<'a> {
+    site: &'a dyn Site,
     pattern: &'a Match,
     rows_wanted: usize,
-    mut input: Rows<'a>,
-) -> Rows<'a> {
-    Box::pin(try_stream! {
-        let (mut matches, mut semijoin) = (Matches::default(), Semijoin::default());
-        let snapshot = pattern.snapshot(context);
+    semijoin: Semijoin,
+    matches: Matches,
+    sweep: Option<Sweep>,
+}
+
+/// One batch's pass over the index.
+struct Sweep {
+    batch: Batch,
+    groups: Groups,
+    /// How many entries each key has, if they need only be counted.
+    counts: Option<Vec<u64>>,
+    range: Option<Progress>,
+    /// The next is the last.
+    scans: SmallVec<[Scan; 1]>,
+    rows_max: usize,
+    /// Whether the last read filled a batch. It is then likely to go on for many more.
+    was_full: bool,
+    previous: Option<(u32, [Id; 3])>,
+    pairs: Pairs,
+}
+
+/// It reads at most `rows_wanted` entries for each batch that it gives.
+pub(super) fn join_index<'a>(site: &'a dyn Site, pattern: &'a Match, rows_wanted: usize) -> BoxOperator<'a> {
+    let (semijoin, matches, sweep) = Default::default();
+    Box::new(IndexJoin { site, pattern, rows_wanted, semijoin, matches, sweep })
+}
+
+impl Operator for IndexJoin<'_> {
+    fn step(&mut self, input: &mut Input) -> Result<Step> {
+        let Self { site, pattern, rows_wanted, ref mut matches, .. } = *self;
+        let Some(sweep) = &mut self.sweep else {
+            input.batch.take_if(|batch| batch.is_empty());
+            if let Some(step) = self.semijoin.step(site, pattern, &mut input.batch)? {
+                return Ok(step);
+            }
+            let Some(batch) = input.take() else { return Ok(input.lack()) };
+            self.sweep = Some(Sweep::new(site, pattern, batch)?);
+            return Ok(Step::Worked);
+        };
+        if sweep.pairs.next < matches.len() {
+            let (rows, entries) =
+                sweep.pairs.next(&sweep.groups, &matches.key, site.batch_rows(matches.len()));
+            site.spend(rows.len());
+            return extended(&sweep.batch, pattern, matches, &rows, entries.as_deref()).map(Step::Rows);
+        }
+        if sweep.read(site, pattern, rows_wanted, matches)? {
+            return Ok(Step::Worked);
+        }
+        let counted = sweep.counts.as_ref().map(|counts| sweep.groups.counted(&sweep.batch, pattern, counts));
+        self.sweep = None;
+        Ok(counted.transpose()?.map_or(Step::Worked, Step::Rows))
+    }
+}
+
+impl Sweep {
+    fn new(site: &dyn Site, pattern: &Match, batch: Batch) -> Result<Self> {
         let only_counts = pattern.free().all(|(_, var)| pattern.dropped.contains(&var))
             && !matches!(pattern.graph, Some(Place::Bound(_)));
-        while let Some(batch) = input.try_next().await? {
-            if batch.is_empty() {
-                continue;
+        let (keys, groups) = Groups::of(&batch, pattern);
+        let (batch, groups) = groups.merge_equal_rows(batch, pattern)?;
+        let counts = only_counts.then(|| vec![0; keys.len()]);
+        let range = batch.columns.is_empty().then(Progress::default);
+        let (snapshot, prefix_len) = (pattern.snapshot(site), pattern.prefix_len());
+        let mut scans: SmallVec<[Scan; 1]> = match &pattern.within {
+            None => [snapshot.scan(pattern.order, prefix_len, keys)].into(),
+            Some(ranges) => {
+                let scan = |range| snapshot.scan_range(pattern.order, &keys[0][..prefix_len], range);
+                ranges.iter().rev().cloned().map(scan).collect()
             }
-            if let Some(sifted) = semijoin.apply(context, pattern, &batch).await? {
-                yield sifted;
-                continue;
-            }
-            let (keys, groups) = Groups::of(&batch, pattern);
-            let (batch, groups) = groups.merge_equal_rows(batch, pattern)?;
-            let mut counts = vec![0; if only_counts { keys.len() } else { 0 }];
-            let mut range = batch.columns.is_empty().then(Progress::default);
-            let mut scans = match &pattern.within {
-                None => vec![snapshot.scan(pattern.order, pattern.prefix_len(), keys)],
-                Some(ranges) => {
-                    let scan = |range: &ops::Range<Id>| snapshot.scan_range(pattern.order, &keys[0][..pattern.prefix_len()], range.clone());
-                    ranges.iter().rev().map(scan).collect()
-                }
-            };
-            if let Some(columns) = pattern.columns_before_sums().filter(|_| range.is_some()) {
-                scans.iter_mut().for_each(|scan| scan.sum_after(columns));
-            }
-            let (mut rows_max, mut previous) = (context.batch_rows(batch.len).min(rows_wanted), None);
-            while let Some(scan) = scans.last_mut() {
-                if !scan.next(&mut matches, rows_max)? {
-                    scans.pop();
-                    continue;
-                }
-                let (read, quads) = (matches.len(), matches.quads());
-                context.pace(read.max(quads / SUMMED_QUADS_PER_ROW)).await?;
-                // A scan that fills a batch is likely to go on for many more.
-                let was_full = quads * 2 > rows_max;
-                if let Some(range) = range.as_mut().filter(|_| was_full) {
-                    range.note_read(context, pattern, quads)?;
-                }
-                discard_misfits(&mut matches, pattern, pattern.graphs.within(&context.header.dataset), &mut previous);
-                if matches.len() < quads {
-                    context.note_uneven();
-                }
-                if only_counts {
-                    matches.key.iter().enumerate().for_each(|(row, &key)| counts[key as usize] += matches.times(row));
-                } else {
-                    merge_runs(&mut matches, pattern);
-                    let mut pairs = Pairs { groups: &groups, keys: &matches.key, next: 0, skip: 0 };
-                    while let Some((rows, entries)) = pairs.next(context.batch_rows(matches.len())) {
-                        context.pace(rows.len()).await?;
-                        yield extended(&batch, pattern, &matches, &rows, entries.as_deref())?;
-                    }
-                }
-                if was_full {
-                    rows_max = context.batch_rows(rows_max * 8).min(rows_wanted);
-                }
-            }
-            if only_counts {
-                yield groups.counted(&batch, pattern, &counts)?;
-            }
+        };
+        if let Some(columns) = range.as_ref().and_then(|_| pattern.columns_before_sums()) {
+            scans.iter_mut().for_each(|scan| scan.sum_after(columns));
         }
-    })
+        let (rows_max, pairs) = (site.batch_rows(batch.len), Pairs::NONE);
+        Ok(Self { batch, groups, counts, range, scans, rows_max, was_full: false, previous: None, pairs })
+    }
+
+    /// Replaces `matches` with the next entries. False if none were left.
+    fn read(
+        &mut self,
+        site: &dyn Site,
+        pattern: &Match,
+        rows_wanted: usize,
+        matches: &mut Matches,
+    ) -> Result<bool> {
+        if self.was_full {
+            self.rows_max = site.batch_rows(self.rows_max * 8);
+        }
+        self.rows_max = self.rows_max.min(rows_wanted);
+        loop {
+            let Some(scan) = self.scans.last_mut() else { return Ok(false) };
+            if scan.next(matches, self.rows_max)? {
+                break;
+            }
+            self.scans.pop();
+        }
+        let (read, quads) = (matches.len(), matches.quads());
+        site.spend(read.max(quads / SUMMED_QUADS_PER_ROW));
+        self.was_full = quads * 2 > self.rows_max;
+        if let Some(range) = self.range.as_mut().filter(|_| self.was_full) {
+            range.note_read(site, pattern, quads)?;
+        }
+        discard_misfits(matches, pattern, pattern.graphs.within(site.scope().dataset), &mut self.previous);
+        if matches.len() < quads {
+            site.note_uneven();
+        }
+        if let Some(counts) = &mut self.counts {
+            matches.key.iter().enumerate().for_each(|(row, &key)| counts[key as usize] += matches.times(row));
+        } else {
+            merge_runs(matches, pattern);
+            self.pairs = Pairs { next: 0, skip: 0 };
+        }
+        Ok(true)
+    }
 }
 
 /// How much has been read of the range of an index that a pipeline starts from, which tells how far on the task is.
@@ -135,13 +182,13 @@ struct Progress {
 }
 
 impl Progress {
-    fn note_read(&mut self, context: &Context, pattern: &Match, entries: usize) -> Result<()> {
+    fn note_read(&mut self, site: &dyn Site, pattern: &Match, entries: usize) -> Result<()> {
         let all_entries = match self.all_entries {
             Some(entries) => entries,
-            None => pattern.entries(context)?,
+            None => pattern.entries(site)?,
         };
         (self.read_entries, self.all_entries) = (self.read_entries + entries as u64, Some(all_entries));
-        context.note_progress(self.read_entries, all_entries);
+        site.note_progress(self.read_entries, all_entries);
         Ok(())
     }
 }
@@ -236,28 +283,25 @@ impl Groups {
 }
 
 /// Pairs each index entry with each row of its key, a bounded number at a time.
-struct Pairs<'a> {
-    groups: &'a Groups,
-    keys: &'a [u32],
+struct Pairs {
     next: usize,
     /// The rows of the next entry that are already done.
     skip: usize,
 }
 
-impl Pairs<'_> {
-    /// The row and the entry of each pair. The entries are left out if they are simply all of them, in order.
-    fn next(&mut self, pairs_max: usize) -> Option<(Vec<u32>, Option<Vec<u32>>)> {
-        if self.next == self.keys.len() {
-            return None;
+impl Pairs {
+    const NONE: Self = Self { next: usize::MAX, skip: 0 };
+
+    /// The row and the entry of each of the next pairs. `keys` has each entry's. The entries are left out if they are
+    /// simply all of them, in order.
+    fn next(&mut self, groups: &Groups, keys: &[u32], pairs_max: usize) -> (Vec<u32>, Option<Vec<u32>>) {
+        if groups.starts.len() == groups.rows.len() + 1 {
+            self.next = keys.len();
+            return (keys.iter().map(|&key| groups.rows[key as usize]).collect(), None);
         }
-        if self.groups.starts.len() == self.groups.rows.len() + 1 {
-            self.next = self.keys.len();
-            return Some((self.keys.iter().map(|&key| self.groups.rows[key as usize]).collect(), None));
-        }
-        let (mut rows, mut entries) =
-            (Vec::with_capacity(self.keys.len()), Vec::with_capacity(self.keys.len()));
-        while self.next < self.keys.len() && rows.len() < pairs_max {
-            let group = &self.groups.rows_of(self.keys[self.next] as usize)[self.skip..];
+        let (mut rows, mut entries) = (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
+        while self.next < keys.len() && rows.len() < pairs_max {
+            let group = &groups.rows_of(keys[self.next] as usize)[self.skip..];
             let taken = group.len().min(pairs_max - rows.len());
             for &row in &group[..taken] {
                 rows.push(row);
@@ -266,7 +310,7 @@ impl Pairs<'_> {
             (self.next, self.skip) =
                 if taken == group.len() { (self.next + 1, 0) } else { (self.next, self.skip + taken) };
         }
-        Some((rows, Some(entries)))
+        (rows, Some(entries))
     }
 }
 

@@ -1,14 +1,14 @@
 //! The small operators, which pick rows or columns without looking at any term.
 
-use async_stream::try_stream;
-use futures::TryStreamExt;
+use std::sync::atomic::Ordering::Relaxed;
+
 use hexad_model::{Id, Inline, TermKind};
 use hexad_plan::Var;
 
-use super::{Rows, map};
+use super::Site;
+use super::step::{BoxOperator, Step, flat_map, from_fn, map};
 use crate::physical::Operand;
 use crate::rows::Batch;
-use crate::worker::Context;
 
 fn values(batch: &Batch, operand: Operand) -> Vec<Id> {
     match operand {
@@ -37,38 +37,42 @@ pub(super) fn project(mut batch: Batch, vars: &[Var], counted: bool) -> Batch {
 }
 
 /// `OFFSET` and `LIMIT`. The order is settled by now, so the sort keys go.
-pub(super) fn slice(mut offset: u64, limit: Option<u64>, mut input: Rows<'_>) -> Rows<'_> {
-    Box::pin(try_stream! {
-        let mut left = limit.unwrap_or(u64::MAX);
-        while left > 0 {
-            let Some(batch) = input.try_next().await? else { break };
-            let mut batch = Batch { notes: None, ..batch };
-            if offset == 0 && batch.weights.is_none() && batch.len as u64 <= left {
-                left -= batch.len as u64;
-                yield batch;
-                continue;
-            }
-            let mut weights: Vec<u64> = (0..batch.len).map(|row| batch.weight(row)).collect();
-            for weight in &mut weights {
-                let skipped = offset.min(*weight);
-                *weight = left.min(*weight - skipped);
-                (offset, left) = (offset - skipped, left - *weight);
-            }
-            batch.weights = weights.iter().any(|weight| *weight > 1).then(|| weights.clone());
-            yield batch.filter(|row| weights[row] > 0);
+pub(super) fn slice<'a>(mut offset: u64, limit: Option<u64>) -> BoxOperator<'a> {
+    until_none_left(limit.unwrap_or(u64::MAX), move |batch, left| {
+        let mut batch = Batch { notes: None, ..batch };
+        if offset == 0 && batch.weights.is_none() && batch.len as u64 <= *left {
+            *left -= batch.len as u64;
+            return batch;
         }
+        let mut weights: Vec<u64> = (0..batch.len).map(|row| batch.weight(row)).collect();
+        for weight in &mut weights {
+            let skipped = offset.min(*weight);
+            *weight = (*left).min(*weight - skipped);
+            (offset, *left) = (offset - skipped, *left - *weight);
+        }
+        batch.weights = weights.iter().any(|weight| *weight > 1).then(|| weights.clone());
+        batch.filter(|row| weights[row] > 0)
+    })
+}
+
+/// Gives one batch for each, and asks for no more once `change` has counted `left` down to 0.
+pub(super) fn until_none_left<'a>(
+    mut left: u64,
+    mut change: impl FnMut(Batch, &mut u64) -> Batch + Send + 'a,
+) -> BoxOperator<'a> {
+    from_fn(move |input| {
+        Ok(match input.take() {
+            Some(batch) => Step::Rows(change(batch, &mut left)),
+            None if left == 0 => Step::Done,
+            None => input.lack(),
+        })
     })
 }
 
 /// `OFFSET` and `LIMIT`, begun afresh whenever the values of `partition` change.
-pub(super) fn slice_each<'a>(
-    partition: &'a [Var],
-    offset: u64,
-    limit: Option<u64>,
-    input: Rows<'a>,
-) -> Rows<'a> {
+pub(super) fn slice_each<'a>(partition: &'a [Var], offset: u64, limit: Option<u64>) -> BoxOperator<'a> {
     let (mut current, mut to_skip, mut to_keep) = (Vec::new(), 0, 0);
-    map(input, move |batch| {
+    map(move |batch| {
         let (columns, mut weights) = (batch.columns_of(partition), Vec::with_capacity(batch.len));
         for row in 0..batch.len {
             let values = columns.iter().map(|ids| ids[row]);
@@ -87,63 +91,55 @@ pub(super) fn slice_each<'a>(
 }
 
 /// A row that occurs several times gets one number.
-pub(super) fn number(var: Var, input: Rows<'_>) -> Rows<'_> {
+pub(super) fn number<'a>(var: Var) -> BoxOperator<'a> {
     let mut positions =
         (0..).map(|position| Inline::Integer(position).id().expect("no task has so many rows"));
-    map(input, move |batch| {
+    map(move |batch| {
         let ids = positions.by_ref().take(batch.len).collect();
         batch.bind([(var, ids)])
     })
 }
 
-pub(super) fn truncate<'a>(context: &'a Context, rows_max: u64, mut input: Rows<'a>) -> Rows<'a> {
-    Box::pin(try_stream! {
-        let mut rows = 0;
-        while let Some(batch) = input.try_next().await? {
-            if rows + batch.len as u64 > rows_max {
-                context.usage.lock().truncated = true;
-                yield batch.slice(0..(rows_max - rows) as usize);
-                break;
-            }
-            rows += batch.len as u64;
-            yield batch;
+pub(super) fn truncate(site: &dyn Site, rows_max: u64) -> BoxOperator<'_> {
+    // It takes one row more to tell that anything was cut off.
+    until_none_left(rows_max.saturating_add(1), move |batch, left| {
+        let room = *left - 1;
+        *left = left.saturating_sub(batch.len as u64);
+        if *left > 0 {
+            return batch;
         }
+        site.is_truncated.store(true, Relaxed);
+        batch.slice(0..room as usize)
     })
 }
 
-pub(super) fn enough(mut missing_rows: u64, mut input: Rows<'_>) -> Rows<'_> {
-    Box::pin(try_stream! {
-        while missing_rows > 0 {
-            let Some(batch) = input.try_next().await? else { break };
-            missing_rows = (0..batch.len).fold(missing_rows, |rows, row| rows.saturating_sub(batch.weight(row)));
-            yield batch;
-        }
+pub(super) fn enough<'a>(rows: u64) -> BoxOperator<'a> {
+    until_none_left(rows, |batch, left| {
+        *left = (0..batch.len).fold(*left, |rows, row| rows.saturating_sub(batch.weight(row)));
+        batch
     })
 }
 
 /// [Leaves out](https://www.w3.org/TR/sparql11-query/#construct) what is unbound or is no RDF triple.
 pub(super) fn instantiate<'a>(
-    context: &'a Context,
+    site: &'a dyn Site,
     triples: &'a [[Operand; 3]],
     output: [Var; 3],
-    mut input: Rows<'a>,
-) -> Rows<'a> {
-    Box::pin(try_stream! {
-        while let Some(batch) = input.try_next().await? {
-            for triple in triples {
-                // Whoever reads the output counts only the rows that are valid, which may be none.
-                context.pace(batch.len).await?;
-                let [subject, predicate, object] = triple.map(|operand| values(&batch, operand));
-                let is_valid: Vec<bool> = (0..batch.len)
-                    .map(|row| {
-                        matches!(subject[row].kind(), Some(TermKind::Iri | TermKind::Blank))
-                            && predicate[row].kind() == Some(TermKind::Iri)
-                            && object[row].is_bound()
-                    })
-                    .collect();
-                let filled = Batch::blank(batch.len).bind(output.into_iter().zip([subject, predicate, object]));
-                yield filled.filter(|row| is_valid[row]);
-            }
-        }
+) -> BoxOperator<'a> {
+    flat_map(move |batch| {
+        triples.iter().map(move |triple| {
+            // Whoever reads the output counts only the rows that are valid, which may be none.
+            site.spend(batch.len);
+            let [subject, predicate, object] = triple.map(|operand| values(&batch, operand));
+            let is_valid: Vec<bool> = (0..batch.len)
+                .map(|row| {
+                    matches!(subject[row].kind(), Some(TermKind::Iri | TermKind::Blank))
+                        && predicate[row].kind() == Some(TermKind::Iri)
+                        && object[row].is_bound()
+                })
+                .collect();
+            let filled = Batch::blank(batch.len).bind(output.into_iter().zip([subject, predicate, object]));
+            filled.filter(|row| is_valid[row])
+        })
     })
 }

@@ -13,11 +13,10 @@ use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
 
-use super::{Rows, once, read};
+use super::{Rows, Site, Terms, once, paced, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
 use crate::physical::Call;
 use crate::rows::{Batch, Buffer};
-use crate::worker::{Context, Terms};
 
 const REQUEST_ROWS_MAX: usize = 256;
 /// The `VALUES` block, the query, and the query as it is sent.
@@ -51,9 +50,9 @@ pub trait Federation: Send + Sync + 'static {
     ) -> BoxStream<'a, Result<AnswerRows>>;
 }
 
-pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>) -> Rows<'a> {
+pub(super) fn call<'a>(site: &'a dyn Site, call: &'a Call, mut input: Rows<'a>) -> Rows<'a> {
     if call.is_single_request {
-        input = in_one_batch(context, input);
+        input = in_one_batch(site, input);
     }
     Box::pin(try_stream! {
         while let Some(batch) = input.try_next().await? {
@@ -62,21 +61,21 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
             for rows in batch.chunks(rows_max) {
                 let mut start = 0;
                 while start < rows.len {
-                    let terms = RequestTerms::fetch(context, call, &rows, start).await?;
+                    let terms = RequestTerms::fetch(site, call, &rows, start).await?;
                     let (endpoints, mut groups) = (rows.column(call.endpoint), BTreeMap::<_, Vec<u32>>::new());
                     for (row, &endpoint) in endpoints.iter().enumerate().take(terms.end).skip(start) {
                         groups.entry((endpoint, shape(call, &rows, &terms, row))).or_default().push(row as u32);
                     }
                     start = terms.end;
                     for numbers in groups.values().flat_map(|numbers| requests(call, &terms, numbers)) {
-                        let joined = match request_in_turn(context, call, &rows, &terms, numbers).await {
+                        let joined = match request_in_turn(site, call, &rows, &terms, numbers).await {
                             Err(Error::Invalid(why)) if call.remote.is_silent => {
-                                fail_if_caused_by_values(context, call, &rows, &terms, numbers, &why).await?;
+                                fail_if_caused_by_values(site, call, &rows, &terms, numbers, &why).await?;
                                 let unjoined = rows.take(numbers);
                                 let endpoints = unjoined.column(call.endpoint).to_vec();
-                                once(context, unjoined.bind([(call.failed_endpoint, endpoints)]))
+                                paced(site, once(site, unjoined.bind([(call.failed_endpoint, endpoints)])))
                             }
-                            joined => read(context, Arc::new(joined?)),
+                            joined => paced(site, read(site, Arc::new(joined?))),
                         };
                         for await piece in joined {
                             yield piece?;
@@ -179,9 +178,9 @@ fn requests<'a>(call: &Call, terms: &RequestTerms, numbers: &'a [u32]) -> Vec<&'
 }
 
 /// All the rows as one batch.
-fn in_one_batch<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
+fn in_one_batch<'a>(site: &'a dyn Site, mut input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {
-        let (mut all, mut grant) = (Batch::default(), context.grant());
+        let (mut all, mut grant) = (Batch::default(), site.grant());
         while let Some(batch) = input.try_next().await? {
             // A vector may be half empty.
             grant.reserve_required(2 * (all.size_bytes() + batch.size_bytes()), "a request to a SERVICE")?;
@@ -201,12 +200,12 @@ struct RequestTerms {
 
 impl RequestTerms {
     /// Takes as many rows from `start` on as fit in memory with ease, or all of them for a single request.
-    async fn fetch(context: &Context, call: &Call, rows: &Batch, start: usize) -> Result<Self> {
+    async fn fetch(site: &dyn Site, call: &Call, rows: &Batch, start: usize) -> Result<Self> {
         let vars: Vec<Var> =
             call.remote.columns.iter().map(|column| column.var).chain([call.endpoint]).collect();
         let (mut parts, mut end) = (Vec::new(), start);
         while parts.is_empty() || call.is_single_request && end < rows.len {
-            let part = context.terms(rows, &vars, end).await?;
+            let part = site.text_of(rows, &vars, end).await?;
             end = part.rows.end;
             parts.push(part);
         }
@@ -243,7 +242,7 @@ struct SentSize {
 /// After a request has failed for the reason `why`. If the endpoint answers the pattern without our values, the failure
 /// may be our doing, and `SILENT` must not hide it. Endpoints have no one status for too many values, or an odd one.
 async fn fail_if_caused_by_values(
-    context: &Context,
+    site: &dyn Site,
     call: &Call,
     rows: &Batch,
     terms: &RequestTerms,
@@ -253,13 +252,13 @@ async fn fail_if_caused_by_values(
     let keys = keys(&call.remote, rows);
     let endpoint = terms.get(call.endpoint, numbers[0] as usize).map(|term| term.parts());
     let (Some(TermParts::Iri(endpoint)), false) = (endpoint, keys.is_empty()) else { return Ok(()) };
-    let _permit = context.state.share.service_requests.acquire().await;
+    let _permit = site.share.service_requests.acquire().await;
     // An endpoint may refuse the keyword `VALUES`, or a pattern that nothing narrows, so both are tried.
     for (keys, limit) in [(&keys[..], ""), (&[], " LIMIT 1")] {
-        let mut grant = context.grant();
+        let mut grant = site.grant();
         let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
-        let (query, names) = query(context, &call.remote, keys, rows, terms, &[]);
-        let answer = federation(context)?.select(endpoint, query + limit, names, reserve);
+        let (query, names) = query(site, &call.remote, keys, rows, terms, &[]);
+        let answer = site.federation()?.select(endpoint, query + limit, names, reserve);
         match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
             Ok(()) => {
                 return Err(Error::Invalid(format!(
@@ -274,15 +273,6 @@ async fn fail_if_caused_by_values(
     Ok(())
 }
 
-fn federation(context: &Context) -> Result<&dyn Federation> {
-    context
-        .engine
-        .federation
-        .get()
-        .map(Box::as_ref)
-        .ok_or_else(|| context.engine.cannot("it is still starting"))
-}
-
 /// The columns whose values are sent.
 fn keys<'a>(remote: &'a Remote, rows: &Batch) -> Vec<&'a RemoteColumn> {
     remote.columns.iter().filter(|column| remote.takes_values && rows.get(column.var).is_some()).collect()
@@ -290,7 +280,7 @@ fn keys<'a>(remote: &'a Remote, rows: &Batch) -> Vec<&'a RemoteColumn> {
 
 /// The text of a request for the rows with these `numbers`, and the variables of its answer.
 fn query(
-    context: &Context,
+    site: &dyn Site,
     remote: &Remote,
     keys: &[&RemoteColumn],
     rows: &Batch,
@@ -298,7 +288,7 @@ fn query(
     numbers: &[u32],
 ) -> (String, Vec<String>) {
     let base =
-        context.header.context.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
+        site.scope().expressions.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     let row_number = row_number_name(&remote.pattern);
     let (values, has_typed_strings) = values_block(&row_number, keys, rows, terms, numbers);
     // An endpoint for which both spellings are one term would give each solution twice.
@@ -313,15 +303,15 @@ fn query(
 /// Makes a [`request`] when few others of the attempt are under way on this node, so that hundreds of tasks do not
 /// hold an answer each. If even those few do not fit together, it is made again with no other beside it.
 async fn request_in_turn(
-    context: &Context,
+    site: &dyn Site,
     call: &Call,
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
 ) -> Result<Buffer> {
     let with_permits = async |permits| {
-        let _permits = context.state.share.service_requests.acquire_many(permits).await;
-        request(context, call, rows, terms, numbers).await
+        let _permits = site.share.service_requests.acquire_many(permits).await;
+        request(site, call, rows, terms, numbers).await
     };
     match with_permits(1).await {
         Err(Error::OverBudget(_) | Error::Overloaded(_) | Error::Crowded(_)) => {
@@ -333,13 +323,13 @@ async fn request_in_turn(
 
 /// Joins the rows with these `numbers`, which share an endpoint, with its solutions. The result can spill.
 async fn request(
-    context: &Context,
+    site: &dyn Site,
     Call { endpoint, remote, .. }: &Call,
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
 ) -> Result<Buffer> {
-    let mut answer_grant = context.grant();
+    let mut answer_grant = site.grant();
     let reserve = &mut |bytes| answer_grant.reserve_required(bytes, "the answer of a SERVICE");
     let Some(TermParts::Iri(endpoint)) = terms.get(*endpoint, numbers[0] as usize).map(|term| term.parts())
     else {
@@ -350,19 +340,18 @@ async fn request(
     let keys = sent_keys(remote, rows, terms, numbers);
     // A term is fetched once, but written out for each row that has it.
     let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
-    let mut grant = context.grant();
+    let mut grant = site.grant();
     grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
-    let (query, names) = query(context, remote, &keys, rows, terms, numbers);
-    let mut pieces = federation(context)?.select(endpoint, query, names, reserve);
+    let (query, names) = query(site, remote, &keys, rows, terms, numbers);
+    let mut pieces = site.federation()?.select(endpoint, query, names, reserve);
 
-    let (mut joined, mut piece_grant, batch_rows) =
-        (context.buffer(), context.grant(), context.batch_rows(0));
+    let (mut joined, mut piece_grant, batch_rows) = (site.buffer(), site.grant(), site.batch_rows(0));
     while let Some(answer) = pieces.try_next().await? {
         piece_grant.reserve_required(
             3 * answer.terms.size_bytes() + 32 * answer.cells.len(),
             "the answer of a SERVICE",
         )?;
-        let ids = context.intern(&answer.terms.iter().collect::<Vec<_>>()).await?;
+        let ids = site.ids_of(&answer.terms.iter().collect::<Vec<_>>()).await?;
         let id = |solution: usize, position| {
             ids.get(answer.cells[solution * answer.width + position] as usize)
                 .map_or(Id::UNBOUND, |found| found.0)
@@ -379,13 +368,13 @@ async fn request(
                     (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
                 });
                 joined.push(rows.take(&ours).bind(columns))?;
-                context.pace(ours.len()).await?;
+                site.pace(ours.len()).await?;
                 ours.clear();
                 theirs.clear();
             }
         }
     }
-    context.count_spill(&joined);
+    site.count_spill(&joined);
     Ok(joined)
 }
 

@@ -1,25 +1,24 @@
-//! What every operator of one task shares: the snapshot, the way to other shards, and its working memory.
+//! One task, or the entry node's part of an attempt: the [`Site`] of its operators, and its way to other shards.
 
+use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::{BUCKETS, Bucket, Error, Id, NodeId, Result, ShardId};
+use futures::future::BoxFuture;
+use hexad_model::{BUCKETS, Bucket, Commit, Error, Id, Layout, NodeId, Result, ShardId, TermRef};
+use hexad_plan::Var;
 use hexad_runtime::{Message, stack};
 use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use super::{AttemptState, Engine};
-use crate::budget::{Grant, Growth};
+use crate::operator::{Federation, GraphState, Scope, Site, Terms, Workspace};
 use crate::physical::{RelationId, ShardIndex};
 use crate::protocol::{Header, Input, Target, Transfer, Usage};
-use crate::rows::Buffer;
-
-/// A task starts with batches this large. Larger ones are faster, and are granted if there is room.
-const BATCH_ROWS_MIN: usize = 512;
-/// A row of the source is handled about this often on its way through a task.
-const HANDLINGS_PER_ROW: u64 = 4;
+use crate::rows::{Batch, Buffer};
 
 /// Finds the shard of an id without a search.
 pub(crate) enum Router {
@@ -68,20 +67,85 @@ pub(crate) struct Context {
     pub usage: Mutex<Usage>,
     /// The mean over the last fetch of text. A fetch that expects too little has to be made again.
     pub(super) last_term_bytes: Mutex<usize>,
-    /// Once the task's top-k has enough rows: the [`hexad_sparql::ordinal`] of the first key of the last of them.
-    pub top_threshold: Arc<Mutex<Option<i128>>>,
-    inputs: Mutex<FxHashMap<RelationId, Arc<Buffer>>>,
-    working: Mutex<Working>,
+    inputs: Mutex<Inputs>,
+    workspace: Workspace,
 }
 
-struct Working {
-    grant: Grant,
-    /// What one more row in each batch of the pipeline costs.
-    row_bytes: usize,
-    batch_rows: usize,
-    handled_rows: u64,
-    growth: Option<u32>,
-    is_even: bool,
+/// Those that have not been taken yet. A task has one for its source, and one for each join.
+type Inputs = SmallVec<[(RelationId, Arc<Buffer>); 2]>;
+
+impl Deref for Context {
+    type Target = Workspace;
+
+    fn deref(&self) -> &Workspace {
+        &self.workspace
+    }
+}
+
+impl Site for Context {
+    fn snapshot(&self) -> &Snapshot {
+        self.snapshot.as_ref().expect("only shards read indexes")
+    }
+
+    fn scope(&self) -> Scope<'_> {
+        let Header { commit, ref dataset, context: ref expressions, .. } = *self.header;
+        Scope { commit, dataset, expressions, shard: self.shard, shards: self.shards() }
+    }
+
+    fn take_input(&self, relation: RelationId) -> Result<Arc<Buffer>> {
+        let mut inputs = self.inputs.lock();
+        let position = inputs.iter().position(|(id, _)| *id == relation);
+        Ok(inputs.swap_remove(position.ok_or_else(|| Error::Internal("a task lacks an input".into()))?).1)
+    }
+
+    fn graphs(&self) -> &GraphState {
+        self.state.make_lasting();
+        &self.state.graphs
+    }
+
+    fn federation(&self) -> Result<&dyn Federation> {
+        self.engine.federation.get().map(Box::as_ref).ok_or_else(|| self.cannot("it is still starting"))
+    }
+
+    fn tasks_running(&self) -> usize {
+        self.engine.tasks_running()
+    }
+
+    fn cannot(&self, reason: &str) -> Error {
+        self.engine.cannot(reason)
+    }
+
+    fn charge(&self, rows: usize) -> Result<bool> {
+        self.count_handled(rows);
+        if let Some(times) = self.share.times_long() {
+            self.job.expect_long(times);
+        }
+        if self.state.is_closed() {
+            return Err(self.cannot("the attempt was abandoned"));
+        }
+        Ok(self.engine.scheduler.uses_up_morsel(rows))
+    }
+
+    fn give_way(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.engine.scheduler.give_way(&self.job))
+    }
+
+    fn text_of<'a>(
+        &'a self,
+        batch: &'a Batch,
+        vars: &'a [Var],
+        start: usize,
+    ) -> BoxFuture<'a, Result<Terms>> {
+        Box::pin(self.terms(batch, vars, start))
+    }
+
+    fn ids_of<'a>(&'a self, terms: &'a [TermRef<'a>]) -> BoxFuture<'a, Result<Vec<(Id, Commit)>>> {
+        Box::pin(self.intern(terms))
+    }
+
+    fn layout(&self) -> BoxFuture<'_, Result<Arc<Layout>>> {
+        Box::pin(self.engine.catch_up(self.header.id, self.engine.host.layout(self.header.layout_version)))
+    }
 }
 
 impl Context {
@@ -94,31 +158,14 @@ impl Context {
         task: u32,
         ids_per_row: usize,
     ) -> Result<Self> {
-        let row_bytes = size_of::<Id>() * ids_per_row;
-        let mut batch_rows =
-            BATCH_ROWS_MIN.min(engine.budget.limits.batch_rows).min((1 << 20) / row_bytes + 1);
         let state = engine.state(header.id)?;
-        // A stage can have hundreds of tasks on one node. Those that come late make do with small batches.
-        if state.share.is_crowded_by(row_bytes * batch_rows) {
-            batch_rows = batch_rows.div_ceil(16);
-        }
-        let mut grant = state.share.grant();
-        grant.reserve_required(row_bytes * batch_rows, "a task")?;
         Ok(Self {
             usage: Mutex::default(),
             router: Router::new(&header.routes),
             snapshot: None,
             last_term_bytes: Mutex::default(),
-            top_threshold: Arc::default(),
             inputs: Mutex::default(),
-            working: Mutex::new(Working {
-                grant,
-                row_bytes,
-                batch_rows,
-                handled_rows: 0,
-                growth: None,
-                is_even: true,
-            }),
+            workspace: Workspace::new(state.share.clone(), ids_per_row)?,
             engine,
             job,
             header,
@@ -130,62 +177,19 @@ impl Context {
 
     /// The context for a part of this task that runs as a `job` of its own.
     pub fn fork(&self, job: Arc<Job>, ids_per_row: usize) -> Result<Self> {
-        let fork =
+        let mut fork =
             Self::new(self.engine.clone(), job, self.header.clone(), self.shard, self.task, ids_per_row)?;
-        let (inputs, top_threshold) = (self.inputs.lock().clone().into(), self.top_threshold.clone());
-        Ok(Self { snapshot: self.snapshot.clone(), inputs, top_threshold, ..fork })
+        fork.workspace.make_slice_of(self);
+        Ok(Self { snapshot: self.snapshot.clone(), inputs: self.inputs.lock().clone().into(), ..fork })
     }
 
     pub fn shards(&self) -> usize {
         self.header.routes.len()
     }
 
-    pub fn snapshot(&self) -> &Snapshot {
-        self.snapshot.as_ref().expect("only shards read indexes")
-    }
-
-    /// A layout that is no older than the attempt's.
-    pub async fn layout(&self) -> Result<Arc<hexad_model::Layout>> {
-        self.engine.catch_up(self.header.id, self.engine.host.layout(self.header.layout_version)).await
-    }
-
-    pub fn grant(&self) -> Grant {
-        self.state.share.grant()
-    }
-
-    pub fn buffer(&self) -> Buffer {
-        Buffer::new(&self.state.share)
-    }
-
-    /// How many rows a batch may have. It grows towards `wanted` if there is memory to spare.
-    pub fn batch_rows(&self, wanted: usize) -> usize {
-        let working = &mut *self.working.lock();
-        let mut rows = wanted.min(self.engine.budget.limits.batch_rows);
-        while rows > working.batch_rows && !working.grant.try_reserve_spillable(rows * working.row_bytes) {
-            rows /= 2;
-        }
-        working.batch_rows = working.batch_rows.max(rows);
-        working.batch_rows
-    }
-
-    /// Operators call this as they get work done. It is where the scheduler may let another job run, and where a
-    /// query that has been abandoned or is out of time stops.
+    /// Call it as work gets done: see [`Site::charge`] and [`Site::give_way`].
     pub async fn pace(&self, rows: usize) -> Result<()> {
-        {
-            let mut working = self.working.lock();
-            let rows = rows as u64 + 1;
-            working.handled_rows += rows;
-            // At every call, so that a long task is known before its batches have grown.
-            let coming_rows = working.handled_rows.saturating_mul(u64::from(working.growth.unwrap_or(1) - 1));
-            self.state.share.count_rows(rows, coming_rows);
-        }
-        if let Some(times) = self.state.share.times_long() {
-            self.job.expect_long(times);
-        }
-        if self.state.is_closed() {
-            return Err(self.engine.cannot("the attempt was abandoned"));
-        }
-        self.engine.scheduler.checkpoint(&self.job, rows).await
+        (self as &dyn Site).pace(rows).await
     }
 
     /// As [`Context::pace`], for work that handles no rows. The coordinator calls it at each step of a plan.
@@ -193,27 +197,12 @@ impl Context {
         self.engine.scheduler.checkpoint(&self.job, 0).await
     }
 
-    /// Notes that the task has taken in `done` of its `all` rows. If it has several sources, the one that is
-    /// furthest on counts, so forecasts err on the low side.
-    pub fn note_progress(&self, done: u64, all: u64) {
-        // With a `LIMIT`, say, it has already said that the rest of its input means nothing.
-        if self.working.lock().growth == Some(1) {
-            return;
-        }
-        let growth = u32::try_from(all / done.max(1)).unwrap_or(u32::MAX).max(1);
-        self.state.share.count_rows(0, all.saturating_sub(done).saturating_mul(HANDLINGS_PER_ROW));
-        let mut working = self.working.lock();
-        working.growth = Some(working.growth.map_or(growth, |before| before.min(growth)));
-    }
-
-    /// Notes that some rows of its source may give more than others.
-    pub fn note_uneven(&self) {
-        self.working.lock().is_even = false;
-    }
-
-    pub fn growth(&self) -> Growth {
-        let working = self.working.lock();
-        Growth { times: working.growth.unwrap_or(1), is_even: working.is_even }
+    /// What it has used since this was last called.
+    pub fn take_usage(&self) -> Usage {
+        let mut usage = std::mem::take(&mut *self.usage.lock());
+        usage.truncated |= self.is_truncated.swap(false, Relaxed);
+        usage.spilled_bytes += self.spilled_bytes.swap(0, Relaxed);
+        usage
     }
 
     pub async fn await_input(&self, input: Input) -> Result<()> {
@@ -227,17 +216,13 @@ impl Context {
             Box::pin(self.state.collect(&self.engine, &self.header, self.shard, input)).await?
         };
         self.count_spill(&buffer);
-        self.inputs.lock().insert(relation, buffer);
+        self.inputs.lock().push((relation, buffer));
         Ok(())
     }
 
     /// The number of rows in an input that has not been taken yet.
     pub fn input_rows(&self, relation: RelationId) -> usize {
-        self.inputs.lock().get(&relation).map_or(0, |buffer| buffer.rows)
-    }
-
-    pub fn take_input(&self, relation: RelationId) -> Result<Arc<Buffer>> {
-        self.inputs.lock().remove(&relation).ok_or_else(|| Error::Internal("a task lacks an input".into()))
+        self.inputs.lock().iter().find(|(id, _)| *id == relation).map_or(0, |(_, buffer)| buffer.rows)
     }
 
     /// Counts rows that go to or come from `shard`.
@@ -249,10 +234,6 @@ impl Context {
 
     pub fn is_here(&self, shard: ShardIndex) -> bool {
         self.header.node(shard) == self.engine.env.node
-    }
-
-    pub fn count_spill(&self, buffer: &Buffer) {
-        self.usage.lock().spilled_bytes += buffer.spilled_bytes();
     }
 
     /// Names `shard` in a call that this task is about to make.

@@ -14,6 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::exchange::Exchange;
 use super::task::{self, Role};
 use super::{Addressed, Context, Engine, Tidy};
+use crate::operator::Site;
 use crate::physical::ShardIndex;
 use crate::protocol::{Delivery, Report, RunCell, RunTask, Task};
 use crate::rows::Buffer;
@@ -59,7 +60,7 @@ async fn run_members(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Resul
         exchange.push(batch?).await?;
     }
     let mut report = exchange.finish_head().await?;
-    report.usage.add(std::mem::take(&mut context.usage.lock()));
+    report.usage.add(context.take_usage());
     Ok(report)
 }
 

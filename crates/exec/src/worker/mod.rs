@@ -37,7 +37,6 @@ pub(crate) use self::inbox::AttemptState;
 use self::overlay::Offer;
 pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::stalls::OnStall;
-pub(crate) use self::terms::Terms;
 use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES, Share};
 use crate::coordinator::Caches;
@@ -192,12 +191,8 @@ impl Engine {
         self.budget.spilled_bytes()
     }
 
-    /// A number that bears on speed alone. When plans are scrambled it may be up to a million times off.
     pub(crate) fn tuned(&self, value: f64) -> f64 {
-        if !self.budget.limits.scramble_plans {
-            return value;
-        }
-        value * self.env.random.choose(&[1e-6, 1e-4, 1e-3, 0.1, 1.0, 1.0, 1e3]).unwrap_or(&1.0)
+        self.budget.tuned(value)
     }
 
     fn serve<M: Message, F>(self: &Arc<Self>, handler: impl Fn(Arc<Self>, M) -> F + Send + Sync + 'static)

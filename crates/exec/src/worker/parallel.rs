@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use super::Context;
 use crate::budget::Grant;
-use crate::operator::{self, Rows};
+use crate::operator::{self, Driver, Feed, Rows, Site};
 use crate::physical::{self, Fold, Match, Op, Reduce};
 use crate::protocol::{Source, Usage};
 use crate::rows::Batch;
@@ -55,7 +55,7 @@ pub(super) fn split<'a>(
     source: &Source,
     ops: &'a [Op],
     width: usize,
-) -> Result<Option<(Rows<'a>, &'a [Op])>> {
+) -> Result<Option<(Feed<'a>, &'a [Op])>> {
     let rows_min = context.engine.tuned(SPLIT_ROWS_MIN);
     let is_unit = matches!(source, Source::Rows(batch) if *batch == Batch::blank(1));
     let (scan, rows) = match (source, ops.first()) {
@@ -103,11 +103,11 @@ pub(super) fn split<'a>(
         }
         (None, Source::Relation(relation)) => {
             let batches = operator::read_source(context, context.take_input(*relation)?);
-            batches.map_ok(move |rows| Slice { rows, ops: first.clone() }).boxed()
+            operator::paced(context, batches).map_ok(move |rows| Slice { rows, ops: first.clone() }).boxed()
         }
         _ => unreachable!("any other source is not split"),
     };
-    Ok(Some((run_in_order(context, slices, width), rest)))
+    Ok(Some((Feed::stream(run_in_order(context, slices, width)), rest)))
 }
 
 /// Whether the operator's output for all the rows can be made from its outputs for any parts of them.
@@ -188,9 +188,9 @@ fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: boo
     let (sender, output) = mpsc::channel(if has_room { QUEUED_BATCHES } else { 1 });
     let work = async move {
         let _at_work = context.state.share.start_task();
-        let rows = operator::once(&context, slice.rows);
-        let mut batches = operator::pipeline(&context, &slice.ops, rows, QUEUED_BATCH_ROWS);
-        while let Some(batch) = batches.try_next().await? {
+        let mut batches =
+            Driver::new(&context, &slice.ops, Feed::rows(&context, slice.rows), QUEUED_BATCH_ROWS)?;
+        while let Some(batch) = batches.next().await? {
             for piece in
                 batch.chunks(QUEUED_BATCH_ROWS).flat_map(|rows| rows.pieces_within(queued_batch_bytes(width)))
             {
@@ -199,7 +199,7 @@ fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: boo
                 }
             }
         }
-        Ok(std::mem::take(&mut *context.usage.lock()))
+        Ok(context.take_usage())
     };
     let scheduler = task.engine.scheduler.clone();
     let outcome = task.engine.env.tasks.spawn(async move {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
 use hexad_model::{Error, Result, ShardId};
 use hexad_scheduler::Job;
 use tokio::time::Instant;
@@ -12,7 +11,7 @@ use tokio::time::Instant;
 use super::exchange::Exchange;
 use super::overlay::lay_over;
 use super::{Context, Engine, Tidy, head, parallel};
-use crate::operator::{self, Rows};
+use crate::operator::{self, Driver, Feed, Site};
 use crate::physical;
 use crate::protocol::{Delivery, Estimate, Report, RunTask, Source};
 use crate::rows::Batch;
@@ -90,31 +89,33 @@ async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Ro
         Some(split) => split,
         None => (open(&context, task.source)?, &pipeline.ops[..]),
     };
-    let mut rows = operator::pipeline(&context, ops, rows, CACHED_BATCH_ROWS);
+    let mut rows = Driver::new(&context, ops, rows, CACHED_BATCH_ROWS)?;
     let (mut exchange, mut count) = (Exchange::new(&context, &output, &layout.hubs, Report::default()), 0);
-    while let Some(batch) = rows.try_next().await? {
+    while let Some(batch) = rows.next().await? {
         count += batch.len as u64;
         exchange.push(batch).await?;
     }
     let report =
         Report { rows: count, senders: u32::from(count > 0), ..exchange.finish_task(is_head).await? };
     context.note_epoch(shard, context.state.is_lasting().then_some(context.state.epoch));
-    Ok(Report { usage: std::mem::take(&mut context.usage.lock()), ..report })
+    Ok(Report { usage: context.take_usage(), ..report })
 }
 
-fn open(context: &Context, source: Source) -> Result<Rows<'_>> {
+fn open(context: &Context, source: Source) -> Result<Feed<'_>> {
     Ok(match source {
-        Source::Rows(batch) => operator::once(context, batch),
-        Source::Relation(relation) => operator::read_source(context, context.take_input(relation)?),
+        Source::Rows(batch) => Feed::rows(context, batch),
+        Source::Relation(relation) => {
+            Feed::new(operator::read_source(context, context.take_input(relation)?))
+        }
         Source::Graphs(var) => {
             let mut grant = context.grant();
             let graphs = context
                 .snapshot()
                 .graphs(|bytes| grant.reserve_required(bytes, "listing the named graphs"))?;
             let batches = operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)]));
-            batches.inspect(move |_| _ = &grant).boxed()
+            Feed::new(batches.inspect(move |_| _ = &grant))
         }
-        Source::Seen(set) => operator::read_visited(context, set)?,
+        Source::Seen(set) => Feed::stream(operator::read_visited(context, set)?),
     })
 }
 

@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use hexad_model::{AnswerRows, Commit, Error, Id, Inline, Result, TermList, TermRef};
+use hexad_model::{Commit, Error, Id, Inline, Result, TermList, TermRef};
 use hexad_plan::Var;
+use smallvec::SmallVec;
 
 use super::Context;
 use crate::budget::Grant;
+use crate::operator::Terms;
 use crate::physical::ShardIndex;
 use crate::protocol::{Intern, TermsOf};
 use crate::rows::{Batch, sorted_rows};
@@ -32,42 +34,17 @@ const REQUESTS_PER_SHARD_MAX: usize = 8;
 const REQUEST_BUCKETS: usize = 64;
 /// About what it costs a shard to find the text of one term among many.
 const COST_PER_TERM: Duration = Duration::from_nanos(500);
-const NO_TERM: u32 = AnswerRows::UNBOUND;
 /// Marks a cell that is still a position in a request. No list has so many terms.
 const REQUESTED: u32 = 1 << 31;
-
-/// The terms of some columns, for a range of rows. Inline and unbound ids have none.
-pub(crate) struct Terms {
-    pub rows: Range<usize>,
-    pub list: TermList,
-    /// For each column and each row of the range, a position in `list`.
-    pub columns: Vec<(Var, Vec<u32>)>,
-    _grant: Grant,
-}
-
-impl Terms {
-    #[inline]
-    pub fn get(&self, var: Var, row: usize) -> Option<TermRef<'_>> {
-        let (_, cells) = self.columns.iter().find(|(name, _)| *name == var)?;
-        let cell = cells[row - self.rows.start];
-        (cell != NO_TERM).then(|| self.list.get(cell as usize))
-    }
-}
 
 impl Context {
     /// The terms of the rows from `start` on, or of as many of them as fit in memory.
     pub async fn terms(&self, batch: &Batch, vars: &[Var], start: usize) -> Result<Terms> {
         let (mut grant, mut rows) = (self.grant(), batch.len - start);
-        let needs_text =
-            |var: &Var| batch.get(*var).is_some_and(|ids| ids[start..].iter().any(|id| has_text(*id)));
-        let vars: Vec<Var> = vars.iter().copied().filter(needs_text).collect();
+        let vars: SmallVec<[Var; 8]> =
+            vars.iter().copied().filter(|&var| Terms::are_needed(batch, var, start)).collect();
         if vars.is_empty() {
-            return Ok(Terms {
-                rows: start..batch.len,
-                list: TermList::default(),
-                columns: Vec::new(),
-                _grant: grant,
-            });
+            return Ok(Terms::empty(start..batch.len, grant));
         }
         // Each term is held twice for a moment: in a shard's reply, and in the list.
         let term_bytes = TERM_BYTES_EXPECTED.max(*self.last_term_bytes.lock() * 3 / 2);
@@ -120,7 +97,7 @@ impl Context {
         mut grant: Grant,
     ) -> Result<Terms> {
         let (mut list, mut columns) = (TermList::default(), Vec::new());
-        for &var in vars.iter().filter(|&&var| batch.get(var).is_some_and(|ids| has_text(ids[row]))) {
+        for &var in vars.iter().filter(|&&var| batch.get(var).is_some_and(|ids| Terms::has_text(ids[row]))) {
             let term = loop {
                 grant.reserve_required(list.size_bytes() + max_bytes, "reading terms")?;
                 match self.fetch(batch, &[var], row..row + 1, max_bytes, 0).await? {
@@ -155,9 +132,10 @@ impl Context {
         let mut wanted: Vec<Vec<Id>> = Vec::new();
         let (mut list, mut columns) = (TermList::default(), Vec::with_capacity(vars.len()));
         for &var in vars {
-            let (ids, mut cells) = (&batch.column(var)[rows.clone()], vec![NO_TERM; rows.len()]);
-            let (mut cache, mut previous, mut cell) = (self.engine.texts.search(), Id::UNBOUND, NO_TERM);
-            for row in sorted_rows(ids).into_iter().map(|row| row as usize).filter(|&row| has_text(ids[row]))
+            let (ids, mut cells) = (&batch.column(var)[rows.clone()], vec![Terms::NONE; rows.len()]);
+            let (mut cache, mut previous, mut cell) = (self.engine.texts.search(), Id::UNBOUND, Terms::NONE);
+            for row in
+                sorted_rows(ids).into_iter().map(|row| row as usize).filter(|&row| Terms::has_text(ids[row]))
             {
                 let id = ids[row];
                 if std::mem::replace(&mut previous, id) != id {
@@ -220,7 +198,7 @@ impl Context {
             for (cell, id) in cells
                 .iter_mut()
                 .zip(&batch.column(*var)[rows.clone()])
-                .filter(|(cell, _)| (REQUESTED..NO_TERM).contains(*cell))
+                .filter(|(cell, _)| (REQUESTED..Terms::NONE).contains(*cell))
             {
                 *cell = *cell - REQUESTED + offsets[request_of(*id)];
             }
@@ -272,8 +250,4 @@ impl Context {
         }
         Ok(found)
     }
-}
-
-fn has_text(id: Id) -> bool {
-    id.is_bound() && !id.is_inline()
 }

@@ -5,17 +5,17 @@ use futures::TryStreamExt;
 use hexad_model::{HubState, Id, Order, Side};
 use hexad_plan::Var;
 
-use crate::operator::{Rows, map};
+use crate::operator::step::{BoxOperator, map};
+use crate::operator::{Rows, Site};
 use crate::physical::{Choice, Degree};
 use crate::rows::sorted_rows;
-use crate::worker::Context;
 
 /// An estimate seeks twice in each layer of the store, which costs about as much as handling this many rows.
 const ESTIMATE_ROWS: usize = 50;
 
-pub(super) fn degree<'a>(context: &'a Context, degree: &'a Degree, mut input: Rows<'a>) -> Rows<'a> {
+pub(super) fn degree<'a>(site: &'a dyn Site, degree: &'a Degree, mut input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {
-        let layout = context.layout().await?;
+        let layout = site.layout().await?;
         let order = if degree.side == Side::Subject { Order::Pso } else { Order::Pos };
         while let Some(mut batch) = input.try_next().await? {
             let mut least = batch.remove(degree.least).unwrap_or_else(|| vec![Id::UNBOUND; batch.len]);
@@ -24,9 +24,9 @@ pub(super) fn degree<'a>(context: &'a Context, degree: &'a Degree, mut input: Ro
                 let node = nodes[rows[0] as usize];
                 // This shard has only its fair share of the edges into a hub.
                 let is_spread =
-                    order == Order::Pos && layout.hubs.state(node, context.header.commit) != HubState::Plain;
-                let entries = context.snapshot().estimate(order, &[degree.predicate, node])?.entries;
-                let shares = if is_spread { context.shards() as u64 } else { 1 };
+                    order == Order::Pos && layout.hubs.state(node, site.scope().commit) != HubState::Plain;
+                let entries = site.snapshot().estimate(order, &[degree.predicate, node])?.entries;
+                let shares = if is_spread { site.scope().shards as u64 } else { 1 };
                 let choice = Choice { degree: entries * shares, number: degree.choice };
                 for &row in rows {
                     let known = &mut least[row as usize];
@@ -34,7 +34,7 @@ pub(super) fn degree<'a>(context: &'a Context, degree: &'a Degree, mut input: Ro
                         *known = choice.id();
                     }
                 }
-                context.pace(ESTIMATE_ROWS + rows.len()).await?;
+                site.pace(ESTIMATE_ROWS + rows.len()).await?;
             }
             yield batch.bind([(degree.least, least)]);
         }
@@ -42,18 +42,18 @@ pub(super) fn degree<'a>(context: &'a Context, degree: &'a Degree, mut input: Ro
 }
 
 /// Keeps the rows whose [`Choice`] in `least` has this `number`, and drops that column.
-pub(super) fn keep_choice(least: Var, number: usize, input: Rows<'_>) -> Rows<'_> {
-    map(input, move |mut batch| {
+pub(super) fn keep_choice<'a>(least: Var, number: usize) -> BoxOperator<'a> {
+    map(move |mut batch| {
         let choices = batch.remove(least).unwrap_or_default();
         batch.filter(|row| Choice::from_id(choices[row]).number == number)
     })
 }
 
 /// Keeps one row at random from each `stride` in a row.
-pub(super) fn sample<'a>(context: &'a Context, stride: u64, input: Rows<'a>) -> Rows<'a> {
-    let random = context.engine.env.random.fork();
+pub(super) fn sample(site: &dyn Site, stride: u64) -> BoxOperator<'_> {
+    let random = site.env().random.fork();
     let (mut first_row, mut next, mut stratum) = (0, random.below(stride), 0);
-    map(input, move |batch| {
+    map(move |batch| {
         let mut rows = Vec::new();
         while next < first_row + batch.len as u64 {
             rows.push((next - first_row) as u32);

@@ -9,10 +9,9 @@ use hexad_model::Result;
 
 use crate::budget::Grant;
 use crate::graph::{Meter, Multiway, Part, Tries};
-use crate::operator::Rows;
+use crate::operator::{Rows, Site};
 use crate::physical::{Intersect, number_of};
 use crate::rows::Batch;
-use crate::worker::Context;
 
 /// The join goes on for this many steps between two looks at the clock.
 const RUN_STEPS: usize = 32 << 10;
@@ -20,13 +19,13 @@ const RUN_STEPS: usize = 32 << 10;
 const BATCH_ROWS: usize = 4 << 10;
 
 pub(super) fn intersect<'a>(
-    context: &'a Context,
+    site: &'a dyn Site,
     join: &'a Intersect,
     mut input: Rows<'a>,
 ) -> Result<Rows<'a>> {
-    let loaded = claim(context, join)?;
+    let loaded = claim(site, join)?;
     Ok(Box::pin(try_stream! {
-        let (tries, mut meter, mut grant) = (&loaded.0, Meter::new(context), context.grant());
+        let (tries, mut meter, mut grant) = (&loaded.0, Meter::new(site), site.grant());
         let (needed_bytes, counts_bytes) = Multiway::bytes_for(tries, &join.order);
         let may_remember = grant.try_reserve_spillable(needed_bytes + counts_bytes);
         if !may_remember {
@@ -38,7 +37,7 @@ pub(super) fn intersect<'a>(
                 let mut multiway = Multiway::new(tries, &join.order, part, may_remember);
                 let (mut solutions, mut is_done) = (multiway.no_solutions(), false);
                 while !is_done {
-                    let rows_max = context.batch_rows(BATCH_ROWS).min(BATCH_ROWS);
+                    let rows_max = site.batch_rows(BATCH_ROWS).min(BATCH_ROWS);
                     let steps = multiway.run(&mut solutions, rows_max, RUN_STEPS)?;
                     meter.charge(steps.unwrap_or(RUN_STEPS)).await?;
                     let len = solutions.columns[0].len();
@@ -48,7 +47,7 @@ pub(super) fn intersect<'a>(
                         let columns = join.order.iter().zip(join.vars.iter().copied().zip(full.columns));
                         let columns = columns.filter(|(var, _)| tries.shape.is_read[**var]).map(|(_, column)| column);
                         let weights = Some(full.weights).filter(|weights| tries.shape.counted && !weights.is_empty());
-                        context.pace(len).await?;
+                        site.pace(len).await?;
                         yield Batch { weights, ..Batch::blank(len).bind(columns) };
                     }
                 }
@@ -57,10 +56,10 @@ pub(super) fn intersect<'a>(
     }))
 }
 
-fn claim(context: &Context, join: &Intersect) -> Result<Arc<(Tries, Grant)>> {
-    let mut all = context.state.graphs.tries.lock();
-    let Entry::Occupied(mut entry) = all.entry((join.graph, context.shard)) else {
-        return Err(super::lost(context));
+fn claim(site: &dyn Site, join: &Intersect) -> Result<Arc<(Tries, Grant)>> {
+    let mut all = site.graphs().tries.lock();
+    let Entry::Occupied(mut entry) = all.entry((join.graph, site.scope().shard)) else {
+        return Err(super::lost(site));
     };
     let (tries, claims) = entry.get_mut();
     *claims += 1;

@@ -9,10 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::Grant;
 use crate::graph::{Adjacency, Condensation, EdgeLists, JoinOrder, Meter, Numbering, Tries, choose_order};
-use crate::operator::Rows;
+use crate::operator::{Rows, Site};
 use crate::physical::{Load, Purpose, ShardIndex, number_of};
 use crate::rows::{Batch, Notes};
-use crate::worker::Context;
 
 /// Memory is reserved for this many edges at a time, each of which might bring two new nodes.
 const PIECE_EDGES: usize = 2 << 10;
@@ -41,12 +40,11 @@ impl Loaded {
 }
 
 /// Gives no row if there is no room for the graph.
-pub(super) fn load<'a>(context: &'a Context, load: &'a Load, input: Rows<'a>) -> Rows<'a> {
+pub(super) fn load<'a>(site: &'a dyn Site, load: &'a Load, input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {
-        let (mut grant, mut meter) = (context.grant(), Meter::new(context));
+        let (mut grant, mut meter) = (site.grant(), Meter::new(site));
         let Some((numbering, mut relations)) = read_edges(load, input, &mut grant, &mut meter).await? else { return };
-        let (state, key, env) = (&context.state.graphs, (load.graph, context.shard), &context.engine.env);
-        context.state.make_lasting();
+        let (state, key, env) = (site.graphs(), (load.graph, site.scope().shard), site.env());
         let order = match &load.purpose {
             Purpose::Closure => {
                 let adjacency = Adjacency::new(numbering.len(), relations.remove(0), &mut meter).await?;
@@ -61,7 +59,7 @@ pub(super) fn load<'a>(context: &'a Context, load: &'a Load, input: Rows<'a>) ->
                 Some(order)
             }
         };
-        yield Loaded { shard: context.shard, cores: env.cpu.cores(), order }.as_row();
+        yield Loaded { shard: site.scope().shard, cores: env.cpu.cores(), order }.as_row();
     })
 }
 

@@ -12,7 +12,6 @@ mod visited;
 
 use std::sync::Arc;
 
-use futures::StreamExt;
 use hexad_model::{Error, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -20,27 +19,25 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::load::Loaded;
 use self::visited::Visited;
 pub(crate) use self::visited::read_visited;
-use super::Rows;
+use super::coroutine::coroutine;
+use super::step::BoxOperator;
 use crate::budget::Grant;
 use crate::graph::{Condensation, Tries};
+use crate::operator::Site;
 use crate::physical::{GraphOp, RelationId};
 use crate::protocol::Part;
-use crate::worker::Context;
 
-impl GraphOp {
-    pub(super) fn apply<'a>(&'a self, context: &'a Context, input: Rows<'a>) -> Rows<'a> {
-        // What is left of their input says nothing of how many rows are to come.
-        context.note_progress(1, 1);
-        let rows = match self {
-            Self::Unseen { set, vars } => Ok(visited::unseen(context, *set, vars, input)),
-            Self::Load(load) => Ok(load::load(context, load, input)),
-            Self::Reach(reach) => reach::reach(context, reach, input),
-            Self::Intersect(join) => intersect::intersect(context, join, input),
-            Self::Degree(degree) => Ok(degree::degree(context, degree, input)),
-            Self::KeepChoice { least, number } => Ok(degree::keep_choice(*least, *number, input)),
-            Self::Sample { stride } => Ok(degree::sample(context, *stride, input)),
-        };
-        rows.unwrap_or_else(|error| futures::stream::iter([Err(error)]).boxed())
+pub(super) fn operator<'a>(site: &'a dyn Site, op: &'a GraphOp) -> Result<BoxOperator<'a>> {
+    // What is left of their input says nothing of how many rows are to come.
+    site.note_progress(1, 1);
+    match op {
+        GraphOp::Unseen { set, vars } => coroutine(|input| Ok(visited::unseen(site, *set, vars, input))),
+        GraphOp::Load(load) => coroutine(|input| Ok(load::load(site, load, input))),
+        GraphOp::Reach(reach) => coroutine(|input| reach::reach(site, reach, input)),
+        GraphOp::Intersect(join) => coroutine(|input| intersect::intersect(site, join, input)),
+        GraphOp::Degree(degree) => coroutine(|input| Ok(degree::degree(site, degree, input))),
+        GraphOp::KeepChoice { least, number } => Ok(degree::keep_choice(*least, *number)),
+        GraphOp::Sample { stride } => Ok(degree::sample(site, *stride)),
     }
 }
 
@@ -64,12 +61,12 @@ impl GraphState {
 type Entries<T> = Mutex<FxHashMap<Part, T>>;
 
 /// Takes an entry of the [`GraphState`].
-fn take<T>(context: &Context, entries: &Entries<T>, number: RelationId) -> Result<T> {
-    let entry = entries.lock().remove(&(number, context.shard));
-    entry.ok_or_else(|| lost(context))
+fn take<T>(site: &dyn Site, entries: &Entries<T>, number: RelationId) -> Result<T> {
+    let entry = entries.lock().remove(&(number, site.scope().shard));
+    entry.ok_or_else(|| lost(site))
 }
 
 /// An entry is missing only if the node has restarted, or given the attempt up.
-fn lost(context: &Context) -> Error {
-    context.engine.cannot("what an earlier stage left here was lost")
+fn lost(site: &dyn Site) -> Error {
+    site.cannot("what an earlier stage left here was lost")
 }

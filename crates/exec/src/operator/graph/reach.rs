@@ -5,18 +5,17 @@ use futures::TryStreamExt;
 use hexad_model::{Id, Result};
 
 use crate::graph::{Condensation, Counters, Mask, Meter, Node, Search};
-use crate::operator::Rows;
+use crate::operator::{Rows, Site};
 use crate::physical::{End, Reach};
 use crate::rows::Batch;
-use crate::worker::Context;
 
-pub(super) fn reach<'a>(context: &'a Context, reach: &'a Reach, mut input: Rows<'a>) -> Result<Rows<'a>> {
-    let loaded = super::take(context, &context.state.graphs.condensations, reach.graph)?;
+pub(super) fn reach<'a>(site: &'a dyn Site, reach: &'a Reach, mut input: Rows<'a>) -> Result<Rows<'a>> {
+    let loaded = super::take(site, &site.graphs().condensations, reach.graph)?;
     Ok(Box::pin(try_stream! {
         let (graph, _grant) = loaded;
-        let (mut search, mut meter) = (Search::new(&graph, reach.zero_steps), Meter::new(context));
+        let (mut search, mut meter) = (Search::new(&graph, reach.zero_steps), Meter::new(site));
         let mut output = Output { reach, origins: Vec::new(), ends: Vec::new(), weights: Vec::new() };
-        let mut rows_max = context.batch_rows(0);
+        let mut rows_max = site.batch_rows(0);
         while let Some(batch) = input.try_next().await? {
             let origins = origins_to_search(&graph, &batch.column(reach.origin), &mut output);
             meter.charge(16 * batch.len).await?;
@@ -38,9 +37,9 @@ pub(super) fn reach<'a>(context: &'a Context, reach: &'a Reach, mut input: Rows<
                                 output.ends.extend(members.iter().map(|&node| graph.numbering.ids[node as usize]));
                                 output.origins.resize(output.ends.len(), origin);
                                 if output.origins.len() >= rows_max {
-                                    context.pace(output.origins.len()).await?;
+                                    site.pace(output.origins.len()).await?;
                                     yield output.take();
-                                    rows_max = context.batch_rows(2 * rows_max);
+                                    rows_max = site.batch_rows(2 * rows_max);
                                 }
                             }
                         }

@@ -12,10 +12,11 @@ use hexad_model::Result;
 use hexad_plan::Var;
 
 use crate::budget::Grant;
-use crate::operator::{Parts, Rows, read};
+use crate::operator::feed::Batches;
+use crate::operator::parts::Parts;
+use crate::operator::{Rows, Site, paced, read};
 use crate::physical::RelationId;
 use crate::rows::{Buffer, SievedTable, Table};
-use crate::worker::Context;
 
 pub(super) enum Visited {
     InMemory(Table, Grant),
@@ -24,15 +25,14 @@ pub(super) enum Visited {
 }
 
 pub(super) fn unseen<'a>(
-    context: &'a Context,
+    site: &'a dyn Site,
     set: RelationId,
     vars: &'a [Var],
     mut input: Rows<'a>,
 ) -> Rows<'a> {
     // The set exists from now on, even if no row comes.
-    context.state.make_lasting();
-    let new = || Arc::new(Visited::InMemory(Table::new(vars), context.grant()).into());
-    let visited = context.state.graphs.visited.lock().entry((set, context.shard)).or_insert_with(new).clone();
+    let new = || Arc::new(Visited::InMemory(Table::new(vars), site.grant()).into());
+    let visited = site.graphs().visited.lock().entry((set, site.scope().shard)).or_insert_with(new).clone();
     Box::pin(try_stream! {
         // The branches of a stage take turns.
         let mut visited = visited.lock().await;
@@ -45,14 +45,18 @@ pub(super) fn unseen<'a>(
                     yield table.keys(before..table.len());
                     continue;
                 }
-                let parts = Parts::new(context, vars, 0).fill(keys_of(context, &*table)).await?;
-                *visited = Visited::OnDisk(parts);
+                let mut parts = Parts::new(site, vars, 0);
+                for batch in keys_of(site, table) {
+                    parts.push(batch?)?;
+                    site.pace(0).await?;
+                }
+                *visited = Visited::OnDisk(parts.finish());
             }
-            arrivals.get_or_insert_with(|| Parts::new(context, vars, 0)).push(batch)?;
+            arrivals.get_or_insert_with(|| Parts::new(site, vars, 0)).push(batch)?;
         }
         if let (Visited::OnDisk(parts), Some(arrivals)) = (&mut *visited, arrivals) {
             for (known, arrivals) in parts.iter_mut().zip(arrivals.finish()) {
-                for await batch in add_to_part(context, vars, known, read(context, arrivals)) {
+                for await batch in add_to_part(site, vars, known, paced(site, read(site, arrivals))) {
                     yield batch?;
                 }
             }
@@ -62,14 +66,14 @@ pub(super) fn unseen<'a>(
 
 /// Adds to `known` the `arrivals` that it lacks, and gives them. It is read once for each tableful of arrivals.
 fn add_to_part<'a>(
-    context: &'a Context,
+    site: &'a dyn Site,
     vars: &'a [Var],
     known: &'a mut Arc<Buffer>,
     arrivals: Rows<'a>,
 ) -> Rows<'a> {
     let mut arrivals = arrivals.try_filter(|batch| std::future::ready(!batch.is_empty()));
     Box::pin(try_stream! {
-        let mut grant = context.grant();
+        let mut grant = site.grant();
         let mut next = arrivals.try_next().await?;
         while next.is_some() {
             // The task's own memory covers one batch. Twice a table's size covers its sieve and a copy of its keys.
@@ -85,9 +89,9 @@ fn add_to_part<'a>(
             for batch in known.clone().read() {
                 let batch = batch?;
                 table.find(&batch).into_iter().for_each(|(_, number)| is_known[number as usize] = true);
-                context.pace(batch.len).await?;
+                site.pace(batch.len).await?;
             }
-            for batch in candidates.filter(|row| !is_known[row]).chunks(context.batch_rows(0)) {
+            for batch in candidates.filter(|row| !is_known[row]).chunks(site.batch_rows(0)) {
                 Arc::get_mut(known).expect("its reader has been dropped").push_to_disk(&batch)?;
                 yield batch;
             }
@@ -96,18 +100,18 @@ fn add_to_part<'a>(
 }
 
 /// All that [`unseen`] has let through on this shard. The set is used up.
-pub(crate) fn read_visited(context: &Context, set: RelationId) -> Result<Rows<'_>> {
-    let visited = super::take(context, &context.state.graphs.visited, set)?;
+pub(crate) fn read_visited(site: &dyn Site, set: RelationId) -> Result<Rows<'_>> {
+    let visited = super::take(site, &site.graphs().visited, set)?;
     Ok(Box::pin(try_stream! {
         match &mut *visited.lock().await {
             Visited::InMemory(table, _) => {
-                for await batch in keys_of(context, table) {
+                for await batch in paced(site, keys_of(site, table)) {
                     yield batch?;
                 }
             }
             Visited::OnDisk(parts) => {
                 for part in std::mem::take(parts) {
-                    for await batch in read(context, part) {
+                    for await batch in paced(site, read(site, part)) {
                         yield batch?;
                     }
                 }
@@ -116,13 +120,11 @@ pub(crate) fn read_visited(context: &Context, set: RelationId) -> Result<Rows<'_
     }))
 }
 
-fn keys_of<'a>(context: &'a Context, table: &'a Table) -> Rows<'a> {
-    Box::pin(try_stream! {
-        let step = context.batch_rows(table.len());
-        for start in (0..table.len()).step_by(step) {
-            let batch = table.keys(start..table.len().min(start + step));
-            context.pace(batch.len).await?;
-            yield batch;
-        }
+fn keys_of(site: &dyn Site, table: &Table) -> impl Batches {
+    let step = site.batch_rows(table.len());
+    (0..table.len()).step_by(step).map(move |start| {
+        let batch = table.keys(start..table.len().min(start + step));
+        site.spend(batch.len);
+        Ok(batch)
     })
 }
