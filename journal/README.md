@@ -8,7 +8,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Term ids](ids.md), [the index format](index-format.md) and [the dictionary](dictionary.md)
 - [Seeking](seeking.md): the merge join of keys with a run, and [scans that decode into columns and skip young layers](columnar-scans.md)
 - [Deltas, versions and compaction](compaction.md), [half an hour of writes](ageing.md), and [when writers wait for merges](backpressure.md)
-- [Versioned formats](versioned-formats.md): named fields, and reading format 12
+- [Versioned formats](versioned-formats.md): named fields, reading format 12, and [rolling upgrades](rolling-upgrades.md)
 - [Folders from old versions](old-folders.md): how the tests know that they still open
 - [A shard that is larger than memory](larger-than-memory.md)
 - [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); and [replacing a graph with a write token](replacing-graphs.md)

@@ -16,6 +16,8 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
         .filter(|(read, _)| matches!(read.question.scope(), Scope::One(_) | Scope::All | Scope::Draws));
     let reads: Vec<Call> = joins.map(|(read, _)| read.call).collect();
     let writes: Vec<Call> = history.acknowledgements().map(|(write, _)| write.call).collect();
+    let job_end_us =
+        history.reads.iter().filter(|it| it.question == Question::Job).map(|it| it.call.end_us).max();
 
     for window in &history.windows {
         let outage_us =
@@ -41,6 +43,12 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
             verdict.broken(Promise::Available, note.clone());
         }
         match &window.due {
+            Due::EveryRequest if job_end_us.is_some_and(|end_us| end_us < window.end_us) => {
+                verdict.broken(
+                    Promise::Evidence,
+                    format!("the main job had ended; give it more --seconds: {note}"),
+                );
+            }
             Due::Shunned => {
                 let answered = history.served().map(|(read, _)| &read.call).chain(&writes);
                 for call in
