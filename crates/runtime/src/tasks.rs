@@ -206,6 +206,11 @@ impl Tasks {
         self.0.stopped.load(SeqCst)
     }
 
+    /// Whether the node is neither shut down nor frozen.
+    pub(crate) fn may_run(&self) -> bool {
+        !self.is_shut_down() && !self.0.paused.load(SeqCst)
+    }
+
     pub fn running(&self) -> usize {
         self.0.wakers.lock().len()
     }

@@ -29,6 +29,7 @@ pub(super) fn type_of_name(name: &str) -> u32 {
 pub(super) trait AnyHandler: Any + Send + Sync {
     fn traffic_class(&self) -> TrafficClass;
     fn is_cancellable(&self) -> bool;
+    fn is_brief(&self) -> bool;
     /// Starts tasks on the threads of the message's traffic class.
     fn tasks(&self) -> &Tasks;
     fn decode_only(&self, payload: &[u8]);
@@ -67,6 +68,10 @@ impl<M: Message> AnyHandler for Handler<M> {
 
     fn is_cancellable(&self) -> bool {
         M::CANCELLABLE
+    }
+
+    fn is_brief(&self) -> bool {
+        M::IS_BRIEF
     }
 
     fn tasks(&self) -> &Tasks {

@@ -2,10 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use hexad_model::{Cause, Error, Format, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,12 +18,13 @@ use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, encode, malforme
 use super::handshake::Peer;
 use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
+use super::ticker::{Ticker, Watched};
 use super::{Shared, Stream, TrafficClass, format_12, handshake};
 use crate::Task;
 
 pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer that waits for a reply pings every second, so one that is silent for a whole tick is gone.
-const TICK: Duration = Duration::from_secs(4);
+pub(super) const TICK: Duration = Duration::from_secs(4);
 /// Requests beyond this many, on one connection, are refused as overload.
 const RUNNING_HANDLERS_MAX: usize = 16_384;
 
@@ -30,12 +32,20 @@ struct Inbound {
     network: Arc<Shared>,
     peer: Peer,
     outbox: Outbox,
-    /// The running handlers that end if their caller goes away, by call number.
-    cancellable: Mutex<FxHashMap<u64, Task<()>>>,
-    /// A cancellable handler has begun.
-    awaited: Notify,
-    /// Something arrived since it was last looked at.
-    heard: AtomicBool,
+    ticker: Arc<Ticker>,
+    cancellable: Mutex<Cancellable>,
+    /// How often something has arrived.
+    heard: AtomicU64,
+    /// The peer has fallen silent while a handler ran for it.
+    deserted: Notify,
+}
+
+/// The running handlers that end if their caller goes away.
+#[derive(Default)]
+struct Cancellable {
+    by_call: FxHashMap<u64, Task<()>>,
+    is_ticking: bool,
+    heard_at_tick: u64,
 }
 
 pub(super) async fn serve(
@@ -49,7 +59,7 @@ pub(super) async fn serve(
         let peer = handshake::answer(&network, &mut reader, &mut writer).await?;
         io::Result::Ok((peer, reader, writer))
     };
-    let ((peer, claim), mut reader, mut writer) = match timeout(GREETING_TIMEOUT, greeting).await {
+    let ((peer, claim), mut reader, writer) = match timeout(GREETING_TIMEOUT, greeting).await {
         Ok(Ok(greeted)) => greeted,
         Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
             return tracing::warn!(%error, "refused a connection");
@@ -57,27 +67,29 @@ pub(super) async fn serve(
         _ => return,
     };
     let connection = Arc::new(Inbound {
-        outbox: Outbox::new(&network.leaving, traffic_class),
+        outbox: Outbox::new(&network.leaving, &network.tasks, traffic_class),
+        ticker: network.inbound_tickers.of(traffic_class.pool()),
         network,
         peer,
         cancellable: Mutex::default(),
-        awaited: Notify::new(),
-        heard: AtomicBool::new(false),
+        deserted: Notify::new(),
+        heard: AtomicU64::new(0),
     });
     let outcome = tokio::select! {
         biased;
         outcome = connection.network.forks.parted_from(claim) => outcome,
         // The peer then dials again, and is told that it is too old.
         () = connection.network.format.passed(peer.newest_format.unwrap_or(Format::NEWEST)) => Ok(()),
-        outcome = connection.outbox.drain_into(&mut writer) => outcome,
+        outcome = connection.outbox.drain_into(writer) => outcome,
         outcome = connection.read_requests(&mut reader) => outcome,
-        () = connection.watch() => Ok(()),
+        () = connection.deserted.notified() => Ok(()),
+        () = connection.left_idle() => Ok(()),
     };
     if let Some(error) = outcome.err().filter(|error| error.kind() == io::ErrorKind::InvalidData) {
         tracing::warn!(peer = peer.id, %error, "dropped a connection");
     }
     connection.outbox.close();
-    let _aborted = std::mem::take(&mut *connection.cancellable.lock());
+    let _aborted = std::mem::take(&mut connection.cancellable.lock().by_call);
 }
 
 impl Inbound {
@@ -95,12 +107,12 @@ impl Inbound {
             }
             // The peer's ping may be stuck behind a large request, so we answer it in advance.
             let frame = reader.payload(header, || self.pong()).await?;
-            self.heard.store(true, Relaxed);
+            self.heard.fetch_add(1, Relaxed);
             match frame.kind {
                 Kind::Call | Kind::Send => self.dispatch(frame),
                 Kind::Ping => self.pong(),
                 Kind::Cancel => {
-                    let _aborted = self.cancellable.lock().remove(&frame.call);
+                    let _aborted = self.cancellable.lock().by_call.remove(&frame.call);
                 }
                 kind => return Err(malformed(format!("a {kind:?} frame where requests were due"))),
             }
@@ -108,7 +120,7 @@ impl Inbound {
     }
 
     fn pong(&self) {
-        self.heard.store(true, Relaxed);
+        self.heard.fetch_add(1, Relaxed);
         self.outbox.push(signal(Kind::Pong, 0));
     }
 
@@ -129,16 +141,21 @@ impl Inbound {
             };
             Ok((handling?, handler))
         });
-        let (handling, handler) = match begun {
+        let (mut handling, handler) = match begun {
             Ok(begun) => begun,
             Err(error) => return self.reply(call, Err(error)),
         };
+        if handler.is_brief()
+            && let Some(reply) = (&mut handling).now_or_never()
+        {
+            return self.reply(call, reply);
+        }
         let cancellable_call = call.filter(|_| handler.is_cancellable());
         let connection = self.clone();
         let work = async move {
             connection.reply(call, handling.await);
             if let Some(finished) =
-                cancellable_call.and_then(|call| connection.cancellable.lock().remove(&call))
+                cancellable_call.and_then(|call| connection.cancellable.lock().by_call.remove(&call))
             {
                 finished.detach();
             }
@@ -146,8 +163,12 @@ impl Inbound {
         match cancellable_call {
             // Spawned under the lock, so that the task cannot finish before it is listed.
             Some(call) => {
-                let _replaced = self.cancellable.lock().insert(call, handler.tasks().spawn(work));
-                self.awaited.notify_one();
+                let mut cancellable = self.cancellable.lock();
+                let _replaced = cancellable.by_call.insert(call, handler.tasks().spawn(work));
+                if !std::mem::replace(&mut cancellable.is_ticking, true) {
+                    self.ticker.add(Arc::<Self>::downgrade(self));
+                }
+                drop(cancellable);
             }
             None => handler.tasks().spawn(work).detach(),
         }
@@ -165,21 +186,26 @@ impl Inbound {
     }
 
     /// Ends when the peer must be gone. It closes an idle connection itself, well before we would.
-    ///
-    /// A large cluster has hundreds of idle connections for each node, so those do not tick.
-    async fn watch(&self) {
+    async fn left_idle(&self) {
         loop {
-            if self.cancellable.lock().is_empty()
-                && timeout(IDLE_TIMEOUT * 2, self.awaited.notified()).await.is_err()
-                && !self.heard.swap(false, Relaxed)
-            {
-                return;
-            }
-            sleep(TICK).await;
-            let is_awaited = !self.cancellable.lock().is_empty() && self.outbox.queued_bytes() == 0;
-            if is_awaited && !self.heard.swap(false, Relaxed) {
+            let heard = self.heard.load(Relaxed);
+            sleep(IDLE_TIMEOUT * 2).await;
+            if self.heard.load(Relaxed) == heard && self.cancellable.lock().by_call.is_empty() {
                 return;
             }
         }
+    }
+}
+
+impl Watched for Inbound {
+    /// A large cluster has hundreds of idle connections for each node, so those do not tick.
+    fn tick(&self) -> bool {
+        let (heard, mut cancellable) = (self.heard.load(Relaxed), self.cancellable.lock());
+        cancellable.is_ticking = !cancellable.by_call.is_empty();
+        let is_awaited = cancellable.is_ticking && self.outbox.queued_bytes() == 0;
+        if is_awaited && std::mem::replace(&mut cancellable.heard_at_tick, heard) == heard {
+            self.deserted.notify_one();
+        }
+        cancellable.is_ticking
     }
 }

@@ -26,6 +26,7 @@ mod read_ahead;
 mod sockets;
 mod strangers;
 mod tcp;
+mod ticker;
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,6 +53,7 @@ pub use self::metered::{Meter, Metered, TLS_SEND_BYTES_MAX};
 pub use self::names::{Names, is_loopback};
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
+use self::ticker::Tickers;
 use crate::{ActiveFormat, Memory, Tasks, ThreadPool};
 
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -64,6 +66,9 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Whether its handler is aborted when the caller drops the call or loses its connection. Otherwise a
     /// handler always runs to its end.
     const CANCELLABLE: bool = false;
+    /// Whether its handler neither computes nor blocks, and is usually done at once. It is then begun by the task that
+    /// reads the connection, and gets a task of its own only if it has to wait.
+    const IS_BRIEF: bool = false;
     /// Whether it and its reply are sent with [named fields](hexad_stored::named), so that they can gain more. Otherwise
     /// they can never change, and nor can any type in them.
     const IS_NAMED: bool = matches!(Self::TRAFFIC_CLASS, TrafficClass::Discovery);
@@ -83,18 +88,32 @@ pub enum TrafficClass {
     Bulk,
     /// Finding out which cluster a node belongs to. It is the only traffic class between nodes of different epochs.
     Discovery,
+    /// Confirming a query's snapshot. It runs from the caller's ordinary threads to the voter's control threads, so that
+    /// neither side has to wake a second thread.
+    Snapshot,
 }
 
 impl TrafficClass {
     /// In the order of the numbers that name them on the wire.
-    const ALL: [Self; 5] = [Self::Control, Self::Log, Self::Query, Self::Bulk, Self::Discovery];
+    const ALL: [Self; 6] =
+        [Self::Control, Self::Log, Self::Query, Self::Bulk, Self::Discovery, Self::Snapshot];
 
-    /// The threads that run this traffic class's connections and handlers.
+    /// The threads that run this traffic class's handlers, and the connections that peers have dialled.
     fn pool(self) -> ThreadPool {
         match self {
-            Self::Control | Self::Log | Self::Discovery => ThreadPool::Control,
+            Self::Control | Self::Log | Self::Discovery | Self::Snapshot => ThreadPool::Control,
             Self::Query | Self::Bulk => ThreadPool::Ordinary,
         }
+    }
+
+    /// The threads that run the connections which this node dials.
+    fn caller_pool(self) -> ThreadPool {
+        if self == Self::Snapshot { ThreadPool::Ordinary } else { self.pool() }
+    }
+
+    /// Whether its connections are used only as queries come, and so in a large cluster only now and then.
+    fn is_for_queries(self) -> bool {
+        matches!(self, Self::Query | Self::Snapshot)
     }
 }
 
@@ -133,8 +152,10 @@ impl From<RpcError> for Error {
 
 pub(crate) struct Stream {
     pub reader: Box<dyn AsyncRead + Send + Unpin>,
-    pub writer: Box<dyn AsyncWrite + Send + Unpin>,
+    pub writer: Writer,
 }
+
+type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
 /// The seam between the protocol and real or simulated sockets.
 pub(crate) trait Dialer: Send + Sync {
@@ -172,6 +193,8 @@ struct Shared {
     received: Counter,
     leaving: Arc<Backlog>,
     arriving: Arc<Backlog>,
+    outbound_tickers: Tickers,
+    inbound_tickers: Tickers,
 }
 
 #[derive(Default)]
@@ -212,6 +235,8 @@ impl Network {
             received: Counter::default(),
             leaving: Backlog::new(memory),
             arriving: Backlog::new(memory),
+            outbound_tickers: Tickers::new(tasks, outbound::TICK),
+            inbound_tickers: Tickers::new(tasks, inbound::TICK),
         }))
     }
 

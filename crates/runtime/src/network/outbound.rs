@@ -16,16 +16,17 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
 use super::outbox::Outbox;
+use super::ticker::{Ticker, Watched};
 use super::{RpcError, Shared, Stream, TrafficClass, handshake};
 
 /// Shorter than the kernel's first retry of a lost SYN and its back-off, so a healed cut is noticed soon.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1000);
-const TICK: Duration = Duration::from_millis(500);
+pub(super) const TICK: Duration = Duration::from_millis(500);
 /// Silence is counted in ticks, not read off a clock, so that a node that was frozen does not blame its peers.
 const SILENT_TICKS_MAX: u32 = 6;
 /// A one-way message this long after the last is not followed by a ping, which would triple its cost. In a
@@ -40,8 +41,9 @@ pub(super) struct Outbound {
     traffic_class: TrafficClass,
     pub outbox: Outbox,
     calls: Mutex<Calls>,
-    /// A request was queued.
-    used: Notify,
+    ticker: Arc<Ticker>,
+    /// A tick has found that the peer does not answer.
+    silent: Notify,
     /// Something arrived since the last tick.
     heard: AtomicBool,
 }
@@ -53,11 +55,25 @@ struct Calls {
     /// A caller has given up, and nothing has been heard since.
     is_doubted: bool,
     ending: Option<Ending>,
+    /// Set while it is connected and does not tick.
+    resting_since: Option<Instant>,
+    /// A request was queued while it did not rest.
+    is_used: bool,
+    silent_ticks: u32,
+    /// When the last silence began.
+    unanswered_at: Option<Instant>,
 }
 
 impl Calls {
     fn is_settled(&self) -> bool {
         self.waiting.is_empty() && !self.is_doubted
+    }
+
+    /// Begins a rest, unless there is something to watch.
+    fn try_to_rest(&mut self) -> bool {
+        let rests = self.silent_ticks == 0 && self.is_settled() && !std::mem::take(&mut self.is_used);
+        self.resting_since = rests.then(Instant::now);
+        rests
     }
 }
 
@@ -71,9 +87,10 @@ impl Outbound {
         Arc::new(Self {
             peer,
             traffic_class,
-            outbox: Outbox::new(&network.leaving, traffic_class),
+            outbox: Outbox::new(&network.leaving, &network.tasks, traffic_class),
             calls: Mutex::default(),
-            used: Notify::new(),
+            ticker: network.outbound_tickers.of(traffic_class.caller_pool()),
+            silent: Notify::new(),
             heard: AtomicBool::new(false),
         })
     }
@@ -82,11 +99,20 @@ impl Outbound {
         let reason = "this node is stopping".to_owned();
         let mut running =
             Running { connection: self.clone(), network: network.clone(), reason, was_connected: false };
-        network.tasks.in_pool(self.traffic_class.pool()).spawn(async move { running.run().await }).detach();
+        network
+            .tasks
+            .in_pool(self.traffic_class.caller_pool())
+            .spawn(async move { running.run().await })
+            .detach();
     }
 
     /// Queues a request, or gives it back if the connection has just closed for being idle.
-    pub fn call(&self, message_type: u32, request: Vec<u8>, cancellable: bool) -> Result<Call<'_>, Vec<u8>> {
+    pub fn call(
+        self: &Arc<Self>,
+        message_type: u32,
+        request: Vec<u8>,
+        cancellable: bool,
+    ) -> Result<Call<'_>, Vec<u8>> {
         let (sender, reply) = oneshot::channel();
         let mut calls = self.calls.lock();
         calls.last_number += 1;
@@ -96,23 +122,30 @@ impl Outbound {
             Some(Ending::Failed(error)) => drop(sender.send(Err(error.clone()))),
             None => drop(calls.waiting.insert(number, sender)),
         }
+        self.note_use(&mut calls);
         drop(calls);
         self.outbox.push(seal(request, Kind::Call, message_type, number));
-        self.used.notify_one();
         Ok(Call { connection: self, number, cancellable, reply })
     }
 
     /// Queues a one-way message, unless too much is queued already.
-    pub fn send(&self, frame: Vec<u8>) {
+    pub fn send(self: &Arc<Self>, frame: Vec<u8>) {
         if self.outbox.queued_bytes() <= QUEUED_BYTES_MAX {
             self.push(frame);
         }
     }
 
     /// Queues a one-way message whose sender has waited for room.
-    pub fn push(&self, frame: Vec<u8>) {
+    pub fn push(self: &Arc<Self>, frame: Vec<u8>) {
         self.outbox.push(frame);
-        self.used.notify_one();
+        self.note_use(&mut self.calls.lock());
+    }
+
+    fn note_use(self: &Arc<Self>, calls: &mut Calls) {
+        match calls.resting_since.take() {
+            Some(_) => self.ticker.add(Arc::<Self>::downgrade(self)),
+            None => calls.is_used = true,
+        }
     }
 
     async fn read_replies(
@@ -141,46 +174,60 @@ impl Outbound {
     }
 
     /// Ends well when nobody needs the connection, and badly when the peer leaves somebody waiting in silence.
-    async fn watch(&self) -> io::Result<()> {
-        let (mut silent_ticks, mut unanswered_at) = (0, None);
-        while silent_ticks < SILENT_TICKS_MAX {
-            let is_idle = silent_ticks == 0 && self.calls.lock().is_settled();
-            if is_idle && timeout(IDLE_TIMEOUT, self.used.notified()).await.is_err() {
-                let mut calls = self.calls.lock();
-                if calls.waiting.is_empty() {
-                    calls.ending = Some(Ending::Idle);
-                    return Ok(());
-                }
+    async fn watch(self: &Arc<Self>) -> io::Result<()> {
+        if !self.calls.lock().try_to_rest() {
+            self.ticker.add(Arc::<Self>::downgrade(self));
+        }
+        loop {
+            let resting_since = self.calls.lock().resting_since;
+            let idle_at = resting_since.unwrap_or_else(Instant::now) + IDLE_TIMEOUT;
+            tokio::select! {
+                biased;
+                () = self.silent.notified() => return Err(io::Error::other("it has fallen silent")),
+                () = sleep_until(idle_at) => {}
             }
-            sleep(TICK).await;
-            silent_ticks = if self.heard.swap(false, Relaxed) { 0 } else { silent_ticks + 1 };
             let mut calls = self.calls.lock();
-            if self.traffic_class == TrafficClass::Query
-                && calls.waiting.is_empty()
-                && self.outbox.queued_bytes() == 0
-            {
-                if !calls.is_doubted {
-                    // A large cluster has many such connections, each used now and then. Pings would be most of
-                    // its messages.
-                    silent_ticks = 0;
-                } else if silent_ticks > 1 {
-                    // After a cut, the next query would wait for the kernel's back-off, and yet get its pings
-                    // answered on another traffic class.
-                    calls.ending = Some(Ending::Idle);
-                    return Ok(());
-                }
-            }
-            if silent_ticks == 1 {
-                let is_lone =
-                    unanswered_at.replace(Instant::now()).is_none_or(|at| at.elapsed() > LONE_AFTER);
-                if is_lone && calls.is_settled() {
-                    silent_ticks = 0;
-                } else {
-                    self.outbox.push(signal(Kind::Ping, 0));
-                }
+            if resting_since.is_some() && calls.resting_since == resting_since {
+                calls.ending = Some(Ending::Idle);
+                return Ok(());
             }
         }
-        Err(io::Error::other("it has fallen silent"))
+    }
+}
+
+impl Watched for Outbound {
+    fn tick(&self) -> bool {
+        let mut calls = self.calls.lock();
+        if calls.ending.is_some() {
+            return false;
+        }
+        calls.silent_ticks = if self.heard.swap(false, Relaxed) { 0 } else { calls.silent_ticks + 1 };
+        if self.traffic_class.is_for_queries() && calls.waiting.is_empty() && self.outbox.queued_bytes() == 0
+        {
+            if !calls.is_doubted {
+                // A large cluster has many such connections, each used now and then. Pings would be most of
+                // its messages.
+                calls.silent_ticks = 0;
+            } else if calls.silent_ticks > 1 {
+                // After a cut, the next query would wait for the kernel's back-off, and yet get its pings
+                // answered on another traffic class.
+                calls.ending = Some(Ending::Idle);
+            }
+        }
+        if calls.ending.is_some() || calls.silent_ticks >= SILENT_TICKS_MAX {
+            self.silent.notify_one();
+            return false;
+        }
+        if calls.silent_ticks == 1 {
+            let is_lone =
+                calls.unanswered_at.replace(Instant::now()).is_none_or(|at| at.elapsed() > LONE_AFTER);
+            if is_lone && calls.is_settled() {
+                calls.silent_ticks = 0;
+            } else {
+                self.outbox.push(signal(Kind::Ping, 0));
+            }
+        }
+        !calls.try_to_rest()
     }
 }
 
@@ -195,7 +242,7 @@ struct Running {
 
 impl Running {
     async fn run(&mut self) {
-        let (connection, network) = (&*self.connection, &*self.network);
+        let (connection, network) = (&self.connection, &*self.network);
         let connect_to = async |address: Option<String>| {
             let dialling = network.dialer.dial(connection.peer, address.clone(), connection.traffic_class);
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
@@ -226,7 +273,7 @@ impl Running {
             }
             first
         };
-        let (mut reader, mut writer, claim) = match connection.outbox.unless_stalled(connect).await {
+        let (mut reader, writer, claim) = match connection.outbox.unless_stalled(connect).await {
             Ok(halves) => halves,
             Err(error) => return self.reason = format!("cannot connect: {error}"),
         };
@@ -234,7 +281,7 @@ impl Running {
         let outcome = tokio::select! {
             biased;
             outcome = network.forks.parted_from(claim) => outcome,
-            outcome = connection.outbox.drain_into(&mut writer) => outcome,
+            outcome = connection.outbox.drain_into(writer) => outcome,
             outcome = connection.read_replies(network, &mut reader) => outcome,
             outcome = connection.watch() => outcome,
         };
@@ -287,7 +334,7 @@ impl Drop for Call<'_> {
         }
         let mut calls = self.connection.calls.lock();
         let was_waiting = calls.waiting.remove(&self.number).is_some();
-        calls.is_doubted |= was_waiting && self.connection.traffic_class == TrafficClass::Query;
+        calls.is_doubted |= was_waiting && self.connection.traffic_class.is_for_queries();
         drop(calls);
         if was_waiting && self.cancellable {
             self.connection.outbox.push(signal(Kind::Cancel, self.number));
