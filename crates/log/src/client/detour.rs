@@ -4,12 +4,14 @@
 //! the caller called. It passes a record on unchanged, with its name and its term.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::{Message, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use super::Shared;
+use super::sharing::confirm_for_another;
 use crate::voter::messages::{Append, AppendReply, News};
 
 /// Its answer is a confirmed snapshot: the leader's news, and its last readable commit.
@@ -51,17 +53,7 @@ pub(super) fn serve(shared: &Arc<Shared>) {
     let node = shared.clone();
     shared.env.net.handle(move |_, Confirm| {
         let node = node.clone();
-        async move {
-            if !node.voter()?.view.borrow().is_fresh {
-                return Err(node.unreachable("it does not hear the leader either"));
-            }
-            let point = node.read_commit().await?;
-            let (leader, term) = node.leader().map_or((None, 0), |(leader, term)| (Some(leader), term));
-            Ok((
-                News { term, leader, commit: point.newest, layout_version: point.layout_version },
-                point.commit,
-            ))
-        }
+        async move { confirm_for_another(&node, Duration::ZERO).await }
     });
     let net = shared.env.net.clone();
     shared.env.net.handle(move |_, Forward { leader, append }| {

@@ -7,6 +7,7 @@ mod history;
 mod layouts;
 pub(crate) mod outage;
 mod read;
+mod sharing;
 pub(crate) mod standing;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_model::{Cause, Commit, Error, Layout, NodeId, Result, ShardId};
-use hexad_runtime::{Env, Task};
+use hexad_runtime::{Env, Task, ThreadPool};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -25,7 +26,8 @@ pub use self::history::learn_from_entries;
 use self::layouts::Layouts;
 pub(crate) use self::layouts::{LAYOUT_FILE, SavedLayout};
 pub use self::layouts::{saved_history, saved_layout};
-use self::read::Reader;
+use self::read::{Lane, Reader};
+use self::sharing::Sharing;
 use self::standing::Reporter;
 use crate::ClearRoom;
 use crate::config::{Limits, LogConfig};
@@ -98,6 +100,7 @@ pub(crate) struct Shared {
     leader: watch::Sender<Option<(NodeId, u64)>>,
     contact: Mutex<Contact>,
     reader: Reader,
+    pub sharing: Sharing,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
 }
 
@@ -128,14 +131,22 @@ impl Log {
             leader: watch::Sender::default(),
             contact: Mutex::new(Contact::new()),
             reader: Reader::default(),
+            sharing: Sharing::default(),
             durable: Mutex::default(),
         });
         shared.env.tasks.spawn(history::give_way(shared.clone())).detach();
         voter::start(&shared).await?;
         feed::serve(&shared);
         detour::serve(&shared);
+        sharing::serve(&shared);
         layouts::start(&shared);
-        shared.env.tasks.spawn(read::run(shared.clone())).detach();
+        shared.env.tasks.spawn(read::run(shared.clone(), Lane::Control)).detach();
+        shared
+            .env
+            .tasks
+            .in_pool(ThreadPool::Ordinary)
+            .spawn(read::run(shared.clone(), Lane::Queries))
+            .detach();
         shared.env.tasks.spawn(watch_for_freezes(shared.clone())).detach();
         shared.env.tasks.spawn(keep_in_touch(shared.clone())).detach();
         shared.env.tasks.spawn(report_durable(shared.clone())).detach();
@@ -148,9 +159,10 @@ impl Log {
         self.0.read_commit().await
     }
 
-    /// As [`Log::read_commit`], but it waits up to `slack` for other callers to share the cost of the messages.
-    pub async fn read_commit_with_slack(&self, slack: Duration) -> Result<ReadPoint> {
-        self.0.read_commit_with_slack(slack).await
+    /// As [`Log::read_commit`], on the threads that run queries. It waits up to `slack` for other queries to share the
+    /// cost of the messages.
+    pub async fn read_commit_for_query(&self, slack: Duration) -> Result<ReadPoint> {
+        self.0.read_commit_in(Lane::Queries, slack).await
     }
 
     /// Commits `record` at most once. After [`Error::Timeout`] the outcome is unknown; after any other error,

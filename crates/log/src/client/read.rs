@@ -7,7 +7,8 @@
 //!
 //! Callers share a round, but only one that starts after they called. A caller may let its round start a little
 //! later, so that more share it. While there is no leader they do not poll:
-//! each voter keeps their question, and the one that is elected answers it at once.
+//! each voter keeps their question, and the one that is elected answers it at once. Nodes can
+//! [share](super::sharing) rounds too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,17 +22,17 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::Shared;
 use super::detour::Confirm;
 use super::history::another_history;
 use super::outage::{self, NO_LEADER, Outage, Standing};
+use super::{Shared, sharing};
 use crate::record::ReadPoint;
 use crate::state::majority;
-use crate::voter::messages::{News, Probe, ProbeReply, Surveying};
+use crate::voter::messages::{News, Probe, ProbeReply, QueryProbe, Surveying};
 
 const ROUNDS_MAX: usize = 3;
 /// The other voters are asked too if the usual ones take this long.
-const HEDGE_AFTER: Duration = Duration::from_millis(15);
+pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(15);
 /// By now the followers would miss a leader that has gone. One that does not is asked to go between.
 const DETOUR_AFTER: Duration = Duration::from_millis(400);
 /// Time for a few elections.
@@ -47,11 +48,26 @@ struct NextRound {
     starts_at: Option<Instant>,
 }
 
+/// Which threads and connections make a round. Each lane has rounds of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    /// No query can hold these up.
+    Control,
+    /// A query that went by the control threads would wake one on the way there, and another on the way back.
+    Queries,
+}
+
 #[derive(Default)]
-pub(super) struct Reader {
+struct Waiting {
     next_round: Mutex<NextRound>,
     /// The next round has been given a start, or an earlier one.
     called: Notify,
+}
+
+#[derive(Default)]
+pub(super) struct Reader {
+    /// For each [`Lane`].
+    waiting: [Waiting; 2],
     /// The voters that confirmed the last round.
     usual: Mutex<Vec<NodeId>>,
     /// The voter that went between in the last round, if one had to.
@@ -78,17 +94,18 @@ impl Shared {
     }
 
     pub(crate) async fn read_commit(&self) -> Result<ReadPoint> {
-        self.read_commit_with_slack(Duration::ZERO).await
+        self.read_commit_in(Lane::Control, Duration::ZERO).await
     }
 
-    pub(super) async fn read_commit_with_slack(&self, slack: Duration) -> Result<ReadPoint> {
+    pub(super) async fn read_commit_in(&self, lane: Lane, slack: Duration) -> Result<ReadPoint> {
         let ((reply, answer), starts_at) = (oneshot::channel(), Instant::now() + slack);
         {
-            let mut next = self.reader.next_round.lock();
+            let waiting = &self.reader.waiting[lane as usize];
+            let mut next = waiting.next_round.lock();
             next.callers.push(reply);
             if next.starts_at.is_none_or(|planned| starts_at < planned) {
                 next.starts_at = Some(starts_at);
-                self.reader.called.notify_one();
+                waiting.called.notify_one();
             }
         }
         match tokio::time::timeout(GIVE_UP_AFTER + Duration::from_secs(1), answer).await {
@@ -98,7 +115,7 @@ impl Shared {
     }
 }
 
-impl Reader {
+impl Waiting {
     /// Waits until a round is due, and takes its callers. Dropping the future loses none of them.
     async fn next_callers(&self) -> Vec<oneshot::Sender<Result<ReadPoint>>> {
         loop {
@@ -112,18 +129,18 @@ impl Reader {
     }
 }
 
-pub(super) async fn run(shared: Arc<Shared>) {
+pub(super) async fn run(shared: Arc<Shared>, lane: Lane) {
     let mut rounds = FuturesUnordered::new();
     loop {
         tokio::select! {
             biased;
             Some(()) = rounds.next() => {}
-            mut callers = shared.reader.next_callers(), if rounds.len() < ROUNDS_MAX => {
+            mut callers = shared.reader.waiting[lane as usize].next_callers(), if rounds.len() < ROUNDS_MAX => {
                 callers.retain(|caller| !caller.is_closed());
                 if !callers.is_empty() {
                     rounds.push(async {
                         let logs_lost = shared.logs_lost.load(Ordering::SeqCst);
-                        let point = round(&shared).await;
+                        let point = round(&shared, lane).await;
                         if let Ok(point) = &point {
                             shared.expect(point.commit);
                             // A log that has been lost since may have been part of that quorum.
@@ -141,7 +158,22 @@ pub(super) async fn run(shared: Arc<Shared>) {
     }
 }
 
-async fn round(shared: &Shared) -> Result<ReadPoint> {
+async fn ask(shared: &Shared, lane: Lane, voter: NodeId, probe: Probe) -> (NodeId, Answer) {
+    let net = &shared.env.net;
+    let answer = match lane {
+        _ if voter == shared.env.node => net.call_in_place(probe).await,
+        Lane::Control => net.call(voter, probe).await,
+        Lane::Queries => net.call(voter, QueryProbe(probe)).await,
+    };
+    (voter, answer)
+}
+
+async fn round(shared: &Shared, lane: Lane) -> Result<ReadPoint> {
+    if lane == Lane::Queries
+        && let Some(point) = sharing::join_round(shared).await
+    {
+        return Ok(point);
+    }
     let (started, incarnations) = (Instant::now(), &shared.incarnations);
     let (caller, known_leader, forks) = (incarnations.own(), shared.leader(), shared.env.net.forks());
     // Any answer will do, however old, since all came after the start.
@@ -160,7 +192,7 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
                 let awaits_lead = matches!(latest.get(&voter), Some(Ok(Ok(_))));
                 let probe =
                     Probe { awaits_lead, caller, history_through: forks.with_history(History::through) };
-                calls.push(async move { (voter, shared.env.net.call(voter, probe).await) });
+                calls.push(ask(shared, lane, voter, probe));
             }
         }
         if calls.is_empty() && !has_asked_all {
@@ -188,6 +220,9 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
                 if let Some((news, readable, confirmers)) = confirmed(&latest) {
                     shared.correct_leader(known_leader, news);
                     incarnations.establish(caller);
+                    if matches!(latest[&confirmers[0]], Ok(Ok(ProbeReply { is_busy: true, .. }))) {
+                        sharing::relieve(shared, confirmers[0], started.elapsed());
+                    }
                     *shared.reader.usual.lock() = confirmers;
                     *shared.reader.detour.lock() = None;
                     shared.contact.lock().note_confirmed(started);
@@ -205,7 +240,9 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
             () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
             () = sleep_until(ask_all_at) => {
                 targets = shared.layouts.voters();
-                // This node first: its answer is free.
+                // The first to answer become the usual ones, so each node begins with another. Its own answer is free.
+                let turn = (shared.env.node as usize).checked_rem(targets.len()).unwrap_or(0);
+                targets.rotate_left(turn);
                 targets.sort_by_key(|&voter| voter != shared.env.node);
                 (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
                 if started.elapsed() >= DETOUR_AFTER
@@ -219,7 +256,7 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
     }
 }
 
-fn read_point(news: News, readable: Commit) -> ReadPoint {
+pub(super) fn read_point(news: News, readable: Commit) -> ReadPoint {
     ReadPoint { commit: readable, newest: news.commit, layout_version: news.layout_version }
 }
 
@@ -233,7 +270,7 @@ fn go_between(shared: &Shared, latest: &BTreeMap<NodeId, Answer>, tried: &[NodeI
     untried.min_by_key(|&voter| zone_of(voter) == zone_of(me))
 }
 
-/// The leader's news, its last readable commit, and the majority that confirms them.
+/// The leader's news, its last readable commit, and the majority that confirms them, with the leader first.
 fn confirmed(latest: &BTreeMap<NodeId, Answer>) -> Option<(News, Commit, Vec<NodeId>)> {
     latest.iter().find_map(|(&leader, reply)| {
         let Ok(Ok(ProbeReply { news, readable, leads: Some(voters), .. })) = reply else { return None };

@@ -162,6 +162,7 @@ fn a_replaced_process_does_not_help_to_confirm_a_snapshot() {
                     std::future::ready(Ok(Ok(ProbeReply {
                         disk_problem: None,
                         is_voting: true,
+                        is_busy: false,
                         history: Default::default(),
                         news: News { term: 0, commit: 1, ..News::default() },
                         leads: (node == 3).then(|| PEERS.to_vec()),

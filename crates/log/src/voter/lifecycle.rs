@@ -20,8 +20,8 @@ use tokio::time::{sleep, timeout};
 use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
-    Append, AppendReply, Canvass, DiskProblem, HoldRoom, Pin, Probe, ProbeReply, RaftData, RaftSignal,
-    ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
+    Append, AppendReply, Canvass, DiskProblem, HoldRoom, Pin, Probe, ProbeReply, QueryProbe, RaftData,
+    RaftSignal, ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
 };
 use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, mending, scrub, survey};
 use crate::client::Shared;
@@ -273,6 +273,8 @@ fn serve(shared: &Arc<Shared>) {
     let node = shared.clone();
     net.handle(move |from, probe: Probe| answer_probe(node.clone(), from, probe));
     let node = shared.clone();
+    net.handle(move |from, QueryProbe(probe)| answer_probe(node.clone(), from, probe));
+    let node = shared.clone();
     net.handle(move |from, survey: Survey| answer_survey(node.clone(), from, survey));
     let (node, pending_bytes) = (shared.clone(), Arc::new(AtomicUsize::new(0)));
     net.handle(move |_, append: Append| {
@@ -368,6 +370,7 @@ async fn answer_probe(
         readable,
         is_fresh,
         is_voting,
+        is_busy: shared.sharing.count_probe(),
         disk_problem,
         incarnations,
         caller,

@@ -126,6 +126,8 @@ pub(crate) struct ProbeReply {
     pub disk_problem: Option<String>,
     /// Whether it has caught up since it started.
     pub is_voting: bool,
+    /// Whether it is probed so often that nodes should share their rounds.
+    pub is_busy: bool,
     pub incarnations: CrashVector,
     /// The latest incarnation that it knows of the caller, which need not be a voter.
     pub caller: Incarnation,
@@ -134,6 +136,18 @@ pub(crate) struct ProbeReply {
 impl Message for Probe {
     const NAME: &'static str = "log.probe";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const IS_BRIEF: bool = true;
+    type Reply = Result<ProbeReply, Surveying>;
+}
+
+/// The same question, from the threads that run queries.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct QueryProbe(pub Probe);
+
+impl Message for QueryProbe {
+    const NAME: &'static str = "log.query-probe";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Snapshot;
+    const IS_BRIEF: bool = true;
     type Reply = Result<ProbeReply, Surveying>;
 }
 

@@ -12,5 +12,6 @@ mod keys;
 mod machines;
 mod records;
 mod restarts;
+mod snapshots;
 mod unreadable;
 mod voters;

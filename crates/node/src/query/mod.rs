@@ -264,7 +264,7 @@ impl Node {
         let leader = self.log().leader();
         let rivals = self.queries.under_way.load(Relaxed).saturating_sub(1);
         let slack = (SNAPSHOT_SLACK * (rivals / RIVALS_PER_SLACK)).min(SNAPSHOT_SLACK_MAX);
-        let point = self.log().read_commit_with_slack(slack).await;
+        let point = self.log().read_commit_for_query(slack).await;
         let point = self.unless_log_is_late(point, request.deadline).await?;
         // A query that has waited out an election should not go on to wait for the node that caused it.
         if let Some(deposed) = leader.filter(|_| self.log().leader() != leader) {
