@@ -12,6 +12,7 @@ mod memory;
 mod network;
 mod prefetch;
 mod random;
+mod repoll;
 pub mod sim;
 pub mod stack;
 mod tasks;

@@ -26,6 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinHandle};
 use tracing::Span;
 
+use crate::repoll::Repoller;
 use crate::sim::Delays;
 use crate::stack;
 use crate::threads::{self, ThreadPool, Threads};
@@ -248,11 +249,12 @@ impl Tasks {
 /// Gives `None` if the node stopped first.
 async fn while_node_runs(shared: Arc<Shared>, future: BoxFuture<'static, AnyOutput>) -> Option<AnyOutput> {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let repoller = Repoller::new(waker.clone());
     let key = shared.wakers.lock().insert(waker);
     let _registration = Registration { shared: &shared, key };
     // Declared after the registration, so that the task counts as running until all that it holds is dropped.
     let mut future = future;
-    poll_fn(|context| {
+    let mut poll_once = |context: &mut Context<'_>| {
         if shared.stopped.load(SeqCst) {
             return Poll::Ready(None);
         }
@@ -266,8 +268,8 @@ async fn while_node_runs(shared: Arc<Shared>, future: BoxFuture<'static, AnyOutp
             shared.panics.fetch_add(1, Relaxed);
             resume_unwind(panic)
         })
-    })
-    .await
+    };
+    poll_fn(|_| repoller.poll(&mut poll_once)).await
 }
 
 struct Registration<'a> {
