@@ -108,7 +108,9 @@ impl Outbox {
     /// Writes as much of a frame as needs no waiting, and puts the writer back.
     fn write_at_once(&self, mut writer: Writer, mut rest: &[u8]) {
         let write = async {
-            writer.write_all_buf(&mut rest).await?;
+            while !rest.is_empty() {
+                write_some(&mut writer, &mut rest).await?;
+            }
             writer.flush().await
         };
         let outcome = write.now_or_never();
@@ -163,9 +165,7 @@ impl Outbox {
             while let Some(chunk) = self.pop() {
                 let mut rest = chunk.as_slice();
                 while !rest.is_empty() {
-                    if self.unless_stalled(writer.write_buf(&mut rest)).await? == 0 {
-                        return Err(io::ErrorKind::WriteZero.into());
-                    }
+                    self.unless_stalled(write_some(&mut writer, &mut rest)).await?;
                 }
                 self.release(chunk);
             }
@@ -202,6 +202,13 @@ impl Outbox {
             self.drained.notify_waiters();
         }
     }
+}
+
+/// Tokio's `write_buf` would use `writev`, which reaches the socket by way of the file system's checks.
+async fn write_some(writer: &mut Writer, rest: &mut &[u8]) -> io::Result<()> {
+    let written_bytes = writer.write(rest).await?;
+    *rest = &rest[written_bytes..];
+    if written_bytes == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(()) }
 }
 
 #[cfg(test)]
