@@ -14,12 +14,14 @@ use std::time::Duration;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use hexad_log::ReadPoint;
 use hexad_model::{Error, Layout, Role};
 use hexad_node::despite_overload;
 use hexad_node::load::{Call, GetHistory, GetLayout, confined};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::admin::tokens;
+use crate::connections::Connection;
 use crate::parameters::{Parameters, header_text};
 use crate::{Problem, Server, Settings, hosts, origins};
 
@@ -44,6 +46,15 @@ pub struct Client {
     is_foreign_page: bool,
     /// Whether it has no token, and reached us by a name that [may be a stranger's](hosts).
     may_be_rebound: bool,
+    confirmation: Option<Confirmation>,
+}
+
+/// What the log said when a token was checked.
+#[derive(Debug, Clone, Copy)]
+struct Confirmation {
+    point: ReadPoint,
+    /// What the connection had received before the log was asked.
+    received_bytes: u64,
 }
 
 impl Client {
@@ -80,6 +91,7 @@ impl Client {
                 token_sha256: None,
                 is_foreign_page,
                 may_be_rebound,
+                confirmation: None,
             })
         };
         let Some(admin_hash) = &policy.admin_token_sha256 else {
@@ -95,11 +107,13 @@ impl Client {
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
         let hash = tokens::token_hash(&token);
-        let (name, role) = match hash == *admin_hash {
-            true => (tokens::FIRST_ADMIN.into(), Role::Admin),
+        let (name, role, confirmation) = match hash == *admin_hash {
+            true => (tokens::FIRST_ADMIN.into(), Role::Admin, None),
             // The log is asked every time, so that a revocation holds on every node from the moment of its commit.
             false => {
-                tokens::find(&*confirmed_layout(server, head, arrived).await?, &hash).ok_or_else(unknown)?
+                let (layout, confirmation) = confirmed_layout(server, head, arrived).await?;
+                let (name, role) = tokens::find(&layout, &hash).ok_or_else(unknown)?;
+                (name, role, Some(confirmation))
             }
         };
         Ok(Self {
@@ -110,7 +124,15 @@ impl Client {
             token_sha256: Some(hash),
             may_be_rebound: false,
             is_foreign_page: false,
+            confirmation,
         })
+    }
+
+    /// The snapshot at which the token of a request was checked, if all of the request had come by then. A query can read
+    /// that, and need not ask the log again. The body must have been read.
+    pub fn confirmed_snapshot(head: &Parts) -> Option<ReadPoint> {
+        let Confirmation { point, received_bytes } = Self::of(head).confirmation?;
+        (Connection::of(head).received_bytes() == received_bytes).then_some(point)
     }
 
     pub fn require(&self, role: Role) -> Result<(), Problem> {
@@ -139,23 +161,32 @@ async fn recent_layout(server: &Server, head: &Parts, arrived: Instant) -> Resul
     }
     let path = head.uri.path();
     if !PATHS_WITHOUT_LOG.contains(&path.strip_prefix(confined::PATH_PREFIX).unwrap_or(path)) {
-        return confirmed_layout(server, head, arrived).await;
+        return Ok(confirmed_layout(server, head, arrived).await?.0);
     }
     // If this succeeds, the node has the layout. If not, there is no better one to be had.
     let _ = timeout(BRIEF_CONFIRMATION, server.confirmed_layout()).await;
     Ok(server.node.log().layout())
 }
 
-async fn confirmed_layout(server: &Server, head: &Parts, arrived: Instant) -> Result<Arc<Layout>, Problem> {
+async fn confirmed_layout(
+    server: &Server,
+    head: &Parts,
+    arrived: Instant,
+) -> Result<(Arc<Layout>, Confirmation), Problem> {
     // Anybody can get this far, and it takes long while the log is out of reach.
     server.connections.refuse_if_saturated()?;
     let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
     let late = |_| {
         Error::Timeout("the commit log did not confirm in time who may do this; nothing was changed".into())
     };
+    let ask = || async move {
+        let (log, received_bytes) = (server.node.log(), Connection::of(head).received_bytes());
+        let point = log.read_commit_for_query(server.node.snapshot_slack()).await?;
+        Ok((log.layout_at_least(point.layout_version).await?, Confirmation { point, received_bytes }))
+    };
     let confirm = || async move {
-        let layout = timeout_at(deadline, server.confirmed_layout()).await.map_err(late)?;
-        server.node.unless_log_is_late(layout, deadline).await
+        let outcome = timeout_at(deadline, ask()).await.map_err(late)?;
+        server.node.unless_log_is_late(outcome, deadline).await
     };
     Ok(if may_write(head) { despite_overload(deadline, confirm).await? } else { confirm().await? })
 }

@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use hexad_log::IdempotencyKey;
+use hexad_log::{IdempotencyKey, ReadPoint};
 use hexad_model::{AnswerRows, Commit, Error};
 use hexad_node::{AnswerSink, Explain, GraphDigest, QueryRequest, UpdateRequest};
 use hexad_sparql::Update;
@@ -37,6 +37,7 @@ const STREAM_CHUNKS_AHEAD: usize = 4;
 pub struct Question {
     job: Job,
     request: QueryRequest,
+    confirmed: Option<ReadPoint>,
     shape: Shape,
     format: Format,
     may_gzip: bool,
@@ -106,6 +107,7 @@ impl Question {
         Ok(Self {
             job,
             request,
+            confirmed: Client::confirmed_snapshot(head),
             shape,
             format,
             may_gzip,
@@ -149,7 +151,7 @@ impl Question {
             let sink = Sink::new(self.format, &self.shape, destination, &server.node.env().memory);
             Ok(Digesting { sink, digest: self.wants_digest.then(GraphDigest::default) })
         };
-        let answer = server.node.query(self.request, new_sink).await?;
+        let answer = server.node.query_from(self.confirmed, self.request, new_sink).await?;
         let Digesting { sink, digest } = answer.sink;
         let Destination::Spool { spool, gzip, .. } = sink.finish().await? else {
             let json =

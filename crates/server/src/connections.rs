@@ -119,6 +119,7 @@ struct State {
     kept_pace_until: Instant,
     /// Whether nothing has come since the connection opened, or since its last request was answered.
     is_between_requests: bool,
+    received_bytes: u64,
     /// When the first of the body came, of a request that has yet to be answered.
     body_began_at: Option<Instant>,
     is_closed: bool,
@@ -169,6 +170,7 @@ impl Connections {
             is_write_blocked: false,
             kept_pace_until: self.clock.now(),
             is_between_requests: true,
+            received_bytes: 0,
             body_began_at: None,
             is_closed: false,
         };
@@ -349,11 +351,17 @@ impl Connection {
     /// Credits the client with bytes that it has sent. The time before a request began is not held against it.
     pub fn count_received(&self, bytes: usize) {
         self.change(|state| {
+            state.received_bytes += bytes as u64;
             if std::mem::take(&mut state.is_between_requests) {
                 state.kept_pace_until = self.now();
             }
         });
         self.count_progress(bytes);
+    }
+
+    /// How much has been read from the client since it connected.
+    pub fn received_bytes(&self) -> u64 {
+        self.0.state.lock().received_bytes
     }
 
     /// Credits the client with bytes that it has sent or taken.

@@ -143,7 +143,7 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
+    use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
     use axum::body::Body;
     use axum::http::{Request, StatusCode};
@@ -156,24 +156,37 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
+    const CLIENT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
+
+    fn request(
+        method: &str,
+        uri: &str,
+        token: &str,
+        connection: &connections::Connection,
+    ) -> axum::http::request::Builder {
+        Request::builder()
+            .method(method)
+            .uri(uri)
+            .header("authorization", format!("Bearer {token}"))
+            .extension(CLIENT)
+            .extension(arrival::SentAfter(0))
+            .extension(connection.clone())
+    }
+
+    fn writer_token(secret: &str) -> Token {
+        Token { sha256: token_hash(secret), role: Role::Write }
+    }
 
     async fn status_of(server: &Arc<Server>, method: &str, token: &str) -> StatusCode {
-        let address = SocketAddr::from(([127, 0, 0, 1], 1));
-        let registration = server.connections.register(address.ip());
-        let request = Request::builder()
-            .method(method)
-            .uri("/store?graph=urn:g")
-            .header("authorization", format!("Bearer {token}"))
-            .header("content-type", "text/turtle")
-            .extension(address)
-            .extension(arrival::SentAfter(0))
-            .extension(registration.connection.clone());
+        let registration = server.connections.register(CLIENT.ip());
+        let request = request(method, "/store?graph=urn:g", token, &registration.connection)
+            .header("content-type", "text/turtle");
         let body = if method == "GET" { Body::empty() } else { Body::from("<urn:s> <urn:p> 1 .") };
         guard::handle(server, &routes::router(server), request.body(body).unwrap()).await.status()
     }
 
-    /// The statuses of a `GET` and a `PUT` that arrive as the voters stop for longer than the log's client waits.
-    fn statuses_beside_late_voters(token: &str) -> (StatusCode, StatusCode) {
+    /// Its node does not vote, and knows the tokens `first` and `writer`.
+    fn with_server<T>(test: impl AsyncFnOnce(&sim::World, &Arc<Server>) -> T) -> T {
         let sockets = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
         let listener = sockets.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into(), None) }).unwrap();
         sim::run(1, async |world| {
@@ -181,12 +194,18 @@ mod tests {
             config.access.admin_token_sha256 = Some(token_hash("first"));
             let cluster = TestCluster::start_with(&world, config).await;
             let node = cluster.node(4);
-            let writer = Token { sha256: token_hash("writer"), role: Role::Write };
-            let record = Record::SetToken { name: "writer".into(), token: Some(writer) };
+            let record = Record::SetToken { name: "writer".into(), token: Some(writer_token("writer")) };
             node.log().append(record, Instant::now() + 60 * SECOND).await.unwrap();
             let server =
                 Server::new(node.clone(), Settings::default(), &listener, Default::default()).unwrap();
+            test(&world, &server).await
+        })
+    }
 
+    /// The statuses of a `GET` and a `PUT` that arrive as the voters stop for longer than the log's client waits.
+    fn statuses_beside_late_voters(token: &str) -> (StatusCode, StatusCode) {
+        with_server(async |world, server| {
+            let node = &server.node;
             let freeze = async |time| {
                 (1..=3).for_each(|voter| world.pause(voter));
                 (1..=3).for_each(|voter| node.peers().check(voter));
@@ -198,10 +217,39 @@ mod tests {
                 freeze(2 * SECOND).await;
             }
             assert!(node.is_layout_current());
-            let (read, write) = (status_of(&server, "GET", token), status_of(&server, "PUT", token));
+            let (read, write) = (status_of(server, "GET", token), status_of(server, "PUT", token));
             let ((), read, write) = tokio::join!(biased; freeze(SECOND * 9 / 2), read, write);
             (read, write)
         })
+    }
+
+    /// A write is acknowledged after the token has been checked, and before the handler sees the body.
+    #[test]
+    fn a_query_reads_the_snapshot_of_its_tokens_check_only_if_it_had_arrived_whole() {
+        for is_body_late in [false, true] {
+            with_server(async |_, server| {
+                let registration = server.connections.register(CLIENT.ip());
+                let (send_body, body) = tokio::sync::oneshot::channel();
+                let request = request("POST", "/sparql", "writer", &registration.connection)
+                    .header("content-type", "application/sparql-query")
+                    .body(Body::from_stream(futures::stream::once(body)));
+                let write = async {
+                    sleep(SECOND).await;
+                    let record =
+                        Record::SetToken { name: "other".into(), token: Some(writer_token("other")) };
+                    server.node.log().append(record, Instant::now() + SECOND).await.unwrap();
+                    let written = server.node.log().read_commit().await.unwrap().commit;
+                    registration.connection.count_received(usize::from(is_body_late));
+                    send_body.send("ASK {}").unwrap();
+                    written
+                };
+                let router = routes::router(server);
+                let (response, written) =
+                    tokio::join!(biased; guard::handle(server, &router, request.unwrap()), write);
+                let read: u64 = response.headers()["hexad-commit"].to_str().unwrap().parse().unwrap();
+                assert_eq!(read >= written, is_body_late);
+            });
+        }
     }
 
     /// The first token is not checked with the log.

@@ -158,14 +158,26 @@ impl Node {
         request: QueryRequest,
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
+        self.query_from(None, request, new_sink).await
+    }
+
+    /// As [`Node::query`]. The first attempt reads `confirmed`, for which the log must have been asked after the whole
+    /// request had arrived.
+    pub async fn query_from<S: AnswerSink>(
+        &self,
+        confirmed: Option<ReadPoint>,
+        request: QueryRequest,
+        new_sink: impl Fn() -> Result<S>,
+    ) -> Result<Answer<S>> {
         let deadline = request.deadline.min(Instant::now() + self.settings().query_time_max);
-        timeout_at(deadline, Box::pin(self.admit_and_run(&request, deadline, new_sink)))
+        timeout_at(deadline, Box::pin(self.admit_and_run(confirmed, &request, deadline, new_sink)))
             .await
             .unwrap_or_else(|_| Err(Error::Timeout("the query ran out of time".into())))
     }
 
     async fn admit_and_run<S: AnswerSink>(
         &self,
+        confirmed: Option<ReadPoint>,
         request: &QueryRequest,
         deadline: Instant,
         new_sink: impl Fn() -> Result<S>,
@@ -174,7 +186,7 @@ impl Node {
         let program = &crate::lowering::lower(&self.env().tasks, &request.query).await?;
         let asked_at = Instant::now();
         let _under_way = UnderWay::count(&self.queries.under_way);
-        let point = self.read_point_and_constants(request, program, deadline).await?;
+        let point = self.read_point_and_constants(confirmed, request, program, deadline).await?;
         let _turn = admission.wait_for_turn(request.held_up + asked_at.elapsed(), deadline).await;
         let layout = self.log().layout_at_least(point.layout_version).await?;
 
@@ -226,9 +238,16 @@ impl Node {
         self.queries.failed_attempts.load(Relaxed)
     }
 
+    /// How long a request should now wait for others to share the confirmation of its snapshot.
+    pub fn snapshot_slack(&self) -> Duration {
+        let rivals = self.queries.under_way.load(Relaxed).saturating_sub(1);
+        (SNAPSHOT_SLACK * (rivals / RIVALS_PER_SLACK)).min(SNAPSHOT_SLACK_MAX)
+    }
+
     /// Confirms the snapshot, and meanwhile has the query's constants looked up.
     async fn read_point_and_constants(
         &self,
+        confirmed: Option<ReadPoint>,
         request: &QueryRequest,
         program: &Program,
         deadline: Instant,
@@ -246,7 +265,13 @@ impl Node {
             Job::for_query(class, began, deadline, 1).priority(),
             replica_of,
         ));
-        match select(pin!(self.read_point(request)), constants).await {
+        let point = async {
+            match confirmed {
+                Some(point) => Ok(point),
+                None => self.read_point(request).await,
+            }
+        };
+        match select(pin!(point), constants).await {
             Either::Left((point, constants)) => {
                 // A replica that is much slower than the log is left to the attempt, which can go round it.
                 let point = point?;
@@ -262,9 +287,7 @@ impl Node {
             return Ok(point);
         }
         let leader = self.log().leader();
-        let rivals = self.queries.under_way.load(Relaxed).saturating_sub(1);
-        let slack = (SNAPSHOT_SLACK * (rivals / RIVALS_PER_SLACK)).min(SNAPSHOT_SLACK_MAX);
-        let point = self.log().read_commit_for_query(slack).await;
+        let point = self.log().read_commit_for_query(self.snapshot_slack()).await;
         let point = self.unless_log_is_late(point, request.deadline).await?;
         // A query that has waited out an election should not go on to wait for the node that caused it.
         if let Some(deposed) = leader.filter(|_| self.log().leader() != leader) {
