@@ -217,7 +217,7 @@ async fn round(shared: &Shared, lane: Lane) -> Result<ReadPoint> {
                     Ok(Ok(reply)) => incarnations.is_current(voter, &reply.incarnations),
                     _ => true,
                 });
-                if let Some((news, readable, confirmers)) = confirmed(&latest) {
+                if let Some((news, readable, confirmers)) = confirmed(shared.env.node, &latest) {
                     shared.correct_leader(known_leader, news);
                     incarnations.establish(caller);
                     if matches!(latest[&confirmers[0]], Ok(Ok(ProbeReply { is_busy: true, .. }))) {
@@ -239,11 +239,7 @@ async fn round(shared: &Shared, lane: Lane) -> Result<ReadPoint> {
             }
             () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
             () = sleep_until(ask_all_at) => {
-                targets = shared.layouts.voters();
-                // The first to answer become the usual ones, so each node begins with another. Its own answer is free.
-                let turn = (shared.env.node as usize).checked_rem(targets.len()).unwrap_or(0);
-                targets.rotate_left(turn);
-                targets.sort_by_key(|&voter| voter != shared.env.node);
+                targets = by_preference(shared.env.node, shared.layouts.voters());
                 (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
                 if started.elapsed() >= DETOUR_AFTER
                     && let Some(voter) = go_between(shared, &latest, &between)
@@ -270,13 +266,21 @@ fn go_between(shared: &Shared, latest: &BTreeMap<NodeId, Answer>, tried: &[NodeI
     untried.min_by_key(|&voter| zone_of(voter) == zone_of(me))
 }
 
+/// A node's own answer is free. Otherwise each node begins with another voter, so that all of them share the load.
+fn by_preference(me: NodeId, mut voters: Vec<NodeId>) -> Vec<NodeId> {
+    let turn = (me as usize).checked_rem(voters.len()).unwrap_or(0);
+    voters.rotate_left(turn);
+    voters.sort_by_key(|&voter| voter != me);
+    voters
+}
+
 /// The leader's news, its last readable commit, and the majority that confirms them, with the leader first.
-fn confirmed(latest: &BTreeMap<NodeId, Answer>) -> Option<(News, Commit, Vec<NodeId>)> {
+fn confirmed(me: NodeId, latest: &BTreeMap<NodeId, Answer>) -> Option<(News, Commit, Vec<NodeId>)> {
     latest.iter().find_map(|(&leader, reply)| {
         let Ok(Ok(ProbeReply { news, readable, leads: Some(voters), .. })) = reply else { return None };
         let backs =
             |voter: &NodeId| matches!(latest.get(voter), Some(Ok(Ok(reply))) if reply.news.term <= news.term);
-        let mut backers: Vec<NodeId> = voters.iter().copied().filter(backs).collect();
+        let mut backers = by_preference(me, voters.iter().copied().filter(backs).collect());
         backers.sort_by_key(|&voter| voter != leader);
         backers.truncate(majority(voters.len()));
         (backers.len() == majority(voters.len())).then_some((*news, *readable, backers))
