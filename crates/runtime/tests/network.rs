@@ -222,8 +222,10 @@ fn an_idle_connection_closes_and_reopens() {
         let (one, two) = (world.start(1), echoing(world.start(2)));
         for _ in 0..2 {
             one.net.call(2, echo("")).await.unwrap();
+            // The ticker has a task too, until the connection rests.
+            sleep(2 * SECOND).await;
             assert_eq!((one.tasks.running(), two.tasks.running()), (1, 1));
-            sleep(130 * SECOND).await;
+            sleep(128 * SECOND).await;
             assert_eq!((one.tasks.running(), two.tasks.running()), (0, 0));
         }
     });
