@@ -39,7 +39,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
 - [A fault that meets a backlog](backlog.md)
 - [One scheduler](scheduler.md), which replaced the remedies of the three lines above
-- [What every query pays](short-queries.md)
+- [What every query pays](short-queries.md), and [a thinner shell](thin-shell.md): wakes, system calls and confirming snapshots
 - [Bursts, standing queues, and the two seconds](bursts-and-faults.md)
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself
 

@@ -1,0 +1,43 @@
+# A thinner shell around a query
+
+**Problem.** Of a short query's CPU on six nodes, waking threads and sockets were 22%, confirming the snapshot 18%, HTTP 13%, and parsing and lowering 6%.
+On a large cluster the same four voters were probed for every query. [What every query pays](short-queries.md) had shown that the cost follows the number of wakes.
+
+**Method.** Six nodes on four cores, 3 million triples, no writes, `hexad bench --only lookup,compound-star --rate 300`, and `perf stat` over all nodes for 5 s.
+At that rate no query shares anything with another, as on a large cluster. The figures include what idle nodes do. The machine was two to five times
+oversubscribed by other work, so one build's CPU varied by 40% from run to run. Trust the counts more than the times.
+
+RESULTS
+
+## What woke threads
+
+We read tokio's scheduler for the cases in which it wakes a second thread, and then looked for each in our code.
+
+- **A task that wakes itself counts as yielding,** and another thread is woken to steal it. A connection's reader did that for every cancellable call, to start its own timer.
+  So does hyper when it hands over a body, and `FuturesUnordered` whenever it has polled all its futures. So every task is now polled again at once, up to three times (`repoll.rs`).
+- **Every frame woke its connection's task,** which yielded once (an `epoll_wait`) in the hope of company. Now the sender writes a lone frame itself.
+  After two frames within 50 µs the task gathers them as before, for 5 ms. Those two numbers are guesses, and were not tuned.
+  We did not build a flush of all connections at the end of each poll: a task that sends and then computes would hold its frames back.
+- **Every use of a connection set a timer** on each side, which woke the process 0.5 s or 4 s later. Now a node has one queue of ticks for each period and pool.
+- **Every poll of over 0.1 ms called `madvise`** to give deep pages of the stack back. Now it reads one painted page at the depth that a thread may keep.
+
+## Confirming the snapshot
+
+The rule is unchanged: a majority of the voters, each in its latest incarnation, asked after the query arrived.
+
+- A round went from the query's thread to a control thread and back. Queries now have rounds of their own, on a traffic class that runs from the caller's ordinary
+  threads to the voter's control threads. The voter answers in the task that reads the socket. The price is one more connection from each node to each voter that it asks.
+- **Spreading.** Our first try only rotated the order of asking. A test then showed the six voters getting 1.27, 1.13, 1.13, 1.13, 0.03 and 0.02 messages a snapshot:
+  at a start all have answered before one leads, and the lowest numbers were kept. Voters 5 and 6 did not even use their own free answer. Now the choice is rotated too.
+- **The leader cannot be spread,** because only it knows the last readable commit. The highest commit that a majority has noted may not be readable yet.
+  So above 2,000 probes a second it says that it is busy, and a node that does not vote then joins the rounds of a voter in its zone, for 1 to 2 s.
+  Always doing so would add a round trip and a millisecond to every query of a quiet cluster.
+- **A token cost a second round,** one after the other. A query now reads the snapshot of its token's check, but only if its connection has received no byte since
+  before that round. Otherwise a client could send a head, have a write acknowledged elsewhere, and then send the body. Not timed: the benchmark has no tokens.
+
+## What remains
+
+- Each message still costs a send, a wait and a receive, so the six of a round are 18 system calls. Fifteen for a whole query needs queries that share rounds.
+- HTTP is as it was: the router's and CORS's boxed layers, five extensions, three copies of the job, a span and a task for each request. No part of it is over 1.2% of the profile.
+- Running ahead at a guessed commit, which would hide the round trip.
+- Shared rounds have run only in the log's simulation, and nothing here was measured at production's width. Allocations were not counted.
