@@ -128,3 +128,42 @@ fn rows_are_ruled_out_before_they_multiply() {
     assert_eq!(sorted(numbers(&cluster, neighbours)), sorted(expected));
     assert_eq!(stages(&cluster, neighbours).len(), 2);
 }
+
+/// Whether each stage ran by direct calls, and the totals.
+fn dispatch(cluster: &Cluster, node: u32, query: &str) -> (Vec<bool>, serde_json::Value) {
+    let request = cluster.query_request(node, &[PROLOGUE, query].concat()).parameter("explain", "analyze");
+    let explanation = request.send().ok().json();
+    let stages = explanation["stages"].as_array().unwrap().iter();
+    (stages.map(|stage| stage["direct"] == true).collect(), explanation["totals"].clone())
+}
+
+#[test]
+fn a_query_leaves_direct_calls_when_its_rows_grow_and_returns_when_they_dwindle() {
+    const ITEMS: usize = 30_000;
+    let cluster = Cluster::builder().nodes(3).flag("--zones=1").flag("--shards=12").start();
+    // The average subject has one item, so the first stage is expected to be small.
+    let item =
+        |item| format!(":all :has :i{item} . :s{item} :has :i{item} . :i{item} :value {} .\n", item % 7);
+    load(&cluster, (0..ITEMS).map(item).collect());
+
+    let few = "SELECT ?v { :s12 :has ?i . ?i :value ?v }";
+    let many = "SELECT (COUNT(*) AS ?n) { :all :has ?i . ?i :value ?v } GROUP BY ?v ORDER BY ?v";
+    for node in 1..=3 {
+        assert_eq!(dispatch(&cluster, node, few).0, [true, true]);
+        assert_eq!(dispatch(&cluster, node, many).0, [true, false, true]);
+    }
+    assert_eq!(numbers(&cluster, few), [5]);
+    let count = |value| (0..ITEMS).filter(|item| item % 7 == value).count();
+    assert_eq!(numbers(&cluster, many), Vec::from_iter((0..7).map(count)));
+}
+
+#[test]
+fn one_call_serves_all_the_shards_of_a_node_and_brings_their_text() {
+    let cluster = Cluster::builder().nodes(2).flag("--zones=1").flag("--shards=16").start();
+    load(&cluster, (0..200).map(|item| format!(":i{item} :value {item} .\n")).collect());
+    // The node learns the predicate's id, and no text.
+    assert_eq!(numbers(&cluster, "SELECT (COUNT(*) AS ?n) { ?i :value ?v }"), [200]);
+    let query = "SELECT ?i { ?i :value ?v }";
+    assert_eq!(dispatch(&cluster, 1, query).1["messages"], 2);
+    assert_eq!(sorted(numbers(&cluster, query)), Vec::from_iter(0..200));
+}

@@ -5,10 +5,12 @@
 //! the output by the next stage's key, and sends each piece towards the shard that owns it. It then
 //! reports how many batches went where. The node that took the request adds up the reports, plans the next
 //! stage from the real sizes, and tells each receiver exactly which batches to wait for. In a large cluster,
-//! tasks, reports and small pieces travel together, through one node of each *cell* of shards.
+//! tasks, reports and small pieces travel together, through one node of each *cell* of shards. A small stage is
+//! simpler: one *call* to each node takes its rows along and brings the next ones back.
 //!
 //! ```text
-//! coordinator   walks the plan, chooses joins, starts stages, turns the final ids into terms
+//! coordinator   walks the plan, chooses joins, turns the final ids into terms
+//! dispatch      runs a stage: by direct calls while it is small, and through cells when it is not
 //! protocol      the messages between them
 //! cells         which nodes speak for their neighbours
 //! worker        one node's side of an attempt: inboxes, tasks, exchange, dictionary calls
@@ -26,6 +28,7 @@
 mod budget;
 mod cells;
 mod coordinator;
+mod dispatch;
 mod graph;
 mod operator;
 mod physical;

@@ -64,7 +64,7 @@ impl Header {
     }
 
     /// The size of those parts that come from the query's text.
-    fn text_bytes(&self) -> usize {
+    pub fn text_bytes(&self) -> usize {
         self.dataset.size_bytes() + self.context.base_iri.as_ref().map_or(0, String::len)
     }
 }
@@ -88,6 +88,70 @@ impl Copied for RunTask {
     fn copy_bytes(&self) -> usize {
         self.header.text_bytes() + physical::size_bytes(&self.pipeline.ops) + self.task.source.size_bytes()
     }
+}
+
+impl Copied for Call {
+    fn copy_bytes(&self) -> usize {
+        let pipelines = self.pipelines.iter().map(|pipeline| physical::size_bytes(&pipeline.ops));
+        let rows = self
+            .tasks
+            .iter()
+            .flat_map(|task| task.carried().map(Batch::size_bytes).chain([task.source.size_bytes()]));
+        self.header.text_bytes() + pipelines.chain(rows).sum::<usize>()
+    }
+}
+
+/// A message that one node may send to many, itself among them.
+pub(crate) trait Scattered: Message {
+    /// Whether the sender had better handle its own in place, since waking another thread would cost more than it saves.
+    fn is_brief(&self) -> bool {
+        false
+    }
+}
+
+/// Seeking this many rows or terms costs a few times as much as waking a thread.
+const BRIEF_ROWS_MAX: usize = 128;
+
+impl Scattered for RunCell {}
+impl Scattered for Push {}
+impl Scattered for Intern {}
+
+/// One that turns out not to be brief hands its tasks to other threads itself.
+impl Scattered for Call {
+    fn is_brief(&self) -> bool {
+        true
+    }
+}
+
+impl Scattered for RunTask {
+    fn is_brief(&self) -> bool {
+        matches!(self.task.source, Source::Relation(_))
+            && self.task.inputs.iter().all(|input| input.due.is_empty())
+            && self.task.carried().all(|rows| rows.len <= BRIEF_ROWS_MAX)
+    }
+}
+
+impl Scattered for TermsOf {
+    fn is_brief(&self) -> bool {
+        self.ids.len <= BRIEF_ROWS_MAX
+    }
+}
+
+impl Scattered for Estimate {
+    fn is_brief(&self) -> bool {
+        self.prefixes.len() <= BRIEF_ROWS_MAX
+    }
+}
+
+/// One node's part of a small stage, straight from the entry node.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub header: Arc<Header>,
+    pub priority: Priority,
+    /// One for each branch.
+    pub pipelines: Vec<Arc<Pipeline>>,
+    pub output: Arc<Output>,
+    pub tasks: Vec<Task>,
 }
 
 /// One cell's part of a stage.
@@ -139,6 +203,13 @@ pub(crate) struct Task {
     pub inputs: Vec<Input>,
 }
 
+impl Task {
+    /// The rows of its inputs that travel with it.
+    pub fn carried(&self) -> impl Iterator<Item = &Batch> {
+        self.inputs.iter().filter_map(|input| input.rows.as_deref())
+    }
+}
+
 /// One shard's part of an overlay.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum OverlaySlice {
@@ -173,10 +244,12 @@ pub(crate) struct Output {
     pub relation: RelationId,
     /// What the rows are called while they wait at a shuffle relay.
     pub held: RelationId,
-    /// The most that may ride with a task's report, with a head's, and from a head to one shuffle relay.
+    /// The most that may ride with a task's report, with a head's or a called task's, and from a head to one shuffle relay.
     pub task_bytes_max: usize,
     pub head_bytes_max: usize,
     pub shuffle_relay_bytes_max: usize,
+    /// With the rows that it returns, a called task sends what its shard has of the text of these columns.
+    pub text_columns: Vec<Var>,
 }
 
 impl Output {
@@ -196,7 +269,7 @@ pub(crate) enum Source {
 }
 
 impl Source {
-    fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         if let Self::Rows(rows) = self { rows.size_bytes() } else { 0 }
     }
 }
@@ -218,12 +291,16 @@ pub(crate) struct Due {
     pub batches: u32,
 }
 
-/// From a task to its head, or from a head to the coordinator.
+/// From a task to its head, or from a head or a called node to the entry node.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub sent: Vec<Sent>,
     /// Rows for the reader of the report to pass on.
     pub returned: Option<Batch>,
+    /// Rows of called tasks that are to stay on their shard, or are for [`ENTRY`]. The entry node keeps them.
+    pub kept: Vec<(ShardIndex, Batch)>,
+    /// Some of their ids, with the terms.
+    pub texts: Vec<(Vec<Id>, TermList)>,
     /// The shards that a head's last rows are for, whichever way they went.
     pub reached: ShardSet,
     pub rows: u64,
@@ -231,6 +308,25 @@ pub(crate) struct Report {
     /// How many tasks had any rows.
     pub senders: u32,
     pub usage: Usage,
+}
+
+impl Report {
+    pub fn add(&mut self, other: Self) {
+        self.sent.extend(other.sent);
+        other.returned.into_iter().for_each(|rows| self.returned.get_or_insert_default().append(rows));
+        self.kept.extend(other.kept);
+        self.texts.extend(other.texts);
+        other.reached.iter().for_each(|shard| self.reached.insert(shard));
+        self.rows += other.rows;
+        self.hub_rows += other.hub_rows;
+        self.senders += other.senders;
+        self.usage.add(other.usage);
+    }
+
+    /// How many rows travel with it.
+    pub fn carried_rows(&self) -> usize {
+        self.returned.iter().chain(self.kept.iter().map(|(_, rows)| rows)).map(|rows| rows.len).sum()
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -407,6 +503,7 @@ macro_rules! messages {
 }
 
 messages! {
+    Call: Query -> Report, cancellable: true;
     RunCell: Query -> Report, cancellable: true;
     RunTask: Query -> Report, cancellable: true;
     Push: Query -> (), cancellable: false;

@@ -12,10 +12,10 @@ use hexad_model::{AnswerRows, Id, Inline, Result, TermParts};
 use hexad_plan::Var;
 use rustc_hash::FxHashMap;
 
-use super::fragment::Start;
 use super::summary::final_ops;
-use super::{AnswerSink, Coordinator, Fragment, stage};
+use super::{AnswerSink, Coordinator, Fragment};
 use crate::budget::{Grant, SMALL_BYTES};
+use crate::dispatch::Start;
 use crate::operator::{Driver, Feed, Site, Terms};
 use crate::physical::{ENTRY, Route};
 use crate::rows::{Batch, Buffer};
@@ -49,7 +49,7 @@ impl Coordinator<'_> {
         let Some(Start::Stored(relation)) = fragment.branches.pop().map(|branch| branch.start) else {
             return Ok(Arc::new(self.context.buffer()));
         };
-        self.context.await_input(stage::input(&relation, ENTRY)).await?;
+        self.context.await_input(relation.input(ENTRY)).await?;
         self.context.take_input(relation.id)
     }
 }

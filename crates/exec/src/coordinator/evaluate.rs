@@ -10,10 +10,10 @@ use hexad_model::{Error, Id, Result};
 use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
 use hexad_runtime::{Pool, stack};
 
-use super::fragment::Start;
 use super::pushdown::Pushdown;
 use super::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::budget::Grant;
+use crate::dispatch::Start;
 use crate::operator;
 use crate::physical::{Graphs, Op, Operand, Route, ShardIndex};
 use crate::protocol::Source;

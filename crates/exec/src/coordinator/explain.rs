@@ -28,6 +28,7 @@ const STRING_BYTES: usize = 64;
 pub(super) struct Stage {
     pub steps: Vec<String>,
     pub tasks: usize,
+    pub was_direct: bool,
     pub estimated_rows: f64,
     pub rows: u64,
     pub took: Duration,
@@ -38,6 +39,7 @@ impl Stage {
         json!({
             "steps": self.steps,
             "tasks": self.tasks,
+            "direct": self.was_direct,
             "estimated_rows": self.estimated_rows.round(),
             "actual_rows": self.rows,
             "time_ms": milliseconds(self.took),

@@ -1,17 +1,13 @@
 //! The coordinator's picture of rows that it never sees.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use hexad_model::{Error, Order, Result};
 use hexad_plan::order::Site;
 use hexad_plan::{Var, VarSet};
 use hexad_sparql::Expr;
 
-use super::ending::Dropped;
-use crate::budget::Grant;
-use crate::physical::{Fold, Op, Operand, Place, Reduce, RelationId, Route, ShardIndex};
-use crate::protocol::{Due, Source};
+use crate::dispatch::{Branch, Start};
+use crate::physical::{Fold, Op, Operand, Place, Reduce, ShardIndex};
+use crate::protocol::Source;
 use crate::rows::Batch;
 
 /// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
@@ -40,48 +36,6 @@ pub(super) struct Fragment {
     pub may_repeat: bool,
     /// For some variables, the most distinct values that they are expected to have.
     pub value_counts: Vec<(Var, f64)>,
-}
-
-#[derive(Clone)]
-pub(super) struct Branch {
-    pub start: Start,
-    pub ops: Vec<Op>,
-    /// The build sides of its joins.
-    pub builds: Vec<Arc<Relation>>,
-    /// The most columns that it has had.
-    pub width: usize,
-    /// The rows that its operators are expected to take in, added up.
-    pub handled_rows: f64,
-}
-
-#[derive(Clone)]
-pub(super) enum Start {
-    /// Rows from the query's text, which can be sent wherever they are needed without a stage.
-    Unplaced(Batch),
-    Given(Vec<(ShardIndex, Source)>),
-    Stored(Arc<Relation>),
-}
-
-/// The output of a stage.
-pub(super) struct Relation {
-    pub id: RelationId,
-    /// Every shard that has rows, with the batches that were sent to the shard itself.
-    pub parts: BTreeMap<ShardIndex, Vec<Due>>,
-    pub route: Route,
-    /// The batches that wait at each shuffle relay, as the relation `held_id`.
-    pub held: BTreeMap<ShardIndex, Vec<Due>>,
-    pub held_id: RelationId,
-    /// The few rows that came here, by the shuffle relay of their cell.
-    pub returned: BTreeMap<ShardIndex, Batch>,
-    pub dropped: Dropped,
-    pub _grant: Grant,
-}
-
-impl Drop for Relation {
-    fn drop(&mut self) {
-        let own = self.parts.keys().map(|&shard| (self.id, shard));
-        self.dropped.lock().extend(own.chain(self.held.keys().map(|&shard| (self.held_id, shard))));
-    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -394,7 +348,7 @@ impl Fragment {
             match &branch.start {
                 Start::Unplaced(_) => shards.push(near),
                 Start::Given(sources) => shards.extend(sources.iter().map(|(shard, _)| *shard)),
-                Start::Stored(relation) => shards.extend(relation.parts.keys()),
+                Start::Stored(relation) => shards.extend(relation.shards()),
             }
         }
         shards.sort_unstable();

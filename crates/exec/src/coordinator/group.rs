@@ -5,13 +5,14 @@ use hexad_plan::order::{self, Action, Atom, Site, Step};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
-use super::fragment::{Branch, FILTER_CAP_FACTOR, Start};
+use super::fragment::FILTER_CAP_FACTOR;
 use super::progress::{Part, Progress};
 use super::pushdown::{Pushdown, Reach};
 use super::range::Seeks;
 use super::statistics::defer_graphs_that_are_named;
 use super::triple::side_of;
 use super::{Coordinator, Fragment, RequiredProperties};
+use crate::dispatch::{Branch, Start};
 use crate::physical::Op;
 
 /// Before a pattern that multiplies rows by more than this, equal rows are merged.

@@ -8,7 +8,7 @@
 //! places each one. `correlate` has `OPTIONAL`, `EXISTS` and `MINUS`, `service` has `SERVICE`, `equality` the joins on `=`,
 //! `range` turns comparisons into seeks, `star` those of them that need no exchange, and `pushdown` tries such stars early. `closure` has the paths,
 //! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
-//! and `stage` makes it happen. `answer` turns the last rows into text, and `ending` frees what is left.
+//! and `stage` hands that to the [dispatcher](crate::dispatch). `answer` turns the last rows into text.
 
 mod answer;
 mod chain;
@@ -16,7 +16,6 @@ mod closure;
 mod constants;
 mod correlate;
 mod cycle;
-mod ending;
 mod equality;
 mod evaluate;
 mod explain;
@@ -43,13 +42,13 @@ use hexad_runtime::Env;
 use hexad_scheduler::Job;
 use rustc_hash::FxHashSet;
 
-use self::ending::Ending;
 use self::explain::Trace;
 use self::fragment::{Fragment, Location, RequiredProperties};
 use crate::budget::Grant;
 use crate::cells::Cells;
-use crate::physical::{Dataset, ENTRY, Graphs, Operand, RelationId, ShardIndex};
-use crate::protocol::{Header, OverlaySlice, Stall};
+use crate::dispatch::{Dispatcher, Ending};
+use crate::physical::{Dataset, ENTRY, Graphs, Operand, ShardIndex};
+use crate::protocol::{Header, Stall};
 use crate::worker::{Context, Engine, SharedOverlay};
 
 /// Up to this many nodes all talk to each other. Passing rows on would cost them more than it saves.
@@ -186,7 +185,7 @@ impl Engine {
             Explain::Analyze => Some(Box::pin(coordinator.analyze(&mut sink)).await?),
         };
         coordinator.absorb_own_usage()?;
-        coordinator.ending.is_complete = true;
+        coordinator.dispatcher.ending.is_complete = true;
         Ok(explanation)
     }
 
@@ -212,8 +211,7 @@ struct Coordinator<'a> {
     context: Context,
     program: &'a Program,
     layout: Arc<Layout>,
-    /// One for each shard, if there is an overlay.
-    overlay: Vec<OverlaySlice>,
+    dispatcher: Dispatcher,
     constants: Vec<Id>,
     default_graphs: Graphs,
     named_graphs: Graphs,
@@ -222,10 +220,8 @@ struct Coordinator<'a> {
     /// For rows that could be anywhere: this node's own shard, if it has one.
     near_shard: ShardIndex,
     next_var: Var,
-    next_number: u32,
     /// Whether a [`RequiredProperties::cap`] has cut rows off.
     truncated: bool,
-    ending: Ending,
     trace: Trace,
     /// The memory for `trace`.
     explanation: Grant,
@@ -247,24 +243,23 @@ impl<'a> Coordinator<'a> {
         let overlay =
             attempt.overlay.map_or_else(Vec::new, |overlay| overlay.slices(&layout, attempt.commit));
         let own = attempt.replicas.iter().position(|node| *node == context.engine.env.node);
+        let near_shard =
+            own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize) as ShardIndex;
         Self {
-            near_shard: own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize)
-                as ShardIndex,
+            near_shard,
+            dispatcher: Dispatcher::new(layout.clone(), overlay, near_shard, ending),
             deep_stack_bytes: 0,
             deep_stack: context.grant(),
             explanation: context.grant(),
             context,
             program: attempt.program,
             layout,
-            overlay,
             constants: Vec::new(),
             default_graphs: Graphs::All,
             named_graphs: Graphs::Named,
             current_graph: Id::DEFAULT_GRAPH,
             next_var: attempt.program.names.len(),
-            next_number: 0,
             truncated: false,
-            ending,
             trace: Trace::default(),
             nesting: 0,
             silent_failures: service::SilentFailures::default(),
@@ -311,11 +306,5 @@ impl<'a> Coordinator<'a> {
     fn fresh_var(&mut self) -> Var {
         self.next_var += 1;
         self.next_var - 1
-    }
-
-    /// A number for a relation or a task.
-    fn fresh_number(&mut self) -> RelationId {
-        self.next_number += 1;
-        self.next_number
     }
 }

@@ -3,8 +3,8 @@
 use hexad_model::Result;
 use hexad_plan::{Var, VarSet};
 
-use super::fragment::Start;
 use super::{Coordinator, Fragment, Location, RequiredProperties};
+use crate::dispatch::Start;
 use crate::physical::{Fold, Join, JoinKind, Op, Operand, Reduce, Route, ShardIndex, truth};
 use crate::protocol::Source;
 use crate::rows::Batch;
@@ -194,7 +194,7 @@ impl Coordinator<'_> {
         if count == 1 && header.cells.shuffle_relay(self.near_shard) == self.near_shard {
             return vec![self.near_shard];
         }
-        let first = header.id.nonce.wrapping_add(u64::from(self.next_number) * 7_919) as usize;
+        let first = header.id.nonce.wrapping_add(u64::from(self.dispatcher.last_number()) * 7_919) as usize;
         let (mut shuffle_relays, mut others): (Vec<_>, Vec<_>) =
             (0..self.shards() as ShardIndex).partition(|&shard| header.cells.shuffle_relay(shard) == shard);
         for shards in [&mut shuffle_relays, &mut others] {

@@ -8,8 +8,9 @@ use hexad_model::Result;
 use hexad_plan::{Aggregate, ConcatOrder, Plan, Select, SortKey, Var, VarSet, rank_order};
 use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
-use super::fragment::{FILTER_CAP_FACTOR, Start};
+use super::fragment::FILTER_CAP_FACTOR;
 use super::{Coordinator, Fragment, Location, RequiredProperties};
+use crate::dispatch::Start;
 use crate::physical::{ENTRY, Fold, Function, Op, Ranking, Reduce, Route, ShardIndex};
 use crate::protocol::Source;
 use crate::rows::Batch;
@@ -209,7 +210,12 @@ impl Coordinator<'_> {
         loop {
             self.truncated = false;
             let fragment = self.solutions(Fragment::unit(), select, cap, &VarSet::default()).await?;
-            let fragment = self.run(fragment, Route::To(vec![place])).await?;
+            // Of the best rows of many tasks, few are in the answer.
+            let keeps_most = needed.is_none_or(|needed| fragment.rows <= needed as f64)
+                || fragment.shards(self.near_shard).len() == 1;
+            let is_answer = place == ENTRY && select.offset == 0 && keeps_most;
+            let text_columns = if is_answer { &select.columns[..] } else { &[] };
+            let fragment = self.run_with_text(fragment, Route::To(vec![place]), text_columns).await?;
             if !self.truncated || needed.is_some_and(|needed| fragment.rows >= needed as f64) {
                 self.truncated = enclosing;
                 let location = if place == ENTRY { Location::Scattered } else { Location::Shard(place) };

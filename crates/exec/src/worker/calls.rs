@@ -1,4 +1,4 @@
-//! Asks many shards at once, with one message for each cell.
+//! Asks many shards at once, each directly if they are on few nodes, and otherwise with one message for each cell.
 //!
 //! Each task of a stage may ask every shard, so on a node with many shards the calls grow with the square of their
 //! number. The tasks therefore share an allowance, and one that finds it taken makes its calls a few at a time.
@@ -12,8 +12,8 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use super::{Context, Engine};
-use crate::physical::ShardIndex;
-use crate::protocol::{Bundle, Copied};
+use crate::physical::{ENTRY, ShardIndex};
+use crate::protocol::{Bundle, Copied, Scattered};
 
 /// About what a call takes while it is under way: a future here, and a task where it is served.
 pub(super) const CALL_BYTES: usize = 4 << 10;
@@ -25,6 +25,8 @@ const OWN_CALLS: usize = 4;
 const TASK_BYTES: usize = 16 << 10;
 /// The small tasks of one stage may take one part in this many of a node's memory for queries.
 const STAGE_PARTS: usize = 4;
+/// One node calls up to this many others itself. Heads would save it no message in all, and add a round trip.
+const DIRECT_NODES_MAX: f64 = 48.0;
 
 /// A permit for each further call that the tasks of a node may have under way.
 pub(super) fn allowance(memory: &Memory) -> Semaphore {
@@ -33,20 +35,27 @@ pub(super) fn allowance(memory: &Memory) -> Semaphore {
 
 impl Context {
     /// A future for each call. Those to other nodes come first, so that they overlap with the local work.
-    pub fn calls<M: Message>(
+    pub fn calls<M: Scattered>(
         &self,
         mut calls: Vec<(ShardIndex, M)>,
     ) -> impl Iterator<Item = impl Future<Output = Result<(ShardIndex, M::Reply)>>> {
         let is_alone = calls.len() == 1;
         calls.sort_by_key(|(shard, _)| self.is_here(*shard));
         calls.into_iter().map(move |(shard, message)| async move {
-            let reply = if is_alone {
+            let reply = if is_alone || message.is_brief() {
                 self.call_alone(shard, message).await
             } else {
                 self.call(shard, message).await
             };
             Ok((shard, reply?))
         })
+    }
+
+    /// Whether `shards` are on few enough nodes to be called without heads.
+    pub fn may_call_directly(&self, shards: impl ExactSizeIterator<Item = ShardIndex>) -> bool {
+        let nodes_max = self.engine.tuned(DIRECT_NODES_MAX) as usize;
+        shards.len() <= nodes_max
+            || shards.map(|shard| self.header.node(shard)).collect::<FxHashSet<_>>().len() <= nodes_max
     }
 
     /// How many of these `calls`, which start tasks, may be under way.
@@ -90,7 +99,7 @@ impl Context {
     }
 
     /// Gives the replies in no particular order.
-    pub async fn call_each<M: Message>(
+    pub async fn call_each<M: Scattered>(
         &self,
         mut calls: Vec<(ShardIndex, M)>,
     ) -> Result<Vec<(ShardIndex, M::Reply)>>
@@ -108,13 +117,17 @@ impl Context {
         Ok(replies)
     }
 
-    async fn call_at_once<M: Message>(
+    async fn call_at_once<M: Scattered>(
         &self,
         calls: Vec<(ShardIndex, M)>,
     ) -> Result<Vec<(ShardIndex, M::Reply)>>
     where
         Bundle<M>: Message<Reply = Vec<M::Reply>>,
     {
+        // Only the entry node may, or the tasks of one stage would connect every pair of nodes.
+        if self.shard == ENTRY && self.may_call_directly(calls.iter().map(|(shard, _)| *shard)) {
+            return try_join_all(self.calls(calls)).await;
+        }
         let (mut direct, mut bundles) = (Vec::new(), Vec::new());
         for (head, calls) in self.header.cells.gather(self.engine.env.node, calls, |(shard, _)| *shard) {
             if calls.len() == 1 || calls.iter().any(|(shard, _)| self.is_here(*shard)) {
@@ -132,12 +145,14 @@ impl Context {
     async fn call_through<M: Message>(
         &self,
         head: ShardIndex,
-        calls: Vec<(ShardIndex, M)>,
+        mut calls: Vec<(ShardIndex, M)>,
     ) -> Result<Vec<(ShardIndex, M::Reply)>>
     where
         Bundle<M>: Message<Reply = Vec<M::Reply>>,
     {
         let (header, head_node) = (&self.header, self.header.node(head));
+        // The head starts them in this order, and answers in it. Its own overlap with the others if they come last.
+        calls.sort_by_key(|(shard, _)| header.node(*shard) == head_node);
         let shards: Vec<ShardIndex> = calls.iter().map(|(shard, _)| *shard).collect();
         let calls: Vec<_> = calls.into_iter().map(|(shard, message)| (header.node(shard), message)).collect();
         calls
@@ -157,7 +172,14 @@ impl Context {
 }
 
 /// Calls and replies are held only in passing, and are a small part of what the caller has room for.
-pub(super) async fn pass_on<M: Message>(engine: Arc<Engine>, bundle: Bundle<M>) -> Result<Vec<M::Reply>> {
-    let Bundle { attempt, calls } = bundle;
-    try_join_all(calls.into_iter().map(|(node, call)| engine.call(attempt, node, call))).await
+pub(super) async fn pass_on<M: Scattered>(engine: Arc<Engine>, bundle: Bundle<M>) -> Result<Vec<M::Reply>> {
+    let (Bundle { attempt, calls }, engine) = (bundle, &engine);
+    let pass = |(node, call): (_, M)| async move {
+        if node == engine.env.node && call.is_brief() {
+            engine.env.net.call_in_place(call).await
+        } else {
+            engine.call(attempt, node, call).await
+        }
+    };
+    try_join_all(calls.into_iter().map(pass)).await
 }

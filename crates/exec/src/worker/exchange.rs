@@ -7,6 +7,7 @@
 //! fat       task ───────────────────(a head, at once)───────────────────────────► shard
 //! thin      task ─report─► head ──────────────────────────► shuffle relay ─next task─► shard
 //! very few  task ─report─► head ─report─► coordinator ────► head   ─next task─► shard
+//! direct    task ─report──────────────────► coordinator ───────────next task─► shard
 //! ```
 //!
 //! Whoever fills its share of memory sends all that it has to the shards, and waits to hear that it is stored.
@@ -19,8 +20,8 @@ use std::collections::BTreeMap;
 use hexad_model::{Hubs, Result};
 use rustc_hash::FxHashSet;
 
-use super::{Addressed, Context};
-use crate::physical::{RelationId, Route, ShardIndex};
+use super::{Addressed, Context, direct};
+use crate::physical::{ENTRY, RelationId, Route, ShardIndex};
 use crate::protocol::{Due, Output, Push, Report, Sent};
 use crate::rows::Batch;
 
@@ -69,6 +70,23 @@ impl<'a> Exchange<'a> {
             self.send_directly().await?;
         }
         if is_head { self.finish_head().await } else { self.finish().await }
+    }
+
+    /// Ends a task of a direct call. What is left goes back unaddressed if it is little, and otherwise as from a head.
+    pub async fn finish_called(mut self) -> Result<Report> {
+        if self.pending.size_bytes() > self.output.head_bytes_max {
+            return self.finish_task(true).await;
+        }
+        if !self.pending.is_empty() && (self.output.is_for_entry() || self.output.route == Route::Stay) {
+            let place = if self.output.is_for_entry() { ENTRY } else { self.context.shard };
+            self.report.texts.extend(direct::own_text(
+                self.context,
+                &self.pending,
+                &self.output.text_columns,
+            )?);
+            self.report.kept.push((place, std::mem::take(&mut self.pending)));
+        }
+        self.finish().await
     }
 
     /// Ends a head's part of the stage.

@@ -9,15 +9,15 @@ use futures::stream::FuturesUnordered;
 use hexad_model::{Error, Hubs, Placement, Result};
 use hexad_scheduler::Job;
 use hexad_scheduler::tuning::STEERING_MARGIN;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::exchange::Exchange;
 use super::task::{self, Role};
 use super::{Addressed, Context, Engine, Tidy};
 use crate::operator::Site;
-use crate::physical::ShardIndex;
+use crate::physical::{RelationId, Route, ShardIndex};
 use crate::protocol::{Delivery, Report, RunCell, RunTask, Task};
-use crate::rows::Buffer;
+use crate::rows::{Batch, Buffer};
 
 pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Result<Report> {
     let RunCell { header, priority, head, number, pipelines, output, deliveries, mut tasks } = cell;
@@ -79,20 +79,36 @@ pub(super) async fn deliver(
             rows.append(batch?);
         }
     }
-    let reads = |task: &&Task| task.inputs.iter().any(|input| input.relation == relation);
-    let readers: FxHashSet<_> = tasks.iter().filter(reads).map(|task| task.shard).collect();
-    let mut addressed = Addressed::new(context, hubs, &route, rows);
-    addressed.copy_to.retain(|shard| readers.contains(shard));
-    let pieces: FxHashMap<_, _> =
-        addressed.cut(|shard| shard).map(|(shard, rows)| (shard, Arc::new(rows))).collect();
+    let bytes = hand_out(context, hubs, relation, &route, rows, tasks);
     for task in tasks {
-        let Some(rows) = pieces.get(&task.shard) else { continue };
-        for input in task.inputs.iter_mut().filter(|input| input.relation == relation) {
-            context.count_shipped(task.shard, rows.len);
-            input.rows = Some(rows.clone());
-        }
+        let inputs = task.inputs.iter().filter(|input| input.relation == relation);
+        context.count_shipped(task.shard, inputs.flat_map(|input| &input.rows).map(|rows| rows.len).sum());
     }
-    Ok(pieces.values().map(|rows| rows.size_bytes()).sum())
+    Ok(bytes)
+}
+
+/// As [`deliver`], for `rows` that are all at hand.
+pub(crate) fn hand_out(
+    context: &Context,
+    hubs: &Hubs,
+    relation: RelationId,
+    route: &Route,
+    rows: Batch,
+    tasks: &mut [Task],
+) -> usize {
+    let reads = |task: &&Task| task.inputs.iter().any(|input| input.relation == relation);
+    let (mut addressed, mut bytes) = (Addressed::new(context, hubs, route, rows), 0);
+    if !addressed.copy_to.is_empty() {
+        let readers: FxHashSet<_> = tasks.iter().filter(reads).map(|task| task.shard).collect();
+        addressed.copy_to.retain(|shard| readers.contains(shard));
+    }
+    for (shard, rows) in addressed.cut(|shard| shard) {
+        bytes += rows.size_bytes();
+        let rows = Arc::new(rows);
+        let inputs = tasks.iter_mut().filter(|task| task.shard == shard).flat_map(|task| &mut task.inputs);
+        inputs.filter(|input| input.relation == relation).for_each(|input| input.rows = Some(rows.clone()));
+    }
+    bytes
 }
 
 /// Adds up the reports. Their rows are stored as they come, so that they count against the budget.
@@ -106,7 +122,7 @@ async fn run_tasks(
     let mut waiting = context.calls(calls);
     let mut running: FuturesUnordered<_> = waiting.by_ref().take(at_once).collect();
     while let Some(finished) = running.next().await {
-        let (shard, report) = finished?;
+        let (shard, mut report) = finished?;
         running.extend(waiting.next());
         // The last to answer is the one that holds the stage up.
         if running.is_empty() && !context.is_here(shard) {
@@ -115,15 +131,11 @@ async fn run_tasks(
                 total.usage.slow_nodes.push(node);
             }
         }
-        if let Some(rows) = report.returned {
+        if let Some(rows) = report.returned.take() {
             context.count_shipped(shard, rows.len);
             returned.push(rows)?;
         }
-        total.sent.extend(report.sent);
-        total.rows += report.rows;
-        total.hub_rows += report.hub_rows;
-        total.senders += report.senders;
-        total.usage.add(report.usage);
+        total.add(report);
     }
     context.count_spill(&returned);
     Ok((total, returned))

@@ -4,6 +4,7 @@ mod address;
 mod calls;
 mod context;
 mod dictionary;
+mod direct;
 mod exchange;
 mod head;
 mod inbox;
@@ -33,6 +34,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::address::Addressed;
 pub(crate) use self::context::Context;
+pub(crate) use self::head::hand_out;
 pub(crate) use self::inbox::AttemptState;
 use self::overlay::Offer;
 pub use self::overlay::{Overlay, SharedOverlay};
@@ -42,7 +44,7 @@ use crate::budget::{Budget, Grant, Limits, SMALL_BYTES, Share};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
 use crate::protocol::{
-    AttemptId, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning, Push, Report,
+    AttemptId, Call, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning, Push, Report,
     ReportStall, RunCell, RunTask, Target, TermsOf,
 };
 
@@ -120,6 +122,12 @@ impl Engine {
             overlays: Mutex::default(),
             tasks_running: AtomicUsize::new(0),
             call_allowance: calls::allowance(&env.memory),
+        });
+        engine.serve_copied(|engine, call: Call, copy_bytes| {
+            let bytes = copy_bytes + size_of_val(&call.header.routes[..]);
+            engine.run_reporting(call.header.id, call.priority, bytes, |engine, job| {
+                direct::run(engine, job, call)
+            })
         });
         engine.serve_copied(|engine, cell: RunCell, copy_bytes| {
             let bytes = copy_bytes + size_of_val(&cell.header.routes[..]);

@@ -24,6 +24,8 @@ const CACHED_BATCH_ROWS: usize = 4 << 10;
 /// Whether a task has a head above it.
 pub(super) enum Role {
     Member,
+    /// The entry node has called it directly.
+    Called,
     /// It is alone in its cell. So it takes the cell's rows in, and sends its own on, as a head would.
     AlsoHead {
         deliveries: Vec<Delivery>,
@@ -62,6 +64,7 @@ impl Drop for Running {
 async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Role) -> Result<Report> {
     let RunTask { header, priority, pipeline, output, mut task } = task;
     let (shard, is_head) = (task.shard, matches!(role, Role::AlsoHead { .. }));
+    let is_called = matches!(role, Role::Called);
     let target = header.target(shard, priority);
     let snapshot = engine.catch_up(header.id, engine.host.snapshot(target.shard, target.commit)).await?;
     let layout = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?;
@@ -96,7 +99,8 @@ async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Ro
         exchange.push(batch).await?;
     }
     let report =
-        Report { rows: count, senders: u32::from(count > 0), ..exchange.finish_task(is_head).await? };
+        if is_called { exchange.finish_called().await? } else { exchange.finish_task(is_head).await? };
+    let report = Report { rows: count, senders: u32::from(count > 0), ..report };
     context.note_epoch(shard, context.state.is_lasting().then_some(context.state.epoch));
     Ok(Report { usage: context.take_usage(), ..report })
 }

@@ -56,8 +56,12 @@ impl Coordinator<'_> {
             End::Count => edges.rows / EDGES_PER_COPY_TO_COUNT,
             End::Origin => 1.0,
         };
-        let load =
-            Load { graph: self.fresh_number(), from: path.from, to: path.to, purpose: Purpose::Closure };
+        let load = Load {
+            graph: self.dispatcher.fresh_number(),
+            from: path.from,
+            to: path.to,
+            purpose: Purpose::Closure,
+        };
         let reach = Reach { graph: load.graph, origin, end, zero_steps: path.closure.zero_steps };
         let loaded = self.load_graph(edges.clone(), load, self.tuned(copies), &[]).await?;
         if loaded.is_empty() {

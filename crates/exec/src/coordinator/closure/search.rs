@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use hexad_model::Result;
 
 use super::Path;
-use crate::coordinator::fragment::Start;
 use crate::coordinator::{Coordinator, Fragment, Location};
+use crate::dispatch::Start;
 use crate::physical::{GraphOp, Op, Route};
 use crate::protocol::Source;
 
@@ -30,7 +30,7 @@ impl Coordinator<'_> {
             Some(origins) if path.closure.zero_steps => origins,
             origins => self.advance(origins.unwrap_or_else(Fragment::unit), path).await?,
         };
-        let (set, pair) = (self.fresh_number(), path.pair(path.from));
+        let (set, pair) = (self.dispatcher.fresh_number(), path.pair(path.from));
         let (mut shards, mut rows) = (BTreeSet::new(), 0.0);
         for round in 0.. {
             frontier = self.move_home(frontier, path.from, true, &pair).await?;
@@ -43,7 +43,7 @@ impl Coordinator<'_> {
             }
             rows += frontier.rows;
             if rows + f64::from(round) * ROUND_ROWS > rows_max {
-                self.ending.unneeded.extend(shards.into_iter().map(|shard| (set, shard)));
+                self.dispatcher.ending.unneeded.extend(shards.into_iter().map(|shard| (set, shard)));
                 return Ok(None);
             }
             shards.extend(frontier.shards(self.near_shard));

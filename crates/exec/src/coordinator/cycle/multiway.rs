@@ -8,8 +8,8 @@ use hexad_plan::order::{self, Access, Action, Atom, Step};
 use hexad_plan::{Slot, Triple, Var, VarSet, cyclic_core};
 use hexad_sparql::Expr;
 
-use crate::coordinator::fragment::Start;
 use crate::coordinator::{Coordinator, Fragment, Location, RequiredProperties};
+use crate::dispatch::Start;
 use crate::graph::{Numbering, Tries};
 use crate::operator::Loaded;
 use crate::physical::{Edge, GraphOp, Intersect, Load, Op, Operand, Purpose, Shape, VARS_MAX, id_of};
@@ -119,7 +119,12 @@ impl Coordinator<'_> {
     ) -> Result<Option<Fragment>> {
         let [from, to, relation, part] = [(); 4].map(|()| self.fresh_var());
         let (shape, relations) = describe(cycles, triples, filters, [from, to], required);
-        let load = Load { graph: self.fresh_number(), from, to, purpose: Purpose::Join { relation, shape } };
+        let load = Load {
+            graph: self.dispatcher.fresh_number(),
+            from,
+            to,
+            purpose: Purpose::Join { relation, shape },
+        };
         let edges = self.read_relations(&relations, cycles.rows, [from, to, relation]).await?;
         let mut loaded = self.load_graph(edges, load.clone(), 1.0, &[]).await?;
         let Some(Loaded { order: Some(plan), cores, shard }) = loaded.first() else { return Ok(None) };

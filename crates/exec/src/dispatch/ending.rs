@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hexad_model::NodeId;
+use hexad_model::{Cause, Error, NodeId, Result};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::physical::{ENTRY, ShardIndex};
-use crate::protocol::{Free, Header, Part, RunCell};
+use crate::protocol::{Free, Header, Input, Part, Task};
 use crate::worker::Engine;
 
 /// Nodes are told to free what is no longer needed once this many stages have left some. Most queries end sooner, and
@@ -19,21 +19,21 @@ const STAGES_PER_FREE: usize = 16;
 pub(super) type Dropped = Arc<Mutex<Vec<Part>>>;
 
 /// Ends the attempt when it is dropped. A node that it misses finds out by itself, a second or two later.
-pub(super) struct Ending {
+pub(crate) struct Ending {
     engine: Arc<Engine>,
     header: Arc<Header>,
     pub is_complete: bool,
     /// Of the nodes with state that outlives a task.
-    pub epochs: FxHashMap<NodeId, u64>,
+    epochs: FxHashMap<NodeId, u64>,
     /// The parts of relations that shards still hold.
-    pub unread: FxHashSet<Part>,
-    pub dropped: Dropped,
+    pub(super) unread: FxHashSet<Part>,
+    pub(super) dropped: Dropped,
     /// What shards still hold, and nothing will read.
     pub unneeded: Vec<Part>,
     /// How many stages have begun since the first of those became so.
     stages_with_unneeded: usize,
     /// The shards of the stage that is under way.
-    pub running: Vec<ShardIndex>,
+    pub(super) running: Vec<ShardIndex>,
 }
 
 impl Ending {
@@ -78,15 +78,30 @@ impl Ending {
         }
     }
 
-    /// Notes where `cell` will run, and which rows that frees.
-    pub fn note_start(&mut self, cell: &RunCell) {
-        self.running.extend(cell.tasks.iter().map(|task| task.shard));
-        let held = cell.deliveries.iter().filter_map(|delivery| Some((delivery.held.as_ref()?, cell.head)));
-        let own = cell.tasks.iter().flat_map(|task| task.inputs.iter().map(|input| (input, task.shard)));
-        for (input, shard) in held.chain(own).filter(|(input, _)| !input.due.is_empty()) {
+    /// Notes where `tasks` will run, and which rows that frees.
+    pub(super) fn note_start(&mut self, tasks: &[Task]) {
+        self.running.extend(tasks.iter().map(|task| task.shard));
+        for task in tasks {
+            task.inputs.iter().for_each(|input| self.note_read(input, task.shard));
+        }
+    }
+
+    pub(super) fn note_read(&mut self, input: &Input, shard: ShardIndex) {
+        if !input.due.is_empty() {
             let part = (input.relation, shard);
             let _ = if input.last_use { self.unread.remove(&part) } else { self.unread.insert(part) };
         }
+    }
+
+    /// Fails if a node has lost state that the attempt relied on.
+    pub fn note_epochs(&mut self, epochs: &[(NodeId, u64)]) -> Result<()> {
+        for &(node, epoch) in epochs {
+            if *self.epochs.entry(node).or_insert(epoch) != epoch {
+                let cause = Cause::Failed("it lost its part of the query".into());
+                return Err(Error::Unreachable { node, cause });
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,105 @@
+//! Runs a small stage as one [`Call`] to each node, which takes the rows along and brings the next ones back.
+//!
+//! Nothing then stays on those nodes, so they need no word of the query's end. The entry node's own tasks are a function
+//! call. Only an estimate says that the stage will give few rows. A task that finds many sends them on as a head would,
+//! so a wrong estimate never pours rows into the entry node, and no work is done twice.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hexad_model::Result;
+
+use super::relayed::HELD_BYTES_MAX;
+use super::{Dispatcher, Tally, Work};
+use crate::physical::{self, ShardIndex};
+use crate::protocol::{Call, Output, Task};
+use crate::worker::{Context, hand_out};
+
+/// The most that the tasks may take along, and that they may be expected to give.
+const ROWS_BYTES_MAX: f64 = 65_536.0;
+/// Each task may return its equal part of this, so that some skew or a low estimate still needs no exchange.
+const RETURNED_BYTES_MAX: f64 = 4.0 * ROWS_BYTES_MAX;
+/// All tasks start at once, and may meet on the smallest node. These bound them, and all their copies of the query's text.
+const TASKS_MAX: usize = 256;
+const COPIED_BYTES_MAX: usize = 1 << 20;
+
+/// `passing_bytes` are the rows that would come to the entry node only to be sent on.
+pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool {
+    let Work { pipelines, tasks, inputs } = work;
+    if tasks.len() > TASKS_MAX
+        || context.header.takes_turns
+        || !inputs.iter().all(|input| input.suits_direct_calls())
+    {
+        return false;
+    }
+    let carried_bytes = inputs.iter().map(|input| input.carried_bytes).sum::<usize>() * pipelines.len()
+        + tasks.iter().map(|task| task.source.size_bytes()).sum::<usize>();
+    let ops_bytes: usize = pipelines.iter().map(|pipeline| physical::size_bytes(&pipeline.ops)).sum();
+    passing_bytes.max(carried_bytes as f64) <= context.engine.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX)
+        && (ops_bytes + context.header.text_bytes()) * tasks.len() <= COPIED_BYTES_MAX
+        && context.may_call_directly(tasks.iter().map(|task| task.shard))
+}
+
+impl Dispatcher {
+    pub(super) async fn run_direct(
+        &mut self,
+        context: &Context,
+        mut work: Work,
+        output: Output,
+    ) -> Result<(Arc<Output>, Tally)> {
+        let (header, engine, mut grant) = (&context.header, &context.engine, context.grant());
+        grant
+            .reserve_required(self.give_tasks_their_rows(context, &mut work), "handing rows to the shards")?;
+        let Work { pipelines, mut tasks, .. } = work;
+        let equal_part = |bytes: f64| engine.tuned(bytes).min(bytes) / tasks.len() as f64;
+        let head_bytes_max = equal_part(RETURNED_BYTES_MAX).min(ROWS_BYTES_MAX) as usize;
+        let output = Arc::new(Output {
+            // A reply has the rows of many tasks, so not even the last ones may ride in it beyond their part.
+            task_bytes_max: if output.is_for_entry() { head_bytes_max } else { output.task_bytes_max },
+            head_bytes_max,
+            shuffle_relay_bytes_max: equal_part(HELD_BYTES_MAX) as usize,
+            ..output
+        });
+
+        tasks.sort_by_key(|task| header.node(task.shard));
+        let (priority, mut calls) = (context.job.priority(), Vec::<(ShardIndex, Call)>::new());
+        for task in tasks {
+            context.count_shipped(task.shard, task.carried().map(|rows| rows.len).sum());
+            match calls.last_mut() {
+                Some((first, call)) if header.node(*first) == header.node(task.shard) => {
+                    call.tasks.push(task)
+                }
+                _ => {
+                    let (header, pipelines, output) = (header.clone(), pipelines.clone(), output.clone());
+                    calls.push((task.shard, Call { header, priority, pipelines, output, tasks: vec![task] }));
+                }
+            }
+        }
+        let (mut running, mut tally) = (FuturesUnordered::from_iter(context.calls(calls)), Tally::default());
+        while let Some(finished) = running.next().await {
+            let (shard, report) = finished?;
+            context.count_shipped(shard, report.carried_rows());
+            for (ids, terms) in report.texts.iter().filter(|(ids, terms)| ids.len() == terms.len()) {
+                engine.texts.remember(ids, terms, ids.len());
+            }
+            tally.add(report, &output, &mut self.ending);
+        }
+        Ok((output, tally))
+    }
+
+    /// Does for each cell what its head would. Gives the size of the rows.
+    fn give_tasks_their_rows(&self, context: &Context, work: &mut Work) -> usize {
+        let (cell_of, mut bytes) = (|task: &Task| context.header.cells.shuffle_relay(task.shard), 0);
+        work.tasks.sort_by_key(cell_of);
+        for tasks in work.tasks.chunk_by_mut(|a, b| cell_of(a) == cell_of(b)) {
+            for input in &work.inputs {
+                if let Some(rows) = input.returned.get(&cell_of(&tasks[0])) {
+                    bytes +=
+                        hand_out(context, &self.layout.hubs, input.id, &input.route, rows.clone(), tasks);
+                }
+            }
+        }
+        bytes
+    }
+}

@@ -1,0 +1,222 @@
+//! Runs one stage at a time for the planner, and keeps track of where its rows are.
+//!
+//! A stage has a task for each shard and branch. The tasks are the same however they are driven:
+//!
+//! | | suits | who calls a shard | where the rows wait |
+//! | --- | --- | --- | --- |
+//! | [`direct`] | few nodes and few rows | the entry node | at the entry node |
+//! | [`relayed`] | anything | the head of its cell | at the shards and shuffle relays, unless they are few |
+//!
+//! Either way reads what the other has made, so the choice is made anew for each stage. A query that turns out to be
+//! large goes on from where it is, and one that has dwindled goes back to direct calls.
+
+mod direct;
+mod ending;
+mod relation;
+mod relayed;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hexad_model::{Layout, Result};
+use hexad_plan::Var;
+
+pub(crate) use self::ending::Ending;
+pub(crate) use self::relation::{Branch, Relation, Start};
+use crate::physical::{Pipeline, RelationId, Route, ShardIndex};
+use crate::protocol::{Due, Output, OverlaySlice, Report, Sent, Source, Task, Usage};
+use crate::rows::Batch;
+use crate::worker::{Addressed, Context};
+
+/// A task that has this much for each shard sends it there itself.
+const UNRELAYED_BYTES_PER_SHARD: f64 = 8_192.0;
+/// About what a task takes before it starts: its source, and its place in a list or two.
+const TASK_LISTED_BYTES: usize = 512;
+
+pub(crate) struct Dispatcher {
+    layout: Arc<Layout>,
+    /// One for each shard, if there is an overlay.
+    overlay: Vec<OverlaySlice>,
+    /// Takes the rows that could be anywhere.
+    near_shard: ShardIndex,
+    last_number: u32,
+    pub ending: Ending,
+}
+
+/// What the planner asks for.
+pub(crate) struct Stage<'a> {
+    pub branches: Vec<Branch>,
+    pub route: &'a Route,
+    /// An estimate of the rows that it will give.
+    pub expected_bytes: f64,
+    /// The columns whose text the entry node is going to need, for all of those rows.
+    pub text_columns: &'a [Var],
+}
+
+/// What a stage has done.
+pub(crate) struct Outcome {
+    /// `None` if no row went anywhere.
+    pub relation: Option<Arc<Relation>>,
+    pub tasks: usize,
+    pub was_direct: bool,
+    pub rows: u64,
+    pub hub_rows: u64,
+    /// How many tasks had any rows.
+    pub senders: u32,
+    pub usage: Usage,
+}
+
+/// A stage, cut into tasks.
+#[derive(Default)]
+struct Work {
+    /// One for each branch.
+    pipelines: Vec<Arc<Pipeline>>,
+    tasks: Vec<Task>,
+    /// What the tasks read, each once.
+    inputs: Vec<Arc<Relation>>,
+}
+
+/// What the reports of a stage add up to. See [`Relation`].
+#[derive(Default)]
+struct Tally {
+    parts: BTreeMap<ShardIndex, Vec<Due>>,
+    held: BTreeMap<ShardIndex, Vec<Due>>,
+    returned: Batch,
+    kept: BTreeMap<ShardIndex, Batch>,
+    rows: u64,
+    hub_rows: u64,
+    senders: u32,
+    usage: Usage,
+}
+
+impl Tally {
+    fn add(&mut self, report: Report, output: &Output, ending: &mut Ending) {
+        for Sent { relation, to, due } in report.sent {
+            ending.unread.insert((relation, to));
+            let parts = if relation == output.held { &mut self.held } else { &mut self.parts };
+            parts.entry(to).or_default().push(due);
+        }
+        for shard in report.reached.iter() {
+            self.parts.entry(shard).or_default();
+        }
+        for (shard, rows) in report.kept {
+            self.parts.entry(shard).or_default();
+            self.kept.entry(shard).or_default().append(rows);
+        }
+        report.returned.into_iter().for_each(|rows| self.returned.append(rows));
+        self.rows += report.rows;
+        self.hub_rows += report.hub_rows;
+        self.senders += report.senders;
+        self.usage.add(report.usage);
+    }
+}
+
+impl Dispatcher {
+    pub fn new(
+        layout: Arc<Layout>,
+        overlay: Vec<OverlaySlice>,
+        near_shard: ShardIndex,
+        ending: Ending,
+    ) -> Self {
+        Self { layout, overlay, near_shard, last_number: 0, ending }
+    }
+
+    /// A number for a relation or a task.
+    pub fn fresh_number(&mut self) -> RelationId {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub fn last_number(&self) -> RelationId {
+        self.last_number
+    }
+
+    pub async fn run(&mut self, context: &Context, stage: Stage<'_>) -> Result<Outcome> {
+        self.ending.free_unneeded();
+        let work = self.divide(stage.branches);
+        let (tasks, mut grant) = (work.tasks.len(), context.grant());
+        grant.reserve_required(tasks * TASK_LISTED_BYTES, "the list of a stage's tasks")?;
+        self.ending.note_start(&work.tasks);
+
+        let output = Output {
+            route: stage.route.clone(),
+            relation: self.fresh_number(),
+            held: self.fresh_number(),
+            task_bytes_max: context.engine.tuned(UNRELAYED_BYTES_PER_SHARD * context.shards() as f64)
+                as usize,
+            head_bytes_max: 0,
+            shuffle_relay_bytes_max: 0,
+            text_columns: Vec::new(),
+        };
+        // The last rows come here by any way, so their size is no reason to take a longer one.
+        let passing_bytes = if output.is_for_entry() { 0.0 } else { stage.expected_bytes };
+        let was_direct = direct::suits(context, &work, passing_bytes);
+        let (output, mut tally) = if was_direct {
+            self.run_direct(context, work, Output { text_columns: stage.text_columns.to_vec(), ..output })
+                .await?
+        } else {
+            Box::pin(self.run_relayed(context, work, output)).await?
+        };
+        self.ending.running.clear();
+
+        let returned = Addressed::new(context, &self.layout.hubs, stage.route, tally.returned);
+        if was_direct {
+            // Heads have done this for the rows that they return.
+            tally.hub_rows += returned.hub_rows;
+            returned.receivers().for_each(|shard| _ = tally.parts.entry(shard).or_default());
+        }
+        let kept_bytes: usize = tally.kept.values().map(Batch::size_bytes).sum();
+        let carried_bytes = returned.delivered_bytes() + kept_bytes;
+        let returned: BTreeMap<_, _> =
+            returned.cut(|shard| context.header.cells.shuffle_relay(shard)).collect();
+        let returned_bytes: usize = returned.values().map(Batch::size_bytes).sum();
+        grant.reserve_required(returned_bytes + kept_bytes, "keeping rows between stages")?;
+        let Tally { parts, held, kept, rows, hub_rows, senders, usage, .. } = tally;
+        let relation = (!parts.is_empty()).then(|| {
+            Arc::new(Relation {
+                id: output.relation,
+                rows,
+                parts,
+                route: stage.route.clone(),
+                held,
+                held_id: output.held,
+                returned,
+                kept: kept.into_iter().map(|(shard, rows)| (shard, Arc::new(rows))).collect(),
+                carried_bytes,
+                dropped: self.ending.dropped.clone(),
+                _grant: grant,
+            })
+        });
+        Ok(Outcome { relation, tasks, was_direct, rows, hub_rows, senders, usage })
+    }
+
+    fn divide(&mut self, branches: Vec<Branch>) -> Work {
+        // The inputs are held until all tasks are made, so that no branch takes itself for their last reader.
+        let mut work = Work::default();
+        for Branch { start, ops, builds: mut inputs, width, .. } in branches {
+            let sources = match start {
+                Start::Unplaced(batch) => vec![(self.near_shard, Source::Rows(batch))],
+                Start::Given(sources) => sources,
+                Start::Stored(relation) => {
+                    let sources =
+                        relation.parts.keys().map(|&shard| (shard, Source::Relation(relation.id))).collect();
+                    inputs.push(relation);
+                    sources
+                }
+            };
+            work.tasks.extend(sources.into_iter().map(|(shard, source)| Task {
+                shard,
+                number: self.fresh_number(),
+                branch: work.pipelines.len(),
+                overlay: self.overlay.get(usize::from(shard)).cloned(),
+                source,
+                inputs: inputs.iter().map(|relation| relation.input(shard)).collect(),
+            }));
+            work.inputs.extend(inputs);
+            work.pipelines.push(Arc::new(Pipeline { ops, width }));
+        }
+        work.inputs.sort_unstable_by_key(|relation| relation.id);
+        work.inputs.dedup_by_key(|relation| relation.id);
+        work
+    }
+}

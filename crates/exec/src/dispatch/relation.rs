@@ -1,0 +1,91 @@
+//! What a stage starts from, and the record of where its rows went.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::ending::Dropped;
+use crate::budget::Grant;
+use crate::physical::{Op, RelationId, Route, ShardIndex};
+use crate::protocol::{Delivery, Due, Input, Source};
+use crate::rows::Batch;
+
+/// One thread takes in this many rows within a morsel.
+const FEW_ROWS_MAX: u64 = 1_024;
+
+#[derive(Clone)]
+pub(crate) struct Branch {
+    pub start: Start,
+    pub ops: Vec<Op>,
+    /// The build sides of its joins.
+    pub builds: Vec<Arc<Relation>>,
+    /// The most columns that it has had.
+    pub width: usize,
+    /// The rows that its operators are expected to take in, added up.
+    pub handled_rows: f64,
+}
+
+#[derive(Clone)]
+pub(crate) enum Start {
+    /// Rows from the query's text, which can be sent wherever they are needed without a stage.
+    Unplaced(Batch),
+    Given(Vec<(ShardIndex, Source)>),
+    Stored(Arc<Relation>),
+}
+
+/// The output of a stage.
+pub(crate) struct Relation {
+    pub id: RelationId,
+    pub(super) rows: u64,
+    /// Every shard that has rows, with the batches that were sent to the shard itself.
+    pub(super) parts: BTreeMap<ShardIndex, Vec<Due>>,
+    pub(super) route: Route,
+    /// The batches that wait at each shuffle relay, as the relation `held_id`.
+    pub(super) held: BTreeMap<ShardIndex, Vec<Due>>,
+    pub(super) held_id: RelationId,
+    /// The few rows that came here and are still to be cut by `route`, by the shuffle relay of their cell.
+    pub(super) returned: BTreeMap<ShardIndex, Batch>,
+    /// The few that came here with their place known. A relation has these or `returned`, never both.
+    pub(super) kept: BTreeMap<ShardIndex, Arc<Batch>>,
+    /// The size of the rows that are here, once each shard has been given its own.
+    pub(super) carried_bytes: usize,
+    pub(super) dropped: Dropped,
+    pub(super) _grant: Grant,
+}
+
+impl Relation {
+    /// Those that have rows.
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardIndex> {
+        self.parts.keys().copied()
+    }
+
+    /// A relation that no fragment refers to any more is freed as it is read.
+    pub fn input(self: &Arc<Self>, shard: ShardIndex) -> Input {
+        let (due, rows) =
+            (self.parts.get(&shard).cloned().unwrap_or_default(), self.kept.get(&shard).cloned());
+        Input { relation: self.id, due, rows, last_use: Arc::strong_count(self) == 1 }
+    }
+
+    pub(super) fn delivery(self: &Arc<Self>, shuffle_relay: ShardIndex) -> Option<Delivery> {
+        let (rows, last_use) = (self.returned.get(&shuffle_relay), Arc::strong_count(self) == 1);
+        let held = self.held.get(&shuffle_relay);
+        let held = held.map(|due| Input { relation: self.held_id, due: due.clone(), rows: None, last_use });
+        (rows.is_some() || held.is_some()).then(|| Delivery {
+            relation: self.id,
+            route: self.route.clone(),
+            rows: rows.cloned().unwrap_or_default(),
+            held,
+        })
+    }
+
+    /// Whether its readers need no head to give them their rows, and have few besides.
+    pub(super) fn suits_direct_calls(&self) -> bool {
+        self.held.is_empty() && (self.rows <= FEW_ROWS_MAX || self.parts.values().all(Vec::is_empty))
+    }
+}
+
+impl Drop for Relation {
+    fn drop(&mut self) {
+        let own = self.parts.keys().map(|&shard| (self.id, shard));
+        self.dropped.lock().extend(own.chain(self.held.keys().map(|&shard| (self.held_id, shard))));
+    }
+}
