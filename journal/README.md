@@ -40,6 +40,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [A fault that meets a backlog](backlog.md)
 - [One scheduler](scheduler.md), which replaced the remedies of the three lines above
 - [What every query pays](short-queries.md), and [a thinner shell](thin-shell.md): wakes, system calls and confirming snapshots
+- [Direct calls](direct-calls.md) for small stages
 - [Bursts, standing queues, and the two seconds](bursts-and-faults.md)
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself
 
