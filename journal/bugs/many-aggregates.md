@@ -9,7 +9,7 @@ Found by: a developer, by reading.
 **Cause.** A group's texts could outgrow their reservation by 64 KiB before it was raised, but that was counted anew for each aggregate. So every task could hold 64 KiB for each of them without reserving any.
 Besides, `GROUP_CONCAT` reserved a value once before it copied it, although a row may stand for thousands, and `SAMPLE` did not reserve it first at all. That was found by reading, and took a node to 90 MiB.
 
-**Fix.** The allowance is for all of a task's aggregates together, and is 32 KiB (`reserved_heap_bytes` in `crates/exec/src/operator/reduce.rs`). An aggregate reserves what it is about to copy, as often as the row occurs.
+**Fix.** The allowance is for all of a task's aggregates together, and is 32 KiB (`reserved_heap_bytes` in `crates/exec/src/operator/reduce/groups.rs`). An aggregate reserves what it is about to copy, as often as the row occurs.
 The query now gets a 422, since its one group has 24 MB, and the node stays under 70 MiB.
 
 **Cost.** None that was measured.

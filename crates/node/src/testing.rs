@@ -292,7 +292,7 @@ pub async fn try_count_rows(node: &Node, pattern: &str) -> Result<usize> {
     Ok(node.query(request, || Ok(Count(0))).await?.sink.0)
 }
 
-pub(crate) fn query_request(node: &Node, text: &str) -> QueryRequest {
+pub fn query_request(node: &Node, text: &str) -> QueryRequest {
     let query = hexad_sparql::parse_query(text, Some("x:/"));
     QueryRequest {
         id: node.env().random.u64(),
