@@ -31,7 +31,7 @@ impl<'a> Feed<'a> {
     }
 
     pub fn stream(rows: Rows<'a>) -> Self {
-        Self(coroutine(|_| Ok(rows)).expect("the stream is there already"))
+        Self(coroutine(|_| Ok(rows)).expect("only the closure could fail"))
     }
 }
 

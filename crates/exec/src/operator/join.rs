@@ -17,7 +17,7 @@ use super::step::{BoxOperator, Input, Operator, Step, from_fn};
 use super::{Driver, Feed, Site};
 use crate::budget::Grant;
 use crate::physical::{Join, JoinKind, truth};
-use crate::rows::{Batch, Buffer, Extent, RankedBitmap, SievedTable, Table, multiply};
+use crate::rows::{Batch, Buffer, Extent, RankedBitmap, SievedTable, Table};
 
 const SPLITS_MAX: u64 = 2;
 /// The table, its lists, and a copy of the rows.
@@ -334,9 +334,7 @@ impl Index {
     fn pair(&self, batch: &Batch, ours: &[u32], theirs: &[u32]) -> Result<Batch> {
         let (mut joined, other) = (batch.take(ours), self.rows.take(theirs));
         if let Some(weights) = other.weights {
-            let products =
-                weights.into_iter().enumerate().map(|(row, weight)| multiply(joined.weight(row), weight));
-            joined.weights = Some(products.collect::<Result<_>>()?);
+            joined.multiply_weights(weights.into_iter())?;
         }
         Ok(joined.bind(other.columns))
     }

@@ -4,6 +4,7 @@
 //! one forward pass that skips what lies between them. A star is a series of these on one key: the rows
 //! stay sorted, and each pattern sees only the keys that survived the one before.
 
+use std::borrow::Cow;
 use std::ops;
 
 use hexad_model::{Id, Order, Result};
@@ -14,10 +15,12 @@ use super::Site;
 use super::sift::Semijoin;
 use super::step::{BoxOperator, Input, Operator, Step};
 use crate::physical::{GraphSet, Graphs, Match, Place};
-use crate::rows::{Batch, add, multiply, sorted_rows};
+use crate::rows::{Batch, add, sorted_rows};
 
 /// So many quads that a scan only counts take about as long as one that it reads.
 const SUMMED_QUADS_PER_ROW: usize = 64;
+/// The rows of a key are copied this many at a time, which is one instruction.
+const STRIDE: usize = 4;
 
 impl Match {
     /// No index begins with the graph. So a long scan of one graph would read all the others too, but for this.
@@ -65,7 +68,8 @@ struct IndexJoin<'a> {
 /// One batch's pass over the index.
 struct Sweep {
     batch: Batch,
-    groups: Groups,
+    /// `None` if each row has a key of its own, and they are in order.
+    groups: Option<Groups>,
     /// How many entries each key has, if they need only be counted.
     counts: Option<Vec<u64>>,
     range: Option<Progress>,
@@ -97,17 +101,15 @@ impl Operator for IndexJoin<'_> {
             return Ok(Step::Worked);
         };
         if sweep.pairs.next < matches.len() {
-            let (rows, entries) =
-                sweep.pairs.next(&sweep.groups, &matches.key, site.batch_rows(matches.len()));
-            site.spend(rows.len());
-            return extended(&sweep.batch, pattern, matches, &rows, entries.as_deref()).map(Step::Rows);
+            return sweep.next_pairs(site, pattern, matches).map(Step::Rows);
         }
         if sweep.read(site, pattern, rows_wanted, matches)? {
             return Ok(Step::Worked);
         }
-        let counted = sweep.counts.as_ref().map(|counts| sweep.groups.counted(&sweep.batch, pattern, counts));
-        self.sweep = None;
-        Ok(counted.transpose()?.map_or(Step::Worked, Step::Rows))
+        let Some(Sweep { batch, groups, counts: Some(counts), .. }) = self.sweep.take() else {
+            return Ok(Step::Worked);
+        };
+        counted(batch, groups.as_ref(), pattern, &counts).map(Step::Rows)
     }
 }
 
@@ -116,7 +118,10 @@ impl Sweep {
         let only_counts = pattern.free().all(|(_, var)| pattern.dropped.contains(&var))
             && !matches!(pattern.graph, Some(Place::Bound(_)));
         let (keys, groups) = Groups::of(&batch, pattern);
-        let (batch, groups) = groups.merge_equal_rows(batch, pattern)?;
+        let (batch, groups) = match groups {
+            Some(groups) => groups.merge_equal_rows(batch, pattern)?,
+            None => (batch, None),
+        };
         let counts = only_counts.then(|| vec![0; keys.len()]);
         let range = batch.columns.is_empty().then(Progress::default);
         let (snapshot, prefix_len) = (pattern.snapshot(site), pattern.prefix_len());
@@ -132,6 +137,14 @@ impl Sweep {
         }
         let (rows_max, pairs) = (site.batch_rows(batch.len), Pairs::NONE);
         Ok(Self { batch, groups, counts, range, scans, rows_max, was_full: false, previous: None, pairs })
+    }
+
+    /// Joins the next of the `matches` with the rows of their keys.
+    fn next_pairs(&mut self, site: &dyn Site, pattern: &Match, matches: &Matches) -> Result<Batch> {
+        let (rows, entries) =
+            self.pairs.next(self.groups.as_ref(), &matches.key, site.batch_rows(matches.len()));
+        site.spend(rows.len());
+        extended(&self.batch, pattern, matches, &rows, entries.as_deref())
     }
 
     /// Replaces `matches` with the next entries. False if none were left.
@@ -200,14 +213,22 @@ struct Groups {
 }
 
 impl Groups {
-    fn of(batch: &Batch, pattern: &Match) -> (Vec<[Id; 3]>, Self) {
-        let (mut template, mut bound) = ([Id::UNBOUND; 3], Vec::new());
+    fn of(batch: &Batch, pattern: &Match) -> (Vec<[Id; 3]>, Option<Self>) {
+        let (mut template, mut bound) = ([Id::UNBOUND; 3], SmallVec::<[_; 3]>::new());
         for (position, place) in pattern.places.into_iter().enumerate() {
             match place {
                 Place::Const(id) => template[position] = id,
                 Place::Bound(var) => bound.push((position, batch.column(var))),
                 Place::Free(_) => break,
             }
+        }
+        // So it is for a look-up, and all along a star of single values.
+        if batch.len == 1 || matches!(&bound[..], [(_, ids)] if ids.is_sorted_by(|a, b| a < b)) {
+            let key = |row: usize| {
+                bound.iter().for_each(|(position, ids)| template[*position] = ids[row]);
+                template
+            };
+            return ((0..batch.len).map(key).collect(), None);
         }
         // Stable sorts from the last column to the first.
         let mut columns = bound.iter().rev().map(|(_, ids)| ids);
@@ -236,16 +257,16 @@ impl Groups {
             }
         }
         starts.push(batch.len as u32);
-        (keys, Self { rows, starts })
+        (keys, Some(Self { rows, starts }))
     }
 
     /// If the rows are nothing but their keys, equal ones are now side by side, and one can stand for all.
-    fn merge_equal_rows(self, batch: Batch, pattern: &Match) -> Result<(Batch, Self)> {
+    fn merge_equal_rows(self, batch: Batch, pattern: &Match) -> Result<(Batch, Option<Self>)> {
         let keys = self.starts.len() - 1;
         if keys == batch.len
             || !batch.columns.iter().all(|(var, _)| pattern.places.contains(&Place::Bound(*var)))
         {
-            return Ok((batch, self));
+            return Ok((batch, Some(self)));
         }
         let firsts: Vec<u32> = self.starts[..keys].iter().map(|&start| self.rows[start as usize]).collect();
         let mut merged = batch.take(&firsts);
@@ -254,32 +275,32 @@ impl Groups {
                 |key| self.rows_of(key).iter().try_fold(0, |sum, &row| add(sum, batch.weight(row as usize)));
             merged.weights = Some((0..keys).map(total).collect::<Result<_>>()?);
         }
-        Ok((merged, Self { rows: (0..keys as u32).collect(), starts: (0..=keys as u32).collect() }))
+        Ok((merged, None))
     }
 
     #[inline]
     fn rows_of(&self, key: usize) -> &[u32] {
         &self.rows[self.starts[key] as usize..self.starts[key + 1] as usize]
     }
+}
 
-    /// The rows that matched, each as many more times as it did.
-    fn counted(&self, batch: &Batch, pattern: &Match, counts: &[u64]) -> Result<Batch> {
-        let matched = || counts.iter().enumerate().filter(|(_, count)| **count > 0);
-        let kept: Vec<u32>;
-        let rows = if counts.contains(&0) {
-            kept = matched().flat_map(|(key, _)| self.rows_of(key)).copied().collect();
-            &kept
-        } else {
-            &self.rows
-        };
-        let mut output = batch.take_without(rows, &pattern.dropped);
-        if pattern.counted && counts.iter().any(|count| *count > 1) {
-            let times = matched().flat_map(|(key, &count)| self.rows_of(key).iter().map(move |_| count));
-            let weights = times.enumerate().map(|(row, count)| multiply(output.weight(row), count));
-            output.weights = Some(weights.collect::<Result<_>>()?);
+/// The rows that matched, each as many more times as it did. `counts` has that for each key.
+fn counted(mut batch: Batch, groups: Option<&Groups>, pattern: &Match, counts: &[u64]) -> Result<Batch> {
+    let matched = || counts.iter().enumerate().filter(|(_, count)| **count > 0);
+    batch.columns.retain(|(var, _)| !pattern.dropped.contains(var));
+    let mut output = match groups {
+        None => batch.filter(|row| counts[row] > 0),
+        Some(groups) if counts.contains(&0) => {
+            batch.take(&Vec::from_iter(matched().flat_map(|(key, _)| groups.rows_of(key)).copied()))
         }
-        Ok(output)
+        Some(groups) => batch.take(&groups.rows),
+    };
+    if pattern.counted && counts.iter().any(|count| *count > 1) {
+        let rows_of = |key| groups.map_or(1, |groups| groups.rows_of(key).len());
+        output
+            .multiply_weights(matched().flat_map(|(key, &count)| std::iter::repeat_n(count, rows_of(key))))?;
     }
+    Ok(output)
 }
 
 /// Pairs each index entry with each row of its key, a bounded number at a time.
@@ -294,23 +315,47 @@ impl Pairs {
 
     /// The row and the entry of each of the next pairs. `keys` has each entry's. The entries are left out if they are
     /// simply all of them, in order.
-    fn next(&mut self, groups: &Groups, keys: &[u32], pairs_max: usize) -> (Vec<u32>, Option<Vec<u32>>) {
-        if groups.starts.len() == groups.rows.len() + 1 {
+    fn next<'k>(
+        &mut self,
+        groups: Option<&Groups>,
+        keys: &'k [u32],
+        pairs_max: usize,
+    ) -> (Cow<'k, [u32]>, Option<Vec<u32>>) {
+        let Some(groups) = groups.filter(|groups| groups.starts.len() <= groups.rows.len()) else {
             self.next = keys.len();
-            return (keys.iter().map(|&key| groups.rows[key as usize]).collect(), None);
+            let only_rows = |groups: &Groups| keys.iter().map(|&key| groups.rows[key as usize]).collect();
+            return (groups.map_or(Cow::Borrowed(keys), only_rows), None);
+        };
+        let mut len = 0;
+        let mut left = keys[self.next..].iter().map(|&key| groups.rows_of(key as usize).len());
+        while let Some(pairs) = left.next().filter(|_| len < self.skip + pairs_max) {
+            len += pairs;
         }
-        let (mut rows, mut entries) = (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
-        while self.next < keys.len() && rows.len() < pairs_max {
-            let group = &groups.rows_of(keys[self.next] as usize)[self.skip..];
-            let taken = group.len().min(pairs_max - rows.len());
-            for &row in &group[..taken] {
-                rows.push(row);
-                entries.push(self.next as u32);
+        let len = pairs_max.min(len - self.skip);
+        let (mut rows, mut entries, mut filled) = (vec![0; len + STRIDE], vec![0; len + STRIDE], 0);
+        let Self { mut next, mut skip } = *self;
+        while filled < len {
+            let key = keys[next] as usize;
+            let (start, end) = (groups.starts[key] as usize + skip, groups.starts[key + 1] as usize);
+            let taken = (end - start).min(len - filled);
+            match groups.rows[start..].first_chunk::<STRIDE>() {
+                // Most keys have few rows. Copying more than those spares a loop whose end could not be predicted.
+                Some(stride) if taken <= STRIDE => {
+                    rows[filled..][..STRIDE].copy_from_slice(stride);
+                    entries[filled..][..STRIDE].fill(next as u32);
+                }
+                _ => {
+                    rows[filled..][..taken].copy_from_slice(&groups.rows[start..][..taken]);
+                    entries[filled..][..taken].fill(next as u32);
+                }
             }
-            (self.next, self.skip) =
-                if taken == group.len() { (self.next + 1, 0) } else { (self.next, self.skip + taken) };
+            filled += taken;
+            (next, skip) = if start + taken == end { (next + 1, 0) } else { (next, skip + taken) };
         }
-        (rows, Some(entries))
+        *self = Self { next, skip };
+        rows.truncate(len);
+        entries.truncate(len);
+        (rows.into(), Some(entries))
     }
 }
 
@@ -334,8 +379,7 @@ fn extended(
     }
     if pattern.counted && !matches.times.is_empty() {
         let entry = |row: usize| entries.map_or(row, |entries| entries[row] as usize);
-        let weight = |row| multiply(output.weight(row), matches.times[entry(row)]);
-        output.weights = Some((0..rows.len()).map(weight).collect::<Result<_>>()?);
+        output.multiply_weights((0..rows.len()).map(|row| matches.times[entry(row)]))?;
     }
     let Some(Place::Bound(var)) = pattern.graph else { return Ok(output) };
     let (wanted, found) = (batch.column(var), gather(3));

@@ -84,6 +84,7 @@ pub(super) fn slice_each<'a>(partition: &'a [Var], offset: u64, limit: Option<u6
             (to_skip, to_keep) = (to_skip - skipped, to_keep - kept);
             weights.push(kept);
         }
+        drop(columns);
         let has_repeats = weights.iter().any(|weight| *weight > 1);
         Batch { notes: None, weights: has_repeats.then(|| weights.clone()), ..batch }
             .filter(|row| weights[row] > 0)

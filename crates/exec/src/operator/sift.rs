@@ -65,7 +65,11 @@ impl Semijoin {
         }
         site.spend(batch.len / 4);
         let kept = self.0.as_ref().expect("it covers the batch").bitmap.select(&batch.column(var));
-        Ok(input.take().map(|batch| Step::Rows(batch.take_without(&kept, &pattern.dropped))))
+        Ok(input.take().map(|mut batch| {
+            batch.columns.retain(|(var, _)| !pattern.dropped.contains(var));
+            // A test of a type often removes nothing.
+            Step::Rows(if kept.len() == batch.len { batch } else { batch.take(&kept) })
+        }))
     }
 }
 

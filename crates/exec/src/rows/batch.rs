@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use hexad_model::{Error, Id, Result};
 use hexad_plan::Var;
+use smallvec::SmallVec;
 
 const ORDINARY_COLUMNS_MAX: usize = 16;
 
@@ -91,7 +92,7 @@ impl Batch {
         self.get(var).map_or_else(|| vec![Id::UNBOUND; self.len].into(), Cow::Borrowed)
     }
 
-    pub fn columns_of(&self, vars: &[Var]) -> Vec<Cow<'_, [Id]>> {
+    pub fn columns_of(&self, vars: &[Var]) -> SmallVec<[Cow<'_, [Id]>; 4]> {
         vars.iter().map(|&var| self.column(var)).collect()
     }
 
@@ -102,6 +103,14 @@ impl Batch {
 
     pub fn weight(&self, row: usize) -> u64 {
         self.weights.as_ref().map_or(1, |weights| weights[row])
+    }
+
+    /// Makes each row occur so many `times` as often.
+    pub fn multiply_weights(&mut self, times: impl Iterator<Item = u64>) -> Result<()> {
+        for (weight, times) in self.weights.get_or_insert_with(|| vec![1; self.len]).iter_mut().zip(times) {
+            *weight = multiply(*weight, times)?;
+        }
+        Ok(())
     }
 
     pub fn note(&self, row: usize) -> &[u8] {
@@ -128,7 +137,8 @@ impl Batch {
 
     pub fn filter(self, mut keep: impl FnMut(usize) -> bool) -> Self {
         // Without a branch, which could not be predicted.
-        let (mut rows, mut kept) = (vec![0; self.len], 0);
+        let mut rows = SmallVec::<[u32; 64]>::from_elem(0, self.len);
+        let (rows, mut kept) = (&mut rows[..], 0);
         for row in 0..self.len {
             rows[kept] = row as u32;
             kept += usize::from(keep(row));
@@ -240,11 +250,13 @@ impl Batch {
 
     /// Cuts the rows into `parts` batches, and keeps their order within each.
     pub fn split(self, parts: usize, part_of_row: &[u16]) -> Vec<(usize, Self)> {
+        if let Some((first, rest)) = part_of_row.split_first()
+            && rest.iter().all(|part| part == first)
+        {
+            return vec![(usize::from(*first), self)];
+        }
         let mut counts = vec![0usize; parts + 1];
         part_of_row.iter().for_each(|&part| counts[usize::from(part) + 1] += 1);
-        if let Some(only) = counts.iter().position(|&count| count == self.len && count > 0) {
-            return vec![(only - 1, self)];
-        }
         (0..parts).for_each(|part| counts[part + 1] += counts[part]);
         let (mut next, mut rows) = (counts.clone(), vec![0u32; self.len]);
         for (row, &part) in part_of_row.iter().enumerate() {

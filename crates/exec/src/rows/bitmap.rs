@@ -90,6 +90,15 @@ impl RankedBitmap {
         self.ranks[self.ranks.len() - 1] as usize
     }
 
+    /// In order.
+    pub fn ids(&self) -> impl Iterator<Item = Id> {
+        self.bitmap.words.iter().zip(0..).flat_map(move |(&word, position)| {
+            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+            let bits = rests.take_while(|rest| *rest != 0).map(|rest| u64::from(rest.trailing_zeros()));
+            bits.map(move |bit| Id(self.bitmap.least + 64 * position + bit))
+        })
+    }
+
     /// The number of an id that it has.
     #[inline]
     pub fn number(&self, id: Id) -> u32 {

@@ -4,10 +4,10 @@
 //! of one kind are dense, so that is under three bytes an id. A join repeats a row once for each of its matches,
 //! so where many values equal the one before, only the changes are kept, with a bit for each row to mark them.
 
-use bytes::Bytes;
 use hexad_model::Id;
 use hexad_plan::Var;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::{SmallVec, smallvec};
 
 use super::{Batch, Notes};
 
@@ -28,32 +28,53 @@ impl Batch {
 /// A wider value might not lie within the eight bytes from its first, so it takes all 64 bits.
 const SHIFTED_BITS_MAX: u32 = 56;
 
-#[derive(Serialize, Deserialize)]
-struct Packed {
-    least: u64,
-    bits: u8,
-    bytes: Bytes,
+/// Bytes on their way out. Those of a few rows need no allocation, and neither does a decoder, which borrows them.
+struct Written(SmallVec<[u8; 96]>);
+
+impl Serialize for Written {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
-enum Column {
-    Plain(Packed),
+struct Packed<B> {
+    least: u64,
+    bits: u8,
+    bytes: B,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Column<B> {
+    Plain(Packed<B>),
     /// `changes` has a bit for each row, which is set if the row takes the next of the `values`.
     Runs {
-        changes: Bytes,
-        values: Packed,
+        changes: B,
+        values: Packed<B>,
     },
 }
 
+/// `columns` is a sequence of variables, each with its [`Column`].
 #[derive(Serialize, Deserialize)]
-struct Encoded {
+struct Encoded<B, C> {
     len: usize,
-    columns: Vec<(Var, Column)>,
-    weights: Option<Packed>,
-    notes: Option<(Packed, Bytes)>,
+    columns: C,
+    weights: Option<Packed<B>>,
+    notes: Option<(Packed<B>, B)>,
 }
 
-impl Packed {
+type Received<'a> = Encoded<&'a [u8], Vec<(Var, Column<&'a [u8]>)>>;
+
+/// Packs each column as it is written, so that one at a time is held twice.
+struct Unpacked<'a>(&'a [(Var, Vec<Id>)]);
+
+impl Serialize for Unpacked<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|(var, ids)| (*var, Column::new(ids))))
+    }
+}
+
+impl Packed<Written> {
     fn new(values: impl ExactSizeIterator<Item = u64> + Clone) -> Self {
         let (least, most) =
             values.clone().fold((u64::MAX, 0), |(least, most), v| (least.min(v), most.max(v)));
@@ -61,32 +82,39 @@ impl Packed {
         let bits = if needed > SHIFTED_BITS_MAX { 64 } else { needed as usize };
         let size = (values.len() * bits).div_ceil(8);
         // Eight bytes are written for every value, beginning with the bits left over from the one before.
-        let (mut bytes, mut word) = (vec![0; size + 8], 0);
+        let mut written = Written(smallvec![0; size + 8]);
+        let (bytes, mut word) = (&mut written.0[..], 0);
         for (row, value) in values.enumerate() {
             let (start, shift) = (row * bits / 8, row * bits % 8);
             word |= (value - least) << shift;
             bytes[start..][..8].copy_from_slice(&word.to_le_bytes());
             word = word.unbounded_shr((shift + bits) as u32 & !7);
         }
-        bytes.truncate(size);
-        Self { least, bits: bits as u8, bytes: bytes.into() }
+        written.0.truncate(size);
+        Self { least, bits: bits as u8, bytes: written }
     }
+}
 
+impl Packed<&[u8]> {
     fn unpack<T>(&self, len: usize, convert: impl Fn(u64) -> T) -> Option<Vec<T>> {
         let bits = usize::from(self.bits);
         if bits > 64 || self.bytes.len() != (len * bits).div_ceil(8) {
             return None;
         }
         let mask = u64::MAX.unbounded_shr(64 - bits as u32);
-        let padded = [&self.bytes[..], &[0; 8]].concat();
+        // Eight bytes are read for every value, so the last few are read from a padded copy.
+        let (tail_start, mut tail) = (self.bytes.len().saturating_sub(8), [0; 16]);
+        tail[..self.bytes.len() - tail_start].copy_from_slice(&self.bytes[tail_start..]);
         let word = |bit: usize| {
-            u64::from_le_bytes(padded[bit / 8..][..8].try_into().expect("eight bytes")) >> (bit % 8)
+            let eight =
+                self.bytes.get(bit / 8..bit / 8 + 8).unwrap_or_else(|| &tail[bit / 8 - tail_start..][..8]);
+            u64::from_le_bytes(eight.try_into().expect("eight bytes")) >> (bit % 8)
         };
         Some((0..len).map(|row| convert(self.least.wrapping_add(word(row * bits) & mask))).collect())
     }
 }
 
-impl Column {
+impl Column<Written> {
     fn new(ids: &[Id]) -> Self {
         let runs = 1 + ids.windows(2).filter(|pair| pair[0] != pair[1]).count();
         if runs == 1 || runs * 2 > ids.len() {
@@ -103,9 +131,11 @@ impl Column {
                 values[run] = id.0;
             }
         }
-        Self::Runs { changes: changes.into(), values: Packed::new(values.iter().copied()) }
+        Self::Runs { changes: Written(changes.into()), values: Packed::new(values.iter().copied()) }
     }
+}
 
+impl Column<&[u8]> {
     fn unpack(&self, len: usize) -> Option<Vec<Id>> {
         match self {
             Self::Plain(values) => values.unpack(len, Id),
@@ -123,14 +153,16 @@ impl Column {
     }
 }
 
-impl Encoded {
+impl Received<'_> {
     fn decode(self) -> Option<Batch> {
         let len = self.len;
         if len.checked_mul(self.columns.len() + 1)? > CELLS_MAX {
             return None;
         }
-        let columns = self.columns.iter().map(|(var, column)| Some((*var, column.unpack(len)?)));
-        let mut batch = Batch { len, columns: columns.collect::<Option<_>>()?, weights: None, notes: None };
+        let mut batch = Batch { columns: Vec::with_capacity(self.columns.len()), ..Batch::blank(len) };
+        for (var, column) in &self.columns {
+            batch.columns.push((*var, column.unpack(len)?));
+        }
         if let Some(packed) = self.weights {
             batch.weights = Some(packed.unpack(len, |weight| weight)?);
         }
@@ -148,11 +180,14 @@ impl Encoded {
 impl Serialize for Batch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let pack_notes = |notes: &Notes| {
-            (Packed::new(notes.ends.iter().map(|&end| end.into())), notes.bytes.clone().into())
+            (
+                Packed::new(notes.ends.iter().map(|&end| end.into())),
+                Written(SmallVec::from_slice(&notes.bytes)),
+            )
         };
         let encoded = Encoded {
             len: self.len,
-            columns: self.columns.iter().map(|(var, ids)| (*var, Column::new(ids))).collect(),
+            columns: Unpacked(&self.columns),
             weights: self.weights.as_ref().map(|weights| Packed::new(weights.iter().copied())),
             notes: self.notes.as_ref().map(pack_notes),
         };
@@ -162,7 +197,7 @@ impl Serialize for Batch {
 
 impl<'de> Deserialize<'de> for Batch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Encoded::deserialize(deserializer)?
+        Received::deserialize(deserializer)?
             .decode()
             .ok_or_else(|| serde::de::Error::custom("a malformed batch"))
     }

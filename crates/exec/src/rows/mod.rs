@@ -10,5 +10,5 @@ mod table;
 pub(crate) use batch::{Batch, Notes, add, multiply};
 pub(crate) use bitmap::{Bitmap, Extent, RankedBitmap};
 pub(crate) use buffer::{Buffer, SpillFile};
-pub(crate) use order::sorted_rows;
+pub(crate) use order::{distinct, sorted_rows};
 pub(crate) use table::{SievedTable, Table, hash_rows};

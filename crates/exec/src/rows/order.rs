@@ -1,10 +1,41 @@
 //! Sorts rows by a column of ids, which every merge join and dictionary read starts with.
 
 use hexad_model::Id;
+use smallvec::SmallVec;
+
+use super::{Extent, RankedBitmap};
 
 /// Below this a comparison sort wins, because it needs no histograms.
 const RADIX_ROWS_MIN: usize = 256;
 const DIGIT_BITS_MAX: u32 = 11;
+/// Clearing and ranking so much of a bitmap takes about as long as sorting one row.
+const BITMAP_BYTES_PER_ROW_MAX: u64 = 32;
+
+/// The different ids in order, and each row's position among them.
+pub(crate) fn distinct(ids: &[Id]) -> (SmallVec<[Id; 16]>, Vec<u32>) {
+    if ids.len() < RADIX_ROWS_MIN {
+        let mut different = SmallVec::from_slice(ids);
+        different.sort_unstable();
+        different.dedup();
+        let positions = ids.iter().map(|id| different.partition_point(|other| other < id) as u32).collect();
+        return (different, positions);
+    }
+    let is_dense = |extent: &Extent| extent.bitmap_bytes() <= ids.len() as u64 * BITMAP_BYTES_PER_ROW_MAX;
+    if let Some(extent) = Extent::of(ids).filter(is_dense) {
+        let bitmap = RankedBitmap::new(extent, ids);
+        let mut different = SmallVec::with_capacity(bitmap.len());
+        different.extend(bitmap.ids());
+        return (different, ids.iter().map(|&id| bitmap.number(id)).collect());
+    }
+    let (mut different, mut positions) = (Vec::new(), vec![0; ids.len()]);
+    for row in sorted_rows(ids).into_iter().map(|row| row as usize) {
+        if different.last() != Some(&ids[row]) {
+            different.push(ids[row]);
+        }
+        positions[row] = different.len() as u32 - 1;
+    }
+    (different.into(), positions)
+}
 
 /// The row numbers in the order of their ids. Equal ids keep their order.
 pub(crate) fn sorted_rows(ids: &[Id]) -> Vec<u32> {
@@ -60,6 +91,14 @@ mod tests {
             let mut expected: Vec<u32> = (0..ids.len() as u32).collect();
             expected.sort_by_key(|&row| ids[row as usize]);
             assert_eq!(sorted_rows(&ids), expected);
+        }
+
+        #[test]
+        fn each_row_finds_its_id_among_the_distinct_ones(values in proptest::collection::vec(any::<u64>(), 0..700), shift in 0..64u32) {
+            let ids: Vec<Id> = values.iter().map(|value| Id(value >> shift | 1 << 60)).collect();
+            let (different, positions) = distinct(&ids);
+            assert!(different.iter().eq(std::collections::BTreeSet::from_iter(&ids)));
+            assert!(positions.iter().map(|&position| &different[position as usize]).eq(&ids));
         }
     }
 }

@@ -11,6 +11,7 @@ use std::cmp::Ordering;
 use hexad_model::Id;
 use hexad_plan::Var;
 use hexad_runtime::prefetch;
+use smallvec::SmallVec;
 
 use super::Batch;
 
@@ -43,7 +44,7 @@ pub(crate) fn hash_rows(batch: &Batch, vars: &[Var], seed: u64) -> Vec<u64> {
 }
 
 pub(crate) struct Table {
-    vars: Vec<Var>,
+    vars: SmallVec<[Var; 4]>,
     keys: Vec<Id>,
     len: usize,
     /// The high half of a key's hash, and its number. There are none for as long as the keys have come in order.
@@ -52,7 +53,7 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(vars: &[Var]) -> Self {
-        Self { vars: vars.to_vec(), keys: Vec::new(), len: 0, slots: Vec::new() }
+        Self { vars: vars.into(), keys: Vec::new(), len: 0, slots: Vec::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -72,7 +73,7 @@ impl Table {
             return vec![0; batch.len];
         }
         let columns = batch.columns_of(&self.vars);
-        let columns: Vec<&[Id]> = columns.iter().map(|column| &column[..]).collect();
+        let columns: SmallVec<[&[Id]; 4]> = columns.iter().map(|column| &column[..]).collect();
         // With the width known, the compiler unrolls the loops over columns.
         match columns[..] {
             [a] => self.insert_columns(&[a]),
@@ -200,7 +201,7 @@ impl SievedTable {
     /// The rows whose key it has, each with the key's number.
     pub fn find(&self, batch: &Batch) -> Vec<(u32, u32)> {
         let columns = batch.columns_of(&self.table.vars);
-        let columns: Vec<&[Id]> = columns.iter().map(|column| &column[..]).collect();
+        let columns: SmallVec<[&[Id]; 4]> = columns.iter().map(|column| &column[..]).collect();
         match columns[..] {
             [a] => self.find_columns(&[a], batch.len),
             _ => self.find_columns(&columns, batch.len),

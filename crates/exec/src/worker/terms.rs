@@ -14,7 +14,7 @@ use crate::budget::Grant;
 use crate::operator::Terms;
 use crate::physical::ShardIndex;
 use crate::protocol::{Intern, TermsOf};
-use crate::rows::{Batch, sorted_rows};
+use crate::rows::{Batch, distinct};
 
 /// The least room that a term is given before the rows are fetched in smaller groups.
 const TERM_BYTES_EXPECTED: usize = 96;
@@ -34,7 +34,7 @@ const REQUESTS_PER_SHARD_MAX: usize = 8;
 const REQUEST_BUCKETS: usize = 64;
 /// About what it costs a shard to find the text of one term among many.
 const COST_PER_TERM: Duration = Duration::from_nanos(500);
-/// Marks a cell that is still a position in a request. No list has so many terms.
+/// Marks a place that is still a position in a request. No list has so many terms.
 const REQUESTED: u32 = 1 << 31;
 
 impl Context {
@@ -131,32 +131,52 @@ impl Context {
         };
         let mut wanted: Vec<Vec<Id>> = Vec::new();
         let (mut list, mut columns) = (TermList::default(), Vec::with_capacity(vars.len()));
+        // At first each cell is a position in `places`, which has one for each different id of each column.
+        let mut places = SmallVec::<[(Id, u32); 32]>::new();
         for &var in vars {
-            let (ids, mut cells) = (&batch.column(var)[rows.clone()], vec![Terms::NONE; rows.len()]);
-            let (mut cache, mut previous, mut cell) = (self.engine.texts.search(), Id::UNBOUND, Terms::NONE);
-            for row in
-                sorted_rows(ids).into_iter().map(|row| row as usize).filter(|&row| Terms::has_text(ids[row]))
-            {
-                let id = ids[row];
-                if std::mem::replace(&mut previous, id) != id {
-                    cell = if list.size_bytes() < max_bytes && cache.append(id, &mut list) {
-                        list.len() as u32 - 1
-                    } else {
-                        wanted.resize_with(turns * shards, Vec::new);
-                        let request = &mut wanted[request_of(id)];
-                        request.push(id);
-                        REQUESTED | (request.len() as u32 - 1)
-                    };
-                }
-                cells[row] = cell;
-            }
+            let (ids, mut cells) = distinct(&batch.column(var)[rows.clone()]);
+            let (mut cache, first) = (self.engine.texts.search(), places.len() as u32);
+            cells.iter_mut().for_each(|cell| *cell += first);
             columns.push((var, cells));
+            places.extend(ids.into_iter().map(|id| {
+                if !Terms::has_text(id) {
+                    return (id, Terms::NONE);
+                }
+                if list.size_bytes() < max_bytes && cache.append(id, &mut list) {
+                    return (id, list.len() as u32 - 1);
+                }
+                wanted.resize_with(turns * shards, Vec::new);
+                let request = &mut wanted[request_of(id)];
+                request.push(id);
+                (id, REQUESTED | (request.len() as u32 - 1))
+            }));
         }
-        if wanted.is_empty() {
-            return Ok(Some((list, columns)));
+        if !wanted.is_empty() {
+            // Boxed, because it is large and is not needed if the cache has all.
+            let requests = Box::pin(self.request_terms(&wanted, max_bytes, slack_bytes, &mut list));
+            let Some(offsets) = requests.await? else { return Ok(None) };
+            for (id, place) in places.iter_mut().filter(|(_, place)| (REQUESTED..Terms::NONE).contains(place))
+            {
+                *place = *place - REQUESTED + offsets[request_of(*id)];
+            }
         }
+        let places = &places[..];
+        for (_, cells) in &mut columns {
+            cells.iter_mut().for_each(|cell| *cell = places[*cell as usize].1);
+        }
+        Ok(Some((list, columns)))
+    }
 
-        let max_bytes = max_bytes.saturating_sub(list.size_bytes());
+    /// Appends to `list` the terms of the `wanted` ids, which are listed by turn and shard, and gives where those of each
+    /// request begin. `None` as for [`Context::fetch`].
+    async fn request_terms(
+        &self,
+        wanted: &[Vec<Id>],
+        max_bytes: usize,
+        slack_bytes: usize,
+        list: &mut TermList,
+    ) -> Result<Option<Vec<u32>>> {
+        let (shards, max_bytes) = (self.shards(), max_bytes.saturating_sub(list.size_bytes()));
         let total: usize = wanted.iter().map(Vec::len).sum();
         // The entry node fetches the text of an answer batch after batch, and so would wait its turn again for each.
         // A shard's task is one of many, and their fetches are much of a long query's work.
@@ -177,7 +197,7 @@ impl Context {
                 self.call_each((0..).zip(of_turn).filter(|(_, ids)| !ids.is_empty()).map(ask).collect()),
             );
         }
-        let mut offsets = vec![0; turns * shards];
+        let mut offsets = vec![0; wanted.len()];
         for (turn, replies) in try_join_all(calls).await?.into_iter().enumerate() {
             for (shard, (terms, epoch)) in replies {
                 self.note_epoch(shard, epoch);
@@ -194,16 +214,7 @@ impl Context {
                 list.append(terms);
             }
         }
-        for (var, cells) in &mut columns {
-            for (cell, id) in cells
-                .iter_mut()
-                .zip(&batch.column(*var)[rows.clone()])
-                .filter(|(cell, _)| (REQUESTED..Terms::NONE).contains(*cell))
-            {
-                *cell = *cell - REQUESTED + offsets[request_of(*id)];
-            }
-        }
-        Ok(Some((list, columns)))
+        Ok(Some(offsets))
     }
 
     /// An id for each term, with a commit by which every replica knows it if it is a stored one.
