@@ -49,7 +49,7 @@ impl Notes {
     }
 }
 
-pub(crate) fn multiply(a: u64, b: u64) -> Result<u64> {
+fn multiply(a: u64, b: u64) -> Result<u64> {
     a.checked_mul(b).ok_or_else(too_heavy)
 }
 

@@ -7,7 +7,7 @@ mod codec;
 mod order;
 mod table;
 
-pub(crate) use batch::{Batch, Notes, add, multiply};
+pub(crate) use batch::{Batch, Notes, add};
 pub(crate) use bitmap::{Bitmap, Extent, RankedBitmap};
 pub(crate) use buffer::{Buffer, SpillFile};
 pub(crate) use order::{distinct, sorted_rows};

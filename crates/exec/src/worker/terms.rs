@@ -135,7 +135,7 @@ impl Context {
         let mut places = SmallVec::<[(Id, u32); 32]>::new();
         for &var in vars {
             let (ids, mut cells) = distinct(&batch.column(var)[rows.clone()]);
-            let (mut cache, first) = (self.engine.texts.search(), places.len() as u32);
+            let (mut cache, first) = (self.engine.texts.search(ids.len(), shards), places.len() as u32);
             cells.iter_mut().for_each(|cell| *cell += first);
             columns.push((var, cells));
             places.extend(ids.into_iter().map(|id| {

@@ -8,8 +8,8 @@
 //! process [stays in one](hexad_runtime::Network::set_epoch) and hears from no other. A temporary id means something else in
 //! each attempt, so none is kept.
 //!
-//! One large answer cannot flush it. Only a sample of its terms is offered, and `quick_cache` keeps a new entry in a small
-//! queue of its own until that is used again.
+//! It is for terms that are wanted a few at a time. Many of one shard bypass it, so a large answer cannot flush it. Of a
+//! few from each of many shards only a sample is offered, and a new entry stays in a small queue until it is used again.
 
 use std::sync::Arc;
 
@@ -28,9 +28,12 @@ const TERM_BYTES_MAX: usize = 512;
 const ENTRY_BYTES: usize = 112;
 /// Fixed, so that a simulation evicts the same entries on every machine.
 const LOCKS: usize = 16;
+/// More terms of one shard share a message and the dictionary's blocks, and then cost less than hits here, each of which waits
+/// for memory several times (journal/cache-of-text.md).
+const TERMS_PER_SHARD_MAX: usize = 64;
 /// Of the terms that are read together, about this many are offered.
 const OFFERED_TERMS_MAX: usize = 256;
-/// A search gives up after this many misses, and each hit allows it some more: a miss costs about an eighth of what a hit saves.
+/// A search gives up after this many misses, and each hit allows it some more.
 const FREE_MISSES: usize = 256;
 const MISSES_PER_HIT: usize = 8;
 
@@ -62,9 +65,12 @@ impl TextCache {
         Self { texts, _reservation: reservation }
     }
 
-    /// Offers the `terms` of `ids`, which are among `read_together` that one step has read.
+    /// Offers the `terms` of `ids`, which are of one shard, and among `read_together` that one step has read.
     pub fn remember(&self, ids: &[Id], terms: &TermList, read_together: usize) {
         assert_eq!(ids.len(), terms.len(), "each id has its term");
+        if ids.len() > TERMS_PER_SHARD_MAX {
+            return;
+        }
         let stride = read_together.div_ceil(OFFERED_TERMS_MAX).max(1);
         for (position, &id) in ids.iter().enumerate().step_by(stride) {
             let text = terms.get(position).encoded();
@@ -79,8 +85,9 @@ impl TextCache {
         self.texts.clear();
     }
 
-    pub fn search(&self) -> Search<'_> {
-        Search { cache: self, misses_left: FREE_MISSES }
+    /// For so many `ids`, which are spread over so many `shards`.
+    pub fn search(&self, ids: usize, shards: usize) -> Search<'_> {
+        Search { cache: self, misses_left: if ids <= shards * TERMS_PER_SHARD_MAX { FREE_MISSES } else { 0 } }
     }
 
     /// As [`Snapshot::terms_within`], which is asked only for the terms that are not here.
@@ -91,7 +98,11 @@ impl TextCache {
         max_bytes: usize,
         out: &mut TermList,
     ) -> Result<bool> {
-        let (mut search, mut cached, mut missing) = (self.search(), TermList::default(), Vec::new());
+        if ids.len() > TERMS_PER_SHARD_MAX {
+            return snapshot.terms_within(ids, max_bytes, out);
+        }
+        let (mut search, mut cached, mut missing) =
+            (self.search(ids.len(), 1), TermList::default(), Vec::new());
         for &id in ids {
             if !search.append(id, &mut cached) {
                 missing.reserve_exact(ids.len() - cached.len() - missing.len());
@@ -135,6 +146,7 @@ pub(crate) struct Search<'a> {
 
 impl Search<'_> {
     /// Appends the id's term, if it finds that.
+    #[inline]
     pub fn append(&mut self, id: Id, terms: &mut TermList) -> bool {
         if self.misses_left == 0 {
             return false;
@@ -172,7 +184,7 @@ mod tests {
     }
 
     fn found(cache: &TextCache, ids: &[Id]) -> TermList {
-        let (mut search, mut terms) = (cache.search(), TermList::default());
+        let (mut search, mut terms) = (cache.search(ids.len(), 1), TermList::default());
         ids.iter().for_each(|&id| _ = search.append(id, &mut terms));
         terms
     }
@@ -190,10 +202,10 @@ mod tests {
     #[test]
     fn a_large_answer_neither_flushes_nor_overfills_it() {
         let memory = Memory::new(128 << 20);
-        let (cache, hot) = (TextCache::new(&memory), stored(0..200));
+        let (cache, hot) = (TextCache::new(&memory), stored(0..60));
         cache.remember(&hot, &terms_of(&hot), hot.len());
         assert_eq!(found(&cache, &hot).len(), hot.len());
-        for ids in stored(1_000..200_000).chunks(OFFERED_TERMS_MAX) {
+        for ids in stored(1_000..200_000).chunks(TERMS_PER_SHARD_MAX) {
             cache.remember(ids, &terms_of(ids), ids.len());
         }
         assert_eq!(found(&cache, &hot), terms_of(&hot));
