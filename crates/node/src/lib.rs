@@ -33,6 +33,7 @@ mod write;
 pub use config::{NodeConfig, Settings};
 pub use hexad_exec::{AnswerSink, Explain, Federation};
 pub use late_log::despite_overload;
+pub use lowering::Statement;
 pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade};
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_stuck};

@@ -296,7 +296,7 @@ pub fn query_request(node: &Node, text: &str) -> QueryRequest {
     let query = hexad_sparql::parse_query(text, Some("x:/"));
     QueryRequest {
         id: node.env().random.u64(),
-        query: Arc::new(query.expect("the pattern parses")),
+        query: query.expect("the pattern parses").into(),
         union_default_graph: false,
         deadline: Instant::now() + Duration::from_secs(30),
         explain: Explain::No,

@@ -38,7 +38,7 @@ async fn loaded(world: &World) -> Arc<Node> {
 async fn stream(node: &Node, count: Option<&AtomicUsize>) -> Result<()> {
     let request = QueryRequest {
         id: 1,
-        query: Arc::new(hexad_sparql::parse_query("SELECT * { ?a <x:p> ?b . ?b <x:p> ?c }", None)?),
+        query: hexad_sparql::parse_query("SELECT * { ?a <x:p> ?b . ?b <x:p> ?c }", None)?.into(),
         union_default_graph: false,
         deadline: Instant::now() + Duration::from_secs(30),
         explain: Explain::No,

@@ -1,7 +1,6 @@
 //! Admission, routing and hedging, as a client sees them. The simulation charges for computing here. All times are
 //! the simulation's, and do not depend on the machine that runs the test.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -46,7 +45,7 @@ async fn count_paths(node: &Node, client: &str, start: &str, hops: u32) -> Resul
     let began = Instant::now();
     let request = QueryRequest {
         id: node.env().random.u64(),
-        query: Arc::new(hexad_sparql::parse_query(&text, None)?),
+        query: hexad_sparql::parse_query(&text, None)?.into(),
         union_default_graph: false,
         deadline: began + 60 * SECOND,
         explain: Explain::No,

@@ -1,6 +1,5 @@
 //! Queries whose tasks crowd each other out of a node's memory, and so are run again with one task at a time.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -37,7 +36,7 @@ impl Client {
     async fn ask(&self, node: &Node, text: &str) -> Result<Vec<String>> {
         let request = QueryRequest {
             id: 1,
-            query: Arc::new(hexad_sparql::parse_query(text, None)?),
+            query: hexad_sparql::parse_query(text, None)?.into(),
             union_default_graph: false,
             deadline: Instant::now() + Duration::from_secs(30),
             explain: Explain::No,

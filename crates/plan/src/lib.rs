@@ -11,6 +11,7 @@ mod identity;
 mod lower;
 pub mod order;
 mod paging;
+mod prepared;
 mod shape;
 mod tree;
 mod vars;
@@ -18,6 +19,7 @@ mod vars;
 pub use cycle::cyclic_core;
 pub use lower::{Keyed, equals_only_itself, lower, lower_if_short};
 pub use paging::TieBreakers;
+pub use prepared::Prepared;
 pub use tree::{
     Aggregate, Closure, ConcatOrder, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote,
     RemoteColumn, Select, Service, Slot, SortKey, Template, Triple, rank_order,

@@ -1,6 +1,8 @@
 //! The logical plan: [SPARQL's algebra](https://www.w3.org/TR/sparql11-query/#sparqlAlgebra) over numbered
 //! variables, with joins flattened and projections of subqueries replaced by renaming.
 
+use std::sync::Arc;
+
 use hexad_model::Term;
 use hexad_sparql::{AggregateKind, Expr};
 use rustc_hash::FxHashMap;
@@ -11,12 +13,13 @@ use crate::{TieBreakers, Var, VarSet};
 /// A whole query. Every query form is a `SELECT`: `ASK` has no columns, `CONSTRUCT` and `DESCRIBE` have three.
 #[derive(Debug)]
 pub struct Program {
-    pub select: Select,
-    /// What [`Slot::Const`] points into.
+    pub select: Arc<Select>,
+    /// What [`Slot::Const`] points into. Lowering may ask whether a subject or an object equals another constant, but
+    /// nothing else about it, because a [`Prepared`](crate::Prepared) query is given others.
     pub constants: Vec<Term>,
     pub constant_numbers: FxHashMap<Term, usize>,
     /// For each variable; empty for those that the planner made up.
-    pub names: Vec<String>,
+    pub names: Arc<[String]>,
     pub dataset: Dataset,
     pub base_iri: Option<String>,
     /// The query's length with every term written in full, which is about what one copy of its operators takes.
@@ -24,7 +27,7 @@ pub struct Program {
 }
 
 /// `FROM` and `FROM NAMED`, as constants. `None` means the store's own.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Dataset {
     pub default: Option<Vec<usize>>,
     pub named: Option<Vec<usize>>,

@@ -12,7 +12,6 @@ use hexad_log::{IdempotencyKey, ReadPoint};
 use hexad_model::{AnswerRows, Commit, Error};
 use hexad_node::{AnswerSink, Explain, GraphDigest, QueryRequest, UpdateRequest};
 use hexad_sparql::Update;
-use spargebra::Query;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -22,6 +21,7 @@ use crate::gzip::Gzip;
 use crate::idempotency::Written;
 use crate::parameters::{Parameters, header_list};
 use crate::patience::HangUp;
+use crate::plans::Parsed;
 use crate::results::{Format, Shape, invalid_line};
 use crate::room::Room;
 use crate::running::Job;
@@ -38,7 +38,7 @@ pub struct Question {
     job: Job,
     request: QueryRequest,
     confirmed: Option<ReadPoint>,
-    shape: Shape,
+    shape: Arc<Shape>,
     format: Format,
     may_gzip: bool,
     wants_digest: bool,
@@ -52,18 +52,11 @@ impl Question {
     pub fn new(
         server: &Server,
         job: Job,
-        query: Query,
+        Parsed { statement, shape }: Parsed,
         room: Option<Room>,
         head: &Parts,
         parameters: &mut Parameters,
     ) -> Result<Self, Problem> {
-        let shape = match &query {
-            Query::Select { .. } => Shape::Solutions(
-                hexad_sparql::variables(&query).iter().map(|name| name.as_str().into()).collect(),
-            ),
-            Query::Ask { .. } => Shape::Boolean,
-            Query::Construct { .. } | Query::Describe { .. } => Shape::Triples,
-        };
         let explain = match parameters.take("explain")?.as_deref() {
             None => Explain::No,
             Some("plan") => Explain::Plan,
@@ -92,7 +85,7 @@ impl Question {
         unsupported::refuse_headers(&head.headers)?;
         let request = QueryRequest {
             id: job.id,
-            query: Arc::new(query),
+            query: statement,
             union_default_graph: union.unwrap_or(server.settings.union_default_graph),
             deadline: job.deadline,
             explain,

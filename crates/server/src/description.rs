@@ -91,5 +91,5 @@ pub async fn void(
     let base = own_url(&server, &head.headers, head.uri.path())?;
     let query = hexad_sparql::parse_query(QUERY, Some(base.as_str()))?;
     let job = Job::new(&server, Kind::Query, &client.name, QUERY, arrived, deadline);
-    Ok(Question::new(&server, job, query, None, &head, &mut parameters)?.answer(&server).await.0)
+    Ok(Question::new(&server, job, query.into(), None, &head, &mut parameters)?.answer(&server).await.0)
 }

@@ -212,7 +212,7 @@ impl Operation<'_> {
         }
         parameters.add("union-default-graph", "false".into());
         let mut question =
-            Question::new(self.server, self.job.clone(), query, None, self.head, &mut parameters)?;
+            Question::new(self.server, self.job.clone(), query.into(), None, self.head, &mut parameters)?;
         if !question.ask_for_digest() {
             conditions::refuse_conditional(&self.head.headers, "a streamed or explained answer")?;
             if !self.exists().await? {
@@ -341,7 +341,7 @@ impl Operation<'_> {
         };
         let request = QueryRequest {
             id: self.job.id,
-            query: Arc::new(hexad_sparql::parse_query(&format!("ASK {pattern}"), None)?),
+            query: hexad_sparql::parse_query(&format!("ASK {pattern}"), None)?.into(),
             union_default_graph: false,
             deadline: self.job.deadline,
             explain: Explain::No,

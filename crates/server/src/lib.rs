@@ -2,9 +2,9 @@
 //!
 //! A request reads top to bottom: `listen` accepts its connection, `routes` picks its handler, `guard` finds
 //! out who sent it, `body` reads it into a `room` of reserved memory, and `protocol` or `graph_store` turns it into a
-//! query or an update for the node. `answer` runs a query and `results` writes its rows, into a `spool` that
-//! is complete before the status line is sent. Whatever goes wrong becomes a `problem`. When sockets or
-//! buffers run short, `connections` closes those whose clients are slowest.
+//! query or an update for the node, which `plans` may have seen before. `answer` runs a query and `results` writes its rows,
+//! into a `spool` that is complete before the status line is sent. Whatever goes wrong becomes a `problem`.
+//! When sockets or buffers run short, `connections` closes those whose clients are slowest.
 
 mod access;
 mod admin;
@@ -29,6 +29,7 @@ mod outbound;
 mod pace_clock;
 mod parameters;
 mod patience;
+mod plans;
 mod probes;
 mod problem;
 mod protocol;
@@ -72,6 +73,7 @@ pub struct Server {
     connections: Arc<connections::Connections>,
     known_commits: arrival::KnownCommits,
     rooms: room::Rooms,
+    plans: plans::Plans,
     /// One permit for each blocking thread that long documents may take.
     document_threads: Arc<tokio::sync::Semaphore>,
     /// One permit for each body of which a piece may be on its way into a spool.
@@ -116,6 +118,7 @@ impl Server {
             // A start that was paused may have left old requests in the listener's backlog.
             known_commits: arrival::KnownCommits::new(listener.is_new()),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
+            plans: plans::Plans::new(&env.memory),
             document_threads: Arc::new(tokio::sync::Semaphore::new(documents::THREADS_MAX)),
             body_turns: body::turns(&env.memory),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,

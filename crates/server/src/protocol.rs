@@ -10,8 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use hexad_node::UpdateRequest;
-use hexad_sparql::{Operation, Update, parse_query_within, parse_update_within};
-use spargebra::Query;
+use hexad_sparql::{Operation, Update, parse_update_within};
 use spargebra::algebra::QueryDataset;
 use tokio::time::Instant;
 
@@ -54,13 +53,14 @@ async fn handle(
     match (parameters.take("query")?, parameters.take("update")?) {
         (Some(text), None) => {
             let job = job(Kind::Query, &text);
+            let dataset = take_dataset(&mut parameters, "default-graph-uri", "named-graph-uri")?;
+            let shared = server.clone();
             let parse = move |room: &mut Room| {
-                Ok(parse_query_within(&text, Some(base.as_str()), &mut |bytes| {
-                    room.cover(text.len() + bytes)
-                })?)
+                Ok(shared
+                    .plans
+                    .parse(&text, base.as_str(), dataset, &mut |bytes| room.cover(text.len() + bytes))?)
             };
-            let (mut query, room) = body::parse(&server, room, parse).await?;
-            set_query_dataset(&mut query, &mut parameters)?;
+            let (query, room) = body::parse(&server, room, parse).await?;
             let question = Question::new(&server, job, query, Some(room), &head, &mut parameters)?;
             let (response, _digest) = question.answer(&server).await;
             Ok(response)
@@ -156,18 +156,6 @@ fn take_dataset(
 ) -> Result<Option<QueryDataset>, Problem> {
     let (default, named) = (parameters.take_graphs(default)?, parameters.take_graphs(named)?);
     Ok((!default.is_empty() || !named.is_empty()).then_some(QueryDataset { default, named: Some(named) }))
-}
-
-/// The protocol's dataset [replaces](https://www.w3.org/TR/sparql11-protocol/#dataset) the query's.
-fn set_query_dataset(query: &mut Query, parameters: &mut Parameters) -> Result<(), Problem> {
-    let (Query::Select { dataset, .. }
-    | Query::Ask { dataset, .. }
-    | Query::Construct { dataset, .. }
-    | Query::Describe { dataset, .. }) = query;
-    if let Some(given) = take_dataset(parameters, "default-graph-uri", "named-graph-uri")? {
-        *dataset = Some(given);
-    }
-    Ok(())
 }
 
 /// For an update, [giving both](https://www.w3.org/TR/sparql11-protocol/#update-dataset) is an error.

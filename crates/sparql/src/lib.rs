@@ -19,8 +19,8 @@ pub use eval::{Context, Evaluator, Math, Row, Toll};
 pub use expr::{Comparison, Expr, Function, Scope, operands};
 pub use ordinal::{compare_ids, ordinal, ranges_within};
 pub use parse::{
-    DEPTH_MAX, Reserve, check_graph_name, parse_query, parse_query_within, parse_update, parse_update_within,
-    service_text, variables,
+    DEPTH_MAX, Parameterised, Reserve, check_graph_name, parameterise, parse_parameterised, parse_query,
+    parse_query_within, parse_update, parse_update_within, placeholder, service_text, variables,
 };
 pub use sort_key::sort_key;
 pub use update::{Operation, Transfer, Update};

@@ -75,7 +75,7 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
 pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
     let request = QueryRequest {
         id: 0,
-        query: Arc::new(hexad_sparql::parse_query(text, Some(BASE)).expect("it parses")),
+        query: hexad_sparql::parse_query(text, Some(BASE)).expect("it parses").into(),
         union_default_graph: false,
         deadline: Instant::now() + TIMEOUT,
         explain: Explain::No,

@@ -41,7 +41,7 @@ impl Call for CountTriples {
         let count = async || {
             let request = QueryRequest {
                 id: node.env().random.u64(),
-                query: query.clone(),
+                query: crate::Statement::Parsed(query.clone()),
                 union_default_graph: false,
                 deadline,
                 explain: Explain::No,

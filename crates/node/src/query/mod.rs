@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use self::attempts::{Plan, Query};
 use self::routing::Router;
-use crate::{Node, Replicas, Settings};
+use crate::{Node, Replicas, Settings, Statement};
 
 /// On a busy node a query waits for others to share the confirmation of its snapshot, which saves most of the log's
 /// messages. The queries then start together, so their own messages share system calls too. The wait is this long
@@ -37,7 +37,7 @@ const SNAPSHOT_SLACK_MAX: Duration = Duration::from_millis(4);
 pub struct QueryRequest {
     /// Names it in the logs of every node that works on it.
     pub id: u64,
-    pub query: Arc<spargebra::Query>,
+    pub query: Statement,
     pub union_default_graph: bool,
     pub deadline: Instant,
     pub explain: Explain,

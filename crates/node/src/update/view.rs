@@ -107,7 +107,7 @@ impl<'a> View<'a> {
         let (dataset, base_iri) = (self.dataset.cloned(), self.base_iri.cloned());
         let request = QueryRequest {
             id: self.request.id,
-            query: Arc::new(Query::Select { dataset, pattern, base_iri }),
+            query: Query::Select { dataset, pattern, base_iri }.into(),
             union_default_graph: false,
             deadline: self.request.deadline,
             explain: Explain::No,

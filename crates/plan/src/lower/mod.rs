@@ -89,10 +89,10 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
     lowering.check_size()?;
     let Lowering { constants, constant_numbers, names, .. } = lowering;
     Ok(Program {
-        select,
+        select: Arc::new(select),
         constants,
         constant_numbers,
-        names,
+        names: names.into(),
         dataset,
         base_iri: base_iri.as_ref().map(|iri| iri.to_string()),
         text_bytes,

@@ -12,6 +12,7 @@
 mod expression;
 mod limits;
 mod magic;
+mod parameters;
 mod pattern;
 mod query;
 mod special_graphs;
@@ -29,6 +30,7 @@ use spargebra::Query;
 
 use self::limits::Limits;
 pub use self::limits::{DEPTH_MAX, Reserve};
+pub use self::parameters::{Parameterised, parameterise, parse_parameterised, placeholder};
 pub use self::pattern::service_text;
 use self::query::Level;
 use self::special_graphs::GraphVariables;
@@ -58,10 +60,7 @@ fn default_reserve(bytes: usize) -> Result<()> {
 
 /// Like [`parse_query`], but asks `reserve` for the memory that the result takes.
 pub fn parse_query_within(text: &str, base: Option<&str>, reserve: Reserve<'_>) -> Result<Query> {
-    let mut parser = Parser::new(text, base, reserve)?;
-    let query = parser.query()?;
-    parser.tokens.expect(Kind::End, "the end of the query")?;
-    Ok(query)
+    Parser::new(text, base, reserve)?.whole_query()
 }
 
 /// Like [`parse_update`], but asks `reserve` for the memory that the result takes.
@@ -100,6 +99,8 @@ struct Parser<'a, 'r> {
     volatile_calls: usize,
     /// Whether the pattern that is being read is for another endpoint.
     is_in_service: bool,
+    /// Whether the text is that of a [`Parameterised`] query.
+    takes_placeholders: bool,
     graph_variables: GraphVariables,
 }
 
@@ -119,8 +120,15 @@ impl<'a, 'r> Parser<'a, 'r> {
             hidden_variables: 0,
             volatile_calls: 0,
             is_in_service: false,
+            takes_placeholders: false,
             graph_variables: GraphVariables::default(),
         })
+    }
+
+    fn whole_query(&mut self) -> Result<Query> {
+        let query = self.query()?;
+        self.tokens.expect(Kind::End, "the end of the query")?;
+        Ok(query)
     }
 
     fn new_block(&mut self) -> usize {

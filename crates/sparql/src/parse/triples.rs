@@ -184,6 +184,7 @@ impl<'a> Parser<'a, '_> {
         }
         self.tokens.next()?;
         Ok(match token.kind {
+            Kind::Iri if let Some(placeholder) = self.placeholder_of(token) => placeholder.into(),
             Kind::Iri | Kind::PrefixedName => self.iri_of(token)?.into(),
             Kind::Variable => self.variable_in(token, output.usage)?.into(),
             Kind::Blank => self.labelled_blank_node(token, output.usage)?,
