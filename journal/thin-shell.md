@@ -7,7 +7,14 @@ On a large cluster the same four voters were probed for every query. [What every
 At that rate no query shares anything with another, as on a large cluster. The figures include what idle nodes do. The machine was two to five times
 oversubscribed by other work, so one build's CPU varied by 40% from run to run. Trust the counts more than the times.
 
-RESULTS
+| for one query, three runs each | system calls | of which `futex` | `madvise` | context switches | CPU, ms |
+| --- | --- | --- | --- | --- | --- |
+| before | 96, 94, 84 | 12.5, 13.4, 10.1 | 9.2, 7.8, 7.9 | 22.6, 25.3, 18.2 | 4.2, 3.0, 3.3 |
+| senders write, and one ticker | 87, 80, 81 | 7.8, 7.7, 7.6 | 8.5, 7.4, 6.9 | 19.1, 15.8, 16.8 | 3.9, 3.1, 2.8 |
+| and rounds on the query's threads, polling again, and the tripwire | 71, 69, 71 | 6.2, 6.6, 6.7 | 0.3, 0.3, 0.3 | 17.6, 14.5, 16.2 | 2.4, 3.3, 3.0 |
+
+So a quarter of the system calls and context switches have gone. The gain in CPU is within the noise. The three changes of the last row were not
+measured apart, but only the tripwire bears on `madvise`. That build also had the first move of `exec` into floors.
 
 ## What woke threads
 
@@ -27,11 +34,13 @@ The rule is unchanged: a majority of the voters, each in its latest incarnation,
 
 - A round went from the query's thread to a control thread and back. Queries now have rounds of their own, on a traffic class that runs from the caller's ordinary
   threads to the voter's control threads. The voter answers in the task that reads the socket. The price is one more connection from each node to each voter that it asks.
+  At first a query failed if that connection would not open, although the control connection worked. Now a round changes to the control connections after 100 ms.
 - **Spreading.** Our first try only rotated the order of asking. A test then showed the six voters getting 1.27, 1.13, 1.13, 1.13, 0.03 and 0.02 messages a snapshot:
-  at a start all have answered before one leads, and the lowest numbers were kept. Voters 5 and 6 did not even use their own free answer. Now the choice is rotated too.
+  at a start all have answered before one leads, and the lowest numbers were kept. Voters 5 and 6 did not even use their own free answer. Now the choice is rotated too,
+  and they get 1.27, 0.74, 0.77, 0.77, 0.57 and 0.56.
 - **The leader cannot be spread,** because only it knows the last readable commit. The highest commit that a majority has noted may not be readable yet.
   So above 2,000 probes a second it says that it is busy, and a node that does not vote then joins the rounds of a voter in its zone, for 1 to 2 s.
-  Always doing so would add a round trip and a millisecond to every query of a quiet cluster.
+  Always doing so would add a round trip and a millisecond to every query of a quiet cluster. With 60 simulated nodes that each ask again after about 1 ms, the leader gets 0.47 messages a snapshot, and the others 0.53 to 0.82.
 - **A token cost a second round,** one after the other. A query now reads the snapshot of its token's check, but only if its connection has received no byte since
   before that round. Otherwise a client could send a head, have a write acknowledged elsewhere, and then send the body. Not timed: the benchmark has no tokens.
 

@@ -33,6 +33,8 @@ use crate::voter::messages::{News, Probe, ProbeReply, QueryProbe, Surveying};
 const ROUNDS_MAX: usize = 3;
 /// The other voters are asked too if the usual ones take this long.
 pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(15);
+/// A query's connection may be a new one that does not open. Its round then goes on over the control connections.
+const CONTROL_LANE_AFTER: Duration = Duration::from_millis(100);
 /// By now the followers would miss a leader that has gone. One that does not is asked to go between.
 const DETOUR_AFTER: Duration = Duration::from_millis(400);
 /// Time for a few elections.
@@ -168,7 +170,7 @@ async fn ask(shared: &Shared, lane: Lane, voter: NodeId, probe: Probe) -> (NodeI
     (voter, answer)
 }
 
-async fn round(shared: &Shared, lane: Lane) -> Result<ReadPoint> {
+async fn round(shared: &Shared, mut lane: Lane) -> Result<ReadPoint> {
     if lane == Lane::Queries
         && let Some(point) = sharing::join_round(shared).await
     {
@@ -239,6 +241,10 @@ async fn round(shared: &Shared, lane: Lane) -> Result<ReadPoint> {
             }
             () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
             () = sleep_until(ask_all_at) => {
+                if lane == Lane::Queries && started.elapsed() >= CONTROL_LANE_AFTER {
+                    lane = Lane::Control;
+                    awaited.clear();
+                }
                 targets = by_preference(shared.env.node, shared.layouts.voters());
                 (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
                 if started.elapsed() >= DETOUR_AFTER

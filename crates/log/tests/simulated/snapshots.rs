@@ -111,3 +111,12 @@ fn a_node_whose_voter_freezes_soon_makes_its_own_round() {
         assert!(began.elapsed() < SECOND / 10, "{:?}", began.elapsed());
     });
 }
+
+#[test]
+fn a_query_gets_its_snapshot_although_the_voters_take_no_new_connection() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, VOTERS + 3, VOTERS).await;
+        (0..VOTERS).for_each(|voter| cluster.world.set_address(voter, "nowhere:1"));
+        cluster.log(VOTERS).read_commit_for_query(Duration::ZERO).await.unwrap();
+    });
+}
