@@ -41,6 +41,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [One scheduler](scheduler.md), which replaced the remedies of the three lines above
 - [What every query pays](short-queries.md), and [a thinner shell](thin-shell.md): wakes, system calls and confirming snapshots
 - [Direct calls](direct-calls.md) for small stages
+- [A cache of plans](plan-cache.md), and why its parameters are safe
 - [Bursts, standing queues, and the two seconds](bursts-and-faults.md)
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself
 
