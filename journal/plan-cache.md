@@ -20,7 +20,8 @@
 
 A test compares the plan or the error with that of the uncached query, for 21 templates, 441 pairs of awkward terms, and three settings of base and dataset.
 
-**Gain.** Not measured yet.
+**Gain.** In `perf record` of look-ups and stars at 500 queries/s, on [the same cluster](thin-shell.md), the functions of the parser, of lowering and of the cache had 2.2% and 2.1%
+of the samples before, and 1.1% and 1.2% after. That leaves out their allocations. The machine was too busy to show so small a change in a query's whole CPU.
 
 **What remains.** The rows of `VALUES` and the constants of filters are part of the key, so such queries mostly miss, and pay for a second pass over their tokens.
 A hit still parses its prefixes and copies every constant twice, and `shape()` is computed each time. An entry is weighed by what its parser reserved, not by its real size.
