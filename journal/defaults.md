@@ -34,3 +34,10 @@ Each took a graph of 5,000 triples to 0 or 50, with a success status. [The manua
 - **A proxy repeats a write that has no key.** Two equal requests are legitimate.
 - **A `SERVICE` cuts its answer without a sign.** Those are the bytes of a whole answer.
 - **What the standards fix:** `\w` does not match the `_` of `GO_0008150`, a `FILTER` drops a row with an error, one unbound value leaves a `SUM` unbound, and CSV has no types.
+
+## Gaps that the independent check found
+
+Each took a graph of 5,000 triples to none, on 8c9b6ece, and is now a case of its guard's test.
+
+- The guard of `hexad update` looked only at the last operation, so it passed the usual preamble `DROP SILENT GRAPH <g> ; CREATE GRAPH <g> ;`. It now skips `CREATE`.
+- `echo "$unset" | curl -X PUT` sends one newline, which passed the guard against an empty `PUT`. White space now counts as empty.

@@ -505,6 +505,7 @@ fn an_update_whose_producer_dies_after_the_removal_is_not_sent() {
     run(&cluster, &REPLACE, triples(3), 0);
     for half in [
         "DROP GRAPH <urn:g> ;",
+        "DROP SILENT GRAPH <urn:g> ; CREATE GRAPH <urn:g> ;",
         "CLEAR ALL ; # and now the new release\nPREFIX : <relative>\n",
         "INSERT DATA { <a> <b> 1 } ; DELETE WHERE { GRAPH <urn:g> { ?s ?p ?o } };\n",
     ] {

@@ -272,7 +272,7 @@ impl Operation<'_> {
             document.format == RdfFormat::RdfXml || hexad_formats::is_compressed(&document.bytes)
         });
         let is_put = self.head.method == Method::PUT;
-        if is_put && documents.iter().all(|document| document.bytes.is_empty()) {
+        if is_put && documents.iter().all(|document| document.bytes.trim_ascii().is_empty()) {
             self.refuse_emptying_a_large_graph().await?;
         }
         let replaces_graph = is_put && is_doubtful && self.has_triples().await?;

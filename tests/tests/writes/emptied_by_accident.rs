@@ -48,6 +48,7 @@ fn a_put_of_no_bytes_empties_only_a_small_graph() {
         put(1001).send().ok();
         let reply = put(0).send();
         assert!(reply.status == 400 && reply.text().contains("DELETE"), "{} {}", reply.status, reply.text());
+        assert_eq!(cluster.request(1, "PUT", path).body("text/turtle", " \r\n").send().status, 400);
         // A repeat is told of its first commit, whatever the graph holds by now.
         put(0).header("Idempotency-Key", path).send().ok();
         assert_eq!(size(&cluster), 1001);

@@ -13,7 +13,9 @@ pub fn check(text: &str) -> Result<()> {
     let Ok(longer) = parse_update(&format!("{text}\nINSERT DATA {{}}"), Some("http://localhost/")) else {
         return Ok(());
     };
-    let only_removes = match longer.operations.iter().nth_back(1) {
+    // A `CREATE` adds no triple, and often stands between the removal and the new data.
+    let mut changes = longer.operations.iter().filter(|it| !matches!(it, Operation::Create { .. }));
+    let only_removes = match changes.nth_back(1) {
         Some(Operation::Clear { .. } | Operation::Drop { .. }) => true,
         Some(Operation::DeleteInsert { delete, insert, .. }) => insert.is_empty() && !delete.is_empty(),
         _ => false,
