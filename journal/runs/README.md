@@ -7,4 +7,5 @@ Give a new run a file of its own, and a line here.
 - [1,000 nodes on 40 machines](scale.md), and [the arithmetic that carried them to 40 billion triples](capacity.md)
 - [Hubs, long chains, slow shards, hogs and overload](stress.md)
 - [The verdicts on each promise](verdicts.md), from 3cbfda1 to ddd9dbb, and [the checker's earlier runs](checker.md)
+- [The promises, checked after format 13 and the safe defaults](check-of-format-13.md)
 - [The raw reports and plots](results)
