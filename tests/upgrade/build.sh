@@ -6,7 +6,8 @@ set -euo pipefail
 folder=$(realpath -m "$(dirname "$0")/../../target/$1")
 rm -rf "$folder/source"
 mkdir -p "$folder/source"
-tar -x -C "$folder/source"
+# With their own dates, Cargo might take the files for those that it built last time.
+tar -x --touch -C "$folder/source"
 if [ $# -gt 1 ]; then patch --quiet --strip 1 --directory "$folder/source" < "$2" >&2; fi
 (cd "$folder/source" && cargo build --quiet --locked --bin hexad --target-dir "$folder")
 echo "$folder/debug/hexad"
