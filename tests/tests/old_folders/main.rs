@@ -7,6 +7,7 @@ mod archive;
 mod contents;
 mod first_start;
 mod old_binary;
+mod shapes;
 
 use std::fs;
 use std::io::Write;
