@@ -2,10 +2,13 @@
 //!
 //! Nothing in this file bears on safety. Who may *win* is for Raft and for [`abstention`](super::abstention).
 
+use std::collections::BTreeMap;
+
 use raft::prelude::{Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
 use super::{LEASE_TICKS, Stop, Voter};
+use crate::incarnation::Incarnation;
 use crate::storage::Position;
 
 /// The voters stand one after the other, this far apart, so they rarely split the vote.
@@ -26,6 +29,16 @@ pub(super) struct Elections {
     leaderless_terms: u32,
     /// After how many ticks without a leader this voter stands. Raft's own figure is random between two ticks.
     timeout_ticks: usize,
+    /// The latest of each candidate, by its Raft id.
+    early_pre_votes: BTreeMap<u64, EarlyPreVote>,
+}
+
+/// A request for a pre-vote that came while this voter still backed its leader.
+struct EarlyPreVote {
+    request: Message,
+    incarnation: Incarnation,
+    /// If the lease outlasts this tick, the leader has been heard from since.
+    last_tick: u64,
 }
 
 impl Voter {
@@ -36,7 +49,7 @@ impl Voter {
         voters.sort_by_key(|&voter| Some(voter) == last_leader);
         let rank = voters.iter().position(|&voter| voter == self.shared.env.node).ok_or(Stop::Dismissed)?;
 
-        let (raft, Elections { term_at_last_tick, leaderless_terms, timeout_ticks }) =
+        let (raft, Elections { term_at_last_tick, leaderless_terms, timeout_ticks, .. }) =
             (&mut self.raw.raft, &mut self.elections);
         let has_leader = raft.leader_id != INVALID_ID || !self.abstention.has_surveyed();
         let is_new_term = std::mem::replace(term_at_last_tick, raft.term) < raft.term;
@@ -61,19 +74,44 @@ impl Voter {
         self.abstention.is_over() && self.raw.raft.raft_log.applied >= self.store.snapshot_index()
     }
 
+    fn is_in_lease(&self) -> bool {
+        self.raw.raft.leader_id != INVALID_ID && self.raw.raft.election_elapsed < LEASE_TICKS
+    }
+
+    /// A lost leader's last message reaches the voters at different times, so one may still back it when another stands.
+    /// Raft then drops the request, and the candidate asks only once. Without a zone it needs every voter that is left.
+    pub(super) fn keep_if_early_pre_vote(&mut self, message: &Message, incarnation: Incarnation) {
+        if message.get_msg_type() == MessageType::MsgRequestPreVote && self.is_in_lease() {
+            let last_tick = self.ticks + LEASE_TICKS as u64;
+            let early = EarlyPreVote { request: message.clone(), incarnation, last_tick };
+            self.elections.early_pre_votes.insert(message.from, early);
+        }
+    }
+
+    /// To Raft, these are messages that the network has delayed until the lease was over.
+    pub(super) fn answer_early_pre_votes(&mut self) {
+        if self.is_in_lease() {
+            return;
+        }
+        for (candidate, early) in std::mem::take(&mut self.elections.early_pre_votes) {
+            if self.ticks <= early.last_tick && self.counts(candidate, early.incarnation) {
+                self.step(early.request, None);
+            }
+        }
+    }
+
     /// Among busy machines a round trip takes longer than a turn. Two voters then each get the other's pre-vote,
     /// and split the vote itself. So one that backs a candidate leaves it some time, and of two that are asking
     /// at once, the one with less of a claim gives up.
     pub(super) fn give_way_to(&mut self, message: &Message) {
         let (theirs, mine) = (Position { term: message.log_term, index: message.index }, self.last());
-        let raft = &mut self.raw.raft;
+        let (hears_leader, raft) = (self.is_in_lease(), &mut self.raw.raft);
         if message.get_msg_type() != MessageType::MsgRequestPreVote
             || message.term <= raft.term
             || theirs < mine
         {
             return;
         }
-        let hears_leader = raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS;
         let elapsed = match raft.state {
             StateRole::Follower if !hears_leader => {
                 raft.election_elapsed.min(self.elections.timeout_ticks.saturating_sub(BACKING_TICKS))

@@ -331,6 +331,7 @@ impl Voter {
             return Err(Stop::Failed(damage));
         }
         self.tick_raft()?;
+        self.answer_early_pre_votes();
         self.syncs.tick();
         self.tick_clock();
         self.hand_over_if_unfit();
@@ -359,6 +360,7 @@ impl Voter {
                 at: Instant::now(),
             };
             self.heard.insert(message.from, heard);
+            self.keep_if_early_pre_vote(&message, incarnation);
             if let Some(leader) = &mut self.leader {
                 leader.note_disk(message.from, disk);
                 leader.room.note_message(&message);
