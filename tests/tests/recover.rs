@@ -180,7 +180,6 @@ fn refuse_a_zone_that_lacks_a_shard(cluster: &Cluster, is_voter_lost: bool) {
     assert_eq!(writes(cluster, 1), [0]);
 }
 
-/// The contents of every file in a folder and below it.
 #[test]
 fn a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_asked_for() {
     let cluster = Cluster::builder().nodes(3).set("flush_interval", "100ms").start();

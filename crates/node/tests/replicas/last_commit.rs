@@ -156,3 +156,19 @@ fn a_recovery_names_the_commits_that_members_noted_and_forgets_them_until_it_is_
         assert_everywhere(&cluster, [5, 5]).await;
     });
 }
+
+/// See journal/bugs/unmounted-members-beside-old-voters.md.
+#[test]
+#[should_panic(expected = "old voters went on beside empty members")]
+fn old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better() {
+    for_each_seed(async |world| {
+        let (cluster, old) = write_after_copying(world).await;
+        sleep(2 * SECOND).await;
+        swap_disks(world, &[1, 2, 3, 5, 6], &old);
+        world.disk(4).wipe();
+        restart_all(&cluster, &ALL).await;
+        sleep(10 * SECOND).await;
+        let snapshot = cluster.node(1).log().read_commit().await;
+        assert!(snapshot.is_err(), "old voters went on beside empty members");
+    });
+}
