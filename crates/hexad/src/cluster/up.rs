@@ -158,7 +158,8 @@ pub async fn run(args: Args) -> Result<()> {
         Waited::MissingCommits(reason) => bail!(
             "the nodes are running, but answer 503: {reason}. If the missing disks are gone for good, this goes on \
              from the folders as they are, without any writes that only those held:\n  \
-             hexad cluster down --dir {dir}\n  hexad recover --dir {dir} --give-up-absent\n  hexad cluster up --dir {dir}",
+             hexad cluster down --dir {dir}\n  hexad recover --dir {dir} --give-up-absent\n  hexad cluster up --dir {dir}\n\
+             If the folders show that commits would be dropped, the recovery names them and asks for --roll-back too.",
             dir = args.dir.display()
         ),
         Waited::DisksAway(reason) => bail!(
