@@ -19,3 +19,6 @@ It had been left out only because it had no store yet. So a note now excuses oth
 
 **Tests.** replicas: `voters_that_have_lost_their_stores_with_their_logs_are_a_doubt`, which fails if reports without a store are dropped.
 recover: `giving_up_the_absent_does_not_cover_voters_that_are_at_hand_without_their_logs`, with real processes.
+
+**Attempts to break it.** On real processes, by somebody who had not written the fix. Six nodes of bca937f were killed under writes. The new binary's recovery of one zone was killed and repeated, and so was its undoing. Every acknowledged write was there afterwards,
+and after a further recovery in which one zone had old folders of format 12. Nothing broke. A voter without a store was not tried again.

@@ -40,3 +40,6 @@ Further tests there cover empty folders, unknown machines, other epochs and the 
 `folders_with_later_writes_are_set_aside_only_with_roll_back` and `a_change_of_tokens_that_only_the_folders_set_aside_hold_is_not_dropped_unasked`, which fail on bca937f.
 
 **Tests that were changed.** Those that give up zones pass `--give-up-absent`, as does the checker. Two tests of `--undo` set a later write aside on purpose, and pass `--roll-back`.
+
+**Attempts to break it.** On real processes. A zone with old folders of format 12, beside current ones of format 13, was refused in spite of `--give-up-absent`. Of nine old folders, one that was set aside got only its current `last-commit` back:
+`recover --zone` named that node and its commits, and went on only with `--roll-back`. Nothing broke.

@@ -38,3 +38,6 @@ That used to cost nothing, and now asked for the flag although no disk had gone.
 **Tests.** replicas: `lost_disks.rs`; repair: `an_empty_folder_replaces_a_disk_only_when_that_start_says_so`; simulation: `voters_wait_for_an_unmounted_disk_that_nobody_has_declared_lost`, for which `plant-bugs.sh` has `declare_every_disk_lost`.
 Tests that replace a disk without a running majority now pass the flag, and so do those that demand a wait for too many empty folders, or they would wait for the wrong reason. The simulation passes it only for machines whose disk it has emptied,
 so all its other power cuts show that no flag is needed without cause.
+
+**Attempts to break it.** On real processes. The launcher and all nodes were killed at five points of a founding, and under writes at three of growth, and during and after a retirement. No start asked for the flag, and no write was lost.
+A cluster from bca937f, with one voter empty and one back on an old folder of format 12, waited, and the commands that it printed brought back every write. [Members without a vote are not covered.](unmounted-members-beside-old-voters.md)
