@@ -15,3 +15,10 @@ Without a zone a candidate needs every voter that is left, and it asks only once
 | --- | --- |
 | The candidate asks again at every tick. | Each request puts off its backers' turns, so one that can never win would hold them back for ever. |
 | A longer wait before the first turn. | Every election would pay for it. |
+
+**Gain,** in the test's 16 seeds. Other changes came between the two builds, and may have moved the random numbers again.
+
+| in s, as median / 90% / worst | election | longest write |
+| --- | --- | --- |
+| before | 1.14 / 1.24 / 1.46 | 1.61 / 1.74 / 2.03 |
+| after | 1.04 / 1.10 / 1.24 | 1.52 / 1.64 / 1.75 |
