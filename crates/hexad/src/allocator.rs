@@ -41,10 +41,6 @@ const ARENAS: usize = 4;
 const RETURNED_BYTES_MIN: (usize, usize) = (16 << 10, 8 << 20);
 /// So does one that frees this part of the budget.
 const RETURNED_PARTS: usize = 256;
-/// Neighbouring pieces count as one, so each flush would return its memtables, and the next ones would fault them in
-/// again. So a node that would have huge pages but for these few threads keeps pieces up to the size of two flushes.
-const ROOMY_THREADS_MAX: usize = 8;
-const ROOMY_RETURNED_BYTES_MIN: usize = 32 << 20;
 /// Without huge pages, a thread caches no larger allocations. With the default of 32 KiB, each kept a megabyte.
 const THREAD_CACHED_BYTES_MAX: usize = 1 << 10;
 /// What an idle node takes.
@@ -105,12 +101,7 @@ pub fn guard(budget_bytes: usize, threads: usize) -> std::io::Result<Guard> {
     } else {
         hexad_runtime::prepare_threads_with(shrink_thread_cache);
     }
-    let is_roomy = budget_bytes >= HUGE_PAGES_BUDGET_BYTES_MIN && threads <= ROOMY_THREADS_MAX;
-    let large_bytes = if is_roomy {
-        ROOMY_RETURNED_BYTES_MIN
-    } else {
-        RETURNED_BYTES_MIN.1.min(budget_bytes / RETURNED_PARTS)
-    };
+    let large_bytes = RETURNED_BYTES_MIN.1.min(budget_bytes / RETURNED_PARTS);
     create_arenas();
     return_pieces_from(large_bytes);
     let guard = Guard::default();
