@@ -21,6 +21,9 @@ All three follow the standards, so each refusal is kept narrow.
 A missing graph is just an empty one, so `COPY :base TO :g ; ADD SILENT :optional TO :g` passes. A missing document is a fault, and may be one of a release's several files, so for `LOAD` a cleared graph counts as emptied even if it has been partly refilled.
 Every `ADD` from a named graph now looks for one triple of its source first. The differential test's model knows the rule, and demands the refusal; what it sends is unchanged.
 
+That first rule weighed only the default graph for a `LOAD` without `INTO`. A later check found that `DROP ALL ; LOAD SILENT <all.nq>` still emptied a store whose data was all in named graphs, even with a sound file.
+Such a load now answers for every graph that the request has cleared or left empty. To refuse after any delete from a named graph would be simpler, but is the table's first row again.
+
 ## A `PUT` of no bytes
 
 It is refused on a graph of over 1,000 triples, the size from which `load --replace` guards one. The loader's rule of 90% would break clients that mean to shrink a graph, such as Jena's `put`, and they cannot add a parameter.

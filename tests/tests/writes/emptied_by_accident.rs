@@ -34,6 +34,27 @@ fn a_silent_fill_may_fail_unless_the_request_has_emptied_its_destination() {
 }
 
 #[test]
+fn a_silent_load_without_a_destination_may_not_leave_a_named_graph_emptied() {
+    let cluster = Cluster::start(1);
+    let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
+    for (removal, status, size_after) in [
+        ("DROP ALL", 400, 2),
+        ("CLEAR NAMED", 400, 2),
+        ("DROP GRAPH :g", 400, 2),
+        ("DELETE WHERE { GRAPH ?g { ?s ?p ?o } }", 400, 2),
+        ("DELETE DATA { GRAPH :g { :s :p 1 } }", 204, 1),
+        ("CLEAR DEFAULT ; DROP SILENT GRAPH :new", 204, 2),
+    ] {
+        update("INSERT DATA { GRAPH :g { :s :p 1, 2 } }").ok();
+        let reply = update(&format!("{removal} ; LOAD SILENT :typo"));
+        assert_eq!((reply.status, size(&cluster)), (status, size_after), "{removal}: {}", reply.text());
+        assert!(status == 204 || reply.text().contains("has emptied"), "{removal}: {}", reply.text());
+    }
+    update("DROP ALL").ok();
+    update("DROP ALL ; LOAD SILENT :typo").ok();
+}
+
+#[test]
 fn a_put_of_no_bytes_empties_only_a_small_graph() {
     let cluster = Cluster::start(1);
     for path in ["/store?graph=urn:g", "/store?default"] {

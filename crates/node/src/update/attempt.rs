@@ -130,15 +130,12 @@ async fn run_operation(
         }
         Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => template::clear(changes, graph)?,
         Operation::Create { silent: true, .. } => {}
-        // A document that could be read has become `INSERT DATA`. This one may be one of several that make a release,
-        // so a graph that was cleared counts as emptied even if the others are in it.
+        // A document that could be read has become `INSERT DATA`.
         Operation::Load { silent: true, source, destination } => {
-            let is_emptied = template::is_cleared(changes, destination)
-                || is_empty_by_now(node, request, destination, changes, seen).await?;
-            if is_emptied && had_triples(node, request, destination, changes, seen).await? {
+            if let Some(emptied) = emptied_before_load(node, request, destination, changes, seen).await? {
                 return Err(Error::Invalid(format!(
-                    "this update has emptied the graph {destination}, and {source} cannot be loaded into it; leave \
-                     out SILENT to see why, or leave out the LOAD to go on without it"
+                    "this update has emptied {emptied}, and {source} cannot be loaded into it; leave out SILENT to see \
+                     why, or leave out the LOAD to go on without it"
                 )));
             }
         }
@@ -146,7 +143,7 @@ async fn run_operation(
         Operation::Transfer { kind, silent, from, to } => {
             if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
                 if is_empty_by_now(node, request, to, changes, seen).await?
-                    && had_triples(node, request, to, changes, seen).await?
+                    && had_solution(node, request, &any_triple_of(to), changes, seen).await?
                 {
                     return Err(Error::Invalid(format!(
                         "this update has emptied the graph {to}, and there is no graph {from} to fill it from; correct \
@@ -247,19 +244,50 @@ async fn is_empty_by_now(
     Ok(has_removed && !has_solution(node, request, &any_triple_of(graph), changes, seen).await?)
 }
 
-/// Whether `graph` has a triple without the `changes`. It counts as read.
-async fn had_triples(
+/// Names a graph that a failed `LOAD` into `destination` may have been meant to fill, and that would lose its triples.
+async fn emptied_before_load(
     node: &Arc<Node>,
     request: &UpdateRequest,
-    graph: &GraphName,
+    destination: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<Option<String>> {
+    let mut graphs = vec![destination.clone()];
+    // Without `INTO`, the sender may expect the document to name its graphs itself.
+    if *destination == GraphName::DefaultGraph {
+        if changes.clears.contains(&GraphTarget::Named) || changes.clears.contains(&GraphTarget::All) {
+            let (name, inner) = (Variable::new_unchecked("g").into(), Box::new(any_triple_of(destination)));
+            if had_solution(node, request, &GraphPattern::Graph { name, inner }, changes, seen).await? {
+                return Ok(Some("a named graph".into()));
+            }
+        }
+        graphs.extend(changes.reduced_named_graphs().into_iter().map(GraphName::from));
+    }
+    // Each takes one or two short queries, and the request's deadline bounds them.
+    for graph in graphs {
+        // The document may be one of several that make a release, so a graph that was cleared counts as emptied even
+        // if the others are in it.
+        let is_emptied = template::is_cleared(changes, &graph)
+            || is_empty_by_now(node, request, &graph, changes, seen).await?;
+        if is_emptied && had_solution(node, request, &any_triple_of(&graph), changes, seen).await? {
+            return Ok(Some(format!("the graph {graph}")));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether `pattern` matches without the `changes`. It counts as read.
+async fn had_solution(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    pattern: &GraphPattern,
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    let pattern = any_triple_of(graph);
     let view = View::unchanged(node, request, node.read_commit(request.deadline).await?);
     seen.snapshot.get_or_insert(view.commit());
-    seen.patterns.extend(reads::reads_of(&pattern, None).iter().map(|read| changes.pattern(read)));
-    Ok(view.select(&pattern, &[], true, Some(1)).await?.rows() > 0)
+    seen.patterns.extend(reads::reads_of(pattern, None).iter().map(|read| changes.pattern(read)));
+    Ok(view.select(pattern, &[], true, Some(1)).await?.rows() > 0)
 }
 
 fn is_small(operation: &Operation) -> bool {

@@ -1,13 +1,14 @@
 //! The net effect of a request's operations so far, in the shape of one commit: clears, then deletes, then
 //! inserts. All ids here are placeholders, or inline.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hexad_log::ReadPattern;
 use hexad_model::{Error, GraphTarget, Id, Quad, Result, TermParts, TermRef};
 use hexad_runtime::{Memory, Pool, Reservation};
 use rustc_hash::FxHashSet;
-use spargebra::term::GroundTerm;
+use spargebra::term::{GroundTerm, NamedNode};
 
 use super::reads::{Graphs, Read};
 use crate::Placeholders;
@@ -117,6 +118,22 @@ impl Changes {
     pub fn insert(&mut self, quad: Quad) -> Result<()> {
         self.inserts.insert(quad);
         self.account()
+    }
+
+    /// The graphs that are cleared by their name, or have a quad deleted.
+    pub fn reduced_named_graphs(&self) -> Vec<NamedNode> {
+        let cleared = self.clears.iter().filter_map(|target| match target {
+            GraphTarget::One(graph) => Some(*graph),
+            GraphTarget::Named | GraphTarget::All => None,
+        });
+        let mut graphs = BTreeSet::new();
+        graphs
+            .extend(cleared.chain(self.deletes.iter().map(|quad| quad.graph)).filter(|id| id.is_temporary()));
+        let name = |graph: Id| match self.terms.terms().get(graph.counter() as usize).parts() {
+            TermParts::Iri(iri) => Some(NamedNode::new_unchecked(iri)),
+            _ => None,
+        };
+        graphs.into_iter().filter_map(name).collect()
     }
 
     fn id_of_parts(&mut self, parts: TermParts<'_>) -> Id {
