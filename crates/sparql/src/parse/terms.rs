@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use hexad_model::{Result, TermParts, resolve_iri};
-use oxiri::Iri;
+use oxiri::{Iri, IriParseError};
 use oxrdf::vocab::xsd;
 use oxrdf::{Literal, NamedNode, TermRef, Variable};
 use spargebra::term::NamedNodePattern;
@@ -69,10 +69,10 @@ impl<'a> Parser<'a, '_> {
                     .ok_or_else(|| fail(&"bad escape"))?;
                 self.limits.spend(written.len())?;
                 // An absolute IRI stays as it is written, dot segments and all.
-                match (Iri::parse(written.as_ref().to_owned()), &self.base) {
+                match (parse_iri(written.as_ref().to_owned()), &self.base) {
                     (Err(_), Some(base)) => {
                         self.limits.spend(base.len())?;
-                        resolve_iri(base, &written)
+                        resolve_iri(base, &written).map(NamedNode::from)
                     }
                     (parsed, _) => parsed,
                 }
@@ -89,11 +89,11 @@ impl<'a> Parser<'a, '_> {
                 let mut iri = String::with_capacity(namespace.len() + local.len());
                 iri.push_str(namespace);
                 iri.extend(local.split('\\'));
-                Iri::parse(iri)
+                parse_iri(iri)
             }
             _ => return Err(self.tokens.unexpected(token, "an IRI")),
         };
-        iri.map(NamedNode::from).map_err(|error| fail(&error))
+        iri.map_err(|error| fail(&error))
     }
 
     /// The literal that begins with `token`, with its language or datatype. If none does, the error says that
@@ -137,6 +137,31 @@ impl<'a> Parser<'a, '_> {
     }
 }
 
+fn parse_iri(text: String) -> Result<NamedNode, IriParseError> {
+    if is_plain_web_iri(&text) {
+        return Ok(NamedNode::new_unchecked(text));
+    }
+    Iri::parse(text).map(NamedNode::from)
+}
+
+/// Whether `text` is a host, a path and perhaps a fragment, all of [unreserved](https://www.rfc-editor.org/rfc/rfc3986#section-2.3)
+/// characters. Most IRIs are, and all of these are valid. The whole grammar takes longer than the rest of parsing.
+fn is_plain_web_iri(text: &str) -> bool {
+    let Some(rest) = text.strip_prefix("http://").or_else(|| text.strip_prefix("https://")) else {
+        return false;
+    };
+    // Without a branch, so that the compiler tests many bytes at once.
+    let is_plain = |part: &str| {
+        part.bytes().fold(true, |is_plain, byte| {
+            let is_letter = (byte | 0x20).is_ascii_lowercase();
+            // From `-` to `9` are also `.` and `/`.
+            is_plain & (is_letter | (b'-'..=b'9').contains(&byte) | (byte == b'_') | (byte == b'~'))
+        })
+    };
+    is_plain(rest)
+        || rest.rsplit_once('#').is_some_and(|(path, fragment)| is_plain(path) && is_plain(fragment))
+}
+
 fn unescape(mut rest: &str, is_string: bool) -> Option<Cow<'_, str>> {
     let mut unescaped = String::new();
     while let Some((before, after)) = rest.split_once('\\') {
@@ -161,4 +186,16 @@ fn unescape(mut rest: &str, is_string: bool) -> Option<Cow<'_, str>> {
         rest = &after[bytes..];
     }
     Some(if unescaped.is_empty() { rest.into() } else { (unescaped + rest).into() })
+}
+
+#[test]
+fn the_short_cut_for_plain_iris_agrees_with_the_whole_grammar() {
+    let characters = || ('\0'..='\u{A1}').chain(['\u{FFFF}']);
+    for start in ["http:/", "http://", "https://a.b", "http://a/b", "http://a/b#c"] {
+        for (first, second) in characters().flat_map(|first| characters().map(move |it| (first, it))) {
+            let text = format!("{start}{first}{second}");
+            assert_eq!(parse_iri(text.clone()).ok(), NamedNode::new(&text).ok(), "{text:?}");
+        }
+    }
+    assert!(is_plain_web_iri("http://www.w3.org/1999/02/22-rdf-syntax-ns#type"));
 }
