@@ -41,18 +41,11 @@ impl Entry {
         Id(self.columns[3])
     }
 
-    /// The columns, in a form that compares as they do but faster.
+    /// Whether it is less by [`Entry::order`]. This is one long subtraction, and has no branch.
     #[inline(always)]
-    pub fn quad(&self) -> (u128, u128) {
-        let [a, b, c, d] = self.columns;
-        (pair(a, b), pair(c, d))
-    }
-
-    /// Whether its quad sorts before the other's. This has no branch.
-    #[inline(always)]
-    pub fn precedes(&self, other: &Self) -> bool {
-        let (ours, theirs) = (self.quad(), other.quad());
-        (ours.0 < theirs.0) | ((ours.0 == theirs.0) & (ours.1 < theirs.1))
+    pub fn is_before(&self, other: &Self) -> bool {
+        let borrows = |column: usize, borrow| borrows(self.columns[column], other.columns[column], borrow);
+        borrows(0, borrows(1, borrows(2, borrows(3, u8::from(other.stamp < self.stamp))))) != 0
     }
 
     #[inline(always)]
@@ -63,8 +56,24 @@ impl Entry {
     /// Index order: by columns, and the newest version of a quad first.
     #[inline]
     pub fn order(&self, other: &Self) -> Ordering {
-        (self.quad(), other.stamp).cmp(&(other.quad(), self.stamp))
+        if self.is_before(other) {
+            Ordering::Less
+        } else if self == other {
+            Ordering::Equal
+        } else {
+            Ordering::Greater
+        }
     }
+}
+
+/// 1 if `a - b - borrow` is negative. For x86-64, the compiler does not make one instruction of the portable form, which
+/// takes half as long again (journal/write-costs.md).
+#[inline(always)]
+fn borrows(a: u64, b: u64, borrow: u8) -> u8 {
+    #[cfg(target_arch = "x86_64")]
+    return std::arch::x86_64::_subborrow_u64(borrow, a, b, &mut 0);
+    #[cfg(not(target_arch = "x86_64"))]
+    return a.borrowing_sub(b, borrow != 0).1.into();
 }
 
 #[inline(always)]
@@ -99,4 +108,15 @@ pub(crate) fn gallop<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
     }
     let high = items.len().min(low + step - 1);
     low + items[low..high].partition_point(is_before)
+}
+
+#[test]
+fn entries_sort_by_their_columns_and_then_newest_first() {
+    let entry = |number: usize| {
+        let digit = |place| [0, 1, u64::MAX][number / 3usize.pow(place) % 3];
+        Entry { columns: [0, 1, 2, 3].map(digit), stamp: digit(4) }
+    };
+    for (a, b) in (0..243).flat_map(|a| (0..243).map(move |b| (entry(a), entry(b)))) {
+        assert_eq!(a.order(&b), (a.columns, b.stamp).cmp(&(b.columns, a.stamp)), "{a:?} {b:?}");
+    }
 }

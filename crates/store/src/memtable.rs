@@ -3,6 +3,8 @@
 //! A memtable never changes, so readers take no lock. Each commit makes a new one, and neighbours of like size
 //! are merged, which keeps their number logarithmic.
 
+use std::sync::Arc;
+
 use hexad_model::{Commit, Id, Order, ShardChanges, Side, TermList, TermRef};
 use hexad_runtime::{Memory, Pool, Reservation};
 
@@ -79,29 +81,34 @@ impl Memtable {
         self.charge.bytes()
     }
 
-    /// `None` if there is no memory for the copy.
-    pub fn merge(older: &Self, newer: &Self, memory: &Memory) -> Option<Self> {
-        let charge = memory
-            .try_reserve(Pool::Memtable, older.size_bytes() + newer.size_bytes() - size_of::<Self>())?;
-        let indexes =
-            std::array::from_fn(|order| merge(&older.indexes[order], &newer.indexes[order], Entry::precedes));
-        let filters = Order::ALL.map(|order| {
-            let (merged, filter): (&Vec<_>, _) = (&indexes[order as usize], &older.filters[order as usize]);
-            if filter.size_bytes() < Filter::bytes_for(order, [merged.len(); 3]) {
-                return Filter::of(order, merged);
+    /// Merges `newer`, which are oldest first, into a copy of `older`. `None` if there is no memory for that.
+    pub fn merge(older: &Self, newer: &[Arc<Self>], memory: &Memory) -> Option<Self> {
+        let added_bytes: usize = newer.iter().map(|it| it.size_bytes() - size_of::<Self>()).sum();
+        let charge = memory.try_reserve(Pool::Memtable, older.size_bytes() + added_bytes)?;
+        let newest_first = || newer.iter().rev().map(Arc::as_ref).chain([older]);
+        // Only the last merge of each part is kept, so the others need no filter, and stay in the processor's cache.
+        let terms = merge_all(newest_first().map(|it| &it.terms), MemtableTerms::merge);
+        let mut filters = Order::ALL.map(|_| Filter::new(0));
+        let indexes = Order::ALL.map(|order| {
+            let lists = newest_first().map(|it| &it.indexes[order as usize]);
+            let merged = merge_all(lists, |older, newer| merge(older, newer, Entry::is_before));
+            let (filter, old_filter) = (&mut filters[order as usize], &older.filters[order as usize]);
+            if old_filter.size_bytes() < Filter::bytes_for(order, [merged.len(); 3]) {
+                *filter = Filter::of(order, &merged);
+            } else {
+                *filter = old_filter.clone();
+                newer.iter().for_each(|it| filter.add(order, &it.indexes[order as usize]));
             }
-            let mut filter = filter.clone();
-            filter.add(order, &newer.indexes[order as usize]);
-            filter
+            merged
         });
-        Some(Self {
-            first_commit: older.first_commit,
-            filters,
-            indexes,
-            terms: MemtableTerms::merge(&older.terms, &newer.terms),
-            charge,
-        })
+        Some(Self { first_commit: older.first_commit, filters, indexes, terms, charge })
     }
+}
+
+/// Merges two or more parts. They come newest first, which is smallest first.
+fn merge_all<'a, T: 'a>(mut parts: impl Iterator<Item = &'a T>, merge_two: impl Fn(&T, &T) -> T) -> T {
+    let (newest, older) = parts.next().zip(parts.next()).expect("a merge has two inputs");
+    parts.fold(merge_two(older, newest), |newer, older| merge_two(older, &newer))
 }
 
 /// What a commit adds to one ordering.

@@ -295,22 +295,27 @@ impl ShardStore {
 
     fn merge_memtables(&self) {
         let _arranging = self.arranging.lock();
-        loop {
-            let (layers, flushing) = {
-                let state = self.state.lock();
-                (state.layers.clone(), state.flushing)
-            };
-            let [.., older, newer] = layers.memtables.as_slice() else { return };
+        let (layers, flushing) = {
+            let state = self.state.lock();
+            (state.layers.clone(), state.flushing)
+        };
+        let Some((newest, others)) = layers.memtables.split_last() else { return };
+        let mut newer_bytes = newest.size_bytes();
+        let due = others.iter().rev().take_while(|older| {
             let is_due = older.first_commit > flushing
-                && older.size_bytes() <= MEMTABLE_SIZE_RATIO * newer.size_bytes()
+                && older.size_bytes() <= MEMTABLE_SIZE_RATIO * newer_bytes
                 && older.size_bytes() < FLUSH_BYTES;
-            let Some(merged) = is_due.then(|| Memtable::merge(older, newer, &self.memory)).flatten() else {
-                return;
-            };
-            self.change_layers(|layers, _| {
-                layers.memtables.truncate(layers.memtables.len() - 2);
-                layers.memtables.push(Arc::new(merged));
-            });
+            newer_bytes += older.size_bytes() - size_of::<Memtable>();
+            is_due
+        });
+        // If there is no memory to merge all that are due, there may be for the smaller ones.
+        for (first, older) in others.iter().enumerate().skip(others.len() - due.count()) {
+            if let Some(merged) = Memtable::merge(older, &layers.memtables[first + 1..], &self.memory) {
+                return self.change_layers(|layers, _| {
+                    layers.memtables.truncate(first);
+                    layers.memtables.push(Arc::new(merged));
+                });
+            }
         }
     }
 

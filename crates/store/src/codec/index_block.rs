@@ -487,19 +487,7 @@ impl IndexEncoder {
     pub fn encode(&mut self, entries: &[Entry], out: &mut Vec<u8>) -> usize {
         self.columns.iter_mut().for_each(Vec::clear);
         let [firsts, first_starts, seconds, second_starts, thirds, graphs, stamps] = &mut self.columns;
-        for (index, entry) in entries.iter().enumerate() {
-            let is_new_first = firsts.last() != Some(&entry.columns[0]);
-            if is_new_first {
-                firsts.push(entry.columns[0]);
-                first_starts.push(seconds.len() as u64);
-            }
-            if is_new_first || seconds.last() != Some(&entry.columns[1]) {
-                seconds.push(entry.columns[1]);
-                second_starts.push(index as u64);
-            }
-        }
-        first_starts.push(seconds.len() as u64);
-        second_starts.push(entries.len() as u64);
+        fill_branches(entries, [firsts, first_starts, seconds, second_starts]);
         thirds.extend(entries.iter().map(|entry| entry.columns[2]));
         graphs.extend(entries.iter().map(|entry| entry.columns[3]));
         stamps.extend(entries.iter().map(|entry| entry.stamp));
@@ -528,5 +516,27 @@ impl IndexEncoder {
         out.extend(PADDING);
         out.push(flags);
         pairs
+    }
+}
+
+/// Fills the two upper levels of the trie: their distinct values, and where the children of each start.
+fn fill_branches(entries: &[Entry], mut columns: [&mut Vec<u64>; 4]) {
+    let [firsts, first_starts, seconds, second_starts] = columns.each_mut().map(|column| {
+        column.resize(entries.len() + 1, 0);
+        &mut column[..=entries.len()]
+    });
+    let (mut first_count, mut pair_count) = (0, 0);
+    let mut previous = (!entries[0].columns[0], 0);
+    // Each value is written, and counted only if it is new, because a branch would be mispredicted.
+    for (index, &Entry { columns: [first, second, ..], .. }) in entries.iter().enumerate() {
+        (firsts[first_count], first_starts[first_count]) = (first, pair_count as u64);
+        (seconds[pair_count], second_starts[pair_count]) = (second, index as u64);
+        first_count += usize::from(first != previous.0);
+        pair_count += usize::from((first != previous.0) | (second != previous.1));
+        previous = (first, second);
+    }
+    (first_starts[first_count], second_starts[pair_count]) = (pair_count as u64, entries.len() as u64);
+    for (column, len) in columns.into_iter().zip([first_count, first_count + 1, pair_count, pair_count + 1]) {
+        column.truncate(len);
     }
 }

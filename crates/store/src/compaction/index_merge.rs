@@ -42,7 +42,7 @@ pub(crate) fn merge_next(inputs: &mut [impl Sorted], merged: &mut Vec<Entry>) ->
     {
         let fitting = piece[1..].iter().take(BLOCK_ENTRIES_MAX);
         let len = 1 + match pieces.get(1) {
-            Some((runner_up, _)) => fitting.take_while(|entry| entry.order(&runner_up[0]).is_le()).count(),
+            Some((runner_up, _)) => fitting.take_while(|entry| !runner_up[0].is_before(entry)).count(),
             None => fitting.len(),
         };
         merged.extend_from_slice(&piece[..len]);
@@ -51,7 +51,7 @@ pub(crate) fn merge_next(inputs: &mut [impl Sorted], merged: &mut Vec<Entry>) ->
         let Some(head) = piece.get(len) else { break };
         pieces[0].0 = &piece[len..];
         let mut place = 0;
-        while pieces.get(place + 1).is_some_and(|(other, _)| other[0].order(head).is_lt()) {
+        while pieces.get(place + 1).is_some_and(|(other, _)| other[0].is_before(head)) {
             pieces.swap(place, place + 1);
             place += 1;
         }

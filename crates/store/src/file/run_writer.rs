@@ -63,21 +63,24 @@ impl<W: Write> RunWriter<W> {
     fn end_block(&mut self) -> Result<()> {
         let entries = std::mem::take(&mut self.entries.pending);
         let follows =
-            self.previous.zip(entries.first()).is_none_or(|(previous, first)| previous.order(first).is_lt());
-        if !follows || !entries.is_sorted_by(|a, b| a.order(b).is_lt()) {
+            self.previous.zip(entries.first()).is_none_or(|(previous, first)| previous.is_before(first));
+        if !follows || !entries.is_sorted_by(Entry::is_before) {
             return Err(Error::Internal("the entries of a run are not sorted and distinct".into()));
         }
-        let (mut first, mut first_entries) =
-            (self.previous.map(|previous| previous.columns[0]), self.first_entries);
+        let mut first = self.previous.as_ref().or(entries.first()).map_or(0, |entry| entry.columns[0]);
+        let (mut first_entries, mut ended_firsts) = (self.first_entries, 0);
         let (mut least_stamp, mut greatest_stamp, mut inserts) = (u64::MAX, 0, 0);
+        // Where the first column changes cannot be predicted, so only a heavy object takes a branch.
         for entry in &entries {
-            if let Some(ended) = first.replace(entry.columns[0]).filter(|first| *first != entry.columns[0]) {
-                self.end_first(Id(ended), std::mem::take(&mut first_entries));
-            }
-            first_entries += u64::from(entry.is_insert());
+            let has_ended = u64::from(first != entry.columns[0]);
+            let ended_entries = first_entries & has_ended.wrapping_neg();
+            self.note_if_heavy(Id(first), ended_entries);
+            (first, ended_firsts) = (entry.columns[0], ended_firsts + has_ended);
+            first_entries = first_entries - ended_entries + u64::from(entry.is_insert());
             inserts += u64::from(entry.is_insert());
             (least_stamp, greatest_stamp) = (least_stamp.min(entry.stamp), greatest_stamp.max(entry.stamp));
         }
+        self.summary.distinct_firsts += ended_firsts;
         for same_graph in entries.chunk_by(|a, b| a.graph() == b.graph()) {
             if self.graphs.len() <= LISTED_GRAPHS_MAX {
                 *self.graphs.entry(same_graph[0].graph()).or_default() += same_graph.len() as u64;
@@ -93,8 +96,7 @@ impl<W: Write> RunWriter<W> {
     }
 
     #[inline]
-    fn end_first(&mut self, first: Id, entries: u64) {
-        self.summary.distinct_firsts += 1;
+    fn note_if_heavy(&mut self, first: Id, entries: u64) {
         if self.order == Order::Ops && entries > self.heavy_floor {
             self.summary.heavy_objects.push((first, entries));
             if self.summary.heavy_objects.len() == 2 * HEAVY_OBJECTS_MAX {
@@ -114,7 +116,8 @@ impl<W: Write> RunWriter<W> {
     pub fn finish(mut self) -> Result<W> {
         self.end_block()?;
         if let Some(last) = self.previous {
-            self.end_first(Id(last.columns[0]), self.first_entries);
+            self.summary.distinct_firsts += 1;
+            self.note_if_heavy(Id(last.columns[0]), self.first_entries);
         }
         self.keep_heaviest();
         self.summary.graphs =
