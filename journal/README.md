@@ -22,7 +22,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [A voter that stays away](absent-voters.md): six voters, and the command for when waiting is the only safe thing
 - [Incarnations](incarnations.md): which of two processes is the voter
 - [Bringing commits to a thousand replicas](fan-out.md), and [the log when a machine falls silent](silent-machines.md)
-- [What a write costs among 325 shards](write-look-ups.md)
+- [What a write costs among 325 shards](write-look-ups.md), and [on six nodes](write-costs.md)
 - [What an update has read](update-conflicts.md), [one copy of its earlier changes](overlays.md), and [idempotency keys](idempotency-keys.md)
 - [Writes that did something other than what was sent](misread-writes.md): keys, conditions, names and parameters
 
@@ -275,6 +275,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [A second voter waited for a silent member, and stopped the log](bugs/second-voter-waits-for-a-silent-member.md)
 - [A setting of billions of years made every request fail](bugs/endless-durations.md)
 - [A shard that was damaged alike on every replica stayed out of service, although the log held all of it](bugs/damaged-alike-although-the-log-holds-it.md)
+- [N6: a lost shard was not rebuilt although its zone had room, and nothing said why](bugs/n6-lost-shard-is-not-rebuilt.md)
 - [A shard whose replicas are all on full disks never moves to the nodes that have room](bugs/all-replicas-on-full-disks.md)
 - [A slow node may copy its shards again and again while bulk loads go on](bugs/copying-again-and-again.md)
 - [A spill that failed after a stream's first rows gave a 503](bugs/spill-that-fails-in-a-stream.md)

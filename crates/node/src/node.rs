@@ -36,6 +36,8 @@ pub struct Node {
     pub(crate) last_commit: Arc<LastCommit>,
     pub(crate) lease: placement::Lease,
     pub(crate) pending_votes: placement::PendingVotes,
+    /// As of its last review, while it leads the log.
+    pub(crate) stalled_repairs: parking_lot::Mutex<Vec<placement::StalledRepair>>,
 }
 
 impl Node {
@@ -86,6 +88,7 @@ impl Node {
             last_commit,
             lease: placement::Lease::default(),
             pending_votes: placement::PendingVotes::default(),
+            stalled_repairs: Default::default(),
         });
 
         let (net, tasks) = (&node.env.net, &node.env.tasks);

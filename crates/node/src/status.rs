@@ -185,6 +185,11 @@ impl Node {
             || (is_voter && (self.log().status().is_abstaining || !self.log().standing().is_recorded))
     }
 
+    /// Why zones are not rebuilding the shards that they lack. Only the leader of the commit log knows.
+    pub fn stalled_repairs(&self) -> Vec<String> {
+        self.stalled_repairs.lock().iter().map(ToString::to_string).collect()
+    }
+
     /// Whether the cluster has let it go. It only passes requests on, and may never be ready.
     pub fn is_retired(&self) -> bool {
         self.arrival.get().is_some() && self.log().layout().placement.member(self.env().node).is_none()

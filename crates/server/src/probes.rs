@@ -41,6 +41,9 @@ pub struct Readiness {
     /// Whether the cluster has let it go. A launcher's file may list it all the same.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retired: bool,
+    /// Why zones are not rebuilding the shards that they lack, if it is the leader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stalled_repairs: Vec<String>,
 }
 
 pub fn routes() -> Router<Arc<Server>> {
@@ -62,6 +65,7 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
         waits_for_disks: log.waits_for_disks,
         waits_for_votes: status.state != NodeState::Ready && server.node.waits_for_votes(),
         retired: server.node.is_retired(),
+        stalled_repairs: server.node.stalled_repairs(),
     };
     let sickness =
         status.disk_sickness.map(|sickness| format!("this node is not ready: {}", sickness.reason));

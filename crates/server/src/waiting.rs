@@ -120,6 +120,7 @@ async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
         waits_for_disks: false,
         waits_for_votes: false,
         retired: false,
+        stalled_repairs: Vec::new(),
     };
     probes::not_ready(&readiness, &waiting.bootstrap.obstacle().await)
 }

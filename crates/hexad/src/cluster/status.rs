@@ -18,6 +18,24 @@ use crate::config::{Config, Entry};
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(1200);
 
 #[derive(Serialize)]
+struct Status {
+    nodes: Vec<Row>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    outage: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    stalled_repairs: Vec<String>,
+}
+
+impl Status {
+    fn into_text(self) -> String {
+        let mut paragraphs = vec![table(self.nodes)];
+        paragraphs.extend(self.outage.map(|outage| format!("Outage: {outage}")));
+        paragraphs.extend(self.stalled_repairs.iter().map(|stall| format!("Repair: {stall}")));
+        paragraphs.join("\n\n")
+    }
+}
+
+#[derive(Serialize)]
 struct Row {
     id: NodeId,
     zone: String,
@@ -62,6 +80,7 @@ pub async fn print(folder: &Folder, as_json: bool) -> Result<()> {
     let answers = Prober::new(&config)?.ask(entries.iter().map(|entry| &entry.member)).await;
     // A leader that was cut off may not know yet that it has been replaced. Its successor has committed more.
     let leader = answers.iter().flatten().filter(|answer| answer.leader).max_by_key(|answer| answer.commit);
+    let stalled_repairs = leader.map(|answer| answer.stalled_repairs.clone()).unwrap_or_default();
     let leader = leader.map(|answer| answer.id);
     // A node that is merely cut off also finds no leader, so its word counts only if no other leads.
     let outage =
@@ -89,13 +108,9 @@ pub async fn print(folder: &Folder, as_json: bool) -> Result<()> {
             http: member.http,
         }
     };
-    let rows: Vec<Row> = entries.into_iter().zip(answers).map(row).collect();
-    let text = match (as_json, outage) {
-        (true, None) => format!("{:#}", serde_json::json!({ "nodes": rows })),
-        (true, Some(outage)) => format!("{:#}", serde_json::json!({ "nodes": rows, "outage": outage })),
-        (false, None) => table(rows),
-        (false, Some(outage)) => format!("{}\n\nOutage: {outage}", table(rows)),
-    };
+    let status =
+        Status { nodes: entries.into_iter().zip(answers).map(row).collect(), outage, stalled_repairs };
+    let text = if as_json { format!("{:#}", serde_json::to_value(status)?) } else { status.into_text() };
     Ok(writeln!(std::io::stdout(), "{text}")?)
 }
 

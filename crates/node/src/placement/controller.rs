@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lease::{AskLease, Grant};
 use super::pending_votes::{VoteIsDue, VotersStay, due_a_vote};
-use super::review::{Observation, Review};
+use super::review::{Observation, Review, StalledRepair};
 use crate::status::AskStatus;
 use crate::{Node, NodeState, NodeStatus};
 
@@ -90,6 +90,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         let interval = node.settings().review_interval;
         sleep(if is_urgent { interval.min(URGENT_INTERVAL) } else { interval }).await;
         if !node.log().status().is_leader {
+            node.stalled_repairs.lock().clear();
             continue;
         }
         let layout = node.log().layout();
@@ -132,6 +133,15 @@ pub(crate) async fn control(node: Arc<Node>) {
                 }
             }
         }
+        note_stalled_repairs(&node, review.stalled_repairs(&placement));
+    }
+}
+
+/// Logs each when it begins, and not at every review.
+fn note_stalled_repairs(node: &Node, stalls: Vec<StalledRepair>) {
+    let known = std::mem::replace(&mut *node.stalled_repairs.lock(), stalls.clone());
+    for stall in stalls.iter().filter(|stall| !known.iter().any(|it| it.is_like(stall))) {
+        tracing::warn!("{stall}");
     }
 }
 

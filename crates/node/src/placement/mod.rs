@@ -17,3 +17,4 @@ pub use self::initial::{choose_voters, initial_placement};
 pub(crate) use self::lease::{Lease, keep_lease};
 pub use self::orders::{PlacementOrder, is_vote_stuck};
 pub(crate) use self::pending_votes::PendingVotes;
+pub(crate) use self::review::StalledRepair;

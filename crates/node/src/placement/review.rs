@@ -6,13 +6,16 @@
 //! up whatever the placement says is under way.
 
 mod copies;
+mod stalls;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_model::{Commit, CopyCount, NodeId, Placement, Replica, ShardId};
 
+pub use self::stalls::StalledRepair;
 use super::draft::{Draft, ZONES_WANTED};
+use crate::replicas::bytes_to_copy;
 use crate::{NodeStatus, ReplicaState, ReplicaStatus};
 
 /// The most shards that are being split at once, as a share of all: a split doubles its shard on disk.
@@ -155,8 +158,18 @@ impl Review<'_> {
 
     /// Whether there is a source to build `shard` from, and `node` has room to build and then compact it.
     fn can_build(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
-        let room = self.status(node).map(NodeStatus::usable_bytes);
-        room.zip(self.size_bytes(draft, shard)).is_some_and(|(room, bytes)| room > 0 && room / 2 >= bytes)
+        let room = self.room(node);
+        self.size_bytes(draft, shard).is_some_and(|bytes| room > 0 && room / 2 >= bytes)
+    }
+
+    /// As [`Review::can_build`], but the shard's largest merges may have to wait for room.
+    fn can_copy(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
+        let room = self.room(node);
+        self.size_bytes(draft, shard).is_some_and(|bytes| room > 0 && room >= bytes_to_copy(bytes))
+    }
+
+    fn room(&self, node: NodeId) -> u64 {
+        self.status(node).map_or(0, NodeStatus::usable_bytes)
     }
 
     /// Whether `node` has failed to build `shard` or a half of it, and has too little room to try again, or has tried
@@ -302,11 +315,18 @@ impl Review<'_> {
             }
             // A node that is far fuller than its neighbours waits for one of them, rather than take yet more.
             let able = takers.iter().filter(|&&node| self.can_build(draft, node, shard));
-            let Some(lightest) = able.map(|node| buckets(&holdings[node])).min() else { continue };
-            let fits = |&node: &NodeId| {
-                buckets(&holdings[&node]) < lightest + buckets(&[shard]) && self.can_build(draft, node, shard)
+            let position = match able.map(|node| buckets(&holdings[node])).min() {
+                Some(lightest) => idle.iter().position(|&node| {
+                    buckets(&holdings[&node]) < lightest + buckets(&[shard])
+                        && self.can_build(draft, node, shard)
+                }),
+                // A zone that lacks a shard counts for no write, which is worse than a crowded disk.
+                None if purpose == Purpose::Durability => (0..idle.len())
+                    .max_by_key(|&position| self.room(idle[position]))
+                    .filter(|&position| self.can_copy(draft, idle[position], shard)),
+                None => None,
             };
-            if let Some(position) = idle.iter().position(fits) {
+            if let Some(position) = position {
                 draft.start_building(shard, idle.remove(position));
             }
         }
@@ -340,7 +360,7 @@ impl Review<'_> {
             {
                 // A newcomer, and too few shards to go round. A founder may have been left idle on purpose. Shards are
                 // never merged, so one is split only if it is all that its node has, and a half would fit.
-                let room = self.status(light).map_or(0, NodeStatus::usable_bytes);
+                let room = self.room(light);
                 if let [shard] = holdings[&heavy][..]
                     && self.size_bytes(draft, shard).is_some_and(|bytes| room >= bytes)
                 {

@@ -100,6 +100,11 @@ pub(super) async fn copy_unchecked(
     fetched
 }
 
+/// The free bytes that a node needs to copy a replica. Filling the disk would stop those that are already there.
+pub(crate) fn bytes_to_copy(replica_bytes: u64) -> u64 {
+    replica_bytes + replica_bytes / 4
+}
+
 async fn fetch_checkpoint(
     shared: &Shared,
     replica: &Replica,
@@ -115,8 +120,7 @@ async fn fetch_checkpoint(
     };
     let free_bytes = shared.env.tasks.blocking(prepare).await?;
     let bytes: u64 = lent.files.iter().map(|(_, len)| len).sum();
-    // Filling the disk would stop the replicas that are already here.
-    if bytes + bytes / 4 > free_bytes {
+    if bytes_to_copy(bytes) > free_bytes {
         *shared.found_no_room_at.lock() = Some(Instant::now());
         return Err(Error::Disk(format!("no room for {bytes} bytes: {free_bytes} are free")));
     }

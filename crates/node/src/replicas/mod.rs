@@ -46,6 +46,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
+pub(crate) use self::copy::bytes_to_copy;
 pub(crate) use self::follow::apply_tick;
 use self::replica::{Replica, Role};
 use crate::{ReplicaState, ReplicaStatus, Settings};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hexad_log::{LoadRecord, Record};
 use hexad_model::{NodeId, Placement};
 use hexad_node::PlacementOrder;
-use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_runtime::sim::{DiskImage, World};
 use tokio::time::{Instant, sleep};
 
@@ -71,6 +71,32 @@ fn a_dead_node_is_replaced_although_no_leader_lasts_as_long_as_it_must_be_silent
             world.resume(leader);
         }
         assert_eq!(cluster.layout().placement.shards_of(4).count(), 0);
+    });
+}
+
+#[test]
+fn a_lost_shard_is_rebuilt_in_less_than_twice_its_size_and_until_then_the_leader_says_why_not() {
+    for_each_seed(async |world| {
+        let cluster = impatient_cluster_with(world, TestConfig::with_three_voters(6)).await;
+        let triples =
+            Vec::from_iter((0..10_000).map(|it| [format!("<s{it}"), "<p".into(), format!("<o{it}")]));
+        cluster.insert(1, &triples).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let (shard_bytes, disk) = (cluster.node(1).status().replicas[0].disk_bytes, world.disk(4));
+        let said = || cluster.leader().map(|leader| cluster.node(leader).stalled_repairs().concat());
+
+        disk.set_capacity(Some(disk.used_bytes() + shard_bytes));
+        world.kill(1);
+        cluster
+            .wait_until("the leader asks for room", || said().is_some_and(|it| it.contains("Make room")))
+            .await;
+
+        disk.set_capacity(Some(disk.used_bytes() + shard_bytes * 138 / 100));
+        let serves_all =
+            || cluster.layout().placement.shards().iter().all(|it| it.serving().any(|node| node == 4));
+        cluster.wait_until("the shard is rebuilt", serves_all).await;
+        assert_eq!(said().unwrap(), "");
+        assert_eq!(count_rows(&cluster.node(4), "?s ?p ?o").await, triples.len());
     });
 }
 

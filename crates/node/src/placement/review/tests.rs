@@ -1,5 +1,6 @@
 mod copies;
 mod orders;
+mod room;
 
 use hexad_model::Member;
 use proptest::prelude::*;

@@ -1,0 +1,95 @@
+//! Why a zone is not rebuilding the shards that it lacks, for the leader's log and `hexad cluster status`.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use hexad_model::{NodeId, Placement, Replica, ShardId};
+
+use super::{Draft, Review};
+use crate::replicas::bytes_to_copy;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    NoReadyNode,
+    NoSource,
+    NoRoom,
+    Queued,
+}
+
+/// The shards of one zone that wait for one reason. A zone may lack hundreds, so they are told of together.
+#[derive(Debug, Clone)]
+pub struct StalledRepair {
+    zone: String,
+    cause: Cause,
+    /// The smallest of them, and the free bytes that it needs.
+    smallest: (u64, ShardId),
+    shard_count: usize,
+    /// The most that a ready node of the zone has.
+    free_bytes: u64,
+}
+
+impl StalledRepair {
+    /// The figures change all the time, and are no news.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.zone, self.cause) == (&other.zone, other.cause)
+    }
+}
+
+impl Review<'_> {
+    /// What `placement` still leaves unrepaired, if it is the one that this review has made.
+    pub fn stalled_repairs(&self, placement: &Placement) -> Vec<StalledRepair> {
+        let (draft, mut stalls) = (Draft::of(placement), Vec::new());
+        for zone in draft.staying_zones() {
+            let is_here = |node: &NodeId| draft.zone_of(*node) == zone;
+            let takers = self.takers(&draft, &draft.members.keys().copied().filter(is_here).collect());
+            let free_bytes = takers.iter().map(|&node| self.room(node)).max();
+            let stays_here =
+                |replica: &Replica| is_here(&replica.node) && !self.is_leaving(&draft, replica.node);
+            let mut by_cause = BTreeMap::<Cause, Vec<(u64, ShardId)>>::new();
+            for (&shard, _) in draft.shards.iter().filter(|(_, replicas)| !replicas.iter().any(stays_here)) {
+                let needed_bytes = self.size_bytes(&draft, shard).map(bytes_to_copy);
+                let cause = match (free_bytes, needed_bytes) {
+                    (None, _) => Cause::NoReadyNode,
+                    (_, None) => Cause::NoSource,
+                    _ if takers.iter().any(|&node| self.can_copy(&draft, node, shard)) => Cause::Queued,
+                    _ => Cause::NoRoom,
+                };
+                by_cause.entry(cause).or_default().push((needed_bytes.unwrap_or(0), shard));
+            }
+            stalls.extend(by_cause.into_iter().map(|(cause, shards)| StalledRepair {
+                zone: zone.clone(),
+                cause,
+                shard_count: shards.len(),
+                smallest: shards.into_iter().min().expect("a cause is listed with its first shard"),
+                free_bytes: free_bytes.unwrap_or(0),
+            }));
+        }
+        stalls
+    }
+}
+
+impl fmt::Display for StalledRepair {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { zone, cause, smallest: (needed_bytes, shard), shard_count, free_bytes } = self;
+        write!(f, "zone {zone} is not rebuilding shard {shard}")?;
+        if *shard_count > 1 {
+            write!(f, " and {} more", shard_count - 1)?;
+        }
+        match cause {
+            Cause::NoReadyNode => {
+                write!(f, ": none of its nodes is ready. Start one, or add one to the zone")
+            }
+            Cause::NoSource => write!(
+                f,
+                ": no replica is sound and up to date. Start the nodes that `hexad cluster shards` lists for it"
+            ),
+            Cause::NoRoom => write!(
+                f,
+                ": that takes a node with {} MiB free, and none has over {} MiB. Make room, or add a node to the zone",
+                needed_bytes.div_ceil(1 << 20).max(1),
+                free_bytes >> 20
+            ),
+            Cause::Queued => write!(f, " yet: another copy or a split must end first"),
+        }
+    }
+}
