@@ -126,10 +126,6 @@ impl Upstream {
         let ask = |(rank, source): (usize, Source)| async move {
             let layout_version = shared.layouts.current().version;
             let fetch = Fetch { range, after, wait, group: source.group, layout_version, slice_bytes_max };
-            // A task of its own would be on a control thread, and each commit would wake that thread twice more.
-            if source.node == shared.env.node {
-                return (rank, shared.env.net.call_in_place(fetch).await);
-            }
             (rank, shared.env.net.call(source.node, fetch).await)
         };
         let mut untried = sources.iter().copied().enumerate();
