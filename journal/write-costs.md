@@ -1,7 +1,7 @@
 # What a write costs on six nodes
 
 **Problem.** A written triple took 27 µs of CPU over six nodes, and a commit of ten triples 3.3 ms. The targets are a half and a third of that.
-**Both are missed.** A triple takes a tenth less, and for a small commit no gain could be measured.
+**Both are missed.** A triple takes 4 to 10% less, and for a small commit no gain could be measured.
 
 **Method.** Six nodes of 1 GiB and their client on four cores, built without LTO, from a million triples:
 `hexad bench --rate 0.1 --only lookup` through all six, which is 50,000 triples/s in about 100 commits. The figures are the nodes' CPU time over 15 s.
@@ -40,9 +40,9 @@ That is about 10 µs for each triple of this traffic, and no faster loop changes
 | Entries compare by five subtractions with borrow. | 10 to 18% less for merging and sorting | 1.2% |
 | A run's summary and a block's trie are built without a branch. | 38% and 19% less | 0.8% |
 | A cascade of memtables is merged in one go, with one filter. The layers are the same as before. | 29% less for filters | 0.6% |
-| A feed reads its node's own voter within its own task, which saves two of its three changes of thread. | not measured alone | |
 
-The measured parts add up to 4%. The rest of the tenth is the feed's, or noise.
+These add up to 4%, which is the gain to rely on. The rest of the tenth in the first table is noise, or comes from the last two trials below, which that binary still had.
+The 14 large runs of a bulk load are the same as before, byte for byte.
 
 ## What failed
 
@@ -50,7 +50,11 @@ The measured parts add up to 4%. The rest of the tenth is the feed's, or noise.
 - **A merge without branches** took 6.2 ns an entry against 3 to 6, since each load waits for the last comparison. Prefetching gained under a tenth, even from cold caches.
 - **The long subtraction as an iterator** over both arrays was not unrolled, and made merging 60 to 80% *slower* on real nodes. Written out with `borrowing_sub`, it sorts in 36 ns an entry, as the tuples did. x86's intrinsic mostly takes 23.
 - **Keeping freed pieces of up to 32 MiB** on nodes of 1 GiB removed a third of the time for pages, or 1.7% of a write. That is not worth any of the budget's slack. It is the commit "hexad: keep freed pieces of up to 32 MiB on a node of 1 GiB".
-- **Not caching new literals** on the entry node made no difference. The last row of the first table still had it.
+- **Not caching new literals** on the entry node made no difference.
+- **Fetching from the node's own voter within the feed's task** should have saved two changes of thread. A small commit took 158 context switches, against 150 without it.
+
+With that last trial and the kept changes on 89ea061b, seed 2 of `an_operators_changes_and_mistakes_break_no_promise` **failed, and that is not explained**. After `ReplaceFrozenNode`, all three voters waited for good
+"for the disk of node 9, which started on an empty folder or without a log", although that node's replicas were at the last commit. The trial changes the path of every seed, so the fault is probably still there without it.
 
 ## What remains
 
