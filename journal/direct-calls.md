@@ -39,6 +39,19 @@ mix seed 1, built without link-time optimisation. **One run each.** Each had 1,2
 | and direct calls, with their text | 33.8 | 179 | 5.4 |
 | and the planner's `TASK_NS` at 100 µs in place of 20 (not kept) | 34.4 | 181 | 5.4 |
 
+17bea57d also has the cheaper connections, wakes and confirmations. Again one run each, on another such machine, with no wrong or failed answer.
+Six nodes had 16 cores and 20 million triples, for only 4 s after 1 s of warming up.
+
+| | CPU for a query, ms: bca937f | 17bea57d | messages: bca937f | 17bea57d | p99, ms: bca937f | 17bea57d |
+| --- | --- | --- | --- | --- | --- | --- |
+| 399 nodes, varied, 250/s | 35.4 | 25.3 | 191 | 179 | 30.6 | 27.1 |
+| six nodes, varied, 2,000/s | 2.50 | 1.91 | 13.9 | 12.3 | 13.0 | 11.5 |
+| six nodes, short, 4,000/s | 1.32 | 1.34 | 11.1 | 9.3 | 4.3 | 6.0 |
+| six nodes, main, 500/s | 5.61 | 5.43 | 16.2 | 14.4 | 25.4 | 32.0 |
+
+By the first table, the gain on 399 nodes is not that of direct calls. Their own gain on six nodes, and with several shards on a node, has not been measured.
+Short queries gained nothing, and two of the p99s rose. Runs this short cannot tell whether that is real, so it is the first thing to measure again.
+
 ## Where I was wrong
 
 **"A direct call saves messages."** A head is itself one of the shards that have work, so k tasks on k nodes take 2k messages either way. A direct call saves a hop, and saves
