@@ -112,6 +112,12 @@ step_lint_scripts() {
   .ci/lint/run
 }
 
+step_alerts() {
+  needs packages
+  spare_cores
+  promtool test rules tests/alerts.yml
+}
+
 step_planted_bugs() {
   needs build-tools
   spare_cores

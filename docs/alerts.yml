@@ -9,8 +9,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Its replicas will be rebuilt, if its zone has other nodes."
 
+      - alert: HexadClusterDown
+        expr: absent(up{job="hexad"} == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No node answers, or Prometheus knows of none.
+
       - alert: HexadNoLeader
-        expr: sum(hexad_leader) == 0
+        expr: absent(hexad_leader == 1) and on () up{job="hexad"} == 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -22,6 +29,14 @@ groups:
         labels: { severity: page }
         annotations:
           summary: One more voter's failure would stop the cluster. Restart nothing.
+
+      # The leader's list of shards tells one that is down from one that has been split.
+      - alert: HexadShardDown
+        expr: max by (shard) (hexad_shard_replicas and on (instance) hexad_leader == 1) unless on (shard) hexad_replica_current == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} has no current replica, so queries that need it fail.
 
       - alert: HexadShardShortOfReplicas
         expr: sum by (shard) (hexad_replica_current) < 2
@@ -58,9 +73,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds more than its budget, which is a bug in hexad."
 
+      # The last two lines are for a bug that a node meets before it is first scraped.
       - alert: HexadBug
-        expr: increase(hexad_panics_total[10m]) > 0 or increase(hexad_http_responses_total{status="500"}[10m]) > 0
-        labels: { severity: ticket }
+        expr: |
+          count by (instance) (
+            increase(hexad_panics_total[10m]) > 0 or increase(hexad_http_responses_total{status="500"}[10m]) > 0
+            or (hexad_panics_total > 0 unless last_over_time(hexad_panics_total[1d] offset 10m))
+            or (hexad_http_responses_total{status="500"} > 0 unless last_over_time(hexad_http_responses_total{status="500"}[1d] offset 10m))
+          )
+        labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} met a bug in hexad. Its log has the place."
 

@@ -94,6 +94,30 @@ fn the_launcher_does_not_write_to_somebody_elses_files() {
 }
 
 #[test]
+fn a_running_nodes_log_is_rotated_each_time_that_it_is_full() {
+    let cluster = Cluster::builder().nodes(1).set("http.slow_query", "0s").start();
+    let path = cluster.dir().join("logs/1.log");
+    for round in ["first", "second"] {
+        let mut log = std::fs::File::options().append(true).open(&path).unwrap();
+        log.write_all(format!("{round} filling\n{}", "\n".repeat(16 << 20)).as_bytes()).unwrap();
+        cluster.query(1, &format!("ASK {{}} # {round} query")).ok();
+        wait_until("the query is logged", || cluster.log(1).contains(&format!("{round} query")));
+        assert!(cluster.log(1).len() < 1 << 20);
+        let older = std::fs::read_to_string(path.with_added_extension("1")).unwrap();
+        assert!(older.contains(&format!("{round} filling")) && older.len() < 17 << 20);
+    }
+}
+
+#[test]
+fn a_new_node_has_the_series_that_alerts_must_see_before_anything_fails() {
+    let metrics = Cluster::start(1).request(1, "GET", "/metrics").send().text();
+    assert!(metrics.contains("hexad_http_responses_total{status=\"500\"} 0"), "{metrics}");
+    let shards_of = |name| Vec::from_iter(metrics.lines().filter_map(|line| line.strip_prefix(name)));
+    assert_eq!(shards_of("hexad_shard_replicas").len(), 1);
+    assert_eq!(shards_of("hexad_shard_replicas"), shards_of("hexad_replica_current"));
+}
+
+#[test]
 fn commits_are_named_and_a_resent_update_applies_once() {
     let cluster = Cluster::start(3);
     let send =

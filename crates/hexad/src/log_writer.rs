@@ -3,7 +3,10 @@
 //! The log is often on the disk that has stalled, or is a pipe that nobody reads, and any thread may log. So a thread
 //! waits only briefly for its line to be written. While the log stays blocked, lines are kept up to a limit, and then dropped.
 
+use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -13,6 +16,8 @@ const WAIT_MAX: Duration = Duration::from_millis(250);
 /// A node that has stopped must end, so that it can be started again. This is below the time that `cluster down` allows.
 const EXIT_WAIT_MAX: Duration = Duration::from_secs(3);
 const PENDING_BYTES_MAX: usize = 256 << 10;
+/// About 50,000 lines. With the file before it, a node's log takes twice this.
+const FILE_BYTES_MAX: u64 = 16 << 20;
 
 static QUEUE: Mutex<Queue> = Mutex::new(Queue {
     pending: Vec::new(),
@@ -49,9 +54,9 @@ impl Queue {
 pub struct LogWriter;
 
 impl LogWriter {
-    /// Starts the thread, which runs until the process ends.
-    pub fn start() -> io::Result<()> {
-        std::thread::Builder::new().name("hexad-log".into()).spawn(keep_writing)?;
+    /// Starts the thread, which runs until the process ends. If `file` is given, standard error appends to it, and it is rotated.
+    pub fn start(file: Option<PathBuf>) -> io::Result<()> {
+        std::thread::Builder::new().name("hexad-log".into()).spawn(move || keep_writing(file.as_deref()))?;
         QUEUE.lock().is_started = true;
         Ok(())
     }
@@ -91,7 +96,18 @@ impl Write for LogWriter {
     }
 }
 
-fn keep_writing() {
+/// Copies the file to `PATH.1` and empties it. Renaming it would take standard output and standard error along.
+fn rotate_if_full(path: &Path) -> io::Result<()> {
+    let file = File::from(io::stderr().as_fd().try_clone_to_owned()?);
+    if file.metadata()?.len() < FILE_BYTES_MAX {
+        return Ok(());
+    }
+    // If the disk has no room for the copy, it needs the space more than anybody needs the lines.
+    let _ = fs::copy(path, path.with_added_extension("1"));
+    file.set_len(0)
+}
+
+fn keep_writing(file: Option<&Path>) {
     loop {
         let mut queue = QUEUE.lock();
         QUEUED.wait_while(&mut queue, |queue| queue.pending.is_empty());
@@ -103,6 +119,7 @@ fn keep_writing() {
             lines.extend(format!("{}\n", serde_json::json!({ "level": "WARN", "message": message })).bytes());
         }
         // A log on a full disk must not take the node with it.
+        let _ = file.map(rotate_if_full);
         let _ = io::stderr().write_all(&lines);
         let mut queue = QUEUE.lock();
         queue.written_lines = through;

@@ -71,6 +71,9 @@ pub struct Args {
     /// Tell the launcher which process this is, by this file
     #[arg(long, value_name = "FILE", hide = true)]
     pid_file: Option<PathBuf>,
+    /// Keep this file, to which standard error appends, from growing without limit
+    #[arg(long, value_name = "FILE", hide = true)]
+    rotate_log: Option<PathBuf>,
 }
 
 /// Flags that take precedence over the cluster's file.
@@ -138,7 +141,8 @@ pub fn run(args: Args) -> Result<()> {
     if plan.is_crowded && !plan.is_voter {
         process::give_way();
     }
-    process::start_logging().context("cannot start threads; is `ulimit -u` too low?")?;
+    process::start_logging(args.rotate_log.clone())
+        .context("cannot start threads; is `ulimit -u` too low?")?;
     let threads_max = process::threads_max(plan.env.memory_bytes);
     if plan.threads > threads_max {
         tracing::warn!(

@@ -36,8 +36,9 @@ pub fn raise_open_files_limit() {
 }
 
 /// To standard error: plain on a terminal, and otherwise one JSON object on each line. `HEXAD_LOG` filters.
-pub fn start_logging() -> std::io::Result<()> {
-    LogWriter::start()?;
+/// `file` is for [`LogWriter::start`].
+pub fn start_logging(file: Option<std::path::PathBuf>) -> std::io::Result<()> {
+    LogWriter::start(file)?;
     let filter = EnvFilter::try_from_env("HEXAD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| LogWriter);
     let logger = logger.log_internal_errors(false);

@@ -34,8 +34,13 @@ impl Metrics {
         let counter =
             |name, help, labels| IntCounterVec::new(Opts::new(name, help), labels).expect(WELL_FORMED);
         let durations = HistogramOpts::new("hexad_request_duration_seconds", "From arrival to the last row.");
+        let responses = counter("hexad_http_responses_total", "Responses on any path.", &["status"]);
+        // Prometheus sees no increase in a series that begins at 1.
+        for status in ["429", "500", "503", "504"] {
+            responses.with_label_values(&[status]);
+        }
         Self {
-            responses: counter("hexad_http_responses_total", "Responses on any path.", &["status"]),
+            responses,
             jobs: counter("hexad_requests_total", "Queries and updates that were run.", &["kind", "status"]),
             durations: HistogramVec::new(durations.buckets(DURATION_BUCKETS_SECONDS.into()), &["kind"])
                 .expect(WELL_FORMED),
@@ -89,6 +94,19 @@ fn add_node(page: &mut Page, server: &Server) {
         "Queries and updates that entered here.",
         server.running.count() as u64,
     );
+
+    // A shard whose replicas are all down has no other series. From every node, these would grow with the square of the cluster.
+    if status.voter {
+        let layout = server.node.log().layout();
+        let shards =
+            layout.placement.shards().iter().map(|it| (it.id.to_string(), it.serving().count() as u64));
+        page.gauges(
+            "hexad_shard_replicas",
+            "How many are meant to serve it. Only voters say.",
+            "shard",
+            shards,
+        );
+    }
 
     let mut each_replica = |name, help, value: &dyn Fn(&hexad_node::ReplicaStatus) -> u64| {
         page.gauges(name, help, "shard", status.replicas.iter().map(|it| (it.shard.to_string(), value(it))));

@@ -245,6 +245,8 @@ impl Folder {
             .arg(self.0.join(UNFOUNDED_FILE))
             .arg("--pid-file")
             .arg(self.pid_path(id))
+            .arg("--rotate-log")
+            .arg(self.log_path(id))
             .args(owner.map(|pid| format!("--owner={pid}")))
             .args(replaces_lost_disk.then_some("--replaces-lost-disk"))
             .stdin(pid_file)
