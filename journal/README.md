@@ -44,6 +44,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Direct calls](direct-calls.md) for small stages
 - [A cache of plans](plan-cache.md), and why its parameters are safe
 - [Bursts, standing queues, and the two seconds](bursts-and-faults.md)
+- [Overload from hundreds of clients](many-clients.md) (N7)
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself
 
 **The cluster**
@@ -325,3 +326,4 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [`recover --undo` dropped acknowledged writes unasked on a machine without a voter](bugs/undoing-without-a-log.md)
 - [`recover --undo` passed over the nodes that had been retired since the recovery](bugs/undoing-and-retired-nodes.md)
 - [A damaged folder stayed until the zone's other shards next flushed](bugs/damaged-folder-waits-for-a-flush.md)
+- [N10: the alerts paged nobody when everything was down, and the launcher's logs grew without limit](bugs/n10-alerts-miss-what-vanishes.md)

@@ -281,6 +281,11 @@ pub async fn count_rows(node: &Node, pattern: &str) -> usize {
 
 /// As [`count_rows`], for a query that may fail.
 pub async fn try_count_rows(node: &Node, pattern: &str) -> Result<usize> {
+    try_count_rows_as(node, "test".into(), pattern).await
+}
+
+/// As [`try_count_rows`], for the client with this name.
+pub async fn try_count_rows_as(node: &Node, client: String, pattern: &str) -> Result<usize> {
     struct Count(usize);
     impl AnswerSink for Count {
         async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
@@ -288,7 +293,7 @@ pub async fn try_count_rows(node: &Node, pattern: &str) -> Result<usize> {
             Ok(())
         }
     }
-    let request = query_request(node, &format!("SELECT * {{ {pattern} }}"));
+    let request = QueryRequest { client, ..query_request(node, &format!("SELECT * {{ {pattern} }}")) };
     Ok(node.query(request, || Ok(Count(0))).await?.sink.0)
 }
 

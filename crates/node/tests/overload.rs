@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::{AnswerRows, Error, NodeId, Result};
-use hexad_node::testing::{TestCluster, try_count_rows};
+use hexad_node::testing::{TestCluster, try_count_rows_as};
 use hexad_node::{AnswerSink, Explain, QueryRequest, UpdateRequest};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
@@ -44,15 +44,19 @@ async fn loaded(world: &World) -> TestCluster {
     cluster
 }
 
-/// Every third query is a chain, and the others are look-ups. An answer that comes is always checked.
 async fn ask(cluster: &TestCluster, entries: &[NodeId], number: usize) -> Outcome {
+    ask_as(cluster, entries, number, "test".into()).await
+}
+
+/// Every third query is a chain, and the others are look-ups. An answer that comes is always checked.
+async fn ask_as(cluster: &TestCluster, entries: &[NodeId], number: usize, client: String) -> Outcome {
     let (is_chain, subject) = (number.is_multiple_of(3), number % SUBJECTS);
     let (pattern, rows) = match is_chain {
         true => (format!("<x:{subject}> <x:p> ?a . ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d"), DEGREE.pow(4)),
         false => (format!("<x:{subject}> <x:p> ?a"), DEGREE),
     };
     let (entry, began) = (cluster.node(*cluster.world.random().choose(entries).unwrap()), Instant::now());
-    let result = try_count_rows(&entry, &pattern).await.map(|found| assert_eq!(found, rows));
+    let result = try_count_rows_as(&entry, client, &pattern).await.map(|found| assert_eq!(found, rows));
     Outcome { is_chain, result, wait: began.elapsed() }
 }
 
@@ -262,4 +266,119 @@ fn a_small_cycle_is_closed_without_further_stages_while_each_would_wait_for_core
         assert!(is_sampled().await);
         assert!(!while_cores_are_full(&cluster, is_sampled()).await);
     });
+}
+
+/// The same traffic from hundreds of clients, none of whom has a queue to speak of.
+mod many_clients {
+    use super::*;
+
+    const CLIENTS: usize = 300;
+
+    /// Queries arrive at `rate` a second for so many `seconds`. `client_of` gives each one's client.
+    async fn offer_as(
+        cluster: &TestCluster,
+        rate: u32,
+        seconds: u32,
+        client_of: impl Fn() -> String,
+    ) -> Vec<Outcome> {
+        let entries = Vec::from_iter(1..=NODES);
+        let queries = (0..rate * seconds).map(async |number| {
+            sleep(SECOND * number / rate).await;
+            ask_as(cluster, &entries, number as usize, client_of()).await
+        });
+        join_all(queries).await
+    }
+
+    fn any_of(world: &World, clients: usize) -> impl Fn() -> String {
+        move || format!("researcher-{}", world.random().u64() as usize % clients)
+    }
+
+    /// The 99th percentile of the waits for those that `is_wanted`.
+    fn p99(outcomes: &[Outcome], is_wanted: fn(&Outcome) -> bool) -> Duration {
+        let mut waits = Vec::from_iter(outcomes.iter().filter(|it| is_wanted(it)).map(|it| it.wait));
+        waits.sort();
+        waits.get(waits.len() * 99 / 100).copied().unwrap_or_default()
+    }
+
+    fn refusals(outcomes: &[Outcome]) -> usize {
+        let errors = outcomes.iter().filter_map(|it| it.result.as_ref().err());
+        errors.inspect(|error| assert!(matches!(error, Error::Overloaded(_)), "{error}")).count()
+    }
+
+    fn overload_and_recover(clients: usize) {
+        sim::run(7, async |world| {
+            let (cluster, seconds) = (loaded(&world).await, 2 * SECONDS);
+            let capacity = capacity(&cluster).await;
+            let offer = |rate, seconds| offer_as(&cluster, rate, seconds, any_of(&world, clients));
+            let usual = p99(&offer(capacity / 2, 2).await, |_| true);
+            let overload = async {
+                let began = Instant::now();
+                (offer(3 * capacity, seconds).await, began.elapsed())
+            };
+            let calm = async {
+                sleep(seconds * SECOND).await;
+                offer(capacity / 2, 5).await.split_off(3 * capacity as usize / 2)
+            };
+            let ((outcomes, took), after) = tokio::join!(biased; overload, calm);
+
+            let served = (outcomes.len() - refusals(&outcomes)) as f64 / took.as_secs_f64();
+            let (answers, refused) =
+                (p99(&outcomes, |it| it.result.is_ok()), p99(&outcomes, |it| it.result.is_err()));
+            let chains = outcomes.iter().filter(|it| it.is_chain && it.result.is_ok()).count();
+            let look_ups = outcomes.iter().filter(|it| !it.is_chain && it.result.is_err()).count();
+            let later = p99(&after, |_| true);
+            println!(
+                "{clients} clients: {served:.0}/s of {capacity}, p99 {answers:?}, refusals {refused:?}, {chains} chains served, {look_ups} look-ups refused, then {later:?} for {usual:?}"
+            );
+            assert!(answers < 2 * SECOND && refused < SECOND / 10);
+            assert!(served > 0.9 * f64::from(capacity));
+            assert!(refusals(&after) == 0 && later < 2 * usual);
+        });
+    }
+
+    #[test]
+    fn at_three_times_its_capacity_a_cluster_answers_promptly_and_then_recovers() {
+        overload_and_recover(CLIENTS);
+    }
+
+    #[test]
+    fn so_it_does_with_twenty_clients() {
+        overload_and_recover(20);
+    }
+
+    #[test]
+    fn so_it_does_with_four_clients() {
+        overload_and_recover(4);
+    }
+
+    fn flood_beside_others(flooders: usize) {
+        sim::run(8, async |world| {
+            let cluster = loaded(&world).await;
+            let capacity = capacity(&cluster).await;
+            let (flood, others) = tokio::join!(
+                biased;
+                offer_as(&cluster, 3 * capacity, SECONDS, || format!("flooding-{}", any_of(&world, flooders)())),
+                offer_as(&cluster, capacity / 4, SECONDS, any_of(&world, CLIENTS)),
+            );
+            let (look_ups, chains) = (p99(&others, |it| !it.is_chain), p99(&others, |it| it.is_chain));
+            println!(
+                "beside {flooders}: {} of {} refused, p99 {look_ups:?} and {chains:?}",
+                refusals(&others),
+                others.len()
+            );
+            assert!(refusals(&flood) > 0, "the cluster was not overloaded");
+            assert_eq!(refusals(&others), 0);
+            assert!(look_ups < SECOND / 10 && chains < SECOND);
+        });
+    }
+
+    #[test]
+    fn one_client_that_floods_leaves_the_others_within_their_limits() {
+        flood_beside_others(1);
+    }
+
+    #[test]
+    fn so_do_six() {
+        flood_beside_others(6);
+    }
 }

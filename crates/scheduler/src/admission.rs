@@ -1,12 +1,14 @@
 //! Admission control: a query that would wait too long for the cores is refused before it has done any work.
 //!
-//! There is no limit on the number of queries. The only signal is the queueing delay of
-//! the query's own [`Class`]. Costly classes get the smaller share of the cores, so they are the first to back
+//! There is no fixed limit on the number of queries. The signal is the queueing delay that the query's own [`Class`] can
+//! expect, and while that grows, a [forecast](crate::in_flight) of where it will end.
+//! Costly classes get the smaller share of the cores, so they are the first to back
 //! up, and the first to be refused.
 //!
 //! A burst drains by itself, and only a queue that stands is overload (Nichols and Jacobson's CoDel, 2012). Once long
 //! queues have lasted for a while, half the usual delay is allowed until they have gone: the cores serve no more for
-//! a long queue than for a short one, and those who are admitted wait much less.
+//! a long queue than for a short one, and those who are admitted wait much less. The same holds while the memory for
+//! queries is nearly full, since more of them would only make each other spill.
 //!
 //! The delays are partly a memory, and after an outage they can stay high for seconds. A node would then answer
 //! nobody. So a class of short queries that it keeps refusing has a floor: one of them at a time is let through.
@@ -19,15 +21,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
-use hexad_runtime::{Env, Random};
+use hexad_runtime::{Env, Memory, Pool, Random};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::in_flight::{Counted, InFlight};
 use crate::tuning::{
-    LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS,
-    TURN_WAIT_MAX,
+    FORECAST_DELAY_MIN, FORECAST_MAX, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN, QUEUE_DELAY_MAX,
+    SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX,
 };
 use crate::{Class, ClientKey};
 
@@ -45,6 +48,8 @@ pub struct Admission {
     floors: Mutex<Vec<Floor>>,
     /// One permit for each core, for the queries that have waited out an outage.
     turns: Semaphore,
+    in_flight: InFlight,
+    memory: Memory,
     random: Random,
 }
 
@@ -60,6 +65,7 @@ struct Floor {
 #[must_use]
 pub struct AdmissionPermit {
     _floor: Option<Arc<()>>,
+    _counted: Counted,
 }
 
 /// What a query is expected to cost, and what follows from that.
@@ -80,6 +86,8 @@ impl Admission {
             long_queues: Mutex::default(),
             floors: Mutex::default(),
             turns: Semaphore::new(env.cpu.cores()),
+            in_flight: InFlight::default(),
+            memory: env.memory.clone(),
             random: env.random.clone(),
         }
     }
@@ -128,11 +136,14 @@ impl Admission {
     /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
     pub fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<AdmissionPermit> {
         let (limit, class) = (self.limit(estimate.delay_max, backlog), estimate.main_class);
+        let is_too_late = backlog > FORECAST_DELAY_MIN
+            && class != Class::background(class.client)
+            && self.in_flight.forecast(class) > FORECAST_MAX;
         // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
         // queue had emptied, and then all admitted until it had overshot again.
-        if backlog <= limit || backlog <= self.random.duration(limit, 2 * limit) {
+        if !is_too_late && (backlog <= limit || backlog <= self.random.duration(limit, 2 * limit)) {
             self.floors.lock().retain(|floor| floor.class != class || floor.permit.strong_count() > 0);
-            return Ok(AdmissionPermit { _floor: None });
+            return Ok(AdmissionPermit { _floor: None, _counted: self.in_flight.count(class) });
         }
         self.admit_by_floor(class).ok_or_else(|| {
             let waited_ms = backlog.as_millis();
@@ -159,7 +170,7 @@ impl Admission {
         }
         let permit = Arc::new(());
         (floor.refusals.0, floor.permit) = (now, Arc::downgrade(&permit));
-        Some(AdmissionPermit { _floor: Some(permit) })
+        Some(AdmissionPermit { _floor: Some(permit), _counted: self.in_flight.count(class) })
     }
 
     /// The backlog at which refusals begin, where `usual` is that of the query's class. It also notes `backlog`.
@@ -174,7 +185,8 @@ impl Admission {
         if is_standing || backlog > usual {
             *spell = Some((unbroken.map_or(now, |(first, _)| first), now));
         }
-        if is_standing { strict } else { usual }
+        let is_memory_short = self.memory.used(Pool::Query) > self.memory.limit(Pool::Query) / 4 * 3;
+        if is_standing || is_memory_short { strict } else { usual }
     }
 
     /// Learns from a query that took this much CPU time in the whole cluster.
@@ -204,6 +216,19 @@ fn a_delay_that_is_allowed_in_a_burst_is_refused_while_long_queues_stand() {
         assert_eq!(admitted, [true, true, true, false]);
         tokio::time::sleep(QUEUE_DELAY_MAX).await;
         assert!(is_admitted(QUEUE_DELAY_MAX));
+    });
+}
+
+#[test]
+fn a_burst_is_allowed_no_more_than_a_standing_queue_while_memory_is_short() {
+    hexad_runtime::sim::run(0, async |world| {
+        let env = world.start(1);
+        let admission = Admission::new(&env);
+        let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
+        assert!(admission.admit(&estimate, QUEUE_DELAY_MAX).is_ok());
+        let _held = env.memory.try_reserve(Pool::Query, env.memory.limit(Pool::Query) / 5 * 4).unwrap();
+        assert!(admission.admit(&estimate, QUEUE_DELAY_MAX).is_err());
+        assert!(admission.admit(&estimate, QUEUE_DELAY_MAX / 2).is_ok());
     });
 }
 

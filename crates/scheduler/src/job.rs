@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::tuning::{LEVEL_FACTOR, LONG_QUERY, MORSEL, SHORT_QUERY};
 
 /// Names a client in few bytes. Two clients whose names hash alike merely share their turns.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientKey(u16);
 
 impl ClientKey {
@@ -23,7 +23,7 @@ impl ClientKey {
 }
 
 /// One client's queries of about one cost. Each class has a queue of its own, and is refused on its own.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Class {
     pub(crate) client: ClientKey,
     /// Levels 0 and 1 are for queries that take less than a morsel. See [`LEVEL_FACTOR`].

@@ -6,6 +6,7 @@
 //! scheduler   runs a job in morsels of about a millisecond, each of which passes through the queue
 //! waits       how long each class of query has lately waited, over all the queues that it passed
 //! peers       the failure detector; its pings also bring back each peer's queueing delay
+//! in_flight   the queries that a node has admitted, and how long one more would take
 //! admission   refuses a query that would wait too long in those queues
 //! hedge       asks another replica as well when one is late
 //! tuning      every constant of the above
@@ -19,6 +20,7 @@
 
 mod admission;
 mod hedge;
+mod in_flight;
 mod job;
 mod peers;
 mod queue;

@@ -9,16 +9,17 @@
 //! their memory, where taking turns would make all of them late. It also means that a query waits only once:
 //! by its second stage it is older than those that are still waiting for their first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::Class;
 use crate::tuning::{LEVEL_FACTOR, MORSEL};
+use crate::{Class, ClientKey};
 
 /// A job that waits for the disk keeps its thread, and each thread takes a megabyte or two that no pool accounts for.
 const DISK_WAITS_PER_CORE: usize = 3;
@@ -29,7 +30,12 @@ struct State {
     /// If this is not zero, nobody is waiting.
     idle_cores: usize,
     /// The classes that have waiters, or that have had more than their share. Empty when nobody is waiting.
-    classes: Vec<ClassQueue>,
+    classes: FxHashMap<Class, ClassQueue>,
+    /// Those with waiters, and the others, in order. There may be thousands, so no morsel looks through them.
+    waiting: BTreeSet<Turn>,
+    resting: BTreeSet<Turn>,
+    /// For each level that has waiters, how many classes they are in.
+    levels: BTreeMap<u8, usize>,
     /// The weighted service of the class that was served last. A class that wakes up starts from here, so that
     /// being idle earns no credit.
     virtual_time: u128,
@@ -38,9 +44,17 @@ struct State {
     disk_waits_left: usize,
 }
 
-struct ClassQueue {
-    class: Class,
+/// A class's place in the order. The least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
     weighted_service: u128,
+    level: u8,
+    number: u64,
+    client: ClientKey,
+}
+
+struct ClassQueue {
+    turn: Turn,
     waiters: BTreeMap<WaiterKey, oneshot::Sender<()>>,
     /// When each waiter joined, by its number.
     joined_at: BTreeMap<u64, Instant>,
@@ -69,7 +83,10 @@ impl RunQueue {
         assert!(cores > 0, "a queue without cores would never be served");
         Arc::new(Self(Mutex::new(State {
             idle_cores: cores,
-            classes: Vec::new(),
+            classes: FxHashMap::default(),
+            waiting: BTreeSet::new(),
+            resting: BTreeSet::new(),
+            levels: BTreeMap::new(),
             virtual_time: 0,
             last_number: 0,
             disk_waits_left: cores * DISK_WAITS_PER_CORE,
@@ -93,61 +110,102 @@ impl RunQueue {
         state.last_number += 1;
         let (key, (sender, receiver)) =
             (WaiterKey { query_arrived, number: state.last_number }, oneshot::channel());
-        let queue = state.queue_of(class);
-        queue.waiters.insert(key, sender);
-        queue.joined_at.insert(key.number, Instant::now());
+        state.change(class, |queue| {
+            queue.waiters.insert(key, sender);
+            queue.joined_at.insert(key.number, Instant::now());
+        });
         permit.waiting = Some((key, receiver));
         permit
     }
 
+    /// The longest that a waiter of `class` has waited.
+    pub fn delay(&self, class: Class) -> Duration {
+        self.0.lock().classes.get(&class).and_then(ClassQueue::delay).unwrap_or_default()
+    }
+
     /// For each class that has waiters, the longest that one of them has waited.
     pub fn delays(&self) -> Vec<(Class, Duration)> {
-        let delay = |queue: &ClassQueue| Some((queue.class, queue.joined_at.first_key_value()?.1.elapsed()));
-        self.0.lock().classes.iter().filter_map(delay).collect()
+        let state = self.0.lock();
+        let classes = state.waiting.iter().map(Turn::class);
+        classes.filter_map(|class| Some((class, state.classes[&class].delay()?))).collect()
+    }
+
+    /// How many classes have waiters.
+    pub fn classes_waiting(&self) -> usize {
+        self.0.lock().waiting.len()
+    }
+}
+
+impl Turn {
+    fn class(&self) -> Class {
+        Class { client: self.client, level: self.level }
+    }
+}
+
+impl ClassQueue {
+    fn delay(&self) -> Option<Duration> {
+        Some(self.joined_at.first_key_value()?.1.elapsed())
     }
 }
 
 impl State {
-    fn queue_of(&mut self, class: Class) -> &mut ClassQueue {
-        let index = self.classes.iter().position(|queue| queue.class == class).unwrap_or_else(|| {
-            let (waiters, joined_at) = Default::default();
-            self.classes.push(ClassQueue { class, weighted_service: self.virtual_time, waiters, joined_at });
-            self.classes.len() - 1
+    /// Every change to the queue of a class is made here, which keeps the indexes right.
+    fn change<T>(&mut self, class: Class, change: impl FnOnce(&mut ClassQueue) -> T) -> T {
+        let queue = self.classes.entry(class).or_insert_with(|| {
+            self.last_number += 1;
+            let (Class { client, level }, (waiters, joined_at)) = (class, Default::default());
+            let turn = Turn { weighted_service: self.virtual_time, level, number: self.last_number, client };
+            ClassQueue { turn, waiters, joined_at }
         });
-        &mut self.classes[index]
+        let was_waiting = !queue.waiters.is_empty();
+        let index = if was_waiting { &mut self.waiting } else { &mut self.resting };
+        index.remove(&queue.turn);
+        let output = change(queue);
+        let is_waiting = !queue.waiters.is_empty();
+        let index = if is_waiting { &mut self.waiting } else { &mut self.resting };
+        index.insert(queue.turn);
+
+        let level = self.levels.entry(class.level).or_default();
+        *level = *level + usize::from(is_waiting) - usize::from(was_waiting);
+        if *level == 0 {
+            self.levels.remove(&class.level);
+        }
+        output
     }
 
     /// Returns false if the waiter has been granted a core already.
     fn withdraw(&mut self, class: Class, key: WaiterKey) -> bool {
-        let Some(queue) = self.classes.iter_mut().find(|queue| queue.class == class) else { return false };
-        queue.joined_at.remove(&key.number);
-        queue.waiters.remove(&key).is_some()
-    }
-
-    /// How many levels below that of `class` have waiters: none, one, or two for any more.
-    fn lighter_levels_waiting(&self, class: Class) -> u32 {
-        let waiting = self.classes.iter().filter(|queue| !queue.waiters.is_empty());
-        let mut lighter = waiting.map(|queue| queue.class.level).filter(|&level| level < class.level);
-        lighter.next().map_or(0, |first| 1 + u32::from(lighter.any(|level| level != first)))
+        self.classes.contains_key(&class)
+            && self.change(class, |queue| {
+                queue.joined_at.remove(&key.number);
+                queue.waiters.remove(&key).is_some()
+            })
     }
 
     fn release(&mut self, class: Class, cost: Duration) {
-        if !self.classes.is_empty() {
-            let weight = LEVEL_FACTOR.pow(self.lighter_levels_waiting(class));
-            self.queue_of(class).weighted_service += cost.as_nanos() * u128::from(weight);
-        }
-        let waiting = self.classes.iter_mut().filter(|queue| !queue.waiters.is_empty());
-        let Some(next) = waiting.min_by_key(|queue| (queue.weighted_service, queue.class.level)) else {
+        if self.waiting.is_empty() {
             self.idle_cores += 1;
+            self.resting.clear();
             return self.classes.clear();
-        };
-        let (key, waiter) = next.waiters.pop_first().expect("the queue has a waiter");
-        next.joined_at.remove(&key.number);
+        }
+        let lighter_levels_waiting = self.levels.range(..class.level).take(2).count();
+        let weight = LEVEL_FACTOR.pow(lighter_levels_waiting as u32);
+        self.change(class, |queue| queue.turn.weighted_service += cost.as_nanos() * u128::from(weight));
+
+        let next = *self.waiting.first().expect("a charge takes no waiter away");
+        let waiter = self.change(next.class(), |queue| {
+            let (key, waiter) = queue.waiters.pop_first().expect("the queue has a waiter");
+            queue.joined_at.remove(&key.number);
+            waiter
+        });
         // If the waiter is being dropped just now, its permit finds that it was granted, and releases the core.
         let _ = waiter.send(());
-        let now = next.weighted_service;
-        self.virtual_time = now;
-        self.classes.retain(|queue| !queue.waiters.is_empty() || queue.weighted_service > now);
+        self.virtual_time = next.weighted_service;
+        while let Some(turn) = self.resting.first().filter(|turn| turn.weighted_service <= self.virtual_time)
+        {
+            self.classes.remove(&turn.class());
+            self.resting.pop_first();
+        }
     }
 }
 

@@ -19,7 +19,7 @@ use hexad_runtime::{Cpu, Env, Tasks, ThreadPool};
 use tokio::time::Instant;
 
 use crate::queue::{Permit, RunQueue};
-use crate::tuning::MORSEL;
+use crate::tuning::{LONG_QUERY, MORSEL};
 use crate::waits::RecentWaits;
 use crate::{Class, Job};
 
@@ -157,12 +157,20 @@ impl Scheduler {
 
     /// How long a job of this class has been waiting for a core, if any is.
     pub fn delay(&self, class: Class) -> Duration {
-        let delays = self.delays().into_iter().filter(|(other, _)| *other == class);
+        if class != Class::background(class.client) {
+            return self.0.foreground.delay(class);
+        }
+        let delays = self.0.background.delays().into_iter().filter(|(other, _)| other.client == class.client);
         delays.map(|(_, delay)| delay).max().unwrap_or_default()
     }
 
     /// How long queries of this class have lately waited for cores, from start to end and on all nodes together.
     pub fn total_delay(&self, class: Class) -> Duration {
+        if class == Class::background(class.client) {
+            // Long queries take only the cores that the others leave, so the others' waits do not count. Their own
+            // would be known too late. But they take turns, so one more waits at least this long.
+            return LONG_QUERY * (self.0.background.classes_waiting() / self.0.cpu.cores()) as u32;
+        }
         self.0.recent_waits.get(class)
     }
 
@@ -201,7 +209,7 @@ impl Scheduler {
             self.0.cpu.simulate(permit.cost).await;
             if let Poll::Ready(output) = poll {
                 if !job.is_long() {
-                    self.0.recent_waits.record(job.class(), job.waited(), job.arrived.elapsed());
+                    self.0.recent_waits.record(job.class(), job.waited(), job.arrived);
                 }
                 return Some(output);
             }
@@ -286,7 +294,6 @@ mod tests {
 
     use super::*;
     use crate::ClientKey;
-    use crate::tuning::LONG_QUERY;
 
     const MILLISECOND: Duration = Duration::from_millis(1);
 

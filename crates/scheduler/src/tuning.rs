@@ -29,6 +29,25 @@ pub const SHORT_WAIT_MAX: Duration = Duration::from_millis(100);
 /// at twice this, which is short enough to answer within a second. Lasting overload is allowed half as much.
 pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);
 
+/// A query that is forecast to take longer than this is refused. It would miss the second that any query is allowed.
+pub const FORECAST_MAX: Duration = Duration::from_secs(1);
+
+/// The forecast counts only once queries wait this long for cores. Otherwise they may be waiting for a frozen peer, a
+/// `SERVICE` or their own client, and one more would do no harm.
+pub const FORECAST_DELAY_MIN: Duration = Duration::from_millis(80);
+
+/// The rate at which queries end is averaged over about this long, so that a stall until a hedge moves it little.
+pub const THROUGHPUT_HALF_LIFE: Duration = Duration::from_millis(500);
+
+/// A node remembers the latest wait of this many clients at each level. Many more would be slow to show a change.
+pub const CLIENTS_SAMPLED: usize = 24;
+
+/// A wait that this many of them have had is expected of any client. Fewer may be floods, or merely unlucky.
+pub const CROWD_MIN: usize = 8;
+
+/// How much a client asks for is forgotten at this pace. It spans several of the slowest queries that are admitted.
+pub const SHARE_HALF_LIFE: Duration = Duration::from_secs(2);
+
 /// A query that has waited this long for the commit log has met more than an election, whose backlog is small.
 pub const OUTAGE_MIN: Duration = Duration::from_millis(1_300);
 

@@ -7,41 +7,106 @@
 //! On such a machine most of the waiting is not even in our queues, but in the kernel's, where it cannot be timed.
 //! It grows with the number of threads that want each core, and that does show: a morsel then takes that many
 //! times its CPU time. The waits are multiplied by this factor.
+//!
+//! When hundreds of clients overload a node together, none of them sends enough for its own average to show it. So
+//! the waits of other clients at the same level count too, once several of them wait. One client's flood is no reason
+//! to refuse the others, who pass it in the queue.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::Class;
 use crate::peers::faded;
 use crate::tuning::{
-    LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, SHORT_WAIT_HALF_LIFE, SHORT_WAIT_MAX, TIMEOUT_MIN,
+    CLIENTS_SAMPLED, CROWD_MIN, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, SHARE_HALF_LIFE,
+    SHORT_WAIT_HALF_LIFE, SHORT_WAIT_MAX, TIMEOUT_MIN,
 };
+use crate::{Class, ClientKey};
 
 /// A query has several jobs on each node, and an average is meant to span several queries.
 const JOBS_AVERAGED: u32 = SAMPLES_AVERAGED * SAMPLES_AVERAGED;
 
-/// The list holds only the classes whose average has not faded, and so is empty on a calm node.
 #[derive(Default)]
 pub(crate) struct RecentWaits {
-    averages: Mutex<Vec<Average>>,
+    classes: Mutex<Classes>,
     /// The time that recent morsels took, and the CPU time that they had.
     morsels: Mutex<(Duration, Duration)>,
     /// The average for all clients' short queries together, and when it was last updated.
     short_queries: Mutex<Option<(Duration, Instant)>>,
 }
 
-struct Average {
-    class: Class,
-    wait: Duration,
-    updated_at: Instant,
+#[derive(Default)]
+struct Classes {
+    /// Only those that have had a job in the last few seconds.
+    uses: FxHashMap<Class, Use>,
+    /// When the counts of queries were last halved.
+    halved_at: Option<Instant>,
+    /// For each level, the latest job of each of the last [`CLIENTS_SAMPLED`] clients, oldest first.
+    latest: FxHashMap<u8, Vec<(ClientKey, Use)>>,
 }
 
-impl Average {
+/// How long some class has waited, and how much it has asked for.
+#[derive(Clone, Copy)]
+struct Use {
+    wait: Duration,
+    updated_at: Instant,
+    queries: u32,
+    /// When the newest of them was admitted.
+    newest: Instant,
+}
+
+impl Use {
     /// If all of a class is refused there are no more samples, and its backlog drains as time passes.
-    fn now(&self) -> Duration {
-        self.wait.saturating_sub(self.updated_at.elapsed())
+    fn wait_at(&self, now: Instant) -> Duration {
+        self.wait.saturating_sub(now - self.updated_at)
+    }
+}
+
+impl Classes {
+    fn record(&mut self, class: Class, sample: Duration, arrived: Instant, now: Instant) {
+        let halvings = (now - *self.halved_at.get_or_insert(now)).div_duration_f64(SHARE_HALF_LIFE) as u32;
+        if halvings > 0 {
+            self.halved_at = Some(now);
+            self.uses.retain(|_, it| {
+                it.queries = it.queries.unbounded_shr(halvings);
+                it.queries > 0 || !it.wait_at(now).is_zero()
+            });
+        }
+        let own = self.uses.entry(class).or_insert(Use {
+            wait: Duration::ZERO,
+            updated_at: now,
+            queries: 1,
+            newest: arrived,
+        });
+        let average = (own.wait_at(now) * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED;
+        let wait = if average > MORSEL { average } else { Duration::ZERO };
+        (own.wait, own.updated_at) = (wait, now);
+        // A query may have dozens of jobs here. They bring no name, only its age in whole milliseconds.
+        if arrived > own.newest + Duration::from_millis(2) {
+            (own.queries, own.newest) = (own.queries + 1, arrived);
+        }
+
+        let latest = self.latest.entry(class.level).or_default();
+        latest.retain(|(client, _)| *client != class.client);
+        if latest.len() == CLIENTS_SAMPLED {
+            latest.remove(0);
+        }
+        latest.push((class.client, Use { wait: sample, ..*own }));
+    }
+
+    /// The longer of the class's own average, and of what [`CROWD_MIN`] clients have just waited at its level.
+    fn wait(&self, class: Class, now: Instant) -> Duration {
+        let (own_wait, own_queries) =
+            self.uses.get(&class).map(|it| (it.wait_at(now), it.queries)).unwrap_or_default();
+        let mut waits = [Duration::ZERO; CLIENTS_SAMPLED];
+        let latest = self.latest.get(&class.level).into_iter().flatten();
+        // Clients get equal shares of the cores, so one that asks for far more waits longer for that reason alone.
+        // A difference of a few queries is chance.
+        let comparable = latest.filter(|(_, other)| other.queries <= 2 * own_queries + SAMPLES_AVERAGED);
+        waits.iter_mut().zip(comparable).for_each(|(wait, (_, other))| *wait = other.wait_at(now));
+        own_wait.max(*waits.select_nth_unstable(CLIENTS_SAMPLED - CROWD_MIN).1)
     }
 }
 
@@ -57,26 +122,20 @@ impl RecentWaits {
         }
     }
 
-    /// Notes a job that has ended, whose query was of this `age` and had `waited` this long by then.
-    pub fn record(&self, class: Class, waited: Duration, age: Duration) {
+    /// Notes a job that has ended, whose query `arrived` then and has `waited` this long.
+    pub fn record(&self, class: Class, waited: Duration, arrived: Instant) {
+        let now = Instant::now();
         let (elapsed, cpu_time) = *self.morsels.lock();
         let crowding = elapsed.div_duration_f64(cpu_time.max(MORSEL)).max(1.0);
         // A query cannot have waited for longer than it has existed, and no sample may keep a class out for long.
-        let sample = waited.mul_f64(crowding).min(age).min(4 * QUEUE_DELAY_MAX);
+        let sample = waited.mul_f64(crowding).min(now - arrived).min(4 * QUEUE_DELAY_MAX);
         if class.is_short() {
             let mut average = self.short_queries.lock();
             let before = faded(*average, SHORT_WAIT_HALF_LIFE);
             let wait = (before * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED;
-            *average = Some((wait.min(SHORT_WAIT_MAX), Instant::now()));
+            *average = Some((wait.min(SHORT_WAIT_MAX), now));
         }
-        let mut averages = self.averages.lock();
-        let position = averages.iter().position(|average| average.class == class);
-        let before = position.map_or(Duration::ZERO, |position| averages.swap_remove(position).now());
-        let wait = (before * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED;
-        if wait > MORSEL {
-            averages.retain(|average| !average.now().is_zero());
-            averages.push(Average { class, wait, updated_at: Instant::now() });
-        }
+        self.classes.lock().record(class, sample, arrived, now);
     }
 
     /// Unlike [`RecentWaits::get`], it shows waits that are far too short to refuse a query for.
@@ -84,16 +143,10 @@ impl RecentWaits {
         faded(*self.short_queries.lock(), SHORT_WAIT_HALF_LIFE)
     }
 
-    /// The waits of the client's lighter classes also count, at twice their length. So
-    /// heavier queries are the first to be refused.
+    /// The waits at lighter levels also count, at twice their length. So heavier queries are the first to be refused.
     pub fn get(&self, class: Class) -> Duration {
-        if class == Class::background(class.client) {
-            // Long queries take only the cores that the others leave, so refusing them would help nobody.
-            return Duration::ZERO;
-        }
-        let averages = self.averages.lock();
-        let relevant =
-            averages.iter().filter(|it| it.class.client == class.client && it.class.level <= class.level);
-        relevant.map(|it| if it.class == class { it.now() } else { 2 * it.now() }).max().unwrap_or_default()
+        let (classes, now) = (self.classes.lock(), Instant::now());
+        let wait_at = |level| classes.wait(Class { level, ..class }, now);
+        (0..class.level).map(|level| 2 * wait_at(level)).fold(wait_at(class.level), Duration::max)
     }
 }
