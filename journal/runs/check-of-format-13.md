@@ -21,7 +21,7 @@ All seeds are new, and each ran once, with `--writers 2 --readers 2 --rest-ms 12
 
 - In 91004 only 12 of the 16 faults began under the main job, because we gave it too few seconds. Nothing else was violated, and the oracle agreed with 2,620 of the main job's answers.
 - Seed 91006 ran `upgrade`, with CI's options but `--seconds 240`: no violation. Its two binaries were those with which that fault was developed, from shortly before this commit.
-- Service stopped for over 2 s in four runs. The longest stops were 10.2 s for writes (91001), and 3.3 s, 5.7 s and 6.5 s for reads (91003, 91005, 91006). On this machine that shows nothing either way.
+- Reads stopped for up to 3.3 s under `flood`, 5.7 s under `hogs` and 6.5 s under `upgrade`, and writes for up to 3.5 s. On this machine that shows nothing either way. No other fault stopped a service that was due for 2 s.
 
 ## Scripts
 
@@ -49,11 +49,18 @@ P97, P100, P101, P106, P107, P109, P110 and the first half of P108 held. These g
 
 | what was sent | what happened | promise |
 | --- | --- | --- |
-| `DROP ALL ; LOAD SILENT <x.nq>`, where the default graph is empty | The store is emptied, whether the file is missing or sound. `LOAD` refuses quads, `SILENT` hides that, and the guard weighs only the default graph. | **P103 is broken** |
+| `DROP ALL ; LOAD SILENT <x.nq>`, where the default graph is empty | The store is emptied, whether the file is missing or sound. `LOAD` refuses quads, `SILENT` hides that, and the guard weighs only the default graph. | **P103 was broken.** `54af1135` is the fix. |
 | A pipe to `hexad update` that ends after `DROP SILENT GRAPH <g> ; CREATE GRAPH <g> ;` | The graph is emptied. Only the last operation is looked at. | beside P105 |
 | `hexad update "DROP GRAPH <g> ; $(cat missing.ru)"` | The graph is emptied. An argument is not looked at. | beside P105 |
 | A `PUT` of one newline, as `echo "$unset"` gives | The graph is emptied. | beside P104 |
 | `hexad dump x.n3`, or `x.json` | That file is overwritten, although `load --replace` takes those names for data. | beside P106 |
+
+## On `b1c71121`, with the new operators and confirmation of snapshots
+
+- Seed 92001, on nine nodes, with `short,storm,hostile-queries,replace:leader,deafen:leader,no-calls-out:zone,bridge:leader-zone` and `cycles,graphs,timeouts`: no violation in 16,158 answers.
+- Thirty of the bugs' scripts, most of them on memory and sick disks, hold. So does the paging script, with 290 sets of pages.
+- On 21 nodes with tokens, 42 connections read a counter as fast as they could, under cuts and pauses. None of 39,203 answers was older than one that had been given before it was asked for.
+  We meant to reach the rounds that nodes share when the leader is busy, but `strace` showed none: the machine gave only 600 queries a second.
 
 ## Not checked
 
