@@ -20,3 +20,14 @@ The simulation's corruption no longer spares `identity.json`. Two unit tests of 
 **Attempts to break it.** The node started with the file emptied, cut short, overwritten with other bytes, and naming an older format. With the file deleted it refuses the folder and changes nothing, which is meant: the rest may be gone
 too. `hexad recover` on a damaged file still asks for `--roll-back`, and then keeps everything.
 On three nodes at once, a random bit was changed in the copy, the file, the copy and the file again, with a start after each. All four starts succeeded.
+
+## Both files damaged
+
+**How it showed.** On 445307c7, seed 164 of `the_promises_hold_when_files_cannot_be_read` ended with a node that refused its folder. Four bits had been changed on its disk within five seconds.
+
+**Cause.** A running node repairs the two files only once it has registered, and this one could not, because its ballot lay on a bad sector. So damage to both added up until its next start.
+
+**Fix.** Two copies that are damaged in different places still hold every byte. The start of one is joined to the end of the other, at each place where they differ, and the checksum says when that is whole.
+Repairing earlier would only have narrowed the gap, and does nothing for a node that is stopped. Damage to the same place of both is still refused.
+
+**Test.** node: `a_file_and_its_copy_are_read_together_unless_they_are_damaged_in_one_place`.

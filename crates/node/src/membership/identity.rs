@@ -20,6 +20,8 @@ pub(crate) const FILE: &str = "identity.json";
 /// It is written second, so it may be one step behind. That is safe: nothing acts on a new identity before both are
 /// written, and a recovery that has not got that far keeps the node from starting.
 pub(crate) const COPY_FILE: &str = "identity.copy";
+/// The most places at which two damaged copies are tried together. That gets past one bad sector.
+const SPLICES_MAX: usize = 4096;
 /// The version of a cluster's first layout.
 pub(crate) const FOUNDING_VERSION: Commit = 1;
 
@@ -127,10 +129,25 @@ impl Identity {
                 return Ok(Some((copy, true)));
             }
         }
+        if matches!(read, Err(Error::Corrupt(_)))
+            && let Some(spliced) = Self::splice(&bytes, &copied)
+        {
+            return Ok(Some((spliced, true)));
+        }
         if read.is_err() {
             check_named_format(&bytes)?;
         }
         Ok(Some((read?, false)))
+    }
+
+    /// If two copies are damaged in different places, the start of one and the end of the other pass the checksum.
+    fn splice(one: &[u8], other: &[u8]) -> Option<Self> {
+        let differences = (0..one.len().min(other.len())).filter(|&at| one[at] != other[at]);
+        differences.take(SPLICES_MAX).find_map(|at| {
+            let joined =
+                |start: &[u8], end: &[u8]| Self::parse(&[&start[..=at], &end[at + 1..]].concat()).ok();
+            joined(one, other).or_else(|| joined(other, one))
+        })
     }
 
     /// Keeps the builds of format 12 out of this folder. It must succeed before any other file is written. Such a build
@@ -334,6 +351,31 @@ mod tests {
             std::fs::write(folder.path().join(FILE), damaged).unwrap();
             assert_eq!(Identity::read_own(&disk, &config), Ok(Some(sound.clone())), "byte {place}");
         }
+    }
+
+    #[test]
+    fn a_file_and_its_copy_are_read_together_unless_they_are_damaged_in_one_place() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::new(folder.path()).unwrap();
+        let sound = identity(1, Epoch::first(RandomId(7)), 5);
+        sound.write(&disk).unwrap();
+        let bytes = disk.read(FILE).unwrap().unwrap();
+        let read_with_damage = |places: [usize; 2]| {
+            for (name, place) in [FILE, COPY_FILE].into_iter().zip(places) {
+                let mut damaged = bytes.clone();
+                damaged[place] ^= 1;
+                std::fs::write(folder.path().join(name), damaged).unwrap();
+            }
+            Identity::read(&disk)
+        };
+        for place in 0..bytes.len() {
+            for distance in [1, bytes.len() / 2, bytes.len() - 1] {
+                let places = [place, (place + distance) % bytes.len()];
+                assert_eq!(read_with_damage(places), Ok(Some(sound.clone())), "bytes {places:?}");
+            }
+        }
+        let zone = String::from_utf8_lossy(&bytes).find("zone1").unwrap();
+        assert!(matches!(read_with_damage([zone, zone]), Err(Error::Corrupt(_))));
     }
 
     #[test]
