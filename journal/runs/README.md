@@ -8,4 +8,5 @@ Give a new run a file of its own, and a line here.
 - [Hubs, long chains, slow shards, hogs and overload](stress.md)
 - [The verdicts on each promise](verdicts.md), from 3cbfda1 to ddd9dbb, and [the checker's earlier runs](checker.md)
 - [The promises, checked after format 13 and the safe defaults](check-of-format-13.md)
+- [Looking for wrong answers in the caches, direct calls and new operators](review-of-caches-and-direct-calls.md)
 - [The raw reports and plots](results)
