@@ -33,6 +33,12 @@ has noted its commit, so a process that was admitted still knows of every such c
 **A false alarm that now mattered.** In seed 15 of the simulation with unreadable files, a node got a vote, met an I/O error before it had begun its log, and on trying again took the log for lost. A power cut at that moment did the same.
 That used to cost nothing, and now asked for the flag although no disk had gone. A log no longer counts as gone if the folder has a layout but has never saved an incarnation, or shows that it discarded its last log. A recovery judges by the same signs.
 
+**A second false alarm withdrew the flag.** In seed 2 of `an_operators_changes_and_mistakes_break_no_promise`, all voters waited for good for the disk of node 9. The first guess, that a newcomer's first vote made it a stand-in, was wrong.
+The trace shows that node 9 did replace a machine, on an empty disk and with the flag. That disk was full, so the voter could save neither a layout nor the first file of its log. On trying again it found no log, took that for a new loss,
+and so dropped the operator's word, which covers no log that goes later. Another voter then lost power, and no admitted majority was left. Nothing was lost, and another start with the flag would have ended the wait.
+Now a missing log withdraws the word only if the process has had one: its folder was not new, or it has seen a log's files or opened one. Who counts as a stand-in is unchanged. Skipping the whole check after a failed first attempt
+would also have silenced the false "the commit log has gone", but would miss a disk that is unmounted just before that attempt. The test is `the_operators_word_outlasts_failures_to_begin_the_new_log`.
+
 **Cost.** A cold start with a new disk in a voter takes one flag. With two voters every replacement does, since the other is no majority.
 
 **Tests.** replicas: `lost_disks.rs`; repair: `an_empty_folder_replaces_a_disk_only_when_that_start_says_so`; simulation: `voters_wait_for_an_unmounted_disk_that_nobody_has_declared_lost`, for which `plant-bugs.sh` has `declare_every_disk_lost`.

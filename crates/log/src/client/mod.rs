@@ -91,6 +91,10 @@ pub(crate) struct Shared {
     pub was_admitted: AtomicBool,
     /// How often the voter's log has gone from its folder while this process ran.
     pub logs_lost: AtomicU64,
+    /// False while a folder that was new at the start has not been seen to hold a log.
+    pub has_had_log: AtomicBool,
+    /// Starts as [`LogConfig::replaces_lost_disk`], and is false once a log has gone that the operator did not speak of.
+    pub is_loss_declared: AtomicBool,
     /// Whether the voter waits for [`Log::go_on_after_loss`].
     pub is_loss_unsaved: watch::Sender<bool>,
     /// Whether a quorum has confirmed a commit to this process. It is then no old copy that has yet to hear of the rest.
@@ -117,6 +121,8 @@ impl Log {
             is_folder_new: AtomicBool::new(config.is_folder_new),
             was_admitted: AtomicBool::new(false),
             logs_lost: AtomicU64::new(0),
+            has_had_log: AtomicBool::new(!config.is_folder_new),
+            is_loss_declared: AtomicBool::new(config.replaces_lost_disk),
             is_loss_unsaved: watch::Sender::new(false),
             has_met_quorum: AtomicBool::new(false),
             reporter: Reporter::default(),

@@ -39,7 +39,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::files::{FOLDER, HardState, RaftSnapshot, read_commit_index};
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
 pub use self::open::is_log_gone;
-pub(crate) use self::open::{DISCARDED_FOLDER, OnDamage, Opened, discard, open, open_through};
+pub(crate) use self::open::{DISCARDED_FOLDER, OnDamage, Opened, discard, has_log, open, open_through};
 pub(crate) use self::salvage::{Stretch, all_stretches, continuation, list_stretches};
 pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;

@@ -48,11 +48,16 @@ pub(crate) enum OnDamage {
 /// Whether the folder has no note, Raft snapshot or segment, so that opening it would begin a new log. Other files do
 /// not count, since a voter may write them after its log has been removed and before it notices. This blocks.
 pub fn is_log_gone(disk: &Disk) -> Result<bool> {
+    Ok(!has_log(disk)? && !is_log_yet_to_begin(disk)?)
+}
+
+/// Whether the folder has a note, a Raft snapshot or a segment. This blocks.
+pub(crate) fn has_log(disk: &Disk) -> Result<bool> {
     let is_of_log = |name: &String| {
         Segment::named(name).is_some()
             || [NOTE_FILE, SNAPSHOT_FILE].contains(&format!("{FOLDER}/{name}").as_str())
     };
-    Ok(!disk.list(FOLDER)?.iter().any(is_of_log) && !is_log_yet_to_begin(disk)?)
+    Ok(disk.list(FOLDER)?.iter().any(is_of_log))
 }
 
 /// Whether the other files show that no log is missing. A node can save the layout that gives it a vote, and then lose

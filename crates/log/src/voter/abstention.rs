@@ -105,9 +105,7 @@ impl Voter {
         let additions = parsed.filter(|change| change.change_type == ConfChangeType::AddNode);
         let mut whole_log = self.state.as_ref().map(|state| state.history.clone()).unwrap_or_default();
         unapplied.iter().for_each(|entry| whole_log.push(entry.index, entry.term));
-        // The operator spoke of the folder as it was at the start, and not of a log that has gone since.
-        let is_loss_declared =
-            self.shared.config.replaces_lost_disk && self.shared.logs_lost.load(Ordering::SeqCst) == 0;
+        let is_loss_declared = self.shared.is_loss_declared.load(Ordering::Relaxed);
         // A process whose log went after it was admitted still knows each commit that it noted, and says so as a member.
         let has_forgotten = self.abstention.is_stand_in && !self.shared.was_admitted.load(Ordering::Relaxed);
         SurveyReply {

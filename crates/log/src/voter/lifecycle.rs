@@ -61,6 +61,11 @@ async fn note_if_log_is_gone(shared: &Shared) -> Result<()> {
         "the commit log has gone from {FOLDER}, so this voter counts as one with an empty folder"
     );
     shared.logs_lost.fetch_add(1, Ordering::SeqCst);
+    // The operator spoke of the folder as it was at the start, and not of a log that has gone since. If the voter has
+    // only failed to begin one, what is missing is still the log that was declared lost.
+    if shared.has_had_log.load(Ordering::Relaxed) {
+        shared.is_loss_declared.store(false, Ordering::Relaxed);
+    }
     if shared.config.has_replicas {
         shared.is_loss_unsaved.send_replace(true);
         let _ = shared.is_loss_unsaved.subscribe().wait_for(|&is_unsaved| !is_unsaved).await;
@@ -84,7 +89,16 @@ async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: bool) -> R
     let disk = shared.env.disk.clone();
     let noted = if is_restart { note_if_log_is_gone(shared).await } else { Ok(()) };
     let opened = match noted {
-        Ok(()) => shared.env.tasks.blocking(move || storage::open(&disk, on_damage)).await,
+        Ok(()) => {
+            let is_declared = shared.is_loss_declared.load(Ordering::Relaxed);
+            let look_and_open = move || {
+                let had_log = is_declared && storage::has_log(&disk) == Ok(true);
+                (had_log, storage::open(&disk, on_damage))
+            };
+            let (had_log, opened) = shared.env.tasks.blocking(look_and_open).await;
+            shared.has_had_log.fetch_or(had_log, Ordering::Relaxed);
+            opened
+        }
         Err(error) => Err(error),
     };
     *failed_starts = if matches!(opened, Err(Error::Disk(_))) { *failed_starts + 1 } else { 0 };
@@ -185,6 +199,7 @@ async fn run(
         Some(opened) => Ok(opened),
         None => open(shared, failed_starts, is_restart).await,
     };
+    shared.has_had_log.fetch_or(opened.is_ok(), Ordering::Relaxed);
     let set_aside = opened.as_ref().map(|opened| opened.set_aside.clone()).unwrap_or_default();
     let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
     let mut voter = match opened.and_then(|opened| Voter::new(shared.clone(), opened, sender)) {

@@ -132,6 +132,27 @@ fn the_operators_word_does_not_cover_a_log_that_goes_later() {
 }
 
 #[test]
+fn the_operators_word_outlasts_failures_to_begin_the_new_log() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        insert(&cluster, 1, "kept", 5).await;
+        (1..=3).for_each(|node| world.crash(node));
+        // At first the new disk has room for an identity and its copy, and for neither a layout nor a log.
+        let identity_bytes = world.disk(1).contents()["identity.json"].len() as u64;
+        world.disk(1).wipe();
+        world.disk(1).set_capacity(Some(2 * identity_bytes + 64));
+        restart_all(&cluster, &[2, 3]).await;
+        cluster.replacing_lost_disks().restart(1).await.unwrap();
+        sleep(5 * SECOND).await;
+        assert!(!world.disk(1).contents().contains_key("log/voter/synced"));
+
+        world.disk(1).set_capacity(None);
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0]).await;
+    });
+}
+
+#[test]
 fn a_voter_whose_log_goes_while_it_runs_holds_the_others_up_for_what_it_remembers() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 3).await;
