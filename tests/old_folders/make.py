@@ -345,7 +345,7 @@ def recovered(cluster: Cluster) -> None:
     (cluster.packed / "undone.nq").write_text(as_nquads(cluster.quads))
     cluster.manage("down")
     cluster.quads, cluster.keyed_writes, cluster.url = shared, keyed_writes, url
-    cluster.run("recover", "--dir", cluster.dir, "--zone=a")
+    cluster.run("recover", "--dir", cluster.dir, "--zone=a", "--roll-back")
     cluster.manage("up")
     cluster.write_in_every_way("recovered")
     cluster.manage("down")

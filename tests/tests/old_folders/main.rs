@@ -45,6 +45,10 @@ folders! {
     recovered: "bca937f/recovered",
     moving: "bca937f/moving",
     splitting: "bca937f/splitting",
+    killed_13: "format-13/killed",
+    open_load_13: "format-13/open_load",
+    hubs_tokens_keys_13: "format-13/hubs_tokens_keys",
+    recovered_13: "format-13/recovered",
 }
 
 #[test]
@@ -94,6 +98,7 @@ fn repairs_a_wiped_node_and_a_damaged_one(name: &str) {
 #[test]
 fn an_old_recovery_is_undone() {
     undo_recovery(OldFolder::at_a_free_port("bca937f/recovered"));
+    undo_recovery(OldFolder::at_a_free_port("format-13/recovered"));
 }
 
 /// Files of the old format then come back into a folder that has moved on.
@@ -120,7 +125,7 @@ fn undo_recovery(mut old: OldFolder) {
 
 #[test]
 fn old_backups_are_restored() {
-    for version in ["04a5ad8", "3cbfda1", "bca937f"] {
+    for version in ["04a5ad8", "3cbfda1", "bca937f", "format-13"] {
         let (unpacked, cluster) =
             (unpack(&format!("{version}/backup")), Cluster::builder().set("shards", "3").start());
         run(&cluster, &["restore", unpacked.path().join("backup").to_str().unwrap()]);
