@@ -9,7 +9,7 @@ looks there before asking a shard, and the shard looks there before reading its 
 
 - **It needs no invalidation.** A recovery reuses ids, but it starts another epoch, as its undoing and a restore do. A process asserts that it stays in one epoch, and
   its handshake keeps out all others. The two caches of ids rest on the same fact. Temporary ids are refused where entries go in.
-- **A purge** can call `Engine::forget_texts`. Nothing does yet. It must first end the queries that are running, or one could bring the old text back.
+- **A purge** will have to empty this cache. It must first end the queries that are running, or one could bring the old text back.
 - **Eviction** is `quick_cache`'s. In a test, 199,000 terms that are offered once leave all of 60 that were used twice.
 
 ## The wrong guess: that a hit is always cheaper than the dictionary

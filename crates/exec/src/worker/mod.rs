@@ -190,11 +190,6 @@ impl Engine {
         self.tasks_running.load(Relaxed)
     }
 
-    /// Empties the cache of text. A query that is still running may bring some back.
-    pub fn forget_texts(&self) {
-        self.texts.clear();
-    }
-
     pub fn spilled_bytes(&self) -> u64 {
         self.budget.spilled_bytes()
     }

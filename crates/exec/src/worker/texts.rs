@@ -80,11 +80,6 @@ impl TextCache {
         }
     }
 
-    /// For a purge, which must first end the queries that may still offer the old text.
-    pub fn clear(&self) {
-        self.texts.clear();
-    }
-
     /// For so many `ids`, which are spread over so many `shards`.
     pub fn search(&self, ids: usize, shards: usize) -> Search<'_> {
         Search { cache: self, misses_left: if ids <= shards * TERMS_PER_SHARD_MAX { FREE_MISSES } else { 0 } }
@@ -190,13 +185,11 @@ mod tests {
     }
 
     #[test]
-    fn it_keeps_stored_ids_until_it_is_cleared_and_never_a_temporary_one() {
+    fn it_keeps_stored_ids_and_never_a_temporary_one() {
         let (cache, mut ids) = (TextCache::new(&Memory::new(128 << 20)), stored(0..3));
         ids.push(Id::temporary(TermKind::Iri, 0, 0));
         cache.remember(&ids, &terms_of(&ids), ids.len());
         assert_eq!(found(&cache, &ids), terms_of(&ids[..3]));
-        cache.clear();
-        assert!(found(&cache, &ids).is_empty());
     }
 
     #[test]
