@@ -77,8 +77,8 @@ step_quick_build() {
 
 step_release_build() {
   needs build-tools
-  own_cores 4 # Most of it is one long thread, which would get a small share among the simulations' many.
-  cargo build --quiet --release
+  # Not on spare cores: it ends in one long thread, which would get a small share among the simulations' many.
+  nice -n 5 cargo build --quiet --release
 }
 
 # The last commit with format 12.
