@@ -56,3 +56,15 @@ The build of `quick` cannot be used, as it has no checks for overflow. Neither w
 
 The first run of the clients failed, with no change of ours: a new release of one of Comunica's dependencies had broken its parser. npm now gets a date (`--before`), and pip a file of versions.
 A lock file would do the same for npm, but has 6,500 lines.
+
+## Whole runs
+
+Each is from a fresh clone on 32 cores, with the packages installed already, and passed.
+
+| | in all | `quick` built | tests built | `release` built | beside it |
+| --- | --- | --- | --- | --- | --- |
+| the release build on four cores of its own | 1,076 s | 234 s | 589 s | 1,046 s | other builds, for the first half |
+| the release build on all cores, at `nice 5` | 1,077 s | 143 s | 390 s | 892 s | a check of the promises, on four cores |
+
+The release build was the longest chain, because its dependencies had only four cores. Now the ordinary tests are: they took 685 s in place of 474, since their simulated ones share the idle time with the long simulations.
+One of them, `updates_that_outrun_the_cores_are_slowed_and_not_refused`, took 376 s in the first run. So the change gained nothing in all, but the runs had different company.

@@ -35,3 +35,5 @@ Both had `--writers 2 --readers 2 --rest-ms 120`.
 
 **Reaching the shared rounds took four tries.** Nodes share them only while the leader gets 2,000 probes a second. Three runs of the counter's script held, but were too slow, and `strace` showed no shared round.
 Then we made seven of eight queries touch no shard, so that only their `Hexad-Commit` is judged, and counted the messages with nftables. On `c07b5d4a`, two runs had 10,405 and 231,112 requests to join a round, and no old answer among 412,274.
+
+E1's script was run once more, unchanged, on 8f165e17 when the machine was nearly idle, and held. That points to the load as its cause, but does not explain the miss, nor the slow releases.
