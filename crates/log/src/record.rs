@@ -102,13 +102,7 @@ impl Record {
 
     /// The outcome for a record that a cluster in the format `active` cannot take yet.
     pub(crate) fn refusal_in(&self, active: Format) -> Option<Outcome> {
-        let needed = self.since();
-        (needed > active).then(|| {
-            Outcome::Refused(format!(
-                "this needs format {needed}, and the cluster is in format {active}. Start every node with this version \
-                 of hexad, and then run `hexad cluster upgrade`"
-            ))
-        })
+        active.require(self.since(), "this").err().map(|refusal| Outcome::Refused(refusal.to_string()))
     }
 
     /// The client's idempotency key.

@@ -17,8 +17,20 @@ pub struct Format(pub u32);
 impl Format {
     /// The first that was recorded. What is from before it is read as this one.
     pub const FIRST: Self = Self(13);
+    pub const V14: Self = Self(14);
     /// The latest that this build knows, in which it founds a cluster.
-    pub const NEWEST: Self = Self(13);
+    pub const NEWEST: Self = Self::V14;
+
+    /// Fails unless a cluster in this format can do `what`, which came with the format `needed`.
+    pub fn require(self, needed: Self, what: &str) -> Result<()> {
+        if self >= needed {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "{what} needs format {needed}, and the cluster is in format {self}. Start every node with this version of \
+             hexad, and then run `hexad cluster upgrade`"
+        )))
+    }
 
     /// Fails unless this build can work with `what`, which is in this format.
     pub fn check_is_known(self, what: &str) -> Result<()> {
