@@ -31,6 +31,9 @@ Each took a graph of 5,000 triples to 0 or 50, with a success status. [The manua
 ## No default can end these
 
 - **Every disk that had a write is old.** All that the nodes can read or hear is what it would be after a power cut at that earlier time, from which they must start. Only a witness outside the disks could tell.
+- **A `PUT`, or a `CLEAR` and a `LOAD`, of a part of a release.** It has the same bytes as the request of a client that means to shrink the graph. A refusal needs a way on, and the protocols have none:
+  a library's `put` can add no parameter, and a `DELETE` before it would show readers an empty graph. So this is a choice, and not an impossibility: we could refuse it, at the price of breaking every correct client that shrinks a graph.
+  What will make it harmless is a history that can be reverted.
 - **A proxy repeats a write that has no key.** Two equal requests are legitimate.
 - **A `SERVICE` cuts its answer without a sign.** Those are the bytes of a whole answer.
 - **What the standards fix:** `\w` does not match the `_` of `GO_0008150`, a `FILTER` drops a row with an error, one unbound value leaves a `SUM` unbound, and CSV has no types.

@@ -15,8 +15,9 @@ The other option was to make the drop a `DELETE … WHERE` that depends on the s
 
 **A relative.** `CLEAR GRAPH :g ; ADD :typo TO :g` emptied `:g` without any `SILENT`. In a request with a `CLEAR` or `DROP`, an `ADD` now needs its source. Elsewhere it still does nothing, as documented.
 
-**Left as it is.** The default graph always exists, so `COPY DEFAULT TO :g` from an empty one empties `:g`, as the standard requires.
+**The default graph** always exists, so by the standard `MOVE DEFAULT TO :g`, sent twice without a key, empties `:g`. We first left that. Now an empty default graph counts as missing if the destination has over 1,000 triples,
+the size from which an empty `PUT` is refused. That count is a read of the update, so the log checks it with the commit. Below it the standard's result stands. Test: `an_empty_default_graph_replaces_only_a_small_graph`, which fails on 6b40646.
 
 **Test.** writes: `a_silent_copy_or_move_from_a_graph_that_does_not_exist_changes_nothing`.
 
-**Attempts to break it.** `DROP SILENT GRAPH :g ; MOVE SILENT :typo TO :g` and its like still emptied `:g`, and the rule for `ADD` needlessly refused `ADD :inbox TO :g ; CLEAR GRAPH :inbox` with an empty inbox. [Both are fixed](emptied-by-accident.md). By reading, `MOVE DEFAULT TO :g` that is sent twice without a key still empties `:g`.
+**Attempts to break it.** `DROP SILENT GRAPH :g ; MOVE SILENT :typo TO :g` and its like still emptied `:g`, and the rule for `ADD` needlessly refused `ADD :inbox TO :g ; CLEAR GRAPH :inbox` with an empty inbox. [Both are fixed](emptied-by-accident.md).

@@ -385,4 +385,16 @@ fn a_dump_replaces_an_earlier_dump_but_not_a_file_that_was_meant_to_be_loaded() 
     for _ in 0..2 {
         run(&cluster, &["dump", earlier.to_str().unwrap()], 0);
     }
+    for name in ["genes.nq", "genes.n3", "genes.json"] {
+        let folder = tempfile::tempdir().unwrap();
+        let source = folder.path().join(name);
+        std::fs::write(&source, only_copy).unwrap();
+        for _ in 0..2 {
+            run(&cluster, &["dump", source.to_str().unwrap()], 0);
+        }
+        let others =
+            std::fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path()).filter(|it| *it != source);
+        let kept: Vec<_> = others.map(|it| std::fs::read_to_string(it).unwrap()).collect();
+        assert_eq!(kept, [only_copy], "{name}");
+    }
 }

@@ -510,6 +510,7 @@ fn an_update_whose_producer_dies_after_the_removal_is_not_sent() {
         "INSERT DATA { <a> <b> 1 } ; DELETE WHERE { GRAPH <urn:g> { ?s ?p ?o } };\n",
     ] {
         assert!(run(&cluster, &["update"], half, 1).contains("leave that `;` out"), "{half}");
+        assert!(run(&cluster, &["update", half], "", 1).contains("leave that `;` out"), "{half}");
         assert_eq!(size(&cluster), 3, "{half}");
     }
     for (whole, left) in [("DROP ALL ; INSERT DATA { <a> <b> 1 } ;", 1), ("DROP ALL # not cut;", 0)] {

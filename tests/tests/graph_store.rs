@@ -219,3 +219,26 @@ fn deleting_a_graph_that_does_not_exist_gets_a_404_and_so_does_its_repeat() {
     let default = cluster.request(1, "DELETE", "/store?default").header("Idempotency-Key", "default");
     assert_eq!(default.send().status, 204);
 }
+
+#[test]
+fn a_streamed_graph_that_comes_and_goes_is_whole_or_not_found() {
+    let cluster = Cluster::start(1);
+    let request = |method| cluster.request(1, method, "/store").parameter("graph", "urn:g");
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for _ in 0..200 {
+                request("PUT").body("text/turtle", "<urn:s> <urn:p> <urn:o> .").send().ok();
+                request("DELETE").send().ok();
+            }
+        });
+        while !writer.is_finished() {
+            let reply = request("GET").parameter("stream", "true").send();
+            assert!(
+                reply.status == 404 || reply.text().contains("urn:o"),
+                "{} {}",
+                reply.status,
+                reply.text()
+            );
+        }
+    });
+}

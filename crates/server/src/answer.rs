@@ -117,6 +117,17 @@ impl Question {
         self.wants_digest
     }
 
+    /// Confirms the snapshot of a streamed answer, once, so that other queries can read it too.
+    pub async fn snapshot(&mut self, server: &Server) -> Result<ReadPoint, Problem> {
+        if let Some(point) = self.confirmed {
+            return Ok(point);
+        }
+        let asked_at = Instant::now();
+        let point = server.node.read_commit(self.job.deadline).await?;
+        self.request.held_up += asked_at.elapsed();
+        Ok(*self.confirmed.insert(point))
+    }
+
     /// The response, and its digest if that was asked for.
     pub async fn answer(self, server: &Arc<Server>) -> (Response, Option<GraphDigest>) {
         let job = self.job.clone();
@@ -160,9 +171,7 @@ impl Question {
 
     /// The status line waits for the first chunk, so a query that fails early still gets its proper status.
     async fn streamed(mut self, server: &Arc<Server>) -> Result<Response, Problem> {
-        let asked_at = Instant::now();
-        let read_point = server.node.read_commit(self.job.deadline).await?;
-        self.request.held_up += asked_at.elapsed();
+        let read_point = self.snapshot(server).await?;
         let (format, commit, hang_up) = (self.format, read_point.commit, self.hang_up.clone());
         let mut gzip = self.may_gzip.then(Gzip::new);
         self.request.at = Some(read_point);

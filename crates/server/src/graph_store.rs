@@ -16,6 +16,7 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
+use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Error};
 use hexad_node::load::UNGUARDED_TRIPLES_MAX;
 use hexad_node::{
@@ -215,7 +216,8 @@ impl Operation<'_> {
             Question::new(self.server, self.job.clone(), query.into(), None, self.head, &mut parameters)?;
         if !question.ask_for_digest() {
             conditions::refuse_conditional(&self.head.headers, "a streamed or explained answer")?;
-            if !self.exists().await? {
+            let at = question.snapshot(self.server).await?;
+            if self.graph != GraphName::DefaultGraph && !self.ask(&self.pattern(), at).await? {
                 return Err(self.not_found());
             }
         }
@@ -302,10 +304,6 @@ impl Operation<'_> {
         hexad_sparql::Operation::Drop { silent: true, graph: self.graph.clone().into() }
     }
 
-    async fn exists(&self) -> Result<bool, Problem> {
-        Ok(self.graph == GraphName::DefaultGraph || self.has_triples().await?)
-    }
-
     /// No bytes are what curl sends for a file that is missing, and for a pipe whose producer has failed.
     async fn refuse_emptying_a_large_graph(&self) -> Result<(), Problem> {
         let first_triples = format!("SELECT ?p {} LIMIT {}", self.pattern(), UNGUARDED_TRIPLES_MAX + 1);
@@ -325,19 +323,16 @@ impl Operation<'_> {
     }
 
     async fn matches(&self, pattern: &str) -> Result<bool, Problem> {
-        Ok(match self.job.kind {
-            Kind::Query => self.ask(pattern).await?,
-            Kind::Update => despite_overload(self.job.deadline, || self.ask(pattern)).await?,
-        })
+        let ask = async || self.ask(pattern, self.server.node.read_commit(self.job.deadline).await?).await;
+        Ok(despite_overload(self.job.deadline, ask).await?)
     }
 
-    async fn ask(&self, pattern: &str) -> Result<bool, Error> {
-        // A write asks as an update's `WHERE` clause does, which waits for a core where a query would be refused.
-        let (client, at) = match self.job.kind {
-            Kind::Query => (self.job.client.clone(), None),
-            Kind::Update => {
-                (writer_name(&self.job.client), Some(self.server.node.read_commit(self.job.deadline).await?))
-            }
+    async fn ask(&self, pattern: &str, at: ReadPoint) -> Result<bool, Error> {
+        // A write asks as an update's `WHERE` clause does, which waits for a core where a query would be refused. A read
+        // asks as its stream does.
+        let (client, restartable) = match self.job.kind {
+            Kind::Query => (self.job.client.clone(), false),
+            Kind::Update => (writer_name(&self.job.client), true),
         };
         let request = QueryRequest {
             id: self.job.id,
@@ -345,9 +340,9 @@ impl Operation<'_> {
             union_default_graph: false,
             deadline: self.job.deadline,
             explain: Explain::No,
-            restartable: true,
+            restartable,
             client,
-            at,
+            at: Some(at),
             overlay: None,
             held_bytes: 0,
             held_up: Duration::ZERO,

@@ -101,3 +101,29 @@ fn a_mistyped_parameter_does_not_turn_an_update_on_the_default_graph() {
     pairs.fold(delete(), |request, (name, value)| request.parameter(name, value)).send().ok();
     assert_eq!(size(&cluster), 0);
 }
+
+#[test]
+fn an_empty_default_graph_replaces_only_a_small_graph() {
+    let cluster = Cluster::start(1);
+    let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
+    let publish = |triples: usize| {
+        let data: String = (0..triples).map(|number| format!(":s :p {number} . ")).collect();
+        update(&format!("INSERT DATA {{ {data} }} ; MOVE DEFAULT TO :g")).ok();
+    };
+    publish(1001);
+    for (text, status) in [
+        ("MOVE DEFAULT TO :g", 400),
+        ("COPY DEFAULT TO :g", 400),
+        ("CLEAR GRAPH :g ; ADD SILENT DEFAULT TO :g", 400),
+        ("DROP GRAPH :g ; MOVE SILENT DEFAULT TO :g", 400),
+        ("MOVE SILENT DEFAULT TO :g", 204),
+        ("ADD DEFAULT TO :g", 204),
+    ] {
+        let reply = update(text);
+        assert_eq!((reply.status, size(&cluster)), (status, 1001), "{text}: {}", reply.text());
+        assert!(status == 204 || reply.text().contains("DROP GRAPH <urn:g>"), "{text}: {}", reply.text());
+    }
+    publish(1000);
+    update("MOVE DEFAULT TO :g").ok();
+    assert_eq!(size(&cluster), 0);
+}

@@ -24,23 +24,30 @@ pub struct Text {
     pub timeout: Option<f64>,
 }
 
+#[derive(PartialEq)]
+pub enum Origin {
+    Argument,
+    File,
+    /// Such as a pipe.
+    Stream,
+}
+
 impl Text {
-    /// The text, and whether it came from a stream such as a pipe.
-    pub fn read(&self) -> Result<(String, bool)> {
+    pub fn read(&self) -> Result<(String, Origin)> {
         let named = self.text.as_ref().map(PathBuf::from).filter(|path| path.exists());
         if let Some(path) = self.file.clone().or(named) {
             let text = File::open(&path)
                 .and_then(read_whole)
                 .with_context(|| format!("cannot read {}", path.display()))?;
-            return Ok((text, !path.is_file()));
+            return Ok((text, if path.is_file() { Origin::File } else { Origin::Stream }));
         }
         match self.text.as_deref() {
             None | Some("-") => {
                 let stdin = io::stdin().as_fd().try_clone_to_owned().map(File::from);
-                Ok((stdin.and_then(read_whole).context("cannot read standard input")?, true))
+                Ok((stdin.and_then(read_whole).context("cannot read standard input")?, Origin::Stream))
             }
             Some(word) if !word.contains([' ', '\n', '\t', '{', '<']) => bail!("there is no file {word}"),
-            Some(text) => Ok((text.into(), false)),
+            Some(text) => Ok((text.into(), Origin::Argument)),
         }
     }
 }

@@ -7,7 +7,7 @@ use hexad_load::{OUTCOME_UNKNOWN, SIGNAL_SPREAD_TIME};
 use hexad_model::REFUSED_HEADER;
 use reqwest::{RequestBuilder, StatusCode};
 
-use super::text::Text;
+use super::text::{Origin, Text};
 use super::{Endpoint, checked, cut_off};
 
 #[derive(clap::Args)]
@@ -24,10 +24,13 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let (text, is_from_stream) = args.text.read()?;
+    let (text, origin) = args.text.read()?;
     // Ctrl-C may have ended the producer after `DROP GRAPH … ;`, and be about to end us.
-    if is_from_stream {
+    if origin == Origin::Stream {
         tokio::time::sleep(SIGNAL_SPREAD_TIME).await;
+    }
+    // The shell goes on after `"DROP GRAPH <g> ; $(cat missing.ru)"`, even with `set -e`.
+    if origin != Origin::File {
         cut_off::check(&text)?;
     }
     let may_be_repeat = args.idempotency_key.is_some();

@@ -85,10 +85,9 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     }
     // `hexad dump genes.ttl` is more likely a slip for `hexad load`.
     let name = path.to_string_lossy();
-    if replaced.as_ref().is_some_and(|metadata| metadata.len() > 0)
-        && format_of_name(&name).is_some_and(|format| format != RdfFormat::NQuads)
-        && !is_dump(path).unwrap_or(false)
-    {
+    let holds_other_data =
+        replaced.as_ref().is_some_and(|metadata| metadata.len() > 0) && !is_dump(path).unwrap_or(false);
+    if holds_other_data && format_of_name(&name).is_some_and(|format| format != RdfFormat::NQuads) {
         return Err(Error::Invalid(format!(
             "{name} holds other data than a dump, and is left as it is. Delete it, or choose another name"
         )));
@@ -114,6 +113,12 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     append(&dump_ends(exported.quads))?;
     let file = file.into_inner();
     file.as_file().sync_all().map_err(failed)?;
+    // The name may well be meant for a dump, so the command goes through.
+    if holds_other_data {
+        let kept = path.with_added_extension(format!("replaced-{:08x}", rand::random::<u32>()));
+        std::fs::rename(path, &kept).map_err(failed)?;
+        eprintln!("{name} held other data than a dump, which is now in {}.", kept.display());
+    }
     file.persist(path).map_err(|error| failed(error.error))?;
     // The new name is durable only once its folder is, which may itself be new.
     hexad_runtime::sync_ancestors(path)?;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hexad_log::{ReadPattern, Reads};
 use hexad_model::{Commit, Error, GraphTarget, Result};
 use hexad_runtime::Pool;
-use hexad_sparql::Operation;
+use hexad_sparql::{Operation, Transfer};
 use spargebra::algebra::GraphPattern;
 use spargebra::term::{GraphName, TriplePattern, Variable};
 use tokio::time::Instant;
@@ -15,6 +15,7 @@ use super::changes::{Allowance, Changes};
 use super::template::{self, Templates};
 use super::view::View;
 use super::{Existence, GraphDigest, UpdateRequest, Updated, reads, transfer, union};
+use crate::load::UNGUARDED_TRIPLES_MAX;
 use crate::lowering::CancelOnDrop;
 use crate::{Node, WriteRequest};
 
@@ -137,6 +138,24 @@ async fn run_operation(
                     "this update has emptied {emptied}, and {source} cannot be loaded into it; leave out SILENT to see \
                      why, or leave out the LOAD to go on without it"
                 )));
+            }
+        }
+        // The default graph exists even when it is empty, as after an earlier sending of this `MOVE`. So only a large
+        // destination is spared, as from an empty `PUT`.
+        Operation::Transfer { kind, silent, from: from @ GraphName::DefaultGraph, to } => {
+            if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
+                let is_emptied = is_empty_by_now(node, request, to, changes, seen).await?;
+                if (is_emptied || *kind != Transfer::Add)
+                    && was_large(node, request, to, changes, seen).await?
+                {
+                    if *silent && !is_emptied {
+                        return Ok(index + 1 + transfer::step_count(*kind));
+                    }
+                    return Err(Error::Invalid(format!(
+                        "the default graph is empty, and would replace the graph {to}, which has over \
+                         {UNGUARDED_TRIPLES_MAX} triples; to remove them all, write DROP GRAPH {to} instead"
+                    )));
+                }
             }
         }
         // Its steps follow it, as operations of their own.
@@ -284,10 +303,33 @@ async fn had_solution(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
+    Ok(earlier_solutions(node, request, pattern, 1, changes, seen).await? > 0)
+}
+
+/// Whether `graph`, without the `changes`, has too many triples to be emptied by accident. It counts as read.
+async fn was_large(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    graph: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    let limit = UNGUARDED_TRIPLES_MAX as usize + 1;
+    Ok(earlier_solutions(node, request, &any_triple_of(graph), limit, changes, seen).await? == limit)
+}
+
+async fn earlier_solutions(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    pattern: &GraphPattern,
+    limit: usize,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<usize> {
     let view = View::unchanged(node, request, node.read_commit(request.deadline).await?);
     seen.snapshot.get_or_insert(view.commit());
     seen.patterns.extend(reads::reads_of(pattern, None).iter().map(|read| changes.pattern(read)));
-    Ok(view.select(pattern, &[], true, Some(1)).await?.rows() > 0)
+    Ok(view.select(pattern, &[], false, Some(limit)).await?.rows())
 }
 
 fn is_small(operation: &Operation) -> bool {

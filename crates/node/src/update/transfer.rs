@@ -27,11 +27,14 @@ pub(super) fn expand(update: &mut Update) {
         if from == to {
             continue;
         }
-        if from != GraphName::DefaultGraph {
-            let clears_only_source = cleared.iter().all(|target| *target == from.clone().into());
-            let silent = silent || kind == Transfer::Add && clears_only_source;
-            update.operations.push(Operation::Transfer { kind, silent, from: from.clone(), to: to.clone() });
-        }
+        let clears_only_source = cleared.iter().all(|target| *target == from.clone().into());
+        let may_skip = silent || kind == Transfer::Add && clears_only_source;
+        update.operations.push(Operation::Transfer {
+            kind,
+            silent: may_skip,
+            from: from.clone(),
+            to: to.clone(),
+        });
         let first_step = update.operations.len();
         if kind != Transfer::Add {
             update.operations.push(Operation::Drop { silent: true, graph: to.clone().into() });
