@@ -222,6 +222,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [M4: the recovery of a zone that lagged dropped writes unasked](bugs/m4-recovery-of-a-zone-that-lagged.md)
 - [M5: a hundredth of a release replaced the whole graph](bugs/m5-stump-replaces-a-graph.md)
 - [Three more ways to empty a graph by accident](bugs/emptied-by-accident.md)
+- [A streamed graph that had just gone](bugs/streamed-graph-that-had-gone.md)
 - [A SERVICE at Virtuoso silently lost the solutions for some values](bugs/service-and-the-spelling-of-values.md)
 - [A bit that flipped in a spool's file was committed, or served](bugs/spools-without-a-checksum.md)
 - [A cache in front of hexad gave out old answers](bugs/caches-keep-answers.md)

@@ -41,3 +41,8 @@ An idle machine takes about 3.3 ms, and other changes lie between the two builds
 
 - This version answers nodes of format 12, and does not call them. A forgotten one that cannot reach any recovered node at an address that it knows is not told of the recovery.
 - Messages without names, which include all those of queries, cannot change. Their successors need new names, and the old ones must be answered for as long as a build works in the older format.
+
+## At the main job's full rate
+
+On 6b40646, seed 7301, with 200 queries/s and 50,000 written triples/s, once: no violation, 34,357 answers checked, and no error status for the main job. 1,828 of its requests got no reply, in a run that stops and kills nodes.
+The checker's own clients got 37 504s and one 503. Its rules allow those, and we did not trace them.
