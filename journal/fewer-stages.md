@@ -14,13 +14,13 @@ The graph has 30 million triples, on six nodes with two shards.
 
 | cause | change | example: before, after |
 | --- | --- | --- |
-| A filter waited for the end of its group, and the rows came back to a shard that they had passed. | `OPTIONAL`, `EXISTS` and `MINUS` are [pushed down](../crates/exec/src/coordinator/pushdown.rs) to where the rows are. | the compound star: 3 stages, 2 |
+| A filter waited for the end of its group, and the rows came back to a shard that they had passed. | `OPTIONAL`, `EXISTS` and `MINUS` are [pushed down](../crates/exec/src/planner/pushdown.rs) to where the rows are. | the compound star: 3 stages, 2 |
 | Keys were stored, made distinct elsewhere, and then sent to their shard. | The stage that stores the rows takes them there. A few rows are not stored, but found twice. | the keys of a closure: 3 stages, 1 or none |
-| Each arm of a `UNION` had its own stages and tasks. | Triples that both arms have are matched once. Arms that are [stars](../crates/exec/src/coordinator/star.rs) run in one task. | two restrictions on one hop: 3 stages, none |
+| Each arm of a `UNION` had its own stages and tasks. | Triples that both arms have are matched once. Arms that are [stars](../crates/exec/src/planner/star.rs) run in one task. | two restrictions on one hop: 3 stages, none |
 | `?a != ?b` fetched text unless one side stood as a subject. | The ids decide whenever either is an IRI, a column at a time. | 15.1 ms of CPU, 5.1 |
 | Top-k completed every row, and built its sort key. | Rows go on [best first](../crates/exec/src/operator/rank.rs), and the rest are dropped once k have come through. | the newest 20 of about 120,000 papers: 58 ms of CPU, 22 |
 | `EXISTS` always started from the outer rows. | A far smaller inner pattern goes first. | 284,630 rows tested, 9 |
-| A range was a scan. | It is a [seek](../crates/exec/src/coordinator/range.rs), if a count on the nearest shard shows that it is narrow. | 284,630 masses read; 16 ms, 4 |
+| A range was a scan. | It is a [seek](../crates/exec/src/planner/range.rs), if a count on the nearest shard shows that it is narrow. | 284,630 masses read; 16 ms, 4 |
 | `a/rdfs:subClassOf*` expected an average class, and shipped a hub's 474,000 members to test 2,800 keys. | Hubs among keys that the coordinator holds are counted, and the group is planned again. | 474,386 rows shipped, 2,765 |
 | A filter on text was free to the planner, which once searched every label to save a hop. | It costs 300 ns a term, and waits for cheaper steps that remove rows. | it now walks forward, which is not faster where that reaches most labels anyway |
 | `ASK` and `LIMIT` let 4,096 rows through each task. | They begin with a few hundred, times the share that later steps are expected to remove. | `ASK` on a chain of five hops: 10.8 ms, 4.3 |

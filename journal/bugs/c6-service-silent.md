@@ -8,7 +8,7 @@ Found by: the review of 3cbfda1 that drew up the list of bugs.
 
 **Cause.** `SILENT` was applied to each request of up to 256 rows.
 
-**Fix.** A failed request marks its rows with the endpoint, and the coordinator decides (`crates/exec/src/coordinator/service.rs`). If the endpoint is an IRI, one failure
+**Fix.** A failed request marks its rows with the endpoint, and the coordinator decides (`crates/exec/src/planner/service.rs`). If the endpoint is an IRI, one failure
 leaves every row as it was. If it is a variable, each endpoint is asked again in one request. The coordinator also remembers each outcome, so a `SERVICE` that is
 evaluated for several parts of the rows, as in `EXISTS` or graph by graph, fails the query if its outcomes differ.
 

@@ -14,7 +14,7 @@ Six clients that each asked for 40 columns of long numbers took such a node to 1
 - Numbers and dates are held in their ids, and become text on the entry node, where they take ten times the room. Nothing counted that.
 
 **Fix.** The shards share one allowance beyond their parts, which is reserved, and is smaller while memory is short (`reserve_slack` in `crates/exec/src/worker/terms.rs`). A long text gets its room first, which is doubled until it fits.
-An answer's numbers are reserved, and go out in smaller pieces if there is no room (`crates/exec/src/coordinator/answer.rs`). The filter now takes about 70 MiB.
+An answer's numbers are reserved, and go out in smaller pieces if there is no room (`crates/exec/src/engine/answer.rs`). The filter now takes about 70 MiB.
 
 **Cost.** A fetch from more than 16 shards is repeated more often if its texts differ much in length, and a task's first long text is read several times. Not timed.
 

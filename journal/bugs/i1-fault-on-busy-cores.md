@@ -27,7 +27,7 @@ Admission's average was not changed. By reading, it takes in only waits for core
 **Fix.**
 
 - [The leader paces its rounds](../../crates/log/src/voter/pacing.rs) by how long short queries have lately waited for cores, as its own node sees that. The gap is at most 1.5 ms for each replica, and 60 ms.
-- While short queries wait, [a step that closes a cycle](../../crates/exec/src/coordinator/cycle/closing.rs) must be expected to give up to sixteen times as many rows before it is sampled. A step that *takes* 4,000 rows always is.
+- While short queries wait, [a step that closes a cycle](../../crates/exec/src/planner/cycle/closing.rs) must be expected to give up to sixteen times as many rows before it is sampled. A step that *takes* 4,000 rows always is.
 - From before: a scan of one graph skips the runs that cannot hold it (`Snapshot::for_graph`). And [admission](../../crates/scheduler/src/admission.rs) has a floor: once a node has kept refusing a class of queries under 64 ms for 350 ms, it lets one through at a time.
   Spells of over 2 s in which a node refused all of the small joins fell from 109 to 40 with that, but the stops were no fewer.
 

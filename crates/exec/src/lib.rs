@@ -9,7 +9,8 @@
 //! simpler: one *call* to each node takes its rows along and brings the next ones back.
 //!
 //! ```text
-//! coordinator   walks the plan, chooses joins, turns the final ids into terms
+//! engine        one attempt from start to end: constants to ids, and the final ids to terms
+//! planner       walks the plan, and chooses each join from statistics or from real counts
 //! dispatch      runs a stage: by direct calls while it is small, and through cells when it is not
 //! protocol      the messages between them
 //! cells         which nodes speak for their neighbours
@@ -27,18 +28,19 @@
 
 mod budget;
 mod cells;
-mod coordinator;
 mod dispatch;
+mod engine;
 mod graph;
 mod operator;
 mod physical;
+mod planner;
 mod protocol;
 mod routes;
 mod rows;
 mod worker;
 
 pub use budget::Limits;
-pub use coordinator::{AnswerSink, Attempt, Explain};
+pub use engine::{AnswerSink, Attempt, Engine, Explain};
 pub use operator::Federation;
 pub use protocol::Stall;
-pub use worker::{Engine, Host, Overlay, SharedOverlay};
+pub use worker::{Host, Overlay, SharedOverlay};

@@ -26,7 +26,7 @@ acknowledge_before_sync() {
 # All attempts of a query share one id, and the batches of one that was given up are still taken.
 no_attempt_check() {
     replace crates/node/src/query/attempts.rs 'let now_unix_ms = ' 'let now_unix_ms = self.node.env().random.below(1 << 40) as i64; let _ = '
-    replace crates/exec/src/coordinator/mod.rs 'self.begin(' 'self.begin(attempt.now_unix_ms as u64, '
+    replace crates/exec/src/engine/attempt.rs 'worker.begin(' 'worker.begin(self.now_unix_ms as u64, '
     replace crates/exec/src/worker/mod.rs 'fn begin(&self,' 'fn begin(&self, nonce: u64,'
     replace crates/exec/src/worker/mod.rs 'nonce: self.env.random.u64()' 'nonce'
     replace crates/exec/src/worker/mod.rs 'attempts.abandoned.contains(&id)' 'false'

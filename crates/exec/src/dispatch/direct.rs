@@ -36,7 +36,7 @@ pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool 
     let carried_bytes = inputs.iter().map(|input| input.carried_bytes).sum::<usize>() * pipelines.len()
         + tasks.iter().map(|task| task.source.size_bytes()).sum::<usize>();
     let ops_bytes: usize = pipelines.iter().map(|pipeline| physical::size_bytes(&pipeline.ops)).sum();
-    passing_bytes.max(carried_bytes as f64) <= context.engine.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX)
+    passing_bytes.max(carried_bytes as f64) <= context.worker.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX)
         && (ops_bytes + context.header.text_bytes()) * tasks.len() <= COPIED_BYTES_MAX
         && context.may_call_directly(tasks.iter().map(|task| task.shard))
 }
@@ -48,11 +48,11 @@ impl Dispatcher {
         mut work: Work,
         output: Output,
     ) -> Result<(Arc<Output>, Tally)> {
-        let (header, engine, mut grant) = (&context.header, &context.engine, context.grant());
+        let (header, worker, mut grant) = (&context.header, &context.worker, context.grant());
         grant
             .reserve_required(self.give_tasks_their_rows(context, &mut work), "handing rows to the shards")?;
         let Work { pipelines, mut tasks, .. } = work;
-        let equal_part = |bytes: f64| engine.tuned(bytes).min(bytes) / tasks.len() as f64;
+        let equal_part = |bytes: f64| worker.tuned(bytes).min(bytes) / tasks.len() as f64;
         let head_bytes_max = equal_part(RETURNED_BYTES_MAX).min(ROWS_BYTES_MAX) as usize;
         let output = Arc::new(Output {
             // A reply has the rows of many tasks, so not even the last ones may ride in it beyond their part.
@@ -81,7 +81,7 @@ impl Dispatcher {
             let (shard, report) = finished?;
             context.count_shipped(shard, report.carried_rows());
             for (ids, terms) in report.texts.iter().filter(|(ids, terms)| ids.len() == terms.len()) {
-                engine.texts.remember(ids, terms, ids.len());
+                worker.texts.remember(ids, terms, ids.len());
             }
             tally.add(report, &output, &mut self.ending);
         }

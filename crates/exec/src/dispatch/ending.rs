@@ -9,18 +9,18 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::physical::{ENTRY, ShardIndex};
 use crate::protocol::{Free, Header, Input, Part, Task};
-use crate::worker::Engine;
+use crate::worker::Worker;
 
 /// Nodes are told to free what is no longer needed once this many stages have left some. Most queries end sooner, and
 /// so send no such message.
 const STAGES_PER_FREE: usize = 16;
 
-/// The parts of the relations that the coordinator has dropped since the last stage began.
+/// The parts of the relations that the planner has dropped since the last stage began.
 pub(super) type Dropped = Arc<Mutex<Vec<Part>>>;
 
 /// Ends the attempt when it is dropped. A node that it misses finds out by itself, a second or two later.
 pub(crate) struct Ending {
-    engine: Arc<Engine>,
+    worker: Arc<Worker>,
     header: Arc<Header>,
     pub is_complete: bool,
     /// Of the nodes with state that outlives a task.
@@ -37,10 +37,10 @@ pub(crate) struct Ending {
 }
 
 impl Ending {
-    pub fn new(engine: Arc<Engine>, header: Arc<Header>) -> Self {
+    pub fn new(worker: Arc<Worker>, header: Arc<Header>) -> Self {
         let (epochs, unread, dropped, unneeded, running) = Default::default();
         Self {
-            engine,
+            worker,
             header,
             is_complete: false,
             epochs,
@@ -70,10 +70,10 @@ impl Ending {
         }
         for (node, parts) in by_node {
             let message = Free { attempt: self.header.id, parts };
-            if node == self.engine.env.node {
-                self.engine.free(&message);
+            if node == self.worker.env.node {
+                self.worker.free(&message);
             } else {
-                self.engine.env.net.send(node, message);
+                self.worker.env.net.send(node, message);
             }
         }
     }
@@ -123,7 +123,7 @@ impl Drop for Ending {
         holders.dedup();
         let cells = header.cells.gather(header.id.entry, holders, |&shard| shard).into_iter();
         let nodes = |shards: Vec<ShardIndex>| shards.into_iter().map(|shard| header.node(shard)).collect();
-        self.engine.end(
+        self.worker.end(
             header.id,
             cells.map(|(head, shards)| (header.node(head), nodes(shards))),
             is_abandoned,

@@ -34,11 +34,11 @@ const UNRELAYED_BYTES_PER_SHARD: f64 = 8_192.0;
 const TASK_LISTED_BYTES: usize = 512;
 
 pub(crate) struct Dispatcher {
-    layout: Arc<Layout>,
+    pub layout: Arc<Layout>,
     /// One for each shard, if there is an overlay.
     overlay: Vec<OverlaySlice>,
     /// Takes the rows that could be anywhere.
-    near_shard: ShardIndex,
+    pub near_shard: ShardIndex,
     last_number: u32,
     pub ending: Ending,
 }
@@ -112,12 +112,10 @@ impl Tally {
 }
 
 impl Dispatcher {
-    pub fn new(
-        layout: Arc<Layout>,
-        overlay: Vec<OverlaySlice>,
-        near_shard: ShardIndex,
-        ending: Ending,
-    ) -> Self {
+    pub fn new(context: &Context, layout: Arc<Layout>, overlay: Vec<OverlaySlice>, ending: Ending) -> Self {
+        let own = context.header.routes.iter().position(|(_, node)| *node == context.worker.env.node);
+        let near_shard =
+            own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize) as ShardIndex;
         Self { layout, overlay, near_shard, last_number: 0, ending }
     }
 
@@ -142,7 +140,7 @@ impl Dispatcher {
             route: stage.route.clone(),
             relation: self.fresh_number(),
             held: self.fresh_number(),
-            task_bytes_max: context.engine.tuned(UNRELAYED_BYTES_PER_SHARD * context.shards() as f64)
+            task_bytes_max: context.worker.tuned(UNRELAYED_BYTES_PER_SHARD * context.shards() as f64)
                 as usize,
             head_bytes_max: 0,
             shuffle_relay_bytes_max: 0,

@@ -58,11 +58,11 @@ impl Dispatcher {
         Work { pipelines, tasks, inputs }: Work,
         output: Output,
     ) -> (Arc<Output>, Vec<(ShardIndex, RunCell)>) {
-        let (header, engine) = (&context.header, &context.engine);
+        let (header, worker) = (&context.header, &context.worker);
         let cells = header.cells.gather(header.id.entry, tasks, |task| task.shard);
         let output = Arc::new(Output {
-            head_bytes_max: (engine.tuned(RETURNED_BYTES_MAX) / cells.len() as f64) as usize,
-            shuffle_relay_bytes_max: (engine.tuned(HELD_BYTES_MAX) / cells.len() as f64) as usize,
+            head_bytes_max: (worker.tuned(RETURNED_BYTES_MAX) / cells.len() as f64) as usize,
+            shuffle_relay_bytes_max: (worker.tuned(HELD_BYTES_MAX) / cells.len() as f64) as usize,
             ..output
         });
         let call = |(head, tasks): (ShardIndex, Vec<Task>)| {

@@ -11,7 +11,7 @@ use hexad_runtime::{Memory, Message, Pool};
 use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
-use super::{Context, Engine};
+use super::{Context, Worker};
 use crate::physical::{ENTRY, ShardIndex};
 use crate::protocol::{Bundle, Copied, Scattered};
 
@@ -53,7 +53,7 @@ impl Context {
 
     /// Whether `shards` are on few enough nodes to be called without heads.
     pub fn may_call_directly(&self, shards: impl ExactSizeIterator<Item = ShardIndex>) -> bool {
-        let nodes_max = self.engine.tuned(DIRECT_NODES_MAX) as usize;
+        let nodes_max = self.worker.tuned(DIRECT_NODES_MAX) as usize;
         shards.len() <= nodes_max
             || shards.map(|shard| self.header.node(shard)).collect::<FxHashSet<_>>().len() <= nodes_max
     }
@@ -67,7 +67,7 @@ impl Context {
         calls: &[(ShardIndex, M)],
         placement: &Placement,
     ) -> Result<usize> {
-        let (env, routes) = (&self.engine.env, &self.header.routes[..]);
+        let (env, routes) = (&self.worker.env, &self.header.routes[..]);
         let tasks_per_node = env.memory.limit(Pool::Query) / STAGE_PARTS / (TASK_BYTES + size_of_val(routes));
         let shards_here = routes.iter().filter(|(_, node)| *node == env.node).count();
         let shards_called = calls.iter().map(|(shard, _)| *shard).collect::<FxHashSet<_>>().len();
@@ -83,7 +83,7 @@ impl Context {
         calls: &[(ShardIndex, M)],
         placement: &Placement,
     ) -> Result<usize> {
-        let budget_bytes = placement.smallest_budget(self.engine.env.memory.budget());
+        let budget_bytes = placement.smallest_budget(self.worker.env.memory.budget());
         let (room_bytes, mut largest_bytes) = (Pool::Query.limit_within(budget_bytes) / STAGE_PARTS, 1);
         for (shard, call) in calls {
             let copy_bytes = call.copy_bytes();
@@ -106,7 +106,7 @@ impl Context {
     where
         Bundle<M>: Message<Reply = Vec<M::Reply>>,
     {
-        let (allowance, mut replies) = (&self.engine.call_allowance, Vec::with_capacity(calls.len()));
+        let (allowance, mut replies) = (&self.worker.call_allowance, Vec::with_capacity(calls.len()));
         while !calls.is_empty() {
             let further = calls.len().saturating_sub(OWN_CALLS).min(allowance.available_permits());
             let permits = allowance.try_acquire_many(further as u32).ok();
@@ -129,7 +129,7 @@ impl Context {
             return try_join_all(self.calls(calls)).await;
         }
         let (mut direct, mut bundles) = (Vec::new(), Vec::new());
-        for (head, calls) in self.header.cells.gather(self.engine.env.node, calls, |(shard, _)| *shard) {
+        for (head, calls) in self.header.cells.gather(self.worker.env.node, calls, |(shard, _)| *shard) {
             if calls.len() == 1 || calls.iter().any(|(shard, _)| self.is_here(*shard)) {
                 direct.extend(calls);
             } else {
@@ -172,13 +172,13 @@ impl Context {
 }
 
 /// Calls and replies are held only in passing, and are a small part of what the caller has room for.
-pub(super) async fn pass_on<M: Scattered>(engine: Arc<Engine>, bundle: Bundle<M>) -> Result<Vec<M::Reply>> {
-    let (Bundle { attempt, calls }, engine) = (bundle, &engine);
+pub(super) async fn pass_on<M: Scattered>(worker: Arc<Worker>, bundle: Bundle<M>) -> Result<Vec<M::Reply>> {
+    let (Bundle { attempt, calls }, worker) = (bundle, &worker);
     let pass = |(node, call): (_, M)| async move {
-        if node == engine.env.node && call.is_brief() {
-            engine.env.net.call_in_place(call).await
+        if node == worker.env.node && call.is_brief() {
+            worker.env.net.call_in_place(call).await
         } else {
-            engine.call(attempt, node, call).await
+            worker.call(attempt, node, call).await
         }
     };
     try_join_all(calls.into_iter().map(pass)).await

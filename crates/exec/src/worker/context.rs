@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use super::{AttemptState, Engine};
+use super::{AttemptState, Worker};
 use crate::operator::{Federation, GraphState, Scope, Site, Terms, Workspace};
 use crate::physical::{RelationId, ShardIndex};
 use crate::protocol::{Header, Input, Target, Transfer, Usage};
@@ -55,7 +55,7 @@ impl Router {
 }
 
 pub(crate) struct Context {
-    pub engine: Arc<Engine>,
+    pub worker: Arc<Worker>,
     pub job: Arc<Job>,
     pub header: Arc<Header>,
     pub state: Arc<AttemptState>,
@@ -104,15 +104,15 @@ impl Site for Context {
     }
 
     fn federation(&self) -> Result<&dyn Federation> {
-        self.engine.federation.get().map(Box::as_ref).ok_or_else(|| self.cannot("it is still starting"))
+        self.worker.federation.get().map(Box::as_ref).ok_or_else(|| self.cannot("it is still starting"))
     }
 
     fn tasks_running(&self) -> usize {
-        self.engine.tasks_running()
+        self.worker.tasks_running()
     }
 
     fn cannot(&self, reason: &str) -> Error {
-        self.engine.cannot(reason)
+        self.worker.cannot(reason)
     }
 
     fn charge(&self, rows: usize) -> Result<bool> {
@@ -123,11 +123,11 @@ impl Site for Context {
         if self.state.is_closed() {
             return Err(self.cannot("the attempt was abandoned"));
         }
-        Ok(self.engine.scheduler.uses_up_morsel(rows))
+        Ok(self.worker.scheduler.uses_up_morsel(rows))
     }
 
     fn give_way(&self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.engine.scheduler.give_way(&self.job))
+        Box::pin(self.worker.scheduler.give_way(&self.job))
     }
 
     fn text_of<'a>(
@@ -144,21 +144,21 @@ impl Site for Context {
     }
 
     fn layout(&self) -> BoxFuture<'_, Result<Arc<Layout>>> {
-        Box::pin(self.engine.catch_up(self.header.id, self.engine.host.layout(self.header.layout_version)))
+        Box::pin(self.worker.catch_up(self.header.id, self.worker.host.layout(self.header.layout_version)))
     }
 }
 
 impl Context {
     /// `ids_per_row` is how many the pipeline holds at once for each row of its batch size.
     pub fn new(
-        engine: Arc<Engine>,
+        worker: Arc<Worker>,
         job: Arc<Job>,
         header: Arc<Header>,
         shard: ShardIndex,
         task: u32,
         ids_per_row: usize,
     ) -> Result<Self> {
-        let state = engine.state(header.id)?;
+        let state = worker.state(header.id)?;
         Ok(Self {
             usage: Mutex::default(),
             router: Router::new(&header.routes),
@@ -166,7 +166,7 @@ impl Context {
             last_term_bytes: Mutex::default(),
             inputs: Mutex::default(),
             workspace: Workspace::new(state.share.clone(), ids_per_row)?,
-            engine,
+            worker,
             job,
             header,
             state,
@@ -178,7 +178,7 @@ impl Context {
     /// The context for a part of this task that runs as a `job` of its own.
     pub fn fork(&self, job: Arc<Job>, ids_per_row: usize) -> Result<Self> {
         let mut fork =
-            Self::new(self.engine.clone(), job, self.header.clone(), self.shard, self.task, ids_per_row)?;
+            Self::new(self.worker.clone(), job, self.header.clone(), self.shard, self.task, ids_per_row)?;
         fork.workspace.make_slice_of(self);
         Ok(Self { snapshot: self.snapshot.clone(), inputs: self.inputs.lock().clone().into(), ..fork })
     }
@@ -192,9 +192,9 @@ impl Context {
         (self as &dyn Site).pace(rows).await
     }
 
-    /// As [`Context::pace`], for work that handles no rows. The coordinator calls it at each step of a plan.
+    /// As [`Context::pace`], for work that handles no rows. The planner calls it at each step of a plan.
     pub async fn checkpoint(&self) -> Result<()> {
-        self.engine.scheduler.checkpoint(&self.job, 0).await
+        self.worker.scheduler.checkpoint(&self.job, 0).await
     }
 
     /// What it has used since this was last called.
@@ -213,7 +213,7 @@ impl Context {
             input.rows.map(|rows| buffer.push(Arc::unwrap_or_clone(rows))).transpose()?;
             Arc::new(buffer)
         } else {
-            Box::pin(self.state.collect(&self.engine, &self.header, self.shard, input)).await?
+            Box::pin(self.state.collect(&self.worker, &self.header, self.shard, input)).await?
         };
         self.count_spill(&buffer);
         self.inputs.lock().push((relation, buffer));
@@ -233,7 +233,7 @@ impl Context {
     }
 
     pub fn is_here(&self, shard: ShardIndex) -> bool {
-        self.header.node(shard) == self.engine.env.node
+        self.header.node(shard) == self.worker.env.node
     }
 
     /// Names `shard` in a call that this task is about to make.
@@ -243,11 +243,11 @@ impl Context {
 
     /// Calls this attempt's replica of `shard`.
     pub async fn call<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
-        let (me, node) = (self.engine.env.node, self.header.node(shard));
+        let (me, node) = (self.worker.env.node, self.header.node(shard));
         if node != me {
             self.measure(node, &message);
         }
-        let reply = self.engine.call(self.header.id, node, message).await?;
+        let reply = self.worker.call(self.header.id, node, message).await?;
         if node != me {
             self.measure(me, &reply);
         }
@@ -258,7 +258,7 @@ impl Context {
     pub async fn call_alone<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
         // A caller that is deep in its stack leaves the work to a task, which starts at the top of one.
         if self.is_here(shard) && stack::used_bytes() < stack::KEPT_BYTES / 2 {
-            return self.engine.env.net.call_in_place(message).await;
+            return self.worker.env.net.call_in_place(message).await;
         }
         self.call(shard, message).await
     }
@@ -267,7 +267,7 @@ impl Context {
     pub async fn send<M: Message>(&self, shard: ShardIndex, message: M) -> Result<()> {
         let node = self.header.node(shard);
         self.measure(node, &message);
-        self.engine.watching(self.header.id, node, self.engine.env.net.send_when_room(node, message)).await
+        self.worker.watching(self.header.id, node, self.worker.env.net.send_when_room(node, message)).await
     }
 
     pub(super) fn measure(&self, to: NodeId, message: &impl Serialize) {

@@ -9,41 +9,41 @@ use hexad_model::{Commit, Error, Id, Result, TermList};
 use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 
-use super::Engine;
+use super::Worker;
 use crate::protocol::{FindTerms, Intern, Interned, TermsOf, WithEpoch};
 
 /// Computed terms stay in memory up to this size, however short it is.
 const SPILL_BYTES_MIN: f64 = 262_144.0;
 const TERMS_PER_CHECKPOINT: usize = 128;
 
-pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithEpoch<Interned>> {
+pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithEpoch<Interned>> {
     let read = |snapshot: &Snapshot| Ok((snapshot.ids_of(&request.terms)?, snapshot.applied()));
-    let state = engine.state(request.target.attempt)?;
+    let state = worker.state(request.target.attempt)?;
     state.make_lasting();
     let _alone = state.interning.lock().await;
-    let (stored, known_by) = engine.read(request.target, read).await?;
+    let (stored, known_by) = worker.read(request.target, read).await?;
     let (spill_bytes_min, mut ids) =
-        (engine.tuned(SPILL_BYTES_MIN) as usize, Vec::with_capacity(stored.len()));
+        (worker.tuned(SPILL_BYTES_MIN) as usize, Vec::with_capacity(stored.len()));
     for (term, stored) in request.terms.iter().zip(stored) {
         ids.push(state.temporary_terms.lock().id(term, stored, spill_bytes_min)?);
         // Once the terms have spilled, each takes a read of the disk.
         if ids.len() % TERMS_PER_CHECKPOINT == 0 {
-            engine.scheduler.checkpoint(&Job::for_call(request.target.priority), 0).await?;
+            worker.scheduler.checkpoint(&Job::for_call(request.target.priority), 0).await?;
         }
     }
     Ok((Interned { ids, known_by }, Some(state.epoch)))
 }
 
-pub(super) async fn find_terms(engine: Arc<Engine>, request: FindTerms) -> Result<(Vec<Option<Id>>, Commit)> {
-    let snapshot = engine.host.snapshot(request.shard, request.commit).await?;
-    let ids = snapshot.ids_of(&request.terms).map_err(|error| engine.blame_disk(request.shard, error))?;
+pub(super) async fn find_terms(worker: Arc<Worker>, request: FindTerms) -> Result<(Vec<Option<Id>>, Commit)> {
+    let snapshot = worker.host.snapshot(request.shard, request.commit).await?;
+    let ids = snapshot.ids_of(&request.terms).map_err(|error| worker.blame_disk(request.shard, error))?;
     Ok((ids, snapshot.applied()))
 }
 
-pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<WithEpoch<Option<TermList>>> {
+pub(super) async fn terms_of(worker: Arc<Worker>, request: TermsOf) -> Result<WithEpoch<Option<TermList>>> {
     let ids = request.ids.column(0);
     let state =
-        ids.iter().any(|id| id.is_temporary()).then(|| engine.state(request.target.attempt)).transpose()?;
+        ids.iter().any(|id| id.is_temporary()).then(|| worker.state(request.target.attempt)).transpose()?;
     let read = |snapshot: &Snapshot| {
         let (mut terms, mut rest) = (TermList::default(), &ids[..]);
         while let Some(first) = rest.first() {
@@ -51,9 +51,9 @@ pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<Wi
             match &state {
                 Some(state) if stored == 0 => {
                     let mut temporary = state.temporary_terms.lock();
-                    terms.push(temporary.term(first.counter())?.ok_or_else(|| lost(&engine))?);
+                    terms.push(temporary.term(first.counter())?.ok_or_else(|| lost(&worker))?);
                 }
-                _ if engine.texts.read_through(
+                _ if worker.texts.read_through(
                     snapshot,
                     &rest[..stored],
                     request.max_bytes - terms.size_bytes(),
@@ -68,16 +68,16 @@ pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<Wi
         }
         Ok(Some(terms))
     };
-    let terms = engine.read(request.target, read).await.map_err(|error| match error {
+    let terms = worker.read(request.target, read).await.map_err(|error| match error {
         // Before a restart, this replica may have given out the id of a term that is newer than the snapshot.
-        Error::Internal(missing) => engine.cannot(missing),
+        Error::Internal(missing) => worker.cannot(missing),
         error => error,
     })?;
     Ok((terms, state.as_ref().map(|state| state.epoch)))
 }
 
-fn lost(engine: &Engine) -> Error {
-    engine.cannot("the terms that the query computed were lost")
+fn lost(worker: &Worker) -> Error {
+    worker.cannot("the terms that the query computed were lost")
 }
 
 #[cfg(test)]
@@ -139,17 +139,17 @@ mod tests {
             };
             let host = SlowOnce { store: store.clone(), was_read: false.into() };
             let scheduler = Scheduler::new(&env);
-            let engine =
-                Engine::start(&env, &scheduler, &Peers::start(&env, &scheduler), host, limits).unwrap();
+            let worker =
+                Worker::start(&env, &scheduler, &Peers::start(&env, &scheduler), host, limits).unwrap();
             let priority = Job::for_query(Class::default(), Instant::now(), Instant::now(), 1).priority();
 
             let (term, target) = (
                 Term::iri("urn:new"),
-                Target { attempt: engine.begin(None, Box::new(drop)), shard: SHARD, commit: 0, priority },
+                Target { attempt: worker.begin(None, Box::new(drop)), shard: SHARD, commit: 0, priority },
             );
             let terms: TermList = [term.as_ref()].into_iter().collect();
             let compute =
-                async || intern(engine.clone(), Intern { target, terms: terms.clone() }).await.unwrap().0.ids;
+                async || intern(worker.clone(), Intern { target, terms: terms.clone() }).await.unwrap().0.ids;
             let (first, second) = futures::join!(compute(), async {
                 let term_ids = vec![Id::stored(term.as_ref().kind(), term.as_ref().bucket(), 0)];
                 store

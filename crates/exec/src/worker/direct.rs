@@ -10,7 +10,7 @@ use hexad_plan::Var;
 use hexad_scheduler::Job;
 
 use super::task::{self, Role};
-use super::{Context, Engine};
+use super::{Context, Worker};
 use crate::operator::Site;
 use crate::protocol::{Call, Report, RunTask};
 use crate::rows::Batch;
@@ -19,7 +19,7 @@ use crate::rows::Batch;
 const OWN_TERMS_MAX: usize = 64;
 const OWN_TEXT_BYTES_MAX: usize = 4 << 10;
 
-pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, call: Call) -> Result<Report> {
+pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, call: Call) -> Result<Report> {
     let Call { header, priority, pipelines, output, tasks } = call;
     if tasks.iter().any(|task| task.branch >= pipelines.len()) {
         return Err(Error::Internal("a call for a branch that is not in its stage".into()));
@@ -28,7 +28,7 @@ pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, call: Call) -> Resul
     while let Some(task) = tasks.next() {
         let pipeline = pipelines[task.branch].clone();
         let task = RunTask { header: header.clone(), priority, pipeline, output: output.clone(), task };
-        let mut running = pin!(task::run(engine.clone(), job.clone(), task, Role::Called));
+        let mut running = pin!(task::run(worker.clone(), job.clone(), task, Role::Called));
         if let Poll::Ready(report) = futures::poll!(running.as_mut()) {
             total.add(report?);
             continue;
@@ -37,10 +37,10 @@ pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, call: Call) -> Resul
         // use other cores, and do their waiting at the same time.
         let others = tasks.by_ref().map(|task| {
             let (header, pipelines, output) = (header.clone(), pipelines.clone(), output.clone());
-            engine
+            worker
                 .env
                 .net
-                .call(engine.env.node, Call { header, priority, pipelines, output, tasks: vec![task] })
+                .call(worker.env.node, Call { header, priority, pipelines, output, tasks: vec![task] })
         });
         let (others, report) = try_join(try_join_all(others), running).await?;
         std::iter::once(report).chain(others).for_each(|report| total.add(report));
@@ -64,7 +64,7 @@ pub(super) fn own_text(
         return Ok(None);
     }
     let mut terms = TermList::default();
-    match context.engine.texts.read_through(context.snapshot(), &ids, OWN_TEXT_BYTES_MAX, &mut terms) {
+    match context.worker.texts.read_through(context.snapshot(), &ids, OWN_TEXT_BYTES_MAX, &mut terms) {
         Ok(fits) => Ok(fits.then_some((ids, terms))),
         // A restarted replica may lack a term that is newer than the snapshot. The fetch that follows deals with that.
         Err(Error::Internal(_)) => Ok(None),

@@ -13,13 +13,13 @@ use rustc_hash::FxHashSet;
 
 use super::exchange::Exchange;
 use super::task::{self, Role};
-use super::{Addressed, Context, Engine, Tidy};
+use super::{Addressed, Context, Tidy, Worker};
 use crate::operator::Site;
 use crate::physical::{RelationId, Route, ShardIndex};
 use crate::protocol::{Delivery, Report, RunCell, RunTask, Task};
 use crate::rows::{Batch, Buffer};
 
-pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Result<Report> {
+pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, cell: RunCell) -> Result<Report> {
     let RunCell { header, priority, head, number, pipelines, output, deliveries, mut tasks } = cell;
     let is_unknown = |shard| usize::from(shard) >= header.routes.len();
     if is_unknown(head) || tasks.iter().any(|task| is_unknown(task.shard) || task.branch >= pipelines.len()) {
@@ -29,19 +29,19 @@ pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Re
         // The task is its own head, as every task is in a small cluster.
         let (pipeline, task) = (pipelines[tasks[0].branch].clone(), tasks.remove(0));
         let task = RunTask { header, priority, pipeline, output, task };
-        return task::run(engine, job, task, Role::AlsoHead { deliveries }).await;
+        return task::run(worker, job, task, Role::AlsoHead { deliveries }).await;
     }
     // Boxed, so that the common case does not carry this one's state about.
     let cell = RunCell { header, priority, head, number, pipelines, output, deliveries, tasks };
-    Box::pin(run_members(engine, job, cell)).await
+    Box::pin(run_members(worker, job, cell)).await
 }
 
-async fn run_members(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Result<Report> {
+async fn run_members(worker: Arc<Worker>, job: Arc<Job>, cell: RunCell) -> Result<Report> {
     let RunCell { header, priority, head, number, pipelines, output, deliveries, mut tasks } = cell;
-    let _tidy = Tidy { engine: engine.clone(), attempt: header.id };
-    let layout = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?;
+    let _tidy = Tidy { worker: worker.clone(), attempt: header.id };
+    let layout = worker.catch_up(header.id, worker.host.layout(header.layout_version)).await?;
     let width = pipelines.iter().map(|pipeline| pipeline.width).max().unwrap_or(0);
-    let context = Context::new(engine, job, header, head, number, 2 * (width + 1))?;
+    let context = Context::new(worker, job, header, head, number, 2 * (width + 1))?;
 
     let (mut grant, mut delivered_bytes) = (context.grant(), 0);
     for delivery in deliveries {
@@ -127,7 +127,7 @@ async fn run_tasks(
         // The last to answer is the one that holds the stage up.
         if running.is_empty() && !context.is_here(shard) {
             let node = context.header.node(shard);
-            if context.engine.peers.condition(node, context.job.class()).latency > STEERING_MARGIN {
+            if context.worker.peers.condition(node, context.job.class()).latency > STEERING_MARGIN {
                 total.usage.slow_nodes.push(node);
             }
         }

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use super::Engine;
+use super::Worker;
 use super::temporary::TemporaryTerms;
 use crate::budget::{Forecast, Grant, Growth, Share};
 use crate::operator::GraphState;
@@ -167,7 +167,7 @@ impl AttemptState {
     /// Waits until exactly the batches that are due have come.
     pub async fn collect(
         &self,
-        engine: &Engine,
+        worker: &Worker,
         header: &Header,
         shard: ShardIndex,
         mut input: Input,
@@ -183,7 +183,7 @@ impl AttemptState {
                 header.node(missing.from)
             };
             // A batch is reported once it is queued, and is lost only if its connection breaks.
-            if timeout(UNAVAILABLE_AFTER, engine.wait_for(header.id, sender, arrival.map(Ok))).await.is_err()
+            if timeout(UNAVAILABLE_AFTER, worker.wait_for(header.id, sender, arrival.map(Ok))).await.is_err()
             {
                 return Err(Error::Unreachable {
                     node: sender,

@@ -41,7 +41,6 @@ pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::stalls::OnStall;
 use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES, Share};
-use crate::coordinator::Caches;
 use crate::operator::Federation;
 use crate::protocol::{
     AttemptId, Call, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning, Push, Report,
@@ -55,7 +54,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const ENTRY_SILENCE: Duration = Duration::from_secs(3);
 const ABANDONED_REMEMBERED: usize = 256;
 
-/// What the engine needs from the node around it.
+/// What the worker needs from the node around it.
 pub trait Host: Send + Sync + 'static {
     /// Waits until this node's replica has applied `at`.
     fn snapshot(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>>;
@@ -64,10 +63,9 @@ pub trait Host: Send + Sync + 'static {
     fn report_corrupt(&self, shard: ShardId, error: &Error);
 }
 
-pub struct Engine {
+pub(crate) struct Worker {
     pub(crate) env: Env,
     pub(crate) budget: Arc<Budget>,
-    pub(crate) caches: Caches,
     pub(crate) scheduler: Scheduler,
     pub(crate) texts: TextCache,
     pub(crate) peers: Peers,
@@ -101,7 +99,7 @@ impl Attempts {
     }
 }
 
-impl Engine {
+impl Worker {
     pub fn start(
         env: &Env,
         scheduler: &Scheduler,
@@ -109,10 +107,9 @@ impl Engine {
         host: impl Host,
         limits: Limits,
     ) -> Result<Arc<Self>> {
-        let engine = Arc::new(Self {
+        let worker = Arc::new(Self {
             env: env.clone(),
             budget: Budget::new(env, limits)?,
-            caches: Caches::new(env),
             scheduler: scheduler.clone(),
             texts: TextCache::new(&env.memory),
             peers: peers.clone(),
@@ -123,75 +120,71 @@ impl Engine {
             tasks_running: AtomicUsize::new(0),
             call_allowance: calls::allowance(&env.memory),
         });
-        engine.serve_copied(|engine, call: Call, copy_bytes| {
+        worker.serve_copied(|worker, call: Call, copy_bytes| {
             let bytes = copy_bytes + size_of_val(&call.header.routes[..]);
-            engine.run_reporting(call.header.id, call.priority, bytes, |engine, job| {
-                direct::run(engine, job, call)
+            worker.run_reporting(call.header.id, call.priority, bytes, |worker, job| {
+                direct::run(worker, job, call)
             })
         });
-        engine.serve_copied(|engine, cell: RunCell, copy_bytes| {
+        worker.serve_copied(|worker, cell: RunCell, copy_bytes| {
             let bytes = copy_bytes + size_of_val(&cell.header.routes[..]);
-            engine.run_reporting(cell.header.id, cell.priority, bytes, |engine, job| {
-                head::run(engine, job, cell)
+            worker.run_reporting(cell.header.id, cell.priority, bytes, |worker, job| {
+                head::run(worker, job, cell)
             })
         });
-        engine.serve_copied(|engine, task: RunTask, copy_bytes| {
+        worker.serve_copied(|worker, task: RunTask, copy_bytes| {
             let bytes = copy_bytes + size_of_val(&task.header.routes[..]);
-            engine.run_reporting(task.header.id, task.priority, bytes, |engine, job| {
-                task::run(engine, job, task, task::Role::Member)
+            worker.run_reporting(task.header.id, task.priority, bytes, |worker, job| {
+                task::run(worker, job, task, task::Role::Member)
             })
         });
-        engine.serve(|engine, call: TermsOf| {
-            engine.clone().run_call(call.target.priority, dictionary::terms_of(engine, call))
+        worker.serve(|worker, call: TermsOf| {
+            worker.clone().run_call(call.target.priority, dictionary::terms_of(worker, call))
         });
-        engine.serve_copied(|engine, call: Intern, copy_bytes| {
-            let admitted = engine.reserve_for_call(call.target.attempt, copy_bytes).map(|grant| {
-                (grant, engine.clone().run_call(call.target.priority, dictionary::intern(engine, call)))
+        worker.serve_copied(|worker, call: Intern, copy_bytes| {
+            let admitted = worker.reserve_for_call(call.target.attempt, copy_bytes).map(|grant| {
+                (grant, worker.clone().run_call(call.target.priority, dictionary::intern(worker, call)))
             });
             async move {
                 let (_grant, work) = admitted?;
                 work.await
             }
         });
-        engine.serve(|engine, call: FindTerms| {
-            engine.clone().run_call(call.priority, dictionary::find_terms(engine, call))
+        worker.serve(|worker, call: FindTerms| {
+            worker.clone().run_call(call.priority, dictionary::find_terms(worker, call))
         });
-        engine.serve(|engine, call: Estimate| {
-            engine.clone().run_call(call.target.priority, task::estimate(engine, call))
+        worker.serve(|worker, call: Estimate| {
+            worker.clone().run_call(call.target.priority, task::estimate(worker, call))
         });
-        engine.serve(|engine, call: FetchSlice| async move { engine.offered_slice(call) });
-        engine.serve(calls::pass_on::<Push>);
-        engine.serve(calls::pass_on::<TermsOf>);
-        engine.serve(calls::pass_on::<Intern>);
-        engine.serve(calls::pass_on::<Estimate>);
-        engine.serve(|engine, push: Push| async move { engine.state(push.attempt)?.receive(push).await });
-        engine.serve(
-            |engine, IsRunning(id)| async move { Ok(engine.attempts.lock().running.contains_key(&id)) },
+        worker.serve(|worker, call: FetchSlice| async move { worker.offered_slice(call) });
+        worker.serve(calls::pass_on::<Push>);
+        worker.serve(calls::pass_on::<TermsOf>);
+        worker.serve(calls::pass_on::<Intern>);
+        worker.serve(calls::pass_on::<Estimate>);
+        worker.serve(|worker, push: Push| async move { worker.state(push.attempt)?.receive(push).await });
+        worker.serve(
+            |worker, IsRunning(id)| async move { Ok(worker.attempts.lock().running.contains_key(&id)) },
         );
-        engine.serve(|engine, ReportStall(id, stall)| async move {
-            engine.attempts.lock().running.get(&id).inspect(|on_stall| on_stall(stall));
+        worker.serve(|worker, ReportStall(id, stall)| async move {
+            worker.attempts.lock().running.get(&id).inspect(|on_stall| on_stall(stall));
             Ok(())
         });
-        engine.serve(|engine, Finish { attempts, abandoned }| async move {
+        worker.serve(|worker, Finish { attempts, abandoned }| async move {
             for (id, others) in attempts {
-                engine.end(id, others.into_iter().map(|node| (node, Vec::new())), abandoned);
+                worker.end(id, others.into_iter().map(|node| (node, Vec::new())), abandoned);
             }
             Ok(())
         });
-        engine.serve(|engine, message: Free| async move {
-            engine.free(&message);
+        worker.serve(|worker, message: Free| async move {
+            worker.free(&message);
             Ok(())
         });
-        env.tasks.spawn(engine.clone().sweep()).detach();
-        Ok(engine)
+        env.tasks.spawn(worker.clone().sweep()).detach();
+        Ok(worker)
     }
 
     pub fn tasks_running(&self) -> usize {
         self.tasks_running.load(Relaxed)
-    }
-
-    pub fn spilled_bytes(&self) -> u64 {
-        self.budget.spilled_bytes()
     }
 
     pub(crate) fn tuned(&self, value: f64) -> f64 {
@@ -202,8 +195,8 @@ impl Engine {
     where
         F: Future<Output = Result<M::Reply>> + Send + 'static,
     {
-        let engine = self.clone();
-        self.env.net.handle(move |_, message| handler(engine.clone(), message));
+        let worker = self.clone();
+        self.env.net.handle(move |_, message| handler(worker.clone(), message));
     }
 
     /// As [`Self::serve`]. The handler is also told the size of what the message does not share with its sender.
@@ -213,10 +206,10 @@ impl Engine {
     ) where
         F: Future<Output = Result<M::Reply>> + Send + 'static,
     {
-        let engine = self.clone();
+        let worker = self.clone();
         self.env.net.handle(move |from, message: M| {
-            let copy_bytes = if from == engine.env.node { 0 } else { message.copy_bytes() };
-            handler(engine.clone(), message, copy_bytes)
+            let copy_bytes = if from == worker.env.node { 0 } else { message.copy_bytes() };
+            handler(worker.clone(), message, copy_bytes)
         });
     }
 
@@ -285,7 +278,7 @@ impl Engine {
     }
 
     pub(crate) fn free(self: &Arc<Self>, Free { attempt, parts }: &Free) {
-        let _tidy = Tidy { engine: self.clone(), attempt: *attempt };
+        let _tidy = Tidy { worker: self.clone(), attempt: *attempt };
         let state = self.attempts.lock().states.get(attempt).cloned();
         if let Some(state) = state {
             parts.iter().for_each(|&part| state.free(part));
@@ -396,13 +389,13 @@ impl Engine {
 
 /// Most tasks leave nothing behind. Their nodes forget the attempt as they end, and need no word of its end.
 struct Tidy {
-    engine: Arc<Engine>,
+    worker: Arc<Worker>,
     attempt: AttemptId,
 }
 
 impl Drop for Tidy {
     fn drop(&mut self) {
-        let states = &mut self.engine.attempts.lock().states;
+        let states = &mut self.worker.attempts.lock().states;
         if states.get(&self.attempt).is_some_and(|state| Arc::strong_count(state) == 1 && state.is_spent()) {
             states.remove(&self.attempt);
         }
@@ -447,23 +440,23 @@ mod tests {
                 long_tasks: 1,
             };
             let scheduler = Scheduler::new(&env);
-            let engine =
-                Engine::start(&env, &scheduler, &Peers::start(&env, &scheduler), Behind, limits).unwrap();
+            let worker =
+                Worker::start(&env, &scheduler, &Peers::start(&env, &scheduler), Behind, limits).unwrap();
             let priority = Job::for_query(Class::default(), Instant::now(), Instant::now(), 1).priority();
             let used_before = env.memory.used(Pool::Query);
 
-            let wait = async |engine: Arc<Engine>, _| {
-                engine.host.snapshot(ShardId::ALL, 1).await.map(|_| Report::default())
+            let wait = async |worker: Arc<Worker>, _| {
+                worker.host.snapshot(ShardId::ALL, 1).await.map(|_| Report::default())
             };
             let attempt = |nonce| AttemptId { entry: env.node, nonce, overlay: None };
             let mut tasks: FuturesUnordered<_> =
-                (0..10_000).map(|_| engine.clone().run_reporting(attempt(0), priority, 256, wait)).collect();
+                (0..10_000).map(|_| worker.clone().run_reporting(attempt(0), priority, 256, wait)).collect();
             let first = timeout(Duration::from_secs(1), tasks.next()).await;
             assert!(matches!(first, Ok(Some(Err(Error::Overloaded(_))))));
 
             // They are to blame if another query finds no room for half of the pool, and their own query is not spared.
             let half_bytes = env.memory.limit(Pool::Query) / 2;
-            let refusal = |id| engine.attempts.lock().share(id, &engine.budget).refusal(half_bytes, "a test");
+            let refusal = |id| worker.attempts.lock().share(id, &worker.budget).refusal(half_bytes, "a test");
             assert!(matches!(refusal(attempt(1)), Error::Overloaded(_)));
             assert!(matches!(refusal(attempt(0)), Error::OverBudget(_)));
             drop(tasks);

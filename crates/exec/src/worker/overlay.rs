@@ -14,7 +14,7 @@ use hexad_runtime::Pool;
 use hexad_store::Snapshot;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Context, Engine};
+use super::{Context, Worker};
 use crate::budget::Share;
 use crate::protocol::{AttemptId, FetchSlice, Finish, OverlaySlice, SliceId};
 
@@ -31,7 +31,7 @@ pub struct Overlay {
 
 /// An [`Overlay`] that queries can read. Dropping it frees its copies on all nodes.
 pub struct SharedOverlay {
-    engine: Arc<Engine>,
+    worker: Arc<Worker>,
     pub(crate) id: AttemptId,
     changes: Overlay,
     /// Remembers, from one query to the next, how much memory the request holds on this node.
@@ -47,9 +47,7 @@ pub(super) struct Offer {
     holders: FxHashSet<NodeId>,
 }
 
-impl Engine {
-    /// Makes `changes` available to queries. Their request holds `request_bytes` of this node's query memory,
-    /// which must cover the changes and their slices.
+impl Worker {
     pub fn share_overlay(self: &Arc<Self>, changes: Overlay, request_bytes: usize) -> SharedOverlay {
         let nonce = self.env.random.u64();
         let id = AttemptId { entry: self.env.node, nonce, overlay: Some(nonce) };
@@ -60,7 +58,7 @@ impl Engine {
         };
         share.add_request_bytes(request_bytes);
         self.overlays.lock().insert(id, Offer::default());
-        SharedOverlay { engine: self.clone(), id, changes, _share: share }
+        SharedOverlay { worker: self.clone(), id, changes, _share: share }
     }
 
     pub(super) fn offered_slice(&self, request: FetchSlice) -> Result<Arc<ShardChanges>> {
@@ -78,10 +76,10 @@ impl SharedOverlay {
     /// What the tasks of each of the layout's shards are told of the changes.
     pub(crate) fn slices(&self, layout: &Layout, commit: Commit) -> Vec<OverlaySlice> {
         let key = (layout.version, commit);
-        let known = self.engine.overlays.lock()[&self.id].slices.get(&key).cloned();
+        let known = self.worker.overlays.lock()[&self.id].slices.get(&key).cloned();
         let slices = known.unwrap_or_else(|| {
             let slices = self.split(layout, commit);
-            self.engine.overlays.lock().entry(self.id).or_default().slices.insert(key, slices.clone());
+            self.worker.overlays.lock().entry(self.id).or_default().slices.insert(key, slices.clone());
             slices
         });
         let describe = |slice: Arc<ShardChanges>| {
@@ -112,12 +110,12 @@ impl SharedOverlay {
 
 impl Drop for SharedOverlay {
     fn drop(&mut self) {
-        let engine = &self.engine;
-        let offer = engine.overlays.lock().remove(&self.id).unwrap_or_default();
-        engine.forget(self.id, false);
+        let worker = &self.worker;
+        let offer = worker.overlays.lock().remove(&self.id).unwrap_or_default();
+        worker.forget(self.id, false);
         // This is not batched like the ends of attempts, because the next operation needs the room.
-        for node in offer.holders.into_iter().filter(|&node| node != engine.env.node) {
-            engine.env.net.send(node, Finish { attempts: vec![(self.id, Vec::new())], abandoned: false });
+        for node in offer.holders.into_iter().filter(|&node| node != worker.env.node) {
+            worker.env.net.send(node, Finish { attempts: vec![(self.id, Vec::new())], abandoned: false });
         }
     }
 }
@@ -128,18 +126,18 @@ pub(super) async fn lay_over(context: &Context, snapshot: Snapshot, slice: Overl
         OverlaySlice::Inline(changes) => return Ok(snapshot.with_overlay(&changes)),
         OverlaySlice::AtEntry { bytes, index_bytes } => (bytes, index_bytes),
     };
-    let (engine, header) = (&context.engine, &context.header);
-    let (overlay, node) = (header.id.of_overlay(), engine.env.node);
+    let (worker, header) = (&context.worker, &context.header);
+    let (overlay, node) = (header.id.of_overlay(), worker.env.node);
     let slice =
         SliceId { layout_version: header.layout_version, commit: header.commit, shard: context.shard };
-    let state = engine.state(overlay)?;
+    let state = worker.state(overlay)?;
     let cell = state.overlaid.lock().entry(slice).or_default().clone();
     let fetch = async || {
         // The entry node reads its own slice in place.
         let needed_bytes = index_bytes + if node == overlay.entry { 0 } else { bytes };
-        let mut reservation = (engine.env.memory.try_reserve(Pool::Query, needed_bytes))
+        let mut reservation = (worker.env.memory.try_reserve(Pool::Query, needed_bytes))
             .ok_or_else(|| state.share.refusal(needed_bytes, "the changes of the earlier operations"))?;
-        let changes = engine.call(header.id, overlay.entry, FetchSlice { overlay, slice, node }).await?;
+        let changes = worker.call(header.id, overlay.entry, FetchSlice { overlay, slice, node }).await?;
         // The snapshot has a reservation of its own for the index.
         reservation.shrink(index_bytes);
         state.share.add_request_bytes(index_bytes);

@@ -56,7 +56,7 @@ pub(super) fn split<'a>(
     ops: &'a [Op],
     width: usize,
 ) -> Result<Option<(Feed<'a>, &'a [Op])>> {
-    let rows_min = context.engine.tuned(SPLIT_ROWS_MIN);
+    let rows_min = context.worker.tuned(SPLIT_ROWS_MIN);
     let is_unit = matches!(source, Source::Rows(batch) if *batch == Batch::blank(1));
     let (scan, rows) = match (source, ops.first()) {
         (Source::Relation(relation), Some(_)) => (None, context.input_rows(*relation) as u64),
@@ -90,7 +90,7 @@ pub(super) fn split<'a>(
 
     let slices = match (scan, source) {
         (Some(scan), _) => {
-            let parts = (rows as f64 / context.engine.tuned(SLICE_ENTRIES)).ceil() as usize;
+            let parts = (rows as f64 / context.worker.tuned(SLICE_ENTRIES)).ceil() as usize;
             let scans = key_ranges(context, scan, parts)?;
             let count = scans.len() as u64;
             let slices = (1..).zip(scans).map(move |(number, scan)| {
@@ -127,7 +127,7 @@ fn takes_any_part(context: &Context, op: &Op) -> bool {
 }
 
 fn idle_cores(context: &Context) -> usize {
-    context.engine.env.cpu.cores().saturating_sub(context.engine.tasks_running.load(Relaxed))
+    context.worker.env.cpu.cores().saturating_sub(context.worker.tasks_running.load(Relaxed))
 }
 
 /// The same scan as about so many `parts`, in the order of the index.
@@ -195,14 +195,14 @@ fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: boo
                 batch.chunks(QUEUED_BATCH_ROWS).flat_map(|rows| rows.pieces_within(queued_batch_bytes(width)))
             {
                 if sender.send(piece).await.is_err() {
-                    return Err(context.engine.cannot("the task was abandoned"));
+                    return Err(context.worker.cannot("the task was abandoned"));
                 }
             }
         }
         Ok(context.take_usage())
     };
-    let scheduler = task.engine.scheduler.clone();
-    let outcome = task.engine.env.tasks.spawn(async move {
+    let scheduler = task.worker.scheduler.clone();
+    let outcome = task.worker.env.tasks.spawn(async move {
         let mut usage: Usage = scheduler.run_movable(job.clone(), Box::pin(work)).await?;
         usage.expense.add_serial(job.expense());
         Ok(usage)

@@ -10,13 +10,13 @@ use hexad_runtime::{Message, ThreadPool};
 use hexad_scheduler::tuning::{ROUNDS_PER_TIMEOUT, TIMEOUTS_PER_LAG};
 use tokio::time::{Instant, sleep};
 
-use super::Engine;
+use super::Worker;
 use crate::protocol::{AttemptId, ReportStall, Stall};
 
 /// Hears of an attempt's stalls. It runs on a control thread, and must be quick.
 pub(crate) type OnStall = Box<dyn Fn(Stall) + Send + Sync>;
 
-impl Engine {
+impl Worker {
     /// Calls `node`, and reports a stall whenever it leaves pings unanswered meanwhile.
     pub(super) async fn call<M: Message>(
         self: &Arc<Self>,

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::exchange::Exchange;
 use super::overlay::lay_over;
-use super::{Context, Engine, Tidy, head, parallel};
+use super::{Context, Tidy, Worker, head, parallel};
 use crate::operator::{self, Driver, Feed, Site};
 use crate::physical;
 use crate::protocol::{Delivery, Estimate, Report, RunTask, Source};
@@ -32,20 +32,20 @@ pub(super) enum Role {
     },
 }
 
-pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Role) -> Result<Report> {
+pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Role) -> Result<Report> {
     let Some(&(shard, _)) = task.header.routes.get(usize::from(task.task.shard)) else {
         return Err(Error::Internal("a task for a shard that is not in the attempt".into()));
     };
-    engine.tasks_running.fetch_add(1, Relaxed);
+    worker.tasks_running.fetch_add(1, Relaxed);
     let running =
-        Running { engine: engine.clone(), query_id: task.header.query_id, shard, since: Instant::now() };
-    let _tidy = Tidy { engine: engine.clone(), attempt: task.header.id };
-    let report = run_counted(engine, job, task, role).await;
-    report.map_err(|error| running.engine.blame_disk(shard, error))
+        Running { worker: worker.clone(), query_id: task.header.query_id, shard, since: Instant::now() };
+    let _tidy = Tidy { worker: worker.clone(), attempt: task.header.id };
+    let report = run_counted(worker, job, task, role).await;
+    report.map_err(|error| running.worker.blame_disk(shard, error))
 }
 
 struct Running {
-    engine: Arc<Engine>,
+    worker: Arc<Worker>,
     query_id: u64,
     shard: ShardId,
     since: Instant,
@@ -53,7 +53,7 @@ struct Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.engine.tasks_running.fetch_sub(1, Relaxed);
+        self.worker.tasks_running.fetch_sub(1, Relaxed);
         if self.since.elapsed() >= SLOW_TASK {
             let (query_id, seconds) = (format!("{:016x}", self.query_id), self.since.elapsed().as_secs_f64());
             tracing::info!(query_id, shard = %self.shard, seconds, "a slow task");
@@ -61,20 +61,20 @@ impl Drop for Running {
     }
 }
 
-async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Role) -> Result<Report> {
+async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Role) -> Result<Report> {
     let RunTask { header, priority, pipeline, output, mut task } = task;
     let (shard, is_head) = (task.shard, matches!(role, Role::AlsoHead { .. }));
     let is_called = matches!(role, Role::Called);
     let target = header.target(shard, priority);
-    let snapshot = engine.catch_up(header.id, engine.host.snapshot(target.shard, target.commit)).await?;
-    let layout = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?;
+    let snapshot = worker.catch_up(header.id, worker.host.snapshot(target.shard, target.commit)).await?;
+    let layout = worker.catch_up(header.id, worker.host.layout(header.layout_version)).await?;
 
     // No task waits for another of its stage, so whoever has the turn gets to its end.
-    let state = engine.state(header.id)?;
+    let state = worker.state(header.id)?;
     let _turn = if header.takes_turns { Some(state.turn.lock().await) } else { None };
     let _at_work = state.share.start_task();
     let ids_per_row = physical::ids_per_row(&pipeline.ops, pipeline.width);
-    let mut context = Context::new(engine, job, header, shard, task.number, ids_per_row)?;
+    let mut context = Context::new(worker, job, header, shard, task.number, ids_per_row)?;
     context.snapshot = Some(match task.overlay.take() {
         Some(slice) => Box::pin(lay_over(&context, snapshot, slice)).await?,
         None => snapshot,
@@ -123,7 +123,7 @@ fn open(context: &Context, source: Source) -> Result<Feed<'_>> {
     })
 }
 
-pub(super) async fn estimate(engine: Arc<Engine>, request: Estimate) -> Result<Vec<(u64, u64)>> {
+pub(super) async fn estimate(worker: Arc<Worker>, request: Estimate) -> Result<Vec<(u64, u64)>> {
     let read = |snapshot: &hexad_store::Snapshot| {
         let estimates = request
             .prefixes
@@ -133,5 +133,5 @@ pub(super) async fn estimate(engine: Arc<Engine>, request: Estimate) -> Result<V
             .map(|estimate| estimate.map(|estimate| (estimate.entries, estimate.distinct_next)))
             .collect()
     };
-    engine.read(request.target, read).await
+    worker.read(request.target, read).await
 }

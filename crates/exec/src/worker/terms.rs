@@ -49,7 +49,7 @@ impl Context {
         // Each term is held twice for a moment: in a shard's reply, and in the list.
         let term_bytes = TERM_BYTES_EXPECTED.max(*self.last_term_bytes.lock() * 3 / 2);
         let expected_bytes = (rows * vars.len() * term_bytes).max(FETCH_BYTES_MIN);
-        let mut max_bytes = self.engine.tuned(expected_bytes as f64).ceil() as usize;
+        let mut max_bytes = self.worker.tuned(expected_bytes as f64).ceil() as usize;
         while max_bytes > FETCH_BYTES_MIN
             && (max_bytes > TEXT_BYTES_MAX || !grant.try_reserve_spillable(2 * max_bytes))
         {
@@ -122,7 +122,7 @@ impl Context {
         max_bytes: usize,
         slack_bytes: usize,
     ) -> Result<Option<(TermList, Vec<(Var, Vec<u32>)>)>> {
-        let request_terms = self.engine.tuned(REQUEST_TERMS).ceil() as usize;
+        let request_terms = self.worker.tuned(REQUEST_TERMS).ceil() as usize;
         let turns = (rows.len() * vars.len()).div_ceil(self.shards() * request_terms);
         let (shards, turns) = (self.shards(), turns.next_power_of_two().min(REQUESTS_PER_SHARD_MAX));
         let request_of = |id: Id| {
@@ -135,7 +135,7 @@ impl Context {
         let mut places = SmallVec::<[(Id, u32); 32]>::new();
         for &var in vars {
             let (ids, mut cells) = distinct(&batch.column(var)[rows.clone()]);
-            let (mut cache, first) = (self.engine.texts.search(ids.len(), shards), places.len() as u32);
+            let (mut cache, first) = (self.worker.texts.search(ids.len(), shards), places.len() as u32);
             cells.iter_mut().for_each(|cell| *cell += first);
             columns.push((var, cells));
             places.extend(ids.into_iter().map(|id| {
@@ -208,7 +208,7 @@ impl Context {
                 }
                 // A shard of this node has offered its terms already.
                 if !self.is_here(shard) {
-                    self.engine.texts.remember(&wanted[request], &terms, total);
+                    self.worker.texts.remember(&wanted[request], &terms, total);
                 }
                 offsets[request] = list.len() as u32;
                 list.append(terms);

@@ -221,7 +221,7 @@ impl Node {
 
     /// Lets `SERVICE` reach other endpoints. Only the first call counts.
     pub fn federate(&self, federation: impl Federation) {
-        self.queries.engine.federation.get_or_init(|| Box::new(federation));
+        self.queries.engine.federate(federation);
     }
 
     /// The tasks of queries, from any node, that are running here.

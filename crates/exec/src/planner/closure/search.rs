@@ -9,15 +9,15 @@ use std::collections::BTreeSet;
 use hexad_model::Result;
 
 use super::Path;
-use crate::coordinator::{Coordinator, Fragment, Location};
 use crate::dispatch::Start;
 use crate::physical::{GraphOp, Op, Route};
+use crate::planner::{Fragment, Location, Planner};
 use crate::protocol::Source;
 
 /// A round's stages cost about as much as this many of its rows.
 const ROUND_ROWS: f64 = 2_000.0;
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// The nodes that `origins` reach, in [`Path::from`], each with its [`Path::origin`]. Without origins
     /// it starts from every edge. It gives up once it has cost more than `rows_max` rows.
     pub(super) async fn search(

@@ -7,9 +7,8 @@ use hexad_plan::order::{self, Action, Step};
 use hexad_plan::{Group, Var};
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
-use tokio::time::Instant;
 
-use super::{AnswerSink, Coordinator, Fragment};
+use super::{Fragment, Planner};
 use crate::physical::{ENTRY, JoinKind, Op, Place, Route};
 use crate::protocol::Usage;
 
@@ -117,9 +116,9 @@ fn milliseconds(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1_000.0
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// The plan, and the order in which each group would be joined if every estimate came true.
-    pub(super) async fn explain(&mut self) -> Result<Value> {
+    pub async fn explain(&mut self) -> Result<Value> {
         let (plan, groups) = self.program.describe();
         let (mut joins, mut grant) = (Vec::new(), self.context.grant());
         let steps: usize = groups.iter().map(|group| 1 + group.triples.len() + group.members.len()).sum();
@@ -170,14 +169,13 @@ impl Coordinator<'_> {
         self.explanation.reserve_required(self.trace.listed_bytes, "its explanation")
     }
 
-    pub(super) async fn analyze(&mut self, sink: &mut impl AnswerSink) -> Result<Value> {
-        let started_at = Instant::now();
-        self.answer(sink).await?;
+    /// For a query that has been answered, which `took` so long.
+    pub async fn analyze(&mut self, took: Duration) -> Result<Value> {
         self.absorb_own_usage()?;
         // Explaining may take stages of its own, to sample a cycle.
-        let (took, mut trace) = (started_at.elapsed(), std::mem::take(&mut self.trace));
+        let mut trace = std::mem::take(&mut self.trace);
         let _listed = std::mem::replace(&mut self.explanation, self.context.grant());
-        let (mut explanation, me) = (self.explain().await?, self.context.engine.env.node);
+        let (mut explanation, me) = (self.explain().await?, self.context.worker.env.node);
         explanation["stages"] = trace.take_stages().into();
         explanation["time_ms"] = milliseconds(took).into();
         explanation["totals"] = json!({

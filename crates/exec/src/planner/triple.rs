@@ -6,10 +6,10 @@ use futures::future::BoxFuture;
 use hexad_model::{HubState, Id, Order, Result, Side};
 use hexad_plan::{Graph, Slot, Triple, VarSet};
 
-use super::{Coordinator, Fragment, Location, RequiredProperties};
+use super::{Fragment, Location, Planner, RequiredProperties};
 use crate::physical::{Graphs, Match, Op, Place};
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     pub(super) fn is_hub(&self, id: Id) -> bool {
         self.hub_state(id) != HubState::Plain
     }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::Coordinator;
+use super::Planner;
 use super::star::centres_of_union;
 use crate::physical::ShardIndex;
 use crate::protocol::Estimate;
@@ -54,7 +54,7 @@ struct Ranges {
     own: Option<(Range, Option<ShardIndex>)>,
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     fn ranges(&self, triple: &Triple) -> Ranges {
         let id = |slot| if let Slot::Const(constant) = slot { self.constants[constant] } else { Id::UNBOUND };
         let ([s, p, o], none) = ([triple.subject, triple.predicate, triple.object].map(id), Id::UNBOUND);
@@ -164,7 +164,7 @@ impl Coordinator<'_> {
 
     /// Each range is counted on the given shard or, without one, sampled.
     async fn counts(&self, wanted: Vec<(Range, Option<ShardIndex>)>) -> Result<FxHashMap<Range, Count>> {
-        let (cache, now) = (&self.context.engine.caches.statistics.0, Instant::now());
+        let (cache, now) = (&self.caches.statistics.0, Instant::now());
         let (mut counts, mut asked) =
             (FxHashMap::default(), BTreeMap::<ShardIndex, Vec<(Range, f64)>>::new());
         let sample_scale = 1.0 / self.context.header.routes[usize::from(self.near_shard)].0.share();

@@ -11,9 +11,9 @@ use hexad_runtime::{Env, Pool, Reservation};
 use hexad_scheduler::Priority;
 use quick_cache::Weighter;
 
-use super::Coordinator;
+use super::Engine;
 use crate::protocol::FindTerms;
-use crate::worker::Engine;
+use crate::worker::Context;
 
 /// The part of the query memory that the cache takes.
 const MEMORY_PARTS: usize = 64;
@@ -47,6 +47,25 @@ impl Cache {
         }
     }
 
+    /// A constant that the store has never seen gets a temporary id, which matches nothing.
+    pub async fn resolve(&self, context: &Context, terms: &[Term]) -> Result<Vec<Id>> {
+        // A cached id that is newer than the snapshot may be unknown to a replica, which would make up another.
+        let cached =
+            |term: &Term| self.ids.get(term).filter(|(_, known_by)| *known_by <= context.header.commit);
+        let known = |term: &Term| Inline::id_of(term.as_ref()).or_else(|| Some(cached(term)?.0));
+        let mut ids: Vec<Id> = terms.iter().map(|term| known(term).unwrap_or_default()).collect();
+        let unknown: Vec<usize> = (0..terms.len()).filter(|&index| !ids[index].is_bound()).collect();
+        if unknown.is_empty() {
+            return Ok(ids);
+        }
+        let asked: Vec<_> = unknown.iter().map(|&index| terms[index].as_ref()).collect();
+        for (index, (id, known_by)) in unknown.into_iter().zip(Box::pin(context.intern(&asked)).await?) {
+            ids[index] = id;
+            self.remember(&terms[index], id, known_by);
+        }
+        Ok(ids)
+    }
+
     fn remember(&self, term: &Term, id: Id, known_by: Commit) {
         // An entry that is there already has the earlier commit, which suits more snapshots.
         if id.is_stored() && !self.ids.contains_key(term) {
@@ -66,7 +85,7 @@ impl Engine {
         priority: Priority,
         replica_of: impl Fn(&Shard) -> Option<NodeId>,
     ) {
-        let cache = &self.caches.constants;
+        let cache = &self.constants;
         if terms.len() > FETCHED_AHEAD_MAX {
             return;
         }
@@ -89,8 +108,10 @@ impl Engine {
                 terms: terms.iter().map(|term| term.as_ref()).collect(),
             };
             let (ids, known_by) = match replica_of(shard)? {
-                node if node == self.env.node => self.env.net.call_in_place(request).await.ok()?,
-                node => self.env.net.call(node, request).await.ok()?,
+                node if node == self.worker.env.node => {
+                    self.worker.env.net.call_in_place(request).await.ok()?
+                }
+                node => self.worker.env.net.call(node, request).await.ok()?,
             };
             for (term, id) in terms.into_iter().zip(ids) {
                 id.inspect(|&id| cache.remember(term, id, known_by));
@@ -102,28 +123,5 @@ impl Engine {
             fetches.push(fetch(part));
         }
         join_all(fetches).await;
-    }
-}
-
-impl Coordinator<'_> {
-    /// A constant that the store has never seen gets a temporary id, which matches nothing.
-    pub(super) async fn resolve_constants(&mut self) -> Result<()> {
-        let (cache, terms) = (&self.context.engine.caches.constants, &self.program.constants);
-        // A cached id that is newer than the snapshot may be unknown to a replica, which would make up another.
-        let cached =
-            |term: &Term| cache.ids.get(term).filter(|(_, known_by)| *known_by <= self.context.header.commit);
-        let known = |term: &Term| Inline::id_of(term.as_ref()).or_else(|| Some(cached(term)?.0));
-        self.constants = terms.iter().map(|term| known(term).unwrap_or_default()).collect();
-        let unknown: Vec<usize> =
-            (0..terms.len()).filter(|&index| !self.constants[index].is_bound()).collect();
-        if unknown.is_empty() {
-            return Ok(());
-        }
-        let asked: Vec<_> = unknown.iter().map(|&index| terms[index].as_ref()).collect();
-        for (index, (id, known_by)) in unknown.into_iter().zip(Box::pin(self.context.intern(&asked)).await?) {
-            self.constants[index] = id;
-            cache.remember(&terms[index], id, known_by);
-        }
-        Ok(())
     }
 }

@@ -11,7 +11,7 @@ use super::pushdown::{Pushdown, Reach};
 use super::range::Seeks;
 use super::statistics::defer_graphs_that_are_named;
 use super::triple::side_of;
-use super::{Coordinator, Fragment, RequiredProperties};
+use super::{Fragment, Planner, RequiredProperties};
 use crate::dispatch::{Branch, Start};
 use crate::physical::Op;
 
@@ -68,7 +68,7 @@ fn in_order_of_endpoints(members: Vec<&Plan>) -> Vec<&Plan> {
     ordered
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// The group's triples, and then `members`. A top-k acts as a filter on the variable that it is `ranked_by`.
     pub(super) async fn atoms(
         &self,

@@ -1,15 +1,19 @@
 //! Has a fragment's pending operators run as a stage, and works out what is known of the rows afterwards.
 
+use std::sync::Arc;
+
 use hexad_model::{Id, Result};
 use hexad_plan::Var;
 use tokio::time::Instant;
 
-use super::{Coordinator, Fragment, Location, explain};
+use super::{Fragment, Location, Planner, explain};
 use crate::dispatch::{Outcome, Stage, Start};
-use crate::physical::{Op, Route};
+use crate::operator::Site;
+use crate::physical::{ENTRY, Op, Route};
 use crate::protocol::Usage;
+use crate::rows::Buffer;
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// The fragment that comes back has one branch and no work left, or is empty.
     pub(super) async fn run(&mut self, fragment: Fragment, route: Route) -> Result<Fragment> {
         self.run_with_text(fragment, route, &[]).await
@@ -69,14 +73,28 @@ impl Coordinator<'_> {
         Ok(stored)
     }
 
-    pub(super) fn absorb_own_usage(&mut self) -> Result<()> {
+    /// Brings a fragment's rows here.
+    pub(super) async fn collect(&mut self, fragment: Fragment) -> Result<Arc<Buffer>> {
+        let fragment = self.run(fragment, Route::To(vec![ENTRY])).await?;
+        self.received(fragment).await
+    }
+
+    pub(super) async fn received(&self, mut fragment: Fragment) -> Result<Arc<Buffer>> {
+        let Some(Start::Stored(relation)) = fragment.branches.pop().map(|branch| branch.start) else {
+            return Ok(Arc::new(self.context.buffer()));
+        };
+        self.context.await_input(relation.input(ENTRY)).await?;
+        self.context.take_input(relation.id)
+    }
+
+    pub fn absorb_own_usage(&mut self) -> Result<()> {
         let usage = self.context.take_usage();
         self.absorb(usage)
     }
 
     fn absorb(&mut self, usage: Usage) -> Result<()> {
         self.dispatcher.ending.note_epochs(&usage.epochs)?;
-        usage.slow_nodes.iter().for_each(|&node| self.context.engine.peers.check(node));
+        usage.slow_nodes.iter().for_each(|&node| self.context.worker.peers.check(node));
         self.context.job.charge(usage.expense);
         self.truncated |= usage.truncated;
         self.trace.add_usage(&usage);

@@ -1,7 +1,7 @@
 //! Evaluates a plan, with the bindings found so far passed sideways into it.
 //!
 //! SPARQL is defined from the bottom up, so a pattern must not see a variable of its neighbour unless it
-//! would have bound that variable itself. [`Coordinator::join`] passes whole rows in where that is safe,
+//! would have bound that variable itself. [`Planner::join`] passes whole rows in where that is safe,
 //! and otherwise only the keys that are.
 
 use futures::TryStreamExt;
@@ -11,7 +11,7 @@ use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
 use hexad_runtime::{Pool, stack};
 
 use super::pushdown::Pushdown;
-use super::{Coordinator, Fragment, Location, RequiredProperties};
+use super::{Fragment, Location, Planner, RequiredProperties};
 use crate::budget::Grant;
 use crate::dispatch::Start;
 use crate::operator;
@@ -47,10 +47,10 @@ impl Merger {
     async fn add(
         self,
         fragment: Fragment,
-        coordinator: &mut Coordinator<'_>,
+        coordinator: &mut Planner<'_>,
         required: &RequiredProperties,
     ) -> Result<Self> {
-        let tasks_max = coordinator.context.engine.env.memory.limit(Pool::Query) / MEMORY_BYTES_PER_TASK;
+        let tasks_max = coordinator.context.worker.env.memory.limit(Pool::Query) / MEMORY_BYTES_PER_TASK;
         let room = coordinator.copies_max().min(tasks_max / coordinator.shards());
         let branches_max = (coordinator.tuned(BRANCHES_MAX) as usize).min(room).max(1);
         let (mut stored, mut pending) = (self.stored, Fragment::union([self.pending, fragment]));
@@ -71,7 +71,7 @@ impl Merger {
     }
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// How many branches a fragment may have, for the sake of the operators that are copied into each.
     pub(super) fn copies_max(&self) -> usize {
         (COPIED_TEXT_BYTES_MAX / self.program.text_bytes).max(1)
@@ -188,7 +188,7 @@ impl Coordinator<'_> {
         Ok((rows, seed))
     }
 
-    /// As [`Coordinator::join`], where it is known that `input` may be passed in.
+    /// As [`Planner::join`], where it is known that `input` may be passed in.
     fn evaluate<'s>(
         &'s mut self,
         input: Fragment,

@@ -8,13 +8,13 @@ use hexad_plan::{Service, Var, VarSet};
 use hexad_sparql::{Expr, Function};
 use rustc_hash::FxHashMap;
 
-use super::{Coordinator, Fragment, RequiredProperties};
+use super::{Fragment, Planner, RequiredProperties};
 use crate::physical::{Call, JoinKind, Op, Operand};
 
 /// Whether each `SERVICE SILENT`, known by its address, has failed at each endpoint that it has called.
 pub(super) type SilentFailures = FxHashMap<(usize, Id), bool>;
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// Sends each different combination of the rows' values for `vars` to the endpoint once. A pattern that takes no
     /// values is sent once to each endpoint.
     pub(super) async fn service(

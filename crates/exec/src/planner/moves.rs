@@ -3,7 +3,7 @@
 use hexad_model::Result;
 use hexad_plan::{Var, VarSet};
 
-use super::{Coordinator, Fragment, Location, RequiredProperties};
+use super::{Fragment, Location, Planner, RequiredProperties};
 use crate::dispatch::Start;
 use crate::physical::{Fold, Join, JoinKind, Op, Operand, Reduce, Route, ShardIndex, truth};
 use crate::protocol::Source;
@@ -22,7 +22,7 @@ const HUB_TESTED_ROWS_MAX: f64 = 20_000.0;
 /// Up to this many rows are sent to their key's shard whole, which costs less than a stage that sends only the keys.
 const HOMED_ROWS_MAX: f64 = 20_000.0;
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// A fragment that may be copied.
     pub(super) async fn share(
         &mut self,
@@ -36,7 +36,7 @@ impl Coordinator<'_> {
         Ok(fragment)
     }
 
-    /// As [`Coordinator::share`], for rows whose `keys` are about to be looked up. The stage that stores them also
+    /// As [`Planner::share`], for rows whose `keys` are about to be looked up. The stage that stores them also
     /// takes them to the key's shard, if there is one key and they are few. Rows that cost less than a stage to find
     /// are not stored at all: each of their `readers` finds them again.
     pub(super) async fn share_by(
@@ -223,7 +223,7 @@ impl Coordinator<'_> {
         fragment.branches.len() == 1 && (fragment.is_grouped_by(keys) || self.shards() == 1)
     }
 
-    /// As [`Coordinator::gather`], after each task has folded its own rows that agree on `keys`.
+    /// As [`Planner::gather`], after each task has folded its own rows that agree on `keys`.
     pub(super) async fn gather_partials(&mut self, partials: Fragment, keys: &VarSet) -> Result<Fragment> {
         let tasks = partials.shards(self.near_shard).len() * partials.branches.len();
         let rows = partials.rows.min(partials.groups(keys) * tasks as f64);

@@ -10,7 +10,7 @@ use hexad_plan::{Formula, Kind, Plan, Var, VarSet, order};
 use hexad_sparql::{Arithmetic, Expr, Function};
 
 use super::star::Star;
-use super::{Coordinator, Fragment, RequiredProperties};
+use super::{Fragment, Planner, RequiredProperties};
 use crate::physical::{JoinKind, Op, Operand};
 
 /// With fewer rows than this to test, it is not worth asking how large a pattern is by itself.
@@ -20,7 +20,7 @@ const ALONE_ADVANTAGE: f64 = 4.0;
 /// How many different row tags there are.
 const ROW_TAGS: i64 = 1 << 50;
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// `read` is all that the pattern and the condition mention.
     pub(super) async fn optional(
         &mut self,
@@ -232,7 +232,7 @@ impl Coordinator<'_> {
         self.join_on(left, removed, &keys, JoinKind::Minus { needs_overlap }, required).await
     }
 
-    /// As [`Coordinator::minus`], one level of recursion down.
+    /// As [`Planner::minus`], one level of recursion down.
     fn minus_part<'s>(
         &'s mut self,
         left: Fragment,

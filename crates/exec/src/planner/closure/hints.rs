@@ -17,9 +17,9 @@ use rustc_hash::{FxBuildHasher, FxHasher};
 use tokio::time::Instant;
 
 use super::Path;
-use crate::coordinator::{Coordinator, Fragment};
 use crate::graph::{Adjacency, EdgeLists, Meter, Node, Numbering};
 use crate::physical::GraphSet;
+use crate::planner::{Fragment, Planner};
 
 /// The copies may take one part in so many of the memory for caches.
 const HINTS_SHARE: usize = 16;
@@ -103,15 +103,14 @@ impl Hints {
     }
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// The best copy of the path's edges that is worth having. `was_wrong` says that the last one has cost a round.
     pub(super) async fn hierarchy(
         &mut self,
         path: &Path<'_>,
         was_wrong: bool,
     ) -> Result<Option<Arc<Hierarchy>>> {
-        let (key, engine) = (self.key_of(path), self.context.engine.clone());
-        let cache = &engine.caches.hints.cache;
+        let (key, cache) = (self.key_of(path), &self.caches.hints.cache);
         let entry = match cache.get(&key) {
             Some(entry) if !was_wrong => return Ok(entry.hierarchy),
             Some(entry) => entry,
@@ -159,7 +158,7 @@ impl Coordinator<'_> {
         }
         let adjacency = Adjacency::new(numbering.len(), edges, &mut meter).await?;
         // The block cache evicts to make up for it.
-        let mut reservation = self.context.engine.env.memory.empty(Pool::Cache);
+        let mut reservation = self.context.worker.env.memory.empty(Pool::Cache);
         reservation.force_grow(numbering.size_bytes() + adjacency.size_bytes());
         Ok(Some(Hierarchy { numbering, adjacency, reservation }))
     }

@@ -8,11 +8,11 @@ use hexad_plan::order::{self, Access, Action, Atom, Step};
 use hexad_plan::{Slot, Triple, Var, VarSet, cyclic_core};
 use hexad_sparql::Expr;
 
-use crate::coordinator::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::dispatch::Start;
 use crate::graph::{Numbering, Tries};
 use crate::operator::Loaded;
 use crate::physical::{Edge, GraphOp, Intersect, Load, Op, Operand, Purpose, Shape, VARS_MAX, id_of};
+use crate::planner::{Fragment, Location, Planner, RequiredProperties};
 use crate::protocol::Source;
 use crate::rows::Batch;
 
@@ -33,7 +33,7 @@ const TASKS_PER_SHARD_MAX: usize = 16;
 const SCRAMBLED_CHANCE: f64 = 0.5;
 
 /// The patterns that are joined at once, by their positions in the group.
-pub(in crate::coordinator) struct Cycles {
+pub(in crate::planner) struct Cycles {
     edges: Vec<usize>,
     /// Those whose only variable is on the cycles.
     restrictions: Vec<usize>,
@@ -57,10 +57,10 @@ enum Relation<'a> {
     Nodes(Triple, Var, Vec<&'a Expr>),
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// The cycles among `triples`, if a multiway join of them is likely to beat binary joins. `atoms` describes the
     /// triples, and then the rest of their group.
-    pub(in crate::coordinator) async fn choose_cycles(
+    pub(in crate::planner) async fn choose_cycles(
         &mut self,
         triples: &[Triple],
         atoms: &[Atom],
@@ -73,8 +73,8 @@ impl Coordinator<'_> {
             return Ok(None);
         }
         // Scrambling each threshold below is not enough: a small graph passes them all about one time in fifty.
-        let engine = &self.context.engine;
-        if engine.budget.limits.scramble_plans && engine.env.random.chance(SCRAMBLED_CHANCE) {
+        let worker = &self.context.worker;
+        if worker.budget.limits.scramble_plans && worker.env.random.chance(SCRAMBLED_CHANCE) {
             return Ok(Some(cycles));
         }
         let steps = order::steps(atoms, self.shards());
@@ -110,7 +110,7 @@ impl Coordinator<'_> {
 
     /// The join of the patterns of `cycles`, or `None` if no shard has room for their edges. It may leave out rows that
     /// fail one of the `filters`.
-    pub(in crate::coordinator) async fn join_cycles(
+    pub(in crate::planner) async fn join_cycles(
         &mut self,
         cycles: &Cycles,
         triples: &[Triple],
@@ -163,7 +163,7 @@ impl Coordinator<'_> {
     }
 
     /// For `explain`: the patterns that a multiway join would take, and its result as a sample of it suggests.
-    pub(in crate::coordinator) async fn expect_cycles(
+    pub(in crate::planner) async fn expect_cycles(
         &mut self,
         triples: &[Triple],
         atoms: &[Atom],

@@ -11,10 +11,10 @@ use super::equality::equality_to_seek;
 use super::evaluate::accepts_rows;
 use super::fragment::FILTER_CAP_FACTOR;
 use super::pushdown::{self, Pushdown};
-use super::{Coordinator, Fragment, RequiredProperties};
+use super::{Fragment, Planner, RequiredProperties};
 use crate::physical::{Op, Operand};
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// Evaluates a plan that has a [`Plan::row_input`], with `input` passed in.
     pub(super) async fn chain(
         &mut self,

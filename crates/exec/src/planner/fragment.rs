@@ -1,4 +1,4 @@
-//! The coordinator's picture of rows that it never sees.
+//! The planner's picture of rows that it never sees.
 
 use hexad_model::{Error, Order, Result};
 use hexad_plan::order::Site;
@@ -22,7 +22,7 @@ pub(super) const FILTER_CAP_FACTOR: f64 = 8.0;
 const VALUE_COUNTS_MAX: usize = 16;
 
 /// Rows, as the work that would produce them. A copy does that work again, so a fragment is copied only when
-/// it has none left to do: see `Coordinator::share`.
+/// it has none left to do: see `Planner::share`.
 #[derive(Clone)]
 pub(super) struct Fragment {
     /// The rows are those of all branches together. With no branch, there are surely none.

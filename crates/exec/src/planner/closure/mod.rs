@@ -17,7 +17,7 @@ use hexad_model::{Result, Side};
 use hexad_plan::{Closure, Kind, Slot, Triple, Var, VarSet};
 
 pub(super) use self::hints::Hints;
-use super::{Coordinator, Fragment, RequiredProperties};
+use super::{Fragment, Planner, RequiredProperties};
 use crate::physical::Operand;
 use crate::rows::Batch;
 
@@ -64,7 +64,7 @@ impl Path<'_> {
     }
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     pub(super) async fn closure(
         &mut self,
         input: Fragment,

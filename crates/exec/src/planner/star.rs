@@ -4,7 +4,7 @@ use hexad_model::{Result, Side};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var};
 use hexad_sparql::Expr;
 
-use super::{Coordinator, Fragment, Location, RequiredProperties};
+use super::{Fragment, Location, Planner, RequiredProperties};
 use crate::physical::{Match, Op, Route};
 
 /// A larger star is worth planning.
@@ -59,7 +59,7 @@ pub(super) fn centres_of_union(plan: &Plan) -> Option<[Var; 2]> {
     Some([first, centres.next().unwrap_or(first)])
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// Whether each row is on a shard that has all the entries that the star could match for it.
     pub(super) fn is_at_centre(&self, fragment: &Fragment, star: &Star<'_>) -> bool {
         if self.shards() == 1 {
@@ -81,7 +81,7 @@ impl Coordinator<'_> {
     }
 
     /// Moves the rows to the shards of the star's centre. If that is an object and some row has a hub there,
-    /// [`Coordinator::is_at_centre`] is still false afterwards.
+    /// [`Planner::is_at_centre`] is still false afterwards.
     pub(super) async fn visit_star(
         &mut self,
         fragment: Fragment,

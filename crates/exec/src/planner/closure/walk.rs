@@ -15,10 +15,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Path;
 use super::hints::Hierarchy;
 use crate::budget::Grant;
-use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
 use crate::dispatch::Start;
 use crate::graph::Meter;
 use crate::physical::{Op, Route};
+use crate::planner::{Fragment, Planner, RequiredProperties};
 use crate::rows::{Batch, Buffer};
 
 /// The most edges that it reads, and the most ids in the rows that it gives.
@@ -77,7 +77,7 @@ impl Explored {
     }
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// The join of `input`, which binds the path's start, with the path. `None` if that is too much for a walk, or
     /// the input has more than `rows_max` rows.
     pub(super) async fn walk(

@@ -4,17 +4,17 @@ use hexad_model::Result;
 use hexad_plan::VarSet;
 use rustc_hash::FxHashSet;
 
-use super::{Coordinator, Fragment};
+use super::{Fragment, Planner};
 use crate::operator::Loaded;
 use crate::physical::{GraphOp, Load, Op, Route, ShardIndex};
 
 /// Every copy is shipped in full, so more than this many would cost more time than they save.
 const COPIES_MAX: f64 = 64.0;
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// Whether one operator could be given `bytes`, on a node like this one.
     pub(super) fn may_fit_on_a_node(&self, bytes: f64) -> bool {
-        bytes <= self.tuned(self.context.engine.budget.limits.operator_bytes as f64)
+        bytes <= self.tuned(self.context.worker.budget.limits.operator_bytes as f64)
     }
 
     /// Sends `edges` to a shard on each of about `copies` nodes, other than those of the `holders`. Gives the

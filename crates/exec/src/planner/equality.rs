@@ -7,10 +7,10 @@ use hexad_model::Result;
 use hexad_plan::{Keyed, Plan, Var, equals_only_itself};
 use hexad_sparql::{Comparison, Expr};
 
-use super::{Coordinator, Fragment, RequiredProperties};
+use super::{Fragment, Planner, RequiredProperties};
 use crate::physical::{Op, Operand};
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// Joins the two sides of a group that were given a key for their equality.
     pub(super) async fn seek_keyed(
         &mut self,
@@ -30,7 +30,7 @@ impl Coordinator<'_> {
         self.reunite([sought, others], required).await
     }
 
-    /// As [`Coordinator::join`], less some rows that `filter` would remove. This is for the filters of `OPTIONAL`
+    /// As [`Planner::join`], less some rows that `filter` would remove. This is for the filters of `OPTIONAL`
     /// and `EXISTS`, which compare with a variable from outside their pattern.
     pub(super) async fn join_before_filter(
         &mut self,

@@ -10,7 +10,7 @@ use hexad_plan::order::Atom;
 use hexad_plan::{Group, Slot, Triple};
 use hexad_sparql::{Expr, ranges_within};
 
-use super::Coordinator;
+use super::Planner;
 use crate::protocol::Estimate;
 
 /// If the group can start from this few rows, counting a range would cost more than it could save.
@@ -30,7 +30,7 @@ impl Seeks {
     }
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// Counts the entries that the group's comparisons allow, and corrects the first `atoms`, which are its triples'.
     pub(super) async fn count_ranges(&self, group: &Group, atoms: &mut [Atom]) -> Result<Seeks> {
         let mut seeks = Seeks::default();

@@ -10,8 +10,8 @@ use hexad_plan::order::Site;
 use hexad_plan::{Slot, Triple, Var, VarSet};
 use hexad_scheduler::tuning::MORSEL;
 
-use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
 use crate::physical::{CHOICES_MAX, Choice, Degree, GraphOp, Op, id_of, number_of};
+use crate::planner::{Fragment, Planner, RequiredProperties};
 use crate::rows::Batch;
 
 /// Sampling takes three stages, which only a step that takes or gives this many rows is worth.
@@ -47,10 +47,10 @@ impl<'a> Lead<'a> {
     }
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// If extending `rows` by `triple`, to about `expected_rows`, closes a cycle and is worth some care: the positions
     /// of the `others` that lead to the same variable.
-    pub(in crate::coordinator) fn closing_patterns<'t>(
+    pub(in crate::planner) fn closing_patterns<'t>(
         &self,
         rows: &Fragment,
         triple: &Triple,
@@ -75,12 +75,12 @@ impl Coordinator<'_> {
     /// Estimates count old versions too. So a few dozen rows can seem worth the sampling and the choosing, which makes
     /// fourteen stages of five. That matters only where each of them waits.
     fn stage_cost(&self) -> f64 {
-        let delay = self.context.engine.scheduler.short_query_delay();
+        let delay = self.context.worker.scheduler.short_query_delay();
         delay.div_duration_f64(MORSEL).clamp(1.0, STAGE_COST_MAX)
     }
 
-    /// The join of `rows` with `triples`, which [`Coordinator::closing_patterns`] has found.
-    pub(in crate::coordinator) async fn close_cycle(
+    /// The join of `rows` with `triples`, which [`Planner::closing_patterns`] has found.
+    pub(in crate::planner) async fn close_cycle(
         &mut self,
         rows: Fragment,
         triples: &[&Triple],

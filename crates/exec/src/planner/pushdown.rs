@@ -10,7 +10,7 @@ use hexad_sparql::Expr;
 
 use super::chain::{input_want, read_by_operator};
 use super::star::Star;
-use super::{Coordinator, Fragment, Location, RequiredProperties};
+use super::{Fragment, Location, Planner, RequiredProperties};
 
 /// Each step of the group looks at every operator that waits, so only the first few of a long run may move.
 pub(super) const OPERATORS_MAX: usize = 16;
@@ -94,7 +94,7 @@ fn tried_pattern(plan: &Plan) -> Option<&Plan> {
     }
 }
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     /// Applies each waiting operator that is within `reach` of these rows. The rows keep the variables in `kept`,
     /// besides what `pushdown` needs.
     pub(super) async fn apply_in_place(

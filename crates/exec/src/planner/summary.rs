@@ -9,7 +9,7 @@ use hexad_plan::{Aggregate, ConcatOrder, Plan, Select, SortKey, Var, VarSet, ran
 use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
 use super::fragment::FILTER_CAP_FACTOR;
-use super::{Coordinator, Fragment, Location, RequiredProperties};
+use super::{Fragment, Location, Planner, RequiredProperties};
 use crate::dispatch::Start;
 use crate::physical::{ENTRY, Fold, Function, Op, Ranking, Reduce, Route, ShardIndex};
 use crate::protocol::Source;
@@ -24,7 +24,7 @@ const SCATTERED_TOP_ROWS_MAX: f64 = 2_000.0;
 const FIRST_CAP_ROWS: f64 = 512.0;
 const CAP_GROWTH: u64 = 64;
 
-impl Coordinator<'_> {
+impl Planner<'_> {
     pub(super) async fn aggregate(
         &mut self,
         mut seed: Fragment,

@@ -3,55 +3,49 @@
 //! The shards look up the text of the next rows while this node writes the last ones out.
 
 use std::pin::pin;
-use std::sync::Arc;
 
 use async_stream::try_stream;
-use futures::future::try_join;
+use futures::future::{BoxFuture, try_join};
 use futures::{Stream, TryStreamExt};
 use hexad_model::{AnswerRows, Id, Inline, Result, TermParts};
-use hexad_plan::Var;
+use hexad_plan::{Select, Var};
 use rustc_hash::FxHashMap;
 
-use super::summary::final_ops;
-use super::{AnswerSink, Coordinator, Fragment};
 use crate::budget::{Grant, SMALL_BYTES};
-use crate::dispatch::Start;
-use crate::operator::{Driver, Feed, Site, Terms};
-use crate::physical::{ENTRY, Route};
-use crate::rows::{Batch, Buffer};
+use crate::operator::{Driver, Feed, Terms};
+use crate::planner::Planner;
+use crate::rows::Batch;
 use crate::worker::Context;
 
 /// The longest number or date that an id can hold, with its datatype and its places in a piece.
 const INLINE_TERM_BYTES: usize = 80;
 
-impl Coordinator<'_> {
-    pub(super) async fn answer(&mut self, sink: &mut impl AnswerSink) -> Result<()> {
-        let select = &self.program.select;
-        let fragment = self.select_at(select, ENTRY).await?;
-        let (context, ops) = (&self.context, final_ops(select));
-        let batches =
-            Driver::new(context, &ops, Feed::buffer(context, self.received(fragment).await?), usize::MAX)?;
-        let mut pieces = pin!(with_text(context, &select.columns, batches));
-        let mut next = pieces.try_next().await?;
-        while let Some((rows, _terms)) = next {
-            (next, ()) = try_join(pieces.try_next(), sink.rows(rows)).await?;
-        }
-        Ok(())
-    }
+/// Takes an answer, in order.
+pub trait AnswerSink: Send {
+    fn rows(&mut self, rows: AnswerRows) -> impl Future<Output = Result<()>> + Send;
+}
 
-    /// Brings a fragment's rows here.
-    pub(super) async fn collect(&mut self, fragment: Fragment) -> Result<Arc<Buffer>> {
-        let fragment = self.run(fragment, Route::To(vec![ENTRY])).await?;
-        self.received(fragment).await
-    }
+/// An [`AnswerSink`] of any type, so that an attempt is compiled once, and not once for each.
+pub(super) trait AnySink: Send {
+    fn boxed_rows(&mut self, rows: AnswerRows) -> BoxFuture<'_, Result<()>>;
+}
 
-    async fn received(&self, mut fragment: Fragment) -> Result<Arc<Buffer>> {
-        let Some(Start::Stored(relation)) = fragment.branches.pop().map(|branch| branch.start) else {
-            return Ok(Arc::new(self.context.buffer()));
-        };
-        self.context.await_input(relation.input(ENTRY)).await?;
-        self.context.take_input(relation.id)
+impl<S: AnswerSink> AnySink for S {
+    fn boxed_rows(&mut self, rows: AnswerRows) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.rows(rows))
     }
+}
+
+pub(super) async fn answer(planner: &mut Planner<'_>, select: &Select, sink: &mut dyn AnySink) -> Result<()> {
+    let (rows, ops) = planner.last_rows().await?;
+    let context = planner.context();
+    let batches = Driver::new(context, &ops, Feed::buffer(context, rows), usize::MAX)?;
+    let mut pieces = pin!(with_text(context, &select.columns, batches));
+    let mut next = pieces.try_next().await?;
+    while let Some((rows, _terms)) = next {
+        (next, ()) = try_join(pieces.try_next(), sink.boxed_rows(rows)).await?;
+    }
+    Ok(())
 }
 
 /// Each piece comes with the [`Terms`] whose grant covers its text.

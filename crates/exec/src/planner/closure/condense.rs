@@ -8,9 +8,9 @@ use hexad_model::Result;
 use hexad_plan::VarSet;
 
 use super::Path;
-use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
 use crate::graph::Condensation;
 use crate::physical::{End, Fold, GraphOp, Load, Op, Purpose, Reach, Reduce, Route};
+use crate::planner::{Fragment, Planner, RequiredProperties};
 
 /// What it costs, in rows of a search among the shards: for each edge, and for its own stages.
 const EDGE_ROWS: f64 = 2.0;
@@ -21,8 +21,8 @@ const EDGES_PER_COPY_TO_COUNT: f64 = 40_000.0;
 /// A guess at how many nodes an origin reaches, for the stage that first counts them.
 const REACHED_PER_ORIGIN: f64 = 10.0;
 
-impl Coordinator<'_> {
-    /// What [`Coordinator::condense`] would cost, in rows of a search. `None` if it is not worth a try.
+impl Planner<'_> {
+    /// What [`Planner::condense`] would cost, in rows of a search. `None` if it is not worth a try.
     pub(super) async fn cost_to_condense(&self, path: &Path<'_>) -> Result<Option<f64>> {
         if !path.many_steps || !path.has_fixed_edges() {
             return Ok(None);
@@ -32,7 +32,7 @@ impl Coordinator<'_> {
         Ok(may_fit.then(|| self.tuned(EDGE_ROWS * edges + STAGES_ROWS)))
     }
 
-    /// As [`Coordinator::paths_from`], or `None` if no shard has room for the edges.
+    /// As [`Planner::paths_from`], or `None` if no shard has room for the edges.
     pub(super) async fn condense(
         &mut self,
         origins: Option<Fragment>,

@@ -1,0 +1,120 @@
+//! One attempt at a query, from start to end, on the node that took the request.
+//!
+//! `attempt` makes its header, `constants` turns the query's terms into ids, the [planner](crate::planner) has the shards
+//! find the rows, and `answer` turns those into text.
+
+mod answer;
+mod attempt;
+mod constants;
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use hexad_model::Result;
+use hexad_runtime::Env;
+use hexad_scheduler::{Peers, Scheduler};
+use tokio::time::Instant;
+
+pub use self::answer::AnswerSink;
+use self::answer::{AnySink, answer};
+pub use self::attempt::{Attempt, Explain};
+use crate::budget::Limits;
+use crate::dispatch::{Dispatcher, Ending};
+use crate::operator::Federation;
+use crate::physical::ENTRY;
+use crate::planner::{self, Planner};
+use crate::worker::{Context, Host, Overlay, SharedOverlay, Worker};
+
+/// A node's part in queries: in its own, and through its [`Worker`] in those of other nodes.
+pub struct Engine {
+    worker: Arc<Worker>,
+    constants: constants::Cache,
+    planner_caches: planner::Caches,
+}
+
+impl Engine {
+    pub fn start(
+        env: &Env,
+        scheduler: &Scheduler,
+        peers: &Peers,
+        host: impl Host,
+        limits: Limits,
+    ) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            worker: Worker::start(env, scheduler, peers, host, limits)?,
+            constants: constants::Cache::new(env),
+            planner_caches: planner::Caches::new(env),
+        }))
+    }
+
+    /// Gives the explanation, if one was asked for. Dropping the future stops the attempt on every node.
+    pub fn run<'a>(
+        &'a self,
+        attempt: Attempt<'a>,
+        sink: &'a mut impl AnswerSink,
+    ) -> BoxFuture<'a, Result<Option<serde_json::Value>>> {
+        self.run_boxed(attempt, sink)
+    }
+
+    /// Boxed in a function without type parameters, or each crate that awaits it would compile it again.
+    fn run_boxed<'a>(
+        &'a self,
+        attempt: Attempt<'a>,
+        sink: &'a mut dyn AnySink,
+    ) -> BoxFuture<'a, Result<Option<serde_json::Value>>> {
+        Box::pin(self.coordinate(attempt, sink))
+    }
+
+    async fn coordinate(
+        &self,
+        mut attempt: Attempt<'_>,
+        sink: &mut dyn AnySink,
+    ) -> Result<Option<serde_json::Value>> {
+        let header = attempt.begin(&self.worker);
+        let ending = Ending::new(self.worker.clone(), header.clone());
+        let Attempt { job, program, commit, layout, overlay, .. } = attempt;
+        let ids_per_row = 4 * (program.select.columns.len() + 1);
+        let context = Context::new(self.worker.clone(), job, header, ENTRY, 0, ids_per_row)?;
+        // The attempts that read one overlay have one share, which has counted their request already.
+        if overlay.is_none() {
+            context.state.share.add_request_bytes(attempt.request_bytes);
+        }
+        let overlay = overlay.map_or_else(Vec::new, |overlay| overlay.slices(&layout, commit));
+        let dispatcher = Dispatcher::new(&context, layout, overlay, ending);
+        let constants = self.constants.resolve(&context, &program.constants).await?;
+
+        let mut planner = Planner::new(context, dispatcher, &self.planner_caches, program, constants);
+        planner.choose_graphs(attempt.union_default_graph);
+        planner.absorb_own_usage()?;
+        let explanation = match attempt.explain {
+            Explain::No => answer(&mut planner, &program.select, sink).await.map(|()| None)?,
+            Explain::Plan => Some(Box::pin(planner.explain()).await?),
+            Explain::Analyze => {
+                let started_at = Instant::now();
+                Box::pin(answer(&mut planner, &program.select, sink)).await?;
+                Some(Box::pin(planner.analyze(started_at.elapsed())).await?)
+            }
+        };
+        planner.finish()?;
+        Ok(explanation)
+    }
+
+    /// Makes `changes` available to queries. Their request holds `request_bytes` of this node's query memory,
+    /// which must cover the changes and their slices.
+    pub fn share_overlay(&self, changes: Overlay, request_bytes: usize) -> SharedOverlay {
+        self.worker.share_overlay(changes, request_bytes)
+    }
+
+    /// Lets `SERVICE` reach other endpoints. Only the first call counts.
+    pub fn federate(&self, federation: impl Federation) {
+        self.worker.federation.get_or_init(|| Box::new(federation));
+    }
+
+    pub fn tasks_running(&self) -> usize {
+        self.worker.tasks_running()
+    }
+
+    pub fn spilled_bytes(&self) -> u64 {
+        self.worker.budget.spilled_bytes()
+    }
+}

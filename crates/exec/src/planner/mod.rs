@@ -1,0 +1,178 @@
+//! Chooses an attempt's next steps, from statistics or from real counts.
+//!
+//! The planner walks the plan with [`Fragment`]s: descriptions of rows that are, or will be, on the shards.
+//! Most steps only add an operator to a fragment. When the next step needs the rows somewhere else, the
+//! operators so far are run as a stage, and what comes back is counts. Only the final rows come here.
+//!
+//! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
+//! places each one. `correlate` has `OPTIONAL`, `EXISTS` and `MINUS`, `service` has `SERVICE`, `equality` the joins on `=`,
+//! `range` turns comparisons into seeks, `star` those of them that need no exchange, and `pushdown` tries such stars early. `closure` has the paths,
+//! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
+//! and `stage` hands that to the [dispatcher](crate::dispatch).
+
+mod chain;
+mod closure;
+mod correlate;
+mod cycle;
+mod equality;
+mod evaluate;
+mod explain;
+mod fragment;
+mod group;
+mod moves;
+mod progress;
+mod pushdown;
+mod range;
+mod replicate;
+mod service;
+mod stage;
+mod star;
+mod statistics;
+mod summary;
+mod triple;
+
+use std::sync::Arc;
+
+use hexad_model::{Id, Layout, Result};
+use hexad_plan::{Program, Slot, Var};
+use hexad_runtime::Env;
+
+use self::explain::Trace;
+use self::fragment::{Fragment, Location, RequiredProperties};
+use crate::budget::Grant;
+use crate::dispatch::Dispatcher;
+use crate::physical::{Dataset, ENTRY, Graphs, Op, Operand, ShardIndex};
+use crate::protocol::Header;
+use crate::rows::Buffer;
+use crate::worker::Context;
+
+/// What a node remembers from one query to the next: statistics and hints, never results.
+pub(crate) struct Caches {
+    statistics: statistics::Cache,
+    hints: closure::Hints,
+}
+
+impl Caches {
+    pub fn new(env: &Env) -> Self {
+        Self { statistics: statistics::Cache::default(), hints: closure::Hints::new(env) }
+    }
+}
+
+pub(crate) struct Planner<'a> {
+    caches: &'a Caches,
+    context: Context,
+    program: &'a Program,
+    layout: Arc<Layout>,
+    dispatcher: Dispatcher,
+    constants: Vec<Id>,
+    default_graphs: Graphs,
+    named_graphs: Graphs,
+    /// What [`hexad_plan::Graph::Current`] stands for.
+    current_graph: Id,
+    /// For rows that could be anywhere: this node's own shard, if it has one.
+    near_shard: ShardIndex,
+    next_var: Var,
+    /// Whether a [`RequiredProperties::cap`] has cut rows off.
+    truncated: bool,
+    trace: Trace,
+    /// The memory for `trace`.
+    explanation: Grant,
+    /// How deep evaluation has recursed.
+    nesting: usize,
+    /// The most stack that it has used, once that is more than a thread keeps anyway, and the memory for it.
+    deep_stack_bytes: usize,
+    deep_stack: Grant,
+    silent_failures: service::SilentFailures,
+}
+
+impl<'a> Planner<'a> {
+    /// `constants` are the ids of the program's.
+    pub fn new(
+        context: Context,
+        dispatcher: Dispatcher,
+        caches: &'a Caches,
+        program: &'a Program,
+        constants: Vec<Id>,
+    ) -> Self {
+        Self {
+            caches,
+            near_shard: dispatcher.near_shard,
+            layout: dispatcher.layout.clone(),
+            dispatcher,
+            deep_stack_bytes: 0,
+            deep_stack: context.grant(),
+            explanation: context.grant(),
+            context,
+            program,
+            constants,
+            default_graphs: Graphs::All,
+            named_graphs: Graphs::Named,
+            current_graph: Id::DEFAULT_GRAPH,
+            next_var: program.names.len(),
+            truncated: false,
+            trace: Trace::default(),
+            nesting: 0,
+            silent_failures: service::SilentFailures::default(),
+        }
+    }
+
+    /// Sets the graphs that the query reads.
+    pub fn choose_graphs(&mut self, union_default_graph: bool) {
+        let ids = |graphs: &Option<Vec<usize>>| {
+            let mut ids: Vec<Id> = graphs.iter().flatten().map(|&graph| self.constants[graph]).collect();
+            ids.sort_unstable();
+            ids.dedup();
+            ids
+        };
+        let given = &self.program.dataset;
+        let dataset = Dataset { default: ids(&given.default), named: ids(&given.named) };
+        self.default_graphs = match (&given.default, &dataset.default[..]) {
+            (None, _) if union_default_graph => Graphs::All,
+            (None, _) => Graphs::Only(Some(Id::DEFAULT_GRAPH)),
+            (Some(_), few @ ([] | [_])) => Graphs::Only(few.first().copied()),
+            (Some(_), _) => Graphs::ListedDefault,
+        };
+        self.named_graphs = if given.named.is_some() { Graphs::ListedNamed } else { Graphs::Named };
+        if dataset.size_bytes() > 0 {
+            self.context.header = Arc::new(Header { dataset, ..Header::clone(&self.context.header) });
+        }
+    }
+
+    /// Brings the query's solutions here, and gives them with the operators that make the answer of them.
+    pub async fn last_rows(&mut self) -> Result<(Arc<Buffer>, Vec<Op>)> {
+        let select = &self.program.select;
+        let fragment = self.select_at(select, ENTRY).await?;
+        Ok((self.received(fragment).await?, summary::final_ops(select)))
+    }
+
+    /// Ends an attempt that went well. One that is only dropped counts as abandoned.
+    pub fn finish(mut self) -> Result<()> {
+        self.absorb_own_usage()?;
+        self.dispatcher.ending.is_complete = true;
+        Ok(())
+    }
+
+    pub fn context(&self) -> &Context {
+        &self.context
+    }
+
+    fn shards(&self) -> usize {
+        self.context.shards()
+    }
+
+    fn tuned(&self, value: f64) -> f64 {
+        self.context.worker.tuned(value)
+    }
+
+    fn operand(&self, slot: Slot) -> Operand {
+        match slot {
+            Slot::Var(var) => Operand::Var(var),
+            Slot::Const(constant) => Operand::Const(self.constants[constant]),
+        }
+    }
+
+    fn fresh_var(&mut self) -> Var {
+        self.next_var += 1;
+        self.next_var - 1
+    }
+}
