@@ -1,6 +1,6 @@
 //! What a query holds besides its rows may be larger than a node's memory, too.
 
-use hexad_tests::{Builder, Cluster};
+use hexad_tests::{Builder, Cluster, Request};
 
 const MEMORY_MIB: u64 = 128;
 
@@ -77,4 +77,29 @@ fn a_long_text_in_every_row_goes_to_a_service_in_several_requests() {
         &format!("SELECT (SUM(?v) AS ?sum) {{ <a> <text> ?t . ?s <v> ?v {service} }}"),
         &[40 * 39 / 2],
     );
+}
+
+/// Each of the queries has dozens of spill files at once.
+#[cfg(target_os = "linux")]
+#[test]
+fn many_spills_leave_open_files_for_each_other_and_for_writes() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let cluster = start(Cluster::builder().set("operator_bytes_max", "65536"), 300);
+    let limit = Rlimit { current: Some(128), maximum: Some(128) };
+    prlimit(Pid::from_raw(cluster.pid(1).unwrap()), Resource::Nofile, limit).unwrap();
+    let query =
+        "SELECT (COUNT(*) AS ?n) { SELECT DISTINCT ?t { ?a <v> ?x . ?b <v> ?y BIND(300 * ?x + ?y AS ?t) } }";
+    let ask = || {
+        Request::send_until_admitted(|| {
+            cluster.query_request(1, query).header("Accept", "text/tab-separated-values")
+        })
+    };
+    std::thread::scope(|scope| {
+        let readers = [(); 12].map(|()| scope.spawn(|| assert_eq!(ask().ok().rows(), [["90000"]])));
+        while !readers.iter().all(|reader| reader.is_finished()) {
+            cluster.update(1, "INSERT DATA { [] <w> 1 }").ok();
+        }
+    });
+    assert!(!cluster.log(1).contains("open files"), "{}", cluster.log(1));
 }

@@ -56,7 +56,7 @@ const FORECAST_AFTER_PARTS: u64 = 1_024;
 /// A forecast is believed only when one part in so many of the quota is taken, or sooner by the number of spills
 /// that contend for it.
 const BELIEVED_AFTER_PARTS: u64 = 16;
-pub(crate) const SPILL_DIR: &str = "spill";
+const SPILL_DIR: &str = "spill";
 
 #[derive(Debug, Clone, Copy)]
 pub struct Limits {

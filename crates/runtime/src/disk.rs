@@ -11,6 +11,7 @@ mod health;
 mod in_memory;
 mod lock;
 mod records;
+mod scratch;
 mod watched;
 
 use std::fs::{DirBuilder, OpenOptions, TryLockError};
@@ -19,12 +20,14 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use hexad_model::{Error, Result};
 
 pub use self::health::DiskSickness;
 pub(crate) use self::health::{Access, Call, Health};
 pub use self::lock::DiskMutex;
+pub use self::scratch::ScratchFile;
 use self::watched::Watched;
 use crate::ActiveFormat;
 
@@ -91,6 +94,8 @@ pub struct Disk {
     top: Arc<Path>,
     is_read_only: bool,
     format: ActiveFormat,
+    /// How many [`ScratchFile`]s hold a descriptor.
+    open_scratch_files: Arc<AtomicU64>,
 }
 
 impl Disk {
@@ -102,6 +107,7 @@ impl Disk {
             top,
             is_read_only: false,
             format: ActiveFormat::default(),
+            open_scratch_files: Arc::default(),
         }
     }
 

@@ -5,6 +5,7 @@
 //! a whole cluster of the same code runs on one thread, under faults that a seed replays.
 
 mod cpu;
+mod descriptors;
 mod disk;
 mod env;
 mod format;
@@ -19,7 +20,8 @@ mod tasks;
 mod threads;
 
 pub use cpu::Cpu;
-pub use disk::{Disk, DiskMutex, DiskSickness, File, sync_ancestors};
+pub use descriptors::Descriptors;
+pub use disk::{Disk, DiskMutex, DiskSickness, File, ScratchFile, sync_ancestors};
 pub use env::{Env, EnvConfig};
 pub use format::ActiveFormat;
 pub use memory::{Memory, Pool, Reservation, Unpooled};

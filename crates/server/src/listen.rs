@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use hexad_node::NodeState;
-use hexad_runtime::{Memory, Metered, Pool, TLS_SEND_BYTES_MAX};
+use hexad_runtime::{Descriptors, Memory, Metered, Pool, TLS_SEND_BYTES_MAX};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -54,8 +54,8 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) fn capacity(memory: &Memory, settings: &Settings) -> Capacity {
     let files_max = getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     Capacity {
-        // Each may have a spool file too, and the rest of the descriptors are for the store and the peers.
-        sockets: ((memory.budget() / BUDGET_BYTES_PER_CONNECTION) as u64).min(files_max / 4),
+        sockets: ((memory.budget() / BUDGET_BYTES_PER_CONNECTION) as u64)
+            .min(Descriptors::Clients.limit(files_max)),
         buffer_bytes: (memory.budget() / BUDGET_PARTS_FOR_BUFFERS) as u64,
         streams: (memory.limit(Pool::Client) / CLIENT_BYTES_PER_STREAM).clamp(2, STREAMS_MAX) as u64,
         spool_bytes: settings.spool_bytes_max / 2,

@@ -3,8 +3,7 @@
 //! No way of reporting a failure after `200` reaches every client, so the status line is sent only when the
 //! last row is here. That also lets the engine start again on other replicas, unseen, and frees the cluster
 //! before a slow client has read a byte. The start of an answer is kept in reserved memory. What does not fit
-//! goes to a file without a name, which cannot outlive its answer even if the node is killed. Each chunk is
-//! written while the next is being made.
+//! goes to a [`ScratchFile`]. Each chunk is written while the next is being made.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -20,7 +19,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use hexad_model::{Error, Result};
-use hexad_runtime::{Env, File, Pool, Reservation};
+use hexad_runtime::{Env, Pool, Reservation, ScratchFile};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -105,15 +104,10 @@ impl Spools {
         self.env.memory.used(Pool::Client) + bytes <= self.env.memory.limit(Pool::Client) / 2
     }
 
-    fn nameless_file(&self) -> Result<File> {
+    fn new_file(&self) -> Result<ScratchFile> {
         let path = format!("{FOLDER}/{:016x}", self.env.random.u64());
-        let disk = &self.env.disk;
-        let file = match disk.create(&path) {
-            Err(_) if !disk.exists(FOLDER)? => disk.create_dir(FOLDER).and_then(|()| disk.create(&path))?,
-            created => created?,
-        };
-        disk.remove(&path)?;
-        Ok(file)
+        let file = ScratchFile::create(self.env.disk.clone(), path)?;
+        file.try_unlink().map(|()| file)
     }
 }
 
@@ -134,9 +128,9 @@ pub struct Spool {
     small_chunk: Hold,
     disk_space: Hold,
     /// What follows the chunks.
-    file: Option<Arc<File>>,
+    file: Option<Arc<ScratchFile>>,
     /// It has the file meanwhile.
-    writing: Option<BoxFuture<'static, Result<Arc<File>>>>,
+    writing: Option<BoxFuture<'static, Result<Arc<ScratchFile>>>>,
     /// Chunks that go to the file with the next write, each with its memory.
     unwritten: Vec<(Vec<u8>, Reservation)>,
     file_bytes: u64,
@@ -228,7 +222,7 @@ impl Spool {
             if check_disk && spools.env.disk.free_bytes()? < DISK_BYTES_LEFT_MIN {
                 return Err(Error::Disk("the disk is nearly full; try stream=true".into()));
             }
-            let file = file.map_or_else(|| spools.nameless_file().map(Arc::new), Ok)?;
+            let file = file.map_or_else(|| spools.new_file().map(Arc::new), Ok)?;
             chunks.into_iter().try_for_each(|(chunk, _memory)| file.append(&chunk)).map(|()| file)
         };
         let tasks = self.spools.env.tasks.clone();
@@ -390,7 +384,7 @@ mod tests {
             let mut bytes = vec![0; 16 << 20];
             spool.push(bytes.clone(), true).await.unwrap();
             bytes[1] = 1;
-            let changed = spools.nameless_file().unwrap();
+            let changed = spools.new_file().unwrap();
             changed.append(&bytes).unwrap();
             spool.file = Some(Arc::new(changed));
             let mut read_bytes = 0;

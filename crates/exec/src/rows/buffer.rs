@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hexad_model::{Error, Result};
-use hexad_runtime::File;
+use hexad_runtime::ScratchFile;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Batch;
-use crate::budget::{Grant, SPILL_DIR, Share};
+use crate::budget::{Grant, Share};
 
 /// A spilled batch's length and checksum.
 const HEADER_BYTES: usize = 16;
@@ -89,20 +89,23 @@ impl Buffer {
 /// A file of checksummed records, which counts against the spill quota until it is dropped.
 pub(crate) struct SpillFile {
     share: Arc<Share>,
-    path: String,
-    /// Its pages are freed by whoever closes it last.
-    file: Arc<File>,
+    file: Option<ScratchFile>,
     len: u64,
 }
 
 impl SpillFile {
     pub fn create(share: &Arc<Share>) -> Result<Self> {
-        let (budget, path) = (&share.budget, share.budget.next_spill_path());
-        if !budget.disk().exists(SPILL_DIR).map_err(|error| budget.cannot_spill(error))? {
-            budget.disk().create_dir(SPILL_DIR).map_err(|error| budget.cannot_spill(error))?;
-        }
-        let file = budget.disk().create(&path).map_err(|error| budget.cannot_spill(error))?;
-        Ok(Self { share: share.clone(), path, file: Arc::new(file), len: 0 })
+        let budget = &share.budget;
+        let file = ScratchFile::create(budget.disk(), budget.next_spill_path());
+        Ok(Self {
+            share: share.clone(),
+            file: Some(file.map_err(|error| budget.cannot_spill(error))?),
+            len: 0,
+        })
+    }
+
+    fn file(&self) -> &ScratchFile {
+        self.file.as_ref().expect("only the drop takes it")
     }
 
     /// Appends a record, and gives its offset.
@@ -114,7 +117,7 @@ impl SpillFile {
         header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
         self.share.take_spill(record.len() as u64)?;
         self.len += record.len() as u64;
-        self.file.append(&record).map_err(|error| self.share.budget.cannot_spill(error))?;
+        self.file().append(&record).map_err(|error| self.share.budget.cannot_spill(error))?;
         Ok(offset)
     }
 
@@ -123,16 +126,17 @@ impl SpillFile {
         if *offset == self.len {
             return Ok(None);
         }
-        let damaged = || self.share.budget.cannot_spill(Error::Corrupt(self.path.clone()));
+        let damaged =
+            || self.share.budget.cannot_spill(Error::Corrupt(self.file().path().display().to_string()));
         let mut header = [[0; 8]; 2];
-        self.file.read_at(*offset, header.as_flattened_mut()).map_err(|_| damaged())?;
+        self.file().read_at(*offset, header.as_flattened_mut()).map_err(|_| damaged())?;
         let [size, checksum] = header.map(u64::from_le_bytes);
         *offset += HEADER_BYTES as u64;
         if size > self.len - *offset {
             return Err(damaged());
         }
         let mut body = vec![0; size as usize];
-        self.file.read_at(*offset, &mut body).map_err(|_| damaged())?;
+        self.file().read_at(*offset, &mut body).map_err(|_| damaged())?;
         *offset += size;
         if xxh3_64(&body) != checksum {
             return Err(damaged());
@@ -144,17 +148,15 @@ impl SpillFile {
 impl Drop for SpillFile {
     /// Freeing a gigabyte of cached pages takes a large part of a second, so it is done on another thread.
     fn drop(&mut self) {
-        let (share, path, len) = (self.share.clone(), std::mem::take(&mut self.path), self.len);
+        let (share, file, len) = (self.share.clone(), self.file.take(), self.len);
         let remove = move || {
-            if let Err(error) = share.budget.disk().remove(&path) {
-                tracing::warn!(path, %error, "a spill file stays until the next start");
-            }
+            drop(file);
             share.return_spill(len);
         };
         if len < REMOVED_IN_PLACE_BYTES_MAX {
             return remove();
         }
-        let (tasks, file) = (self.share.budget.env.tasks.clone(), self.file.clone());
-        tasks.clone().spawn(async move { tasks.blocking(move || (remove(), drop(file))).await }).detach();
+        let tasks = self.share.budget.env.tasks.clone();
+        tasks.clone().spawn(async move { tasks.blocking(remove).await }).detach();
     }
 }

@@ -8,14 +8,12 @@ use std::net::IpAddr;
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
 
-use crate::Task;
+use crate::{Descriptors, Task};
 
 /// One handshake is allowed for each so much of the memory budget.
 const BUDGET_BYTES_PER_HANDSHAKE: usize = 1 << 20;
 /// Even a small node may be dialled by many peers at once.
 const HANDSHAKES_MIN: usize = 128;
-/// The rest of the descriptors are for clients, peers and the store.
-const FILES_PER_HANDSHAKE: u64 = 8;
 
 /// The tasks that run TLS handshakes, oldest first, each with the address that it came from.
 pub(super) struct Strangers {
@@ -26,7 +24,8 @@ pub(super) struct Strangers {
 impl Strangers {
     pub fn new(budget_bytes: usize) -> Self {
         let for_memory = (budget_bytes / BUDGET_BYTES_PER_HANDSHAKE).max(HANDSHAKES_MIN);
-        let for_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / FILES_PER_HANDSHAKE;
+        let for_files =
+            Descriptors::Handshakes.limit(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX));
         Self { handshakes: Vec::new(), handshakes_max: for_files.min(for_memory as u64) as usize }
     }
 
