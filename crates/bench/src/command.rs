@@ -68,6 +68,9 @@ pub struct BenchArgs {
     /// The processes on this machine that the scenario slow-shards stops and starts.
     #[arg(long, value_name = "PID", value_delimiter = ',', value_parser = clap::value_parser!(i32).range(2..))]
     pub victims: Vec<i32>,
+    /// The top rate in queries a second, if it is known. The scenario overload then does not search for it.
+    #[arg(long, value_name = "N", requires = "scenario", value_parser = clap::value_parser!(u16).range(1..))]
+    pub top_rate: Option<u16>,
     // Off by default. It gives the rate at which nothing fails, where the plain search forgives 1%;
     // journal/runs/benchmarks.md has both rates. It is off because it takes further steps. Turn it on to size a
     // cluster. See journal/tuning-the-peers.md.

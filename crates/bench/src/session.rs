@@ -29,6 +29,15 @@ const SEARCH_STEPS: u64 = 16;
 const SEARCH_GROWTH: (f64, f64) = (1.3, 8.0);
 const COOL_DOWN_PROBES: usize = 120;
 
+/// Queries that a run sends besides its own, at so many a second.
+#[derive(Clone, Copy)]
+pub enum Further {
+    /// From one more client, for as long as the run lasts.
+    Flood(f64),
+    /// From the same clients, as soon as the run ends, and for as long again after a warm-up.
+    Afterwards { rate: f64, warm_up: Duration },
+}
+
 pub struct Session {
     pub args: BenchArgs,
     pub graph: Arc<Graph>,
@@ -179,6 +188,18 @@ impl Session {
         p99_limit: Option<Duration>,
         step: u64,
     ) -> Result<Run> {
+        Ok(self.measure_with(None, rate, pace, p99_limit, step).await?.0)
+    }
+
+    /// As [`Session::measure`], with `further` queries, whose figures come second. The writes last for both.
+    pub async fn measure_with(
+        &self,
+        further: Option<Further>,
+        rate: Option<f64>,
+        pace: Option<Pace>,
+        p99_limit: Option<Duration>,
+        step: u64,
+    ) -> Result<(Run, Run)> {
         // An answer that names no commit cannot be checked while writes go on: it is asked again afterwards.
         let check_afterwards = pace.is_some() && !self.names_commits;
         let sampling = match self.args.check {
@@ -188,7 +209,26 @@ impl Session {
             None => Sampling::PerShape(CHECKS_PER_SHAPE),
         };
         let window = Window::from_now(self.args.warm_up(), self.args.duration());
+        let (readers, further_rate, further_window) = match further {
+            None => (self.readers.clone(), None, window),
+            Some(Further::Flood(rate)) => (
+                Readers { client: Arc::new(self.lone_client()?), ..self.readers.clone() },
+                Some(rate),
+                window,
+            ),
+            Some(Further::Afterwards { rate, warm_up }) => (
+                self.readers.clone(),
+                Some(rate),
+                Window::beginning_at(window.end, warm_up, self.args.duration()),
+            ),
+        };
         let (running, stop) = watch::channel(());
+        let further_running = running.clone();
+        let reading_further = async {
+            let _running = further_running;
+            let Some(rate) = further_rate else { return Ok(Vec::new()) };
+            readers.open_loop(rate, further_window, sampling, None, self.dice.fork(step + u64::MAX / 2)).await
+        };
         let reading = async {
             let _running = running;
             let asked = match rate {
@@ -203,17 +243,22 @@ impl Session {
             anyhow::Ok((asked, window.seconds_into(window.end.min(Instant::now()))))
         };
         let writing = async {
+            let window = Window { end: further_window.end, ..window };
             match pace {
                 Some(pace) => self.writers.run(self.args.writers, pace, window, stop.clone()).await,
                 None => Ok(Vec::new()),
             }
         };
         let watching = watch_nodes(&self.client, self.args.metrics_urls(), window, stop.clone());
-        let ((asked, seconds), written, nodes) = tokio::try_join!(reading, writing, watching)?;
+        let ((asked, seconds), further_asked, written, nodes) =
+            tokio::try_join!(reading, reading_further, writing, watching)?;
         let failovers = self.client.take_failovers();
 
         let mut verdict = Verdict::default();
         verdict.check_writes(&written);
+        if further.is_some() {
+            self.check(&mut verdict, &further_asked)?;
+        }
         self.check(&mut verdict, &asked)?;
         if check_afterwards || rate.is_none() {
             self.cool_down().await;
@@ -224,10 +269,14 @@ impl Session {
             self.audit(&mut verdict).await?;
         }
         self.explain(&mut verdict).await?;
-        Ok(Run::new(
-            Measured { rate, pace, seconds, asked, written, nodes, failovers, verdict },
-            &self.readers.mix,
-        ))
+        let own = Measured { rate, pace, seconds, asked, written, nodes, failovers, verdict };
+        let further = Measured { rate: further_rate, seconds, asked: further_asked, ..Measured::default() };
+        Ok((Run::new(own, &self.readers.mix), Run::new(further, &self.readers.mix)))
+    }
+
+    /// The store takes all its requests for one client's, who is none of `--clients`.
+    pub fn lone_client(&self) -> Result<Client> {
+        Client::new(&self.args.client)
     }
 
     async fn serial(&self) -> Result<Run> {

@@ -17,7 +17,7 @@ use crate::verdict::Verdict;
 use crate::workload::{Entry, Mix, Shape};
 
 /// Writes keep up if this share of the offered rate is acknowledged within the window.
-const WRITES_KEPT_UP: f64 = 0.95;
+pub const WRITES_KEPT_UP: f64 = 0.95;
 const TIMELINE_POINTS: f64 = 60.0;
 const ERRORS_KEPT: usize = 8;
 
@@ -44,6 +44,7 @@ pub struct Report {
 }
 
 /// What the traffic brought back, warm-up included.
+#[derive(Default)]
 pub struct Measured {
     pub rate: Option<f64>,
     pub pace: Option<Pace>,

@@ -7,7 +7,6 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::graph::{Entity, Kind, LG, RDFS};
-use crate::report::Run;
 use crate::session::Session;
 use crate::traffic::{Client, sum_of};
 
@@ -93,13 +92,14 @@ impl<'a> Inspector<'a> {
         Ok(())
     }
 
-    /// With the attempts that were given up, warm-up included, for every hundred queries answered in the window.
-    pub async fn main_job(&self, rate: f64, step: u64) -> Result<(Run, f64)> {
+    /// Also gives how many attempts were given up during `work`.
+    pub async fn counting_failed_attempts<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<(T, f64)> {
         const FAILED: &str = "hexad_failed_attempts_total";
         let before = self.total(FAILED).await?;
-        let run = self.session.measure(Some(rate), self.session.args.pace(), None, step).await?;
-        let percent = 100.0 * (self.total(FAILED).await? - before) / run.answered.count.max(1) as f64;
-        Ok((run, percent))
+        Ok((work.await?, self.total(FAILED).await? - before))
     }
 
     /// A metric of each node, summed over its labels. If it were missing, a zero in its place would meet most

@@ -1,4 +1,4 @@
-//! Memory and overload: queries that no node could hold, and more queries than the cluster can serve.
+//! Memory: queries that no node could hold.
 
 use std::time::{Duration, Instant};
 
@@ -7,6 +7,7 @@ use futures::future::join_all;
 
 use super::inspector::{largest, with_prefixes};
 use super::{Findings, Inspector};
+use crate::traffic::Client;
 
 const AT_ONCE: usize = 50;
 const CLEAN_UP_TIME_MAX: Duration = Duration::from_secs(10);
@@ -29,8 +30,8 @@ const HOGS: [(&str, &str); 5] = [
 ];
 
 /// The status of the reply, or 0 if none came.
-async fn status_of(inspector: &Inspector<'_>, query: &str) -> u16 {
-    match inspector.session.client.query(with_prefixes(query), false).await {
+async fn status_of(client: &Client, query: &str) -> u16 {
+    match client.query(with_prefixes(query), false).await {
         Ok(reply) => reply.status.as_u16(),
         Err(error) => {
             let reason = error.to_string();
@@ -40,18 +41,23 @@ async fn status_of(inspector: &Inspector<'_>, query: &str) -> u16 {
     }
 }
 
+/// The statuses of [`AT_ONCE`] huge queries.
+pub async fn all_at_once(client: &Client) -> Vec<u16> {
+    join_all(HOGS.iter().cycle().take(AT_ONCE).map(|(_, query)| status_of(client, query))).await
+}
+
 pub async fn hogs(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<()> {
     let (session, args) = (inspector.session, &inspector.session.args);
+    let client = &session.lone_client()?;
     for (name, query) in HOGS {
         let began = Instant::now();
-        let status = status_of(inspector, query).await;
+        let status = status_of(client, query).await;
         findings.note(format!("{name}: seconds"), began.elapsed().as_secs_f64());
         findings.exactly(format!("{name}: status"), status.into(), if status == 422 { 422.0 } else { 200.0 });
     }
 
-    let hogs = join_all(HOGS.iter().cycle().take(AT_ONCE).map(|(_, query)| status_of(inspector, query)));
     let began = Instant::now();
-    let hogs = async { (hogs.await, began.elapsed()) };
+    let hogs = async { (all_at_once(client).await, began.elapsed()) };
     let ((statuses, took), beside) =
         tokio::join!(hogs, session.measure(Some(args.rate), args.pace(), None, 0));
     let (count, beside) =
@@ -65,48 +71,13 @@ pub async fn hogs(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<
         AT_ONCE as f64,
     );
     findings.note(format!("{AT_ONCE} at once: seconds until the last ended"), took.as_secs_f64());
-    for class in &beside.classes {
-        findings.at_most(
-            format!("beside them, {}: p99, ms", class.class),
-            class.waits.p99_ms,
-            class.limit_ms,
-        );
-    }
-    beside.errors.iter().for_each(|(count, reason)| eprintln!("{count} x {reason}"));
+    findings.limits_of_classes("beside them", &beside);
     findings.exactly("beside them: wrong answers", beside.verdict.wrong as f64, 0.0);
     aftermath(inspector, findings).await
 }
 
-pub async fn overload(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<()> {
-    let session = inspector.session;
-    let steps = session.search().await?;
-    let kept_up = steps.iter().filter(|run| run.kept_up).map(|run| run.finished_queries_per_s);
-    let best = kept_up.reduce(f64::max).context("the cluster keeps up with no rate at all")?;
-    findings.note("the highest rate served, queries/s", best);
-
-    let (run, repeated) = inspector.main_job(3.0 * best, steps.len() as u64).await?;
-    findings.at_least(
-        "at three times that: % of it still served",
-        100.0 * run.finished_queries_per_s / best,
-        80.0,
-    );
-    let unrefused = run.queries.errors - run.refused.count;
-    findings.note("at three times that: p50 of the wait for a 429, ms", run.refused.p50_ms);
-    findings.note("at three times that: p99 of the wait for a 429, ms", run.refused.p99_ms);
-    findings.note("at three times that: p99 of the wait for an answer, ms", run.answered.p99_ms);
-    findings.exactly("at three times that: failures other than 429", unrefused as f64, 0.0);
-    findings.at_most("at three times that: % of answered queries begun again", repeated, 5.0);
-    if let Some(writes) = &run.writes {
-        findings.note("at three times that: triples/s written", writes.triples_per_s);
-        findings.exactly("at three times that: failed tries of writes", writes.failed_tries as f64, 0.0);
-    }
-    findings.exactly("at three times that: wrong answers", run.verdict.wrong as f64, 0.0);
-    run.errors.iter().for_each(|(count, reason)| eprintln!("{count} x {reason}"));
-    aftermath(inspector, findings).await
-}
-
 /// A node that had died would fail to give its metrics.
-async fn aftermath(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<()> {
+pub async fn aftermath(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<()> {
     let began = Instant::now();
     let is_busy = async || anyhow::Ok(inspector.total(TASKS).await? + inspector.total(SPILLED).await? > 0.0);
     while is_busy().await? && began.elapsed() < CLEAN_UP_TIME_MAX {

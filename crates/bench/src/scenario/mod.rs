@@ -7,6 +7,7 @@ mod hops;
 mod hubs;
 mod inspector;
 mod memory;
+mod overload;
 mod slow;
 
 use std::fmt;
@@ -15,6 +16,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use self::inspector::Inspector;
+use crate::report::Run;
 use crate::session::Session;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -27,7 +29,7 @@ pub enum Scenario {
     SlowShards,
     /// Queries far larger than memory: alone, fifty at once, and beside short ones.
     Memory,
-    /// The highest rate, searched from --rate, and then three times that.
+    /// Three times the top rate and then half of it, and half of it beside one client who floods or sends huge queries.
     Overload,
 }
 
@@ -50,7 +52,7 @@ impl Scenario {
             Self::Hops => hops::run(&inspector, &mut findings).await,
             Self::SlowShards => slow::run(&inspector, &mut findings).await,
             Self::Memory => memory::hogs(&inspector, &mut findings).await,
-            Self::Overload => memory::overload(&inspector, &mut findings).await,
+            Self::Overload => overload::run(&inspector, &mut findings).await,
         }?;
         Ok(findings)
     }
@@ -75,6 +77,14 @@ impl Findings {
 
     fn exactly(&mut self, what: impl Into<String>, figure: f64, right: f64) {
         self.add(what.into(), figure, [Some(right); 2]);
+    }
+
+    fn limits_of_classes(&mut self, case: &str, run: &Run) {
+        for class in &run.classes {
+            self.at_most(format!("{case}, {}: p99, ms", class.class), class.waits.p99_ms, class.limit_ms);
+        }
+        self.exactly(format!("{case}: failed queries"), run.queries.errors as f64, 0.0);
+        run.errors.iter().for_each(|(count, reason)| eprintln!("{count} x {reason}"));
     }
 
     /// Printed at once, since a scenario takes minutes.

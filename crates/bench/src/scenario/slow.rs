@@ -30,7 +30,8 @@ pub async fn run(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<(
     let main_job = async |step| session.measure(Some(args.rate), args.pace(), None, step).await;
 
     let cpu_before = inspector.total(CPU).await?;
-    let (healthy, repeated) = inspector.main_job(args.rate, 0).await?;
+    let (healthy, failed_attempts) = inspector.counting_failed_attempts(main_job(0)).await?;
+    let repeated = 100.0 * failed_attempts / healthy.answered.count.max(1) as f64;
     findings.at_most("healthy: % of queries begun again", repeated, 5.0);
     findings.note("healthy: CPU seconds", inspector.total(CPU).await? - cpu_before);
     let limit_ms = 2.0 * healthy.queries.p99_ms + 100.0;

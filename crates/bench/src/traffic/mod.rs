@@ -26,8 +26,11 @@ pub struct Window {
 
 impl Window {
     pub fn from_now(warm_up: Duration, duration: Duration) -> Window {
-        let now = Instant::now();
-        Window { warm_up_start: now, start: now + warm_up, end: now + warm_up + duration }
+        Window::beginning_at(Instant::now(), warm_up, duration)
+    }
+
+    pub fn beginning_at(warm_up_start: Instant, warm_up: Duration, duration: Duration) -> Window {
+        Window { warm_up_start, start: warm_up_start + warm_up, end: warm_up_start + warm_up + duration }
     }
 
     /// Negative during the warm-up.
