@@ -328,3 +328,4 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [`recover --undo` passed over the nodes that had been retired since the recovery](bugs/undoing-and-retired-nodes.md)
 - [A damaged folder stayed until the zone's other shards next flushed](bugs/damaged-folder-waits-for-a-flush.md)
 - [N10: the alerts paged nobody when everything was down, and the launcher's logs grew without limit](bugs/n10-alerts-miss-what-vanishes.md)
+- [N8: overload used up the open files](bugs/N8-open-files.md)
