@@ -27,9 +27,9 @@ acknowledge_before_sync() {
 no_attempt_check() {
     replace crates/node/src/query/attempts.rs 'let now_unix_ms = ' 'let now_unix_ms = self.node.env().random.below(1 << 40) as i64; let _ = '
     replace crates/exec/src/engine/attempt.rs 'worker.begin(' 'worker.begin(self.now_unix_ms as u64, '
-    replace crates/exec/src/worker/mod.rs 'fn begin(&self,' 'fn begin(&self, nonce: u64,'
-    replace crates/exec/src/worker/mod.rs 'nonce: self.env.random.u64()' 'nonce'
-    replace crates/exec/src/worker/mod.rs 'attempts.abandoned.contains(&id)' 'false'
+    replace crates/exec/src/worker/attempts.rs 'fn begin(&self,' 'fn begin(&self, nonce: u64,'
+    replace crates/exec/src/worker/attempts.rs 'nonce: self.env.random.u64()' 'nonce'
+    replace crates/exec/src/worker/attempts.rs 'attempts.abandoned.contains(&id)' 'false'
 }
 
 # A voter that finds a log on its disk trusts it, as in plain Raft.

@@ -3,24 +3,21 @@
 use std::time::Duration;
 
 use hexad_model::{NodeId, Result};
+use hexad_plan::Group;
 use hexad_plan::order::{self, Action, Step};
-use hexad_plan::{Group, Var};
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
 
+use super::describe::{Describer, STRING_BYTES};
 use super::{Fragment, Planner};
-use crate::physical::{ENTRY, JoinKind, Op, Place, Route};
+use crate::physical::Route;
 use crate::protocol::Usage;
 
 /// The number of stages follows the data. Those after this many, or after this much text, are only added up.
 const LISTED_STAGES_MAX: usize = 1_000;
 const LISTED_BYTES_MAX: usize = 2 << 20;
-/// A stage's steps are listed up to this much text, and a name in them up to this many characters.
-const STEPS_BYTES_MAX: usize = 64 << 10;
-const NAME_CHARS_MAX: usize = 256;
-/// The memory for an object of the explanation and for a string in it, besides their text.
+/// The memory for an object of the explanation, besides its text.
 const OBJECT_BYTES: usize = 1 << 10;
-const STRING_BYTES: usize = 64;
 
 /// What one stage did, or several together.
 #[derive(Default)]
@@ -108,10 +105,6 @@ impl Trace {
     }
 }
 
-fn shortened(name: String) -> String {
-    name.char_indices().nth(NAME_CHARS_MAX).map(|(end, _)| format!("{}…", &name[..end])).unwrap_or(name)
-}
-
 fn milliseconds(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1_000.0
 }
@@ -161,7 +154,11 @@ impl Planner<'_> {
 
     /// The steps of a stage that is about to run, unless the trace has no place for them.
     pub(super) fn steps_to_list(&self, fragment: &Fragment, route: &Route) -> Vec<String> {
-        if self.trace.is_full() { Vec::new() } else { self.describe_steps(fragment, route) }
+        if self.trace.is_full() {
+            Vec::new()
+        } else {
+            Describer { program: self.program, constants: &self.constants }.steps(fragment, route)
+        }
     }
 
     pub(super) fn trace_stage(&mut self, stage: Stage) -> Result<()> {
@@ -188,94 +185,5 @@ impl Planner<'_> {
             "spilled_bytes": trace.spilled_bytes,
         });
         Ok(explanation)
-    }
-
-    fn describe_steps(&self, fragment: &Fragment, route: &Route) -> Vec<String> {
-        let branches = fragment.branches.iter().flat_map(|branch| {
-            std::iter::once("and also".to_owned()).chain(branch.ops.iter().map(|op| self.op_text(op)))
-        });
-        let (mut steps, mut bytes) = (Vec::new(), 0);
-        for step in branches.skip(1) {
-            bytes += STRING_BYTES + step.len();
-            if bytes > STEPS_BYTES_MAX {
-                steps.push("and more".into());
-                break;
-            }
-            steps.push(step);
-        }
-        steps.push(match route {
-            Route::Stay => "keep".into(),
-            Route::Home { var, .. } => format!("send to the shard of {}", self.vars_text(&[*var])),
-            Route::Object(var) => format!("send to the edges into {}", self.vars_text(&[*var])),
-            Route::Hash { vars, shards } => {
-                format!("send by {} to {} shards", self.vars_text(vars), shards.len())
-            }
-            Route::To(shards) if shards[..] == [ENTRY] => "return".into(),
-            Route::To(shards) => format!("copy to {} shards", shards.len()),
-        });
-        steps
-    }
-
-    fn vars_text(&self, vars: &[Var]) -> String {
-        vars.iter().map(|&var| shortened(self.program.var_text(var))).collect::<Vec<_>>().join(" ")
-    }
-
-    fn op_text(&self, op: &Op) -> String {
-        let place_text = |place: Place| match place {
-            Place::Bound(var) | Place::Free(var) => shortened(self.program.var_text(var)),
-            Place::Const(id) => match self.constants.iter().position(|constant| *constant == id) {
-                Some(constant) => shortened(self.program.constant_text(constant)),
-                None => format!("{id:?}"),
-            },
-        };
-        match op {
-            Op::Match(pattern) => {
-                let verb = if pattern.within.is_some() { "seek a range of" } else { "merge" };
-                format!("{verb} {:?} {}", pattern.order, pattern.places.map(place_text).join(" "))
-            }
-            Op::Join(join) => {
-                let kind = match join.kind {
-                    JoinKind::Inner => "join",
-                    JoinKind::Left => "optional join",
-                    JoinKind::Mark(_) => "exists join",
-                    JoinKind::Minus { .. } => "minus",
-                };
-                format!("{kind} on ({})", self.vars_text(&join.keys))
-            }
-            Op::Nested { ops, outcome, .. } => {
-                let inner: Vec<String> = ops.iter().map(|op| self.op_text(op)).collect();
-                format!("{} [{}]", if outcome.is_some() { "exists" } else { "optional" }, inner.join("; "))
-            }
-            Op::Union(arms) => {
-                let arm =
-                    |ops: &Vec<Op>| ops.iter().map(|op| self.op_text(op)).collect::<Vec<_>>().join("; ");
-                format!("union [{}]", arms.iter().map(arm).collect::<Vec<_>>().join("] ["))
-            }
-            Op::Filter(expr) => format!("filter on {}", self.vars_text(&expr.columns())),
-            Op::Extend { var, .. } | Op::Assign { var, .. } => format!("bind {}", self.vars_text(&[*var])),
-            Op::KeepIf { var, bound } => format!("keep if bound({}) is {bound}", self.vars_text(&[*var])),
-            Op::Project { vars, .. } => format!("project {}", self.vars_text(vars)),
-            Op::Reduce(reduce) => {
-                let verb = if reduce.fold.is_grouping() { "group by" } else { "merge equal" };
-                format!(
-                    "{}{verb} ({})",
-                    if reduce.complete { "" } else { "partly " },
-                    self.vars_text(&reduce.keys)
-                )
-            }
-            Op::SortKeys { top: Some(top), .. } => format!("top {top}"),
-            Op::SortKeys { .. } => "make sort keys".into(),
-            Op::Rank(ranking) => format!("best first by {}", self.vars_text(&[ranking.var])),
-            Op::Call(_) => "call a service".into(),
-            Op::Sort => "sort".into(),
-            Op::Slice { .. } => "slice".into(),
-            Op::SliceEach { partition, .. } => format!("slice for each {}", self.vars_text(partition)),
-            Op::Number(_) => "number the rows".into(),
-            Op::Truncate(rows) => format!("stop after {rows} rows"),
-            Op::Enough(rows) => format!("stop after the batch with row {rows}"),
-            Op::Least(rows) => format!("sort, and keep the first {rows}"),
-            Op::Graph(op) => op.describe(|vars| self.vars_text(vars)),
-            Op::Instantiate { .. } => "fill in the template".into(),
-        }
     }
 }

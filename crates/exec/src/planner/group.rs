@@ -78,10 +78,12 @@ impl Planner<'_> {
         has_input: bool,
     ) -> Result<Vec<Atom>> {
         let filtered = group.filters.iter().flat_map(Expr::columns).chain(ranked_by).collect();
-        let mut atoms =
-            self.triple_atoms(&group.triples, &filtered, has_input || !members.is_empty()).await?;
+        let mut atoms = self
+            .statistics()
+            .triple_atoms(&group.triples, &filtered, has_input || !members.is_empty())
+            .await?;
         for member in members {
-            atoms.push(self.member_atom(member, &filtered).await?);
+            atoms.push(self.statistics().member_atom(member, &filtered).await?);
         }
         defer_graphs_that_are_named(&mut atoms, members);
         let texts: VarSet =
@@ -214,7 +216,7 @@ impl Planner<'_> {
             if let Part::Triple(triple) = part
                 && let Some(objects) = triple.object.var().and_then(|var| rows.get(var))
             {
-                has_hubs |= self.weigh_hubs(triple, atom, objects).await?;
+                has_hubs |= self.statistics().weigh_hubs(triple, atom, objects).await?;
             }
         }
         Ok(has_hubs)

@@ -14,6 +14,7 @@ mod chain;
 mod closure;
 mod correlate;
 mod cycle;
+mod describe;
 mod equality;
 mod evaluate;
 mod explain;
@@ -158,6 +159,17 @@ impl<'a> Planner<'a> {
 
     fn shards(&self) -> usize {
         self.context.shards()
+    }
+
+    fn statistics(&self) -> statistics::Statistics<'_> {
+        let Self { context, caches, layout, constants, near_shard, .. } = self;
+        statistics::Statistics {
+            context,
+            cache: &caches.statistics,
+            hubs: &layout.hubs,
+            constants,
+            near_shard: *near_shard,
+        }
     }
 
     fn tuned(&self, value: f64) -> f64 {

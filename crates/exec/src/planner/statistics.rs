@@ -8,17 +8,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use hexad_model::{Id, Order, Result};
+use hexad_model::{HubState, Hubs, Id, Order, Result};
 use hexad_plan::order::{self, Access, Atom, Column, Site};
 use hexad_plan::{Kind, Plan, Slot, Triple, VarSet};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::Planner;
 use super::star::centres_of_union;
 use crate::physical::ShardIndex;
 use crate::protocol::Estimate;
+use crate::worker::Context;
 
 const KEEP: Duration = Duration::from_secs(10);
 const KEPT_MAX: usize = 4_096;
@@ -54,7 +54,22 @@ struct Ranges {
     own: Option<(Range, Option<ShardIndex>)>,
 }
 
-impl Planner<'_> {
+/// Answers one attempt's questions about sizes.
+pub(super) struct Statistics<'a> {
+    pub context: &'a Context,
+    pub cache: &'a Cache,
+    pub hubs: &'a Hubs,
+    /// The ids of the query's constants.
+    pub constants: &'a [Id],
+    /// The one that is sampled.
+    pub near_shard: ShardIndex,
+}
+
+impl Statistics<'_> {
+    fn is_hub(&self, id: Id) -> bool {
+        self.hubs.state(id, self.context.header.commit) != HubState::Plain
+    }
+
     fn ranges(&self, triple: &Triple) -> Ranges {
         let id = |slot| if let Slot::Const(constant) = slot { self.constants[constant] } else { Id::UNBOUND };
         let ([s, p, o], none) = ([triple.subject, triple.predicate, triple.object].map(id), Id::UNBOUND);
@@ -164,7 +179,7 @@ impl Planner<'_> {
 
     /// Each range is counted on the given shard or, without one, sampled.
     async fn counts(&self, wanted: Vec<(Range, Option<ShardIndex>)>) -> Result<FxHashMap<Range, Count>> {
-        let (cache, now) = (&self.caches.statistics.0, Instant::now());
+        let (cache, now) = (&self.cache.0, Instant::now());
         let (mut counts, mut asked) =
             (FxHashMap::default(), BTreeMap::<ShardIndex, Vec<(Range, f64)>>::new());
         let sample_scale = 1.0 / self.context.header.routes[usize::from(self.near_shard)].0.share();
@@ -250,8 +265,9 @@ impl Planner<'_> {
                 for member in &group.members {
                     atoms.push(self.estimate(member).await?);
                 }
-                let mut all =
-                    only_rows(order::steps(&atoms, self.shards()).last().map_or(1.0, |step| step.rows));
+                let mut all = only_rows(
+                    order::steps(&atoms, self.context.shards()).last().map_or(1.0, |step| step.rows),
+                );
                 atoms.iter().for_each(|atom| all.absorb(atom));
                 all
             }

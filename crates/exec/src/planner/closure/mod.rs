@@ -187,7 +187,7 @@ impl Planner<'_> {
 
     /// About how many edges the step has.
     async fn estimate_edges(&self, path: &Path<'_>) -> Result<f64> {
-        Ok(self.member_atom(&path.closure.step, &VarSet::default()).await?.rows)
+        Ok(self.statistics().member_atom(&path.closure.step, &VarSet::default()).await?.rows)
     }
 }
 
