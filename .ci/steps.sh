@@ -53,7 +53,8 @@ step_build_tools() {
 
 step_packages() {
   local packages=(
-    chromium default-jdk-headless e2fsprogs iproute2 libapache-jena-java nftables prometheus r-cran-httr shellcheck
+    chromium default-jdk-headless dpkg-dev e2fsprogs iproute2 libapache-jena-java nftables prometheus r-cran-httr
+    shellcheck
   )
   needs build-tools
   # Debian's npm conflicts with a Node.js from elsewhere, which brings its own.
@@ -247,4 +248,11 @@ step_machines() {
   needs packages release-build
   own_cores 2
   tests/machines.sh target/release/hexad
+}
+
+# The wheel and the Debian package.
+step_installing() {
+  needs packages release-build
+  own_cores 2
+  tests/packages.sh
 }

@@ -62,6 +62,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Quick builds](quick-builds.md): code that was compiled hundreds of times; and [a quick CI](quick-ci.md)
 - [Hunting each area until nothing is found](hunts.md), with the count of each pass
 - [The promises, with the tests that were written for each](promises-and-their-tests.md), and [a manual in place of a diary](manual.md)
+- [One binary, two packages](packages.md)
 - [Which warnings were only wrong defaults](defaults.md)
 - [Conformance](conformance.md), and [what reading the engine found](reading-the-engine.md)
 - [Other people's queries](unseen-queries.md), and [tuning the peers](tuning-the-peers.md)

@@ -23,7 +23,8 @@ use clap::{CommandFactory, Parser};
 
 /// A distributed RDF store: SPARQL 1.1, exact and replicated, on a live graph
 #[derive(Parser)]
-#[command(name = "hexad", version, after_help = "Begin with `hexad demo`.")]
+#[command(name = "hexad", after_help = "Begin with `hexad demo`.")]
+#[command(version = concat!(env!("CARGO_PKG_VERSION"), " (", env!("HEXAD_COMMIT"), ")"))]
 enum Command {
     /// Start a local cluster with a small graph, run two queries, and keep it until Ctrl-C
     Demo(demo::Args),

@@ -1,0 +1,10 @@
+# One binary, two packages
+
+**The problem.** The only way to install hexad was to compile it, which takes minutes on 32 cores.
+
+**The options.** maturin and cargo-deb are the usual tools. We did not try them: maturin runs a build of its own, and the whole-program build is CI's longest single thread.
+`wheel pack` and `dpkg-deb` wrap the binary that `cargo build --release` has left, and that `tests/machines.sh` tests. The wheel's tag is the highest version of glibc that the binary names: 2.34 on Debian 12.
+
+**Decisions.** The version carries the commit's time, or pip and apt would take every build for 0.1.0. The package restarts nothing, since an upgrade of all machines at once would stop the cluster.
+
+**Not checked.** No container engine was at hand, so the Dockerfile has never been built. The packaged unit differs from the one that `tests/systemd.sh` runs only in the binary's path, and was not started under systemd.
