@@ -35,4 +35,4 @@ the wait for witnesses and the handshake all use it with no change of their own.
 for which `plant-bugs.sh` has `forget_the_last_commit`.
 
 **Attempts to break it.** On real processes. One member's current `last-commit` among nine old folders held up the start, and a recovery. A cluster from bca937f, killed under writes before and after its first start in format 13, came back whole, also with one zone's folders of format 12 put back.
-The `recover` command that `cluster up` prints in the first case lacks `--roll-back`, which it then needs; the message now says so. [One relative stays open.](unmounted-members-beside-old-voters.md)
+The `recover` command that `cluster up` prints in the first case lacks `--roll-back`, which it then needs; the message now says so. [One relative was fixed later.](unmounted-members-beside-old-voters.md)

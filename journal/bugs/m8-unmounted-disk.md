@@ -46,4 +46,4 @@ Tests that replace a disk without a running majority now pass the flag, and so d
 so all its other power cuts show that no flag is needed without cause.
 
 **Attempts to break it.** On real processes. The launcher and all nodes were killed at five points of a founding, and under writes at three of growth, and during and after a retirement. No start asked for the flag, and no write was lost.
-A cluster from bca937f, with one voter empty and one back on an old folder of format 12, waited, and the commands that it printed brought back every write. [Members without a vote are not covered.](unmounted-members-beside-old-voters.md)
+A cluster from bca937f, with one voter empty and one back on an old folder of format 12, waited, and the commands that it printed brought back every write. [Members without a vote were covered later.](unmounted-members-beside-old-voters.md)

@@ -1,18 +1,42 @@
-# Old voters go on beside members whose disks are unmounted
+# Old voters went on beside members whose disks were unmounted
 
-Status: open
+Status: fixed
 
 Found by: looking for relatives of [M8](m8-unmounted-disk.md) and [M10](m10-members-forget-commits.md).
 
-**How it shows.** At a cold start, every voter that had a write has an old disk. Every member that saw the write has an old disk too, or one that fails to mount. The cluster answers without the write, although a sound disk shows it and nobody has passed `--replaces-lost-disk`.
+**How it showed.** At a cold start, every voter that had a write had an old disk. Every member that saw the write had one that failed to mount. The cluster answered without the write, although sound disks showed it and nobody had passed `--replaces-lost-disk`.
 
-**Cause.** A survey waits for every member that could have a vote, and takes an empty one's answer like any other.
+**Cause.** A survey waits for every member that could have a vote, and took an empty one's answer like any other.
 
-**Why it stays.** Let one member be empty and all other disks old. Each file and message is then as at a cold start of that earlier moment, with one member's disk replaced. That start must go on without the flag, which is asked only for voters.
+**Fix** (`voter/roll_call.rs`). A member's answer now shows whether it comes from its own folder, from an empty one, or from an empty one that was started with the flag. Without the flag, an empty member is let in at a cold start only if
+
+1. more than half of its zone has answered from its own folders, and
+2. some other member without a vote has.
+
+The first covers two zones that are restored from snapshots beside a third whose disks are not mounted. The second covers small clusters, where the voters are themselves most of each zone: nine nodes with six old voters and
+three unmounted members pass the first. A cluster's only member without a vote is always let in, since the cluster then knows as much as one in which every node votes. Otherwise the log waits, and the 503, the nodes' logs and `cluster up` name the machines and both ways on.
+
+**What is left, and why no node can detect it.** Let *W* be the members that saw the write and start empty. Every other disk is from a moment *t* before the write, or has been off since *t*.
+Now take a second run, in which the power failed at *t*, no write followed, and the disks of *W* broke and were replaced. Both runs have the same bytes on every mounted disk and the same flags, so every node reads, sends and decides the same.
+So for each *W*, a rule either loses the write in the first run or asks for the flag in the second. The interface promises that the second goes on when one disk or a few are new, and among 400 machines that is nearly every cold start.
+The rule can only choose how unlikely the first run must be. It used to take old voters alone. It now also takes old disks in more than half of each zone that *W* touches, and in every member outside *W* that was running,
+of which there is at least one. That is a restore of nearly the whole cluster, which goes back in time with or without *W*. With four or seven nodes, *W* can be the one member without a vote.
 
 | option | why not |
 | --- | --- |
-| Ask for the flag for every empty member at a cold start. | It closes the case, but an ordinary replacement of one member's disk would then hold up the cluster. |
-| Ask only if most members without a vote are empty, in more than one zone. | It would cover many disks that fail to mount at once, and leave the case above. It is worth building, and was not tried. A member that has yet to join counts as new too (`is_folder_new`), so it must first tell those apart, or a power cut during growth would block the next start. |
+| Ask for the flag for every empty member. | It leaves nothing, but one replaced disk would hold up every cold start. |
+| Ask only if most members without a vote are empty, in more than one zone. | It misses two restored zones beside an unmounted third. |
+| Only the first condition. | With eight or nine nodes it never applies while the voters have folders, so the loss stays as it was. |
+| A new field or message for the kind of folder. | It could be sent only in a later format, so a cluster that had not been upgraded would keep the loss. The answer's history says it instead: none from an empty folder, only the founding from a declared one. The last commit that it has heard of still counts. |
+| An empty member refuses to answer. | What it has heard from machines that the old voters do not know would be lost. |
 
-**Test.** replicas: `old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better`, which is expected to fail.
+**False alarms that had to be ruled out.** Three other kinds of folder look new, in that no quorum has confirmed them:
+
+- *A member that has just been added.* It now notes that it replaces nothing (`is_original`) before it asks to be added. One that a peer introduces cannot, so a power cut in that second may ask for the flag.
+- *A recovered folder,* which is known by `before-recovery`.
+- *A folder that has lost only `log`.* It still has `last-commit` and its stores, and answers from them.
+
+A node also writes `last-commit` as it joins, and not a second later, so that every node that has been ready counts as having its own folder.
+
+**Tests.** replicas: `old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better`, which was expected to fail, and the last three of `lost_disks.rs`; simulation: `voters_on_old_disks_wait_beside_members_on_empty_folders`,
+for which `plant-bugs.sh` has `trust_empty_members`.

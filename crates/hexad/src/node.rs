@@ -56,8 +56,8 @@ pub struct Args {
     listen: Option<IpAddr>,
     /// If the folder is empty, it replaces a disk that is gone for good
     ///
-    /// Without this, only a running majority lets an empty voter in, since its disk may just have failed to mount. Give
-    /// it for one start, and never in a service's unit.
+    /// Without this, only a running majority lets an empty voter in, or many other empty nodes, since a disk may just
+    /// have failed to mount. Give it for one start, and never in a service's unit.
     #[arg(long)]
     replaces_lost_disk: bool,
     #[command(flatten)]

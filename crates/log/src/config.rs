@@ -31,7 +31,9 @@ pub struct LogConfig {
     /// Whether the folder was empty so recently that no quorum has yet told it how far the log has come. It may then
     /// stand in for a disk that holds commits after `known_commit`.
     pub is_folder_new: bool,
-    /// The operator's word that, if this voter starts without its log, the disk which had it is gone for good.
+    /// As `is_folder_new`, but false for a folder that lacks only its log, or that a recovery has written.
+    pub is_folder_empty: bool,
+    /// The operator's word that, if this node starts without its folder or its log, the disk which had it is gone for good.
     pub replaces_lost_disk: bool,
     /// The log is trimmed a segment at a time.
     pub segment_bytes: u64,
@@ -55,6 +57,7 @@ impl LogConfig {
             founding_format: Format::FIRST,
             known_commit: 0,
             is_folder_new: false,
+            is_folder_empty: false,
             replaces_lost_disk: false,
             segment_bytes: SEGMENT_BYTES,
             retained_bytes: 512 << 20,

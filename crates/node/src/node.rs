@@ -50,9 +50,14 @@ impl Node {
     pub(crate) async fn open(env: Env, config: NodeConfig, identity: Identity) -> Result<Arc<Self>> {
         env.retry_io(crate::recovery::make_final).await?;
         let last_commit = LastCommit::start(&env, identity.epoch);
+        let is_newcomer = !identity.has_joined && !identity.is_original;
+        let was_recovered = is_newcomer
+            && identity.epoch.is_recovered()
+            && env.retry_io(|disk| disk.exists(crate::recovery::KEPT_FOLDER)).await?;
         let log_config = LogConfig {
             known_commit: identity.known_commit,
-            is_folder_new: identity.has_lost_log || (!identity.has_joined && !identity.is_original),
+            is_folder_new: identity.has_lost_log || is_newcomer,
+            is_folder_empty: is_newcomer && !was_recovered,
             replaces_lost_disk: config.replaces_lost_disk,
             has_replicas: true,
             founding_format: identity.founding.format,

@@ -32,7 +32,7 @@ pub struct Readiness {
     /// Why its voter will not go on from the folders that the nodes have now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing_commits: Option<String>,
-    /// Whether that ends once the empty voters are started with `--replaces-lost-disk`.
+    /// Whether that ends once the empty nodes are started with `--replaces-lost-disk`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waits_for_disks: bool,
     /// Whether it is unready because the votes are changing. That can befall a node which was ready a moment ago.

@@ -55,13 +55,22 @@ pub async fn run_with_last_copy_unmounted(world: World, seed: u64) -> History {
 
 /// A run in which the power comes back with old disks in every voter, beside members that have flushed nothing since.
 pub async fn run_with_old_voters(world: World, seed: u64) -> History {
+    with_old_voters(world, seed, false).await
+}
+
+/// The same, but the disks of those members fail to mount, and nobody says that they are lost.
+pub async fn run_with_old_voters_and_unmounted_members(world: World, seed: u64) -> History {
+    with_old_voters(world, seed, true).await
+}
+
+async fn with_old_voters(world: World, seed: u64, unmounts_members: bool) -> History {
     let cluster = Cluster::found_with(world, seed, |config| {
         (config.nodes, config.settings.voters_max) = [(6, 3), (9, 6)][seed as usize % 2];
         (config.zones, config.settings.flush_interval) = (3, 3600 * SECOND);
         // A new hub is a new layout, which every member saves.
         (config.settings.log_retained_bytes, config.settings.hub_entries_min) = (1 << 30, Some(1 << 30));
     });
-    under_load(&cluster, restore_all_voters(&cluster)).await
+    under_load(&cluster, restore_all_voters(&cluster, unmounts_members)).await
 }
 
 async fn under_load(cluster: &Cluster, strike: impl Future<Output = Result<(), String>>) -> History {
@@ -153,7 +162,7 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
     eventually(cluster, "become whole", &is_whole).await
 }
 
-async fn restore_all_voters(cluster: &Cluster) -> Result<(), String> {
+async fn restore_all_voters(cluster: &Cluster, unmounts_members: bool) -> Result<(), String> {
     let Cluster { world, random, .. } = cluster;
     eventually(cluster, "become whole", async || cluster.is_whole()).await?;
     sleep(random.duration(SECOND, 3 * SECOND)).await;
@@ -163,9 +172,13 @@ async fn restore_all_voters(cluster: &Cluster) -> Result<(), String> {
     let old = images();
     sleep(random.duration(2 * SECOND, 4 * SECOND)).await;
     cluster.ids().into_iter().for_each(|id| world.crash(id));
-    let current = images();
+    let mut current = images();
     old.iter().for_each(|(id, image)| world.disk(*id).restore(image));
-    cluster.ids().into_iter().for_each(|id| cluster.start(id));
+    for id in layout.placement.possible_voters().filter(|_| unmounts_members) {
+        current.push((id, world.disk(id).image()));
+        world.disk(id).wipe();
+    }
+    cluster.ids().into_iter().for_each(|id| cluster.start_declaring(id, false));
     wait_for_disks(cluster, &current).await
 }
 

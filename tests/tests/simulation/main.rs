@@ -94,6 +94,14 @@ fn voters_on_old_disks_wait_beside_members_that_saw_later_commits() {
 }
 
 #[test]
+fn voters_on_old_disks_wait_beside_members_on_empty_folders() {
+    check_seeds(|seed| {
+        let run = async |world| cold_starts::run_with_old_voters_and_unmounted_members(world, seed).await;
+        catch_unwind(|| sim::run(seed, run)).map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
 fn the_promises_hold_when_files_cannot_be_read() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed, true).await))

@@ -88,6 +88,11 @@ declare_every_disk_lost() {
     replace crates/log/src/voter/abstention.rs '&& !is_loss_declared' '&& !is_loss_declared && false'
 }
 
+# The empty folder of a member without a vote declares its disk lost.
+trust_empty_members() {
+    replace crates/log/src/voter/lifecycle.rs '(true, false) => Folder::Empty' '(true, false) => Folder::Blank'
+}
+
 # A member that restarts knows only of the commits that its stores have flushed.
 forget_the_last_commit() {
     replace crates/node/src/membership/last_commit.rs 'it.epoch == epoch' 'it.epoch == epoch && false'
@@ -127,6 +132,7 @@ declare -A tests=(
     [found_on_an_empty_folder]=changes_and_mistakes
     [trust_empty_folders]=unmounted_disks
     [declare_every_disk_lost]=nobody_has_declared_lost
+    [trust_empty_members]=members_on_empty_folders
     [forget_the_last_commit]=saw_later_commits
     [count_a_replaced_process]=an_operator
     [accept_a_stale_report]=an_operator_loses_only

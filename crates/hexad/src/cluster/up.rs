@@ -63,8 +63,8 @@ pub struct Args {
     pub host: Option<String>,
     /// The empty folders among the nodes being started replace disks that are gone for good
     ///
-    /// Without this, only a running majority lets an empty voter in, since its disk may just have failed to mount. It is
-    /// not remembered, and says nothing of nodes that are running already.
+    /// Without this, only a running majority lets an empty voter in, or many other empty nodes, since their disks may
+    /// just have failed to mount. It is not remembered, and says nothing of nodes that are running already.
     #[arg(long)]
     pub replaces_lost_disk: bool,
     /// How long to wait for the nodes to be ready
@@ -340,7 +340,7 @@ enum Waited {
     NoCluster,
     /// Every node runs, but for this reason their folders are not enough, so waiting longer would not help.
     MissingCommits(String),
-    /// The same, but it would be enough to declare the disks of the empty voters lost.
+    /// The same, but it would be enough to declare the disks of the empty nodes lost.
     DisksAway(String),
 }
 

@@ -62,7 +62,7 @@ pub struct LogStatus {
     pub outage: Option<String>,
     /// Why this voter will not go on from the logs that it has heard of. It takes another disk, or a recovery.
     pub missing_commits: Option<String>,
-    /// Whether the reason is only that some voters are empty, and lack [`LogConfig::replaces_lost_disk`].
+    /// Whether the reason is only that some nodes are empty, and lack [`LogConfig::replaces_lost_disk`].
     pub waits_for_disks: bool,
 }
 
@@ -87,6 +87,8 @@ pub(crate) struct Shared {
     pub known_commit: watch::Sender<Commit>,
     /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit, until the log is lost.
     pub is_folder_new: AtomicBool,
+    /// Starts as [`LogConfig::is_folder_empty`], and is false once a quorum has confirmed a commit.
+    pub is_folder_empty: AtomicBool,
     /// Whether this process has run a voter that was admitted.
     pub was_admitted: AtomicBool,
     /// How often the voter's log has gone from its folder while this process ran.
@@ -119,6 +121,7 @@ impl Log {
             tick_room: TickRoom::new(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
             is_folder_new: AtomicBool::new(config.is_folder_new),
+            is_folder_empty: AtomicBool::new(config.is_folder_empty),
             was_admitted: AtomicBool::new(false),
             logs_lost: AtomicU64::new(0),
             has_had_log: AtomicBool::new(!config.is_folder_new),

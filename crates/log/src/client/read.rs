@@ -145,6 +145,7 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) {
                         let point = round(&shared, lane).await;
                         if let Ok(point) = &point {
                             shared.expect(point.commit);
+                            shared.is_folder_empty.store(false, Ordering::Relaxed);
                             // A log that has been lost since may have been part of that quorum.
                             if shared.logs_lost.load(Ordering::SeqCst) == logs_lost {
                                 shared.is_folder_new.store(false, Ordering::Relaxed);

@@ -20,8 +20,8 @@ use tokio::time::{sleep, timeout};
 use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
-    Append, AppendReply, Canvass, DiskProblem, HoldRoom, Pin, Probe, ProbeReply, QueryProbe, RaftData,
-    RaftSignal, ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
+    Append, AppendReply, Canvass, DiskProblem, Folder, HoldRoom, Pin, Probe, ProbeReply, QueryProbe,
+    RaftData, RaftSignal, ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
 };
 use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, mending, scrub, survey};
 use crate::client::Shared;
@@ -283,7 +283,12 @@ fn serve(shared: &Arc<Shared>) {
     net.handle(move |_, _: Canvass| {
         let (commit, history) =
             (*node.known_commit.borrow(), node.env.net.forks().with_history(|own| own.recent(1)));
-        std::future::ready(Ok(Seen { commit, history, layout_version: node.layouts.current().version }))
+        let folder = match (node.is_folder_empty.load(Ordering::Relaxed), node.config.replaces_lost_disk) {
+            (true, false) => Folder::Empty,
+            (true, true) => Folder::Blank,
+            (false, _) => Folder::Own,
+        };
+        std::future::ready(Ok(Seen::from_folder(folder, commit, history, node.layouts.current().version)))
     });
     let node = shared.clone();
     net.handle(move |from, probe: Probe| answer_probe(node.clone(), from, probe));

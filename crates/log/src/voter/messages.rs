@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::incarnation::{CrashVector, Incarnation};
 use crate::record::{Outcome, Record};
-use crate::state::Key;
+use crate::state::{FOUNDING_COMMIT, FOUNDING_TERM, Key};
 use crate::storage::{Position, Room};
 
 /// A message of raft-rs, other than entries.
@@ -224,12 +224,43 @@ impl Message for Canvass {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Seen {
     pub commit: Commit,
-    /// The end of its history, which may be before `commit`.
+    /// The end of its history, which may be before `commit`. It also shows what the member [answers from](Seen::folder).
     pub history: History,
     pub layout_version: Commit,
 }
 
+/// What a member answers a [`Canvass`] from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Folder {
+    /// An empty folder, in place of a disk that may only be unmounted. It vouches for no history.
+    Empty,
+    /// It is all that the member has, and vouches only for the founding, as when it replaces a disk that was declared lost.
+    Blank,
+    /// It has seen commits being made.
+    Own,
+}
+
 impl Seen {
+    /// The answer of a member with this `folder`. What it has only heard from others still counts as a commit.
+    pub fn from_folder(folder: Folder, commit: Commit, mut history: History, layout_version: Commit) -> Self {
+        let commit = commit.max(history.through());
+        if folder != Folder::Own {
+            history = History::default();
+        }
+        if folder != Folder::Empty && history.through() == 0 {
+            history.push(FOUNDING_COMMIT, FOUNDING_TERM);
+        }
+        Self { commit, history, layout_version }
+    }
+
+    pub fn folder(&self) -> Folder {
+        match self.history.through() {
+            0 => Folder::Empty,
+            FOUNDING_COMMIT => Folder::Blank,
+            _ => Folder::Own,
+        }
+    }
+
     pub fn last_commit(&self) -> Commit {
         self.commit.max(self.history.through())
     }

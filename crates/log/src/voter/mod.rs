@@ -13,7 +13,7 @@
 //! - `mending` fills the holes in its log from the other voters' files, if no leader can.
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
-//! - `survey`, `quorum` and `abstention` keep a voter whose disk may be old from harming a committed entry.
+//! - `survey`, `quorum`, `roll_call` and `abstention` keep a voter whose disk may be old from harming a committed entry.
 //!
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
@@ -32,6 +32,7 @@ mod pacing;
 mod quorum;
 mod removal;
 mod replication;
+mod roll_call;
 mod room;
 mod scrub;
 mod survey;

@@ -17,8 +17,8 @@
 //! fewer it takes a running majority or the operator's word, since their disks may only be unmounted.
 //!
 //! Voters that have all just started may all be old copies, whose votes have since gone to other members. Any member
-//! that could have got one may be the only node to know that, so each of them must answer too. Half of the voters do
-//! not vouch for a process that has just started, since they may be processes that have been replaced.
+//! that could have got one may be the only node to know that, so [each must answer too](super::roll_call). Half of the
+//! voters do not vouch for a process that has just started, since they may be processes that have been replaced.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,6 +34,7 @@ use super::quorum::{
     Basis, allows_stand_ins, are_votes_unmoved, basis, has_admitted_majority, has_confirmed_leader,
     may_have_lost_a_commit,
 };
+use super::roll_call::{DISK_ADVICE, RollCall};
 use super::{Handle, Input};
 use crate::client::Shared;
 use crate::client::outage::name_machines;
@@ -48,8 +49,6 @@ const ALONE_PAUSE: Duration = Duration::from_millis(250);
 
 /// For this long, a silent member is taken to be starting like the voters, and is not reported.
 const MEMBER_GRACE: Duration = Duration::from_secs(3);
-/// A message names at most this many silent members.
-const MEMBERS_NAMED_MAX: usize = 16;
 
 type Replies = BTreeMap<NodeId, SurveyReply>;
 
@@ -64,7 +63,7 @@ pub(super) enum Finding {
     NoLog,
     /// The voters that answer lack entries that were committed, or may have been.
     Lost(String),
-    /// Some voters have empty folders, and nobody has said that their disks are lost.
+    /// Some nodes have empty folders, and nobody has said that their disks are lost.
     DisksAway(String),
     /// The last survey found that, and this one has too few answers to say whether it still holds.
     Outdated,
@@ -185,9 +184,7 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
         return (!is_passing).then(|| {
             Finding::DisksAway(format!(
                 "the log waits for the disk of {}, which started on an empty folder or without a log. That disk may \
-                 hold the only copy of an acknowledged write. If it is only unmounted, stop the node, put the disk \
-                 back and start the node again. If it is gone for good, stop the node and start it with \
-                 `--replaces-lost-disk`",
+                 hold the only copy of an acknowledged write. {DISK_ADVICE}",
                 name_machines(placement, &away)
             ))
         });
@@ -206,20 +203,16 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
     }
 
     let is_vouched_for = has_admitted_majority(&second, voters.len());
-    let silent = Vec::from_iter(placement.possible_voters().filter(|node| !members.contains_key(node)));
     // As when a lone voter has given this node the second vote. No majority is admitted until this one is.
     let is_witnessed = shared.has_met_quorum.load(Ordering::Relaxed) && are_votes_unmoved(&second, &voters);
-    if !is_vouched_for && !has_leader && !silent.is_empty() && !is_witnessed {
-        let (named, others) = silent.split_at(silent.len().min(MEMBERS_NAMED_MAX));
-        let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
-        return (started.elapsed() > MEMBER_GRACE).then(|| {
-            Finding::Lost(format!(
-                "the log waits for {}{more}, to which votes may have moved if the voters' disks are old copies. Start \
-                 what is down; or if a disk is gone for good, start an empty node in its place, or stop every node \
-                 and run `hexad recover`",
-                name_machines(placement, named)
-            ))
-        });
+    if !is_vouched_for && !has_leader && !is_witnessed {
+        let roll_call = RollCall { placement, answers: members, stand_ins: &stand_ins };
+        if let Some(problem) = roll_call.wait_for_silent() {
+            return (started.elapsed() > MEMBER_GRACE).then_some(Finding::Lost(problem));
+        }
+        if let Some(problem) = roll_call.wait_for_disks().filter(|_| !may_be_founding) {
+            return Some(Finding::DisksAway(problem));
+        }
     }
 
     if floor.index == 0 && voters.first() == Some(&shared.env.node) {

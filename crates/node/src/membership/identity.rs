@@ -70,8 +70,8 @@ pub struct Identity {
     pub known_commit: Commit,
     /// Whether the commit log has confirmed, in this epoch, that the node is a member.
     pub has_joined: bool,
-    /// Whether this folder was in place when the cluster was founded. However empty it is, it then cannot be standing
-    /// in for a disk that holds commits.
+    /// Whether this folder was in place when the cluster was founded, or before its node was a member. However empty it
+    /// is, it then cannot be standing in for a disk that holds commits.
     pub is_original: bool,
     /// Whether the folder was found without its log, and no quorum has answered the node since.
     pub has_lost_log: bool,

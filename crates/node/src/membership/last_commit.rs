@@ -26,7 +26,7 @@ pub(crate) const FILE: &str = "last-commit";
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// An idle node looks for damage this often, while it still has the commit in memory to mend that from.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(30);
-/// A stalled disk holds up a node that is told to stop for no longer than this.
+/// A stalled disk holds up a node that joins or stops for no longer than this.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 /// The terms before the last let it be compared with folders that end earlier. This many fit a block of the disk, twice.
 const TERMS_MAX: usize = 64;
@@ -87,13 +87,13 @@ impl LastCommit {
         this
     }
 
-    /// For a node that is about to stop.
+    /// For a node that has just joined, or is about to stop.
     pub async fn sync_at_once(self: &Arc<Self>) {
         match timeout(STOP_TIMEOUT, self.sync_if_behind()).await {
             Ok(Ok(())) => {}
-            Ok(Err(error)) => tracing::warn!(%error, "stopping without noting the last commit"),
+            Ok(Err(error)) => tracing::warn!(%error, "going on without noting the last commit"),
             Err(_) => {
-                tracing::warn!("stopping without noting the last commit, since the disk does not answer")
+                tracing::warn!("going on without noting the last commit, since the disk does not answer")
             }
         }
     }

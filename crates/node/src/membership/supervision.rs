@@ -88,7 +88,13 @@ impl Bootstrap {
                     tracing::warn!("this node has been retired, and joins again only with an empty folder");
                     break point;
                 }
-                _ => {}
+                // Or else a power cut while the cluster grows would leave members that look like unmounted disks.
+                None => {
+                    let identity = &mut saved.lock().await.identity;
+                    identity.is_original = true;
+                    self.save_until_done(identity, "that this folder replaces no other").await;
+                }
+                Some(_) => {}
             }
             match node.order(&PlacementOrder::Add(me.clone()), Instant::now() + LOG_TIMEOUT).await {
                 Ok(_) => {}
@@ -100,6 +106,8 @@ impl Bootstrap {
             }
         };
         if !node.identity().has_joined || node.identity().has_lost_log {
+            // From now on the folder speaks for its zone at a cold start, for which it must show a commit.
+            node.last_commit.sync_at_once().await;
             let SavedIdentity { identity, is_loss_new } = &mut *saved.lock().await;
             identity.known_commit = arrival.commit;
             (identity.has_joined, identity.has_lost_log) = (true, *is_loss_new);

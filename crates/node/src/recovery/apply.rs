@@ -30,7 +30,7 @@ use crate::membership::{
 use crate::replicas::apply_tick;
 use crate::replicas::folders::{self, Folder};
 
-pub(super) const KEPT_FOLDER: &str = "before-recovery";
+pub(crate) const KEPT_FOLDER: &str = "before-recovery";
 pub(super) const WORK_FOLDER: &str = "recovery.part";
 pub(super) const PROGRESS_FILE: &str = "recovery.json";
 /// The folders that a recovery replaces.

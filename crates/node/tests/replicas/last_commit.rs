@@ -157,9 +157,7 @@ fn a_recovery_names_the_commits_that_members_noted_and_forgets_them_until_it_is_
     });
 }
 
-/// See journal/bugs/unmounted-members-beside-old-voters.md.
 #[test]
-#[should_panic(expected = "old voters went on beside empty members")]
 fn old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better() {
     for_each_seed(async |world| {
         let (cluster, old) = write_after_copying(world).await;

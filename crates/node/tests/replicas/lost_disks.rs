@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hexad_model::NodeId;
-use hexad_node::testing::{TestCluster, try_count_rows};
-use hexad_runtime::sim::ReadFaults;
+use hexad_node::testing::{TestCluster, TestConfig, try_count_rows};
+use hexad_runtime::sim::{ReadFaults, World};
 use tokio::time::sleep;
 
 use crate::absent::{assert_everywhere, insert, restart_all};
@@ -217,5 +217,60 @@ fn a_voter_that_has_missed_every_commit_does_not_found_the_log_with_unmounted_on
         world.disk(3).restore(&at_founding);
         restart_all(&cluster, &[3, 1, 2]).await;
         assert!(refusal(&cluster, 3).await.contains("unmounted"));
+    });
+}
+
+/// Cuts the power after five writes, and starts every node again, those of `wiped` on empty folders. None is a voter.
+async fn start_cold_with_empty_members(world: &World, nodes: NodeId, wiped: &[NodeId]) -> TestCluster {
+    let voters = Some(Vec::from_iter(1..=if nodes < 6 { 3 } else { 6 }));
+    let cluster = TestCluster::start_with(world, TestConfig { voters, ..TestConfig::new(nodes) }).await;
+    insert(&cluster, 1, "kept", 5).await;
+    assert!(cluster.layout().placement.voters().all(|voter| !wiped.contains(&voter.id)));
+    (1..=nodes).for_each(|node| world.crash(node));
+    wiped.iter().for_each(|&node| world.disk(node).wipe());
+    restart_all(&cluster, &Vec::from_iter(1..=nodes)).await;
+    cluster
+}
+
+#[test]
+fn empty_members_take_no_flag_where_others_speak_for_them() {
+    for (nodes, wiped) in [(4, &[4][..]), (7, &[7]), (9, &[7, 9]), (12, &[10, 11, 12]), (15, &[7, 10])] {
+        for_each_seed(async |world| {
+            let cluster = start_cold_with_empty_members(world, nodes, wiped).await;
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 0]).await;
+        });
+    }
+}
+
+#[test]
+fn empty_members_are_waited_for_if_they_are_half_of_a_zone_or_all_that_have_no_vote() {
+    for (nodes, wiped) in [(9, &[7, 8, 9][..]), (12, &[7, 10])] {
+        for_each_seed(async |world| {
+            let cluster = start_cold_with_empty_members(world, nodes, wiped).await;
+            assert_waits_for_disk(&cluster, 2, 7).await;
+            // The folders now have an identity, and whatever the others have told them.
+            restart_all(&cluster, wiped).await;
+            assert_waits_for_disk(&cluster, 2, 7).await;
+
+            restart_all(&cluster.replacing_lost_disks(), wiped).await;
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 0]).await;
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_just_as_a_member_is_added_takes_no_flag() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(4)).await;
+        insert(&cluster, 1, "kept", 5).await;
+        let mut layouts = cluster.node(cluster.leader().unwrap()).log().watch_layout();
+        cluster.restart(5).await.unwrap();
+        layouts.wait_for(|it| it.placement.member(5).is_some()).await.unwrap();
+        (1..=5).for_each(|node| world.crash(node));
+        restart_all(&cluster, &[1, 2, 3, 4, 5]).await;
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0]).await;
     });
 }
