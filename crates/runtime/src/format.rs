@@ -24,7 +24,7 @@ impl ActiveFormat {
     }
 
     /// Completes when the cluster has left `format` behind.
-    pub(crate) async fn passed(&self, format: Format) {
+    pub async fn passed(&self, format: Format) {
         let _ = self.0.subscribe().wait_for(|&active| active > format).await;
     }
 }

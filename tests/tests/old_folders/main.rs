@@ -12,6 +12,7 @@ mod shapes;
 use std::fs;
 use std::io::Write;
 
+use hexad_model::Format;
 use hexad_tests::{Cluster, NodeId, Request, wait_until};
 
 use crate::archive::{OldFolder, unpack};
@@ -59,6 +60,10 @@ fn a_lone_node_opens_whole_and_takes_writes() {
 fn opens_whole_and_takes_writes(name: &str) {
     let mut old = OldFolder::at_its_own_port(name);
     old.cluster.up();
+    assert_eq!(
+        format_of(&old.cluster),
+        if name.starts_with("bca937f") { Format::NEWEST } else { Format::FIRST }
+    );
     old.check();
     old.contents.check_dump(&old.cluster);
 
@@ -67,6 +72,15 @@ fn opens_whole_and_takes_writes(name: &str) {
     old.cluster.kill_all(&old.cluster.ids());
     old.cluster.up();
     old.check();
+
+    run(&old.cluster, &["cluster", "upgrade"]);
+    wait_until("the cluster is in the newest format", || format_of(&old.cluster) == Format::NEWEST);
+    old.check();
+}
+
+fn format_of(cluster: &Cluster) -> Format {
+    let description = cluster.request(1, "GET", "/admin/cluster").send().ok().json();
+    serde_json::from_value(description["format"].clone()).unwrap()
 }
 
 fn repairs_a_wiped_node_and_a_damaged_one(name: &str) {

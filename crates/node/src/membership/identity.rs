@@ -8,7 +8,7 @@ use hexad_model::{
     Result,
 };
 use hexad_runtime::Disk;
-use hexad_stored::{Found, Stored, Syntax, decode_record, format_12};
+use hexad_stored::{Found, Stored, Syntax, decode_record, format_12, is_default};
 use serde::{Deserialize, Serialize};
 
 use super::Recovery;
@@ -81,6 +81,10 @@ pub struct Identity {
     pub founding: Founding,
     /// Where this epoch began, unless it is the first.
     pub recovery: Option<Recovery>,
+    /// Whether the folder was found in format 12, and its cluster has not been upgraded since. It may be set in any
+    /// format, since there is no way back from that step.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_from_format_12: bool,
 }
 
 impl Stored for Identity {
@@ -105,6 +109,7 @@ impl Identity {
             given_up: Vec::new(),
             founding,
             recovery: None,
+            is_from_format_12: false,
         }
     }
 
@@ -178,7 +183,7 @@ impl Identity {
     }
 
     fn parse(bytes: &[u8]) -> Result<Self> {
-        let identity: Self = match decode_record(bytes, FILE).and_then(Found::undamaged) {
+        let mut identity: Self = match decode_record(bytes, FILE).and_then(Found::undamaged) {
             Err(Error::Corrupt(why)) => {
                 return Err(Error::Corrupt(format!(
                     "{why}; move the folder aside, and the node rebuilds it"
@@ -187,6 +192,7 @@ impl Identity {
             read => read?,
         };
         identity.format.check_is_known("this folder")?;
+        identity.is_from_format_12 |= format_12::is_identity(bytes);
         Ok(identity)
     }
 

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Error, Layout, Member, Result};
+use hexad_model::{Error, Format, Layout, Member, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -65,6 +65,7 @@ impl Bootstrap {
             outcome = self.register(&node, &saved) => outcome,
             never = self.note_lost_logs(&node, &saved) => Ok(never),
             never = self.follow_upgrades(&node, &saved) => Ok(never),
+            never = self.upgrade_from_format_12(&node) => Ok(never),
             outcome = self.watch_seeds(&node) => outcome,
             never = self.pass_on_later_writes() => Ok(never),
             never = self.seek_introduction(&node) => Ok(never),
@@ -113,6 +114,10 @@ impl Bootstrap {
             (identity.has_joined, identity.has_lost_log) = (true, *is_loss_new);
             self.save_until_done(identity, "that this node has joined").await;
         }
+        if node.identity().is_from_format_12 {
+            // Whoever waits for the node to be ready then finds every feature on.
+            let _ = timeout(LOG_TIMEOUT, self.env().net.format().passed(Format::FIRST)).await;
+        }
         // Only now may it be given a vote. Before, a restart would make it look like a voter that has lost its disk.
         node.arrival.get_or_init(|| arrival);
         loop {
@@ -156,7 +161,7 @@ impl Bootstrap {
             format =
                 layouts.wait_for(|it| it.format > format).await.expect("the log holds the sender").format;
             let mut held = saved.lock().await;
-            held.identity.format = format;
+            (held.identity.format, held.identity.is_from_format_12) = (format, false);
             self.save_until_done(&held.identity, "the cluster's format").await;
             self.enter_format(format);
             tracing::info!("the cluster is in format {format}");
