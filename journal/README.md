@@ -207,6 +207,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [M14: an endpoint that closed a kept connection failed a `SERVICE`](bugs/m14-kept-connection-closed.md)
 - [M15: one invalid term cost a `SERVICE` all its rows](bugs/m15-invalid-term-in-an-answer.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bugs/l5-election-on-full-disks.md)
+- [A recovery that lost keys let a write apply twice](bugs/recovery-loses-keys.md)
 - [M3: a keyed `DELETE` of an absent graph got a 204](bugs/m3-keyed-delete-of-an-absent-graph.md)
 - [M6: `MOVE SILENT` without a source emptied its destination](bugs/m6-silent-move.md)
 - [M7: any web page could read a local cluster](bugs/m7-any-web-page-reads.md)

@@ -26,7 +26,7 @@ Each took a graph of 5,000 triples to 0 or 50, with a success status. [The manua
 | `hexad load` resolves `<#x>` against the file's URL, and so stores a local path. | RFC 3986 says so, and other stores do it. `--base` changes it. |
 | Every user of the machine is the administrator of a cluster on loopback without tokens. | A first cluster is meant to need no credentials. The manual now says so. |
 | `DROP GRAPH <mistyped>` succeeds. | Otherwise `DROP GRAPH <g> ; LOAD …` would fail on its first run. Nothing is lost. |
-| A recovery that keeps every write but loses some idempotency keys only warns. | `--roll-back` also allows writes to be dropped, so asking for it here would teach operators to pass it when nothing is lost, and would not stop a client's repeat. The fix is for the log to refuse unknown keys for ten minutes after such a recovery. It is not built. |
+| A recovery that keeps every write but loses some idempotency keys only warns. | `--roll-back` also allows writes to be dropped, so asking for it here would teach operators to pass it when nothing is lost, and would not stop a client's repeat. The fix is for the log to refuse unknown keys for ten minutes after such a recovery. It was [built later](bugs/recovery-loses-keys.md). |
 
 ## No default can end these
 

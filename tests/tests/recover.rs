@@ -4,14 +4,23 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use hexad_tests::{Cluster, NodeId, NodeStatus, contents, wait_until};
+use hexad_tests::{Cluster, NodeId, NodeStatus, Request, contents, wait_until};
 use serde_json::Value;
 
 fn write(cluster: &Cluster, node: NodeId, number: usize) -> u64 {
+    keyed_write(cluster, node, number).send().ok().commit()
+}
+
+/// As [`write`], after a recovery that has lost keys.
+fn write_with_new_key(cluster: &Cluster, node: NodeId, number: usize) -> u64 {
+    keyed_write(cluster, node, number).header("Hexad-New-Key", "true").send().ok().commit()
+}
+
+fn keyed_write(cluster: &Cluster, node: NodeId, number: usize) -> Request {
     let triples: String =
         (0..20).map(|part| format!("<urn:s{number}-{part}> <urn:p> \"o{number}\" . ")).collect();
     let request = cluster.update_request(node, &format!("INSERT DATA {{ {triples} }}"));
-    request.header("Idempotency-Key", &number.to_string()).send().ok().commit()
+    request.header("Idempotency-Key", &number.to_string())
 }
 
 /// The writes that are there. Each must be whole, and each term must still be its own.
@@ -154,7 +163,7 @@ fn without_a_log_it_goes_on_from_what_every_shard_has_synced() {
     cluster.up();
     assert_eq!(writes(&cluster, 1), Vec::from_iter(0..5));
     for number in (5..40).rev() {
-        write(&cluster, 1, number);
+        write_with_new_key(&cluster, 1, number);
     }
     assert_eq!(writes(&cluster, 2), Vec::from_iter(0..40));
 }
@@ -453,9 +462,36 @@ fn writes_after_an_entry_that_only_the_shards_still_hold_are_recovered() {
         recover(&cluster, flags).unwrap();
         cluster.up();
         assert_eq!(write(&cluster, 1, 9), commits[4], "the later keys are kept");
-        write(&cluster, 2, 10);
+        write_with_new_key(&cluster, 2, 10);
         cluster.ids().into_iter().for_each(|id| assert_eq!(writes(&cluster, id), Vec::from_iter(0..11)));
     }
+}
+
+#[test]
+fn a_write_whose_key_a_recovery_has_lost_is_not_applied_again_and_new_writes_go_on() {
+    let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
+    write(&cluster, 1, 0);
+    sync_stores(&cluster, cluster.update(1, "CLEAR ALL").ok().commit());
+    let kept = write(&cluster, 1, 1);
+    let nodes = cluster.status();
+    wait_for_logs(&nodes, 1);
+    cluster.kill_all(&cluster.ids());
+    nodes.iter().for_each(|node| flip(node, 0));
+
+    let said = recover(&cluster, &[]).unwrap();
+    cluster.up();
+    let repeat = keyed_write(&cluster, 2, 0).send();
+    assert_eq!(writes(&cluster, 1), [1]);
+    assert!(repeat.status == 503 && repeat.text().contains("Hexad-New-Key"), "{}", repeat.text());
+    assert!(said.contains("keys are lost"), "{said}");
+    assert_eq!(write(&cluster, 3, 1), kept);
+
+    assert_eq!(write_with_new_key(&cluster, 1, 2), write(&cluster, 2, 2));
+    load(&cluster, 3..4);
+    let update =
+        |flags: &[&str]| cluster.hexad(&[&["update", "CLEAR GRAPH <urn:g>"], flags].concat()).status.code();
+    assert_eq!((update(&[]), update(&["--idempotency-key=old"])), (Some(0), Some(3)));
+    assert_eq!(writes(&cluster, 1), [1, 2, 3]);
 }
 
 /// Lets a cluster that hardly ever flushes do so for a while, so that its stores have synced `commit`, and no later write.
@@ -519,7 +555,7 @@ fn writes_and_a_load_after_the_lost_entries_of_a_split_and_a_load_are_recovered(
     assert_eq!(write(&cluster, 1, 3), last, "the later keys are kept");
     // A new term must not get the id of one that was recovered.
     load(&cluster, 3000..4000);
-    write(&cluster, 2, 4);
+    write_with_new_key(&cluster, 2, 4);
     for node in cluster.ids() {
         assert_eq!(writes(&cluster, node), Vec::from_iter((0..5).chain(1000..4000)));
     }
@@ -584,7 +620,7 @@ fn machines_whose_logs_each_lack_entries_recover_every_write_from_their_reports(
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
     cluster.up();
-    write(&cluster, 2, 10);
+    write_with_new_key(&cluster, 2, 10);
     cluster.ids().into_iter().for_each(|id| assert_eq!(writes(&cluster, id), Vec::from_iter(0..11)));
 }
 

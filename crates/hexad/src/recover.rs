@@ -163,12 +163,6 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     lost.iter().try_for_each(|path| set_aside(path, &format!("before-epoch-{}", plan.epoch.number)))?;
-    if plan.replays_log() && !plan.keeps_keys() {
-        eprintln!(
-            "warning: parts of the commit log were damaged in every folder. The shards hold those writes, but their \
-             idempotency keys are lost, so do not send them again."
-        );
-    }
     if !plan.replays_log() {
         eprintln!(
             "warning: no commit log could be used, so any writes that the shards had yet to sync are lost."
@@ -181,6 +175,12 @@ pub fn run(args: Args) -> Result<()> {
         println!(
             "These do not answer: {}. If they still run, stop them: whatever they acknowledge is dropped too.",
             name_machines(&silent)
+        );
+    }
+    if !plan.keeps_keys() {
+        println!(
+            "Some idempotency keys are lost. So that no write applies twice, the cluster refuses keys that it does not \
+             know for its first eleven minutes, unless they come with the header `Hexad-New-Key: true`."
         );
     }
     if plan.awaits_second_zone() {

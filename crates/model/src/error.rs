@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 /// The HTTP header by which a node says that it has refused a request, and changed nothing. A status alone may be a
 /// proxy's, given after the request was carried out.
 pub const REFUSED_HEADER: &str = "hexad-refused";
+/// The HTTP header by which a client says that it did not send its idempotency key before the last recovery.
+pub const NEW_KEY_HEADER: &str = "hexad-new-key";
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

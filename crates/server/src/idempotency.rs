@@ -11,7 +11,7 @@
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use hexad_log::{IdempotencyKey, KeyState};
-use hexad_model::{Commit, Error, Role};
+use hexad_model::{Commit, Error, NEW_KEY_HEADER, Role};
 use hexad_runtime::Task;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -47,7 +47,13 @@ impl ClientKey {
         let start = |name: String| {
             let SentAfter(commit) = *head.extensions.get().expect("the listener dates every request");
             let (log, asked) = (server.node.log().clone(), name.clone());
-            let state = async move { log.look_up_key(&asked, commit, deadline).await };
+            let is_new = head.headers.get(NEW_KEY_HEADER).is_some_and(|value| value == "true");
+            let state = async move {
+                match is_new {
+                    true => log.look_up_new_key(&asked, commit, deadline).await,
+                    false => log.look_up_key(&asked, commit, deadline).await,
+                }
+            };
             LookUp { name, state: server.node.env().tasks.spawn(state) }
         };
         Self(key_name(head).map(|name| name.map(start)))
@@ -149,7 +155,7 @@ pub async fn write_once(
         // Another sending may have committed meanwhile, and may even be why this one fails.
         Err(problem) if problem.status.is_client_error() => {
             let log = server.node.log();
-            key.earlier(log.look_up_key(&key.name, log.known_commit(), deadline).await?)?.ok_or(problem)
+            key.earlier(log.look_up_new_key(&key.name, log.known_commit(), deadline).await?)?.ok_or(problem)
         }
         outcome => outcome,
     }

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use hexad_load::{OUTCOME_UNKNOWN, SIGNAL_SPREAD_TIME};
-use hexad_model::REFUSED_HEADER;
+use hexad_model::{NEW_KEY_HEADER, REFUSED_HEADER};
 use reqwest::{RequestBuilder, StatusCode};
 
 use super::text::{Origin, Text};
@@ -37,6 +37,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let has_no_time = args.text.timeout.is_some_and(|seconds| seconds <= 0.0 || seconds.is_nan());
     let key = args.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
+    let request = request.header(NEW_KEY_HEADER, (!may_be_repeat).to_string());
     let outcome = match args.endpoint.check_scheme().await {
         Ok(()) => args.endpoint.attend(send(request.header("Idempotency-Key", &key), &text)).await,
         Err(error) => Ok(Outcome::TurnedAway(error)),

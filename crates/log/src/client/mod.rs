@@ -181,9 +181,21 @@ impl Log {
     }
 
     /// What the log knows of the idempotency key with this name. `sent_after` is a commit that was made before the key's
-    /// request was sent. It fails with [`Error::Timeout`] if keys that the request may repeat have expired since.
+    /// request was sent. It fails with [`Error::Timeout`] if keys that the request may repeat have expired since,
+    /// and with [`Error::Unavailable`] if a recovery has lost such keys.
     pub async fn look_up_key(&self, name: &str, sent_after: Commit, deadline: Instant) -> Result<KeyState> {
         append::look_up_key(&self.0, IdempotencyKey::new(name, 0), sent_after, deadline).await
+    }
+
+    /// As [`Log::look_up_key`], for a key that was first sent after the last recovery, which so cannot have lost it.
+    pub async fn look_up_new_key(
+        &self,
+        name: &str,
+        sent_after: Commit,
+        deadline: Instant,
+    ) -> Result<KeyState> {
+        let key = IdempotencyKey::new(name, 0).unused_through(sent_after);
+        append::look_up_key(&self.0, key, sent_after, deadline).await
     }
 
     /// Completes when the voter has found its log gone from its folder. If the node [has replicas](LogConfig::has_replicas),

@@ -64,6 +64,13 @@ impl NewBase {
         self.store.key_files.write()
     }
 
+    /// Says that no more keys can be had, though some commits were left out.
+    pub fn give_up_other_keys(&mut self) {
+        let RaftSnapshot { position, state } = &mut self.snapshot;
+        state.keys.lose_some_through(position.index);
+        state.time_ms = 0;
+    }
+
     /// Writes it in place of the folder's log.
     pub fn write(self) -> Result<()> {
         Writer::new(self.store, u64::MAX).run(&Job { snapshot: Some(self.snapshot), ..Job::default() })

@@ -159,7 +159,15 @@ impl Sequencer {
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
             Record::Upgrade { format, known_by } => self.upgrade(*format, known_by, &mut draft),
             Record::SetAccess(policy) => self.set_access(policy, &mut draft),
-            Record::LookUpKey { sent_after, .. } if self.state.keys.remembers_for(*sent_after) => {
+            Record::LookUpKey { key, sent_after } if self.state.keys.remembers_for(*sent_after) => {
+                if let (Some(left), None) = (self.state.keys.loss_left(time_ms), key.unused_through) {
+                    return Err(Error::Unavailable(format!(
+                        "a recovery has lost some idempotency keys, so for {} s more the log cannot tell whether this \
+                         one was used. If it was not sent before the recovery, add the header `Hexad-New-Key: true`. \
+                         If it was, do not wait and repeat it: query the data to see whether the write is there",
+                        left.as_secs() + 1
+                    )));
+                }
                 // No further than `sent_after`, since the latest proposals may never be committed.
                 Err(Outcome::Key(KeyState::Unused { through: self.last.min(*sent_after) }))
             }

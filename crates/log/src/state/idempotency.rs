@@ -7,9 +7,13 @@
 //! A request may wait for any time in a paused node, so a key that is not found need not be new. Each file therefore
 //! notes the first commit after its keys' ten minutes. A request whose node knew that commit before it arrived was sent
 //! too late to repeat any of them. Any other is refused once the file has expired.
+//!
+//! A recovery from damaged logs may keep writes without their keys. Those keys count as expired early, and until their
+//! promise has ended, a key that is not found is taken for new only on its sender's word.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hexad_model::Commit;
 use serde::{Deserialize, Serialize};
@@ -102,6 +106,21 @@ impl IdempotencyKeys {
     /// Whether it still has every key that a request may repeat which was sent after the commit `sent_after`.
     pub fn remembers_for(&self, sent_after: Commit) -> bool {
         sent_after >= self.expired_promise_end
+    }
+
+    /// Notes that some keys of the commits up to `commit` are lost. The log's time must begin again at 0.
+    ///
+    /// No key expires by itself so early, so this needs no field of its own, and works in every format.
+    pub fn lose_some_through(&mut self, commit: Commit) {
+        self.expired_promise_end = commit;
+        self.open_promise_end = None;
+        self.files.iter_mut().for_each(|file| (file.newest_ms, file.promise_end) = (0, None));
+        self.recent.restart_time();
+    }
+
+    /// For how long after `time_ms` a request may still repeat a key that was [lost](Self::lose_some_through).
+    pub fn loss_left(&self, time_ms: u64) -> Option<Duration> {
+        PROMISE_MS.checked_sub(time_ms).filter(|_| self.expired_promise_end > 0).map(Duration::from_millis)
     }
 
     pub fn file_names(&self) -> impl Iterator<Item = Commit> {

@@ -94,6 +94,11 @@ impl RecentKeys {
         sealed
     }
 
+    /// Dates the keys that are in no generation yet to the time 0. A sealed generation stays until later ones replace it.
+    pub fn restart_time(&mut self) {
+        (self.opened_ms, self.newest_ms) = (0, 0);
+    }
+
     /// The time of the last key, unless it is in a generation.
     pub fn open_newest_ms(&self) -> Option<u64> {
         (!self.open.is_empty()).then_some(self.newest_ms)

@@ -107,8 +107,11 @@ impl Voter {
         let passed = nth_highest(whole.map(|(_, zone)| zone.base), zones_needed(placement));
         let allowed = if config.has_replicas { passed } else { Commit::MAX };
         let through = wanted.and_then(|wanted| self.store.trim_point(wanted.min(allowed), 0));
+        // The next leader knows the time only from a commit, and would otherwise refuse unknown keys all over again.
+        let has_loss_ended =
+            state.keys.loss_left(state.time_ms).is_some() && state.keys.loss_left(leader.time_ms()).is_none();
         // To allow the same again changes nothing, but makes a commit.
-        let same = state.keys.awaits_commit(leader.time_ms()).then_some(state.trimmable);
+        let same = (has_loss_ended || state.keys.awaits_commit(leader.time_ms())).then_some(state.trimmable);
         if let Some(through) = through.filter(|&through| through > state.trimmable).or(same) {
             let proposal = leader.sequencer.allow_trimming(through, leader.time_ms());
             self.propose(proposal);

@@ -49,7 +49,8 @@ impl WriteQuads {
     pub async fn commit(self, node: &Node, sent_after: Commit) -> Result<Commit> {
         let (name, deadline) = (format!("load {:032x}", self.key), Instant::now() + Self::TIMEOUT);
         let mut request = self.into_request(deadline)?;
-        match node.log().look_up_key(&name, sent_after, deadline).await? {
+        // A loader's calls name its epoch, so none is taken after a recovery.
+        match node.log().look_up_new_key(&name, sent_after, deadline).await? {
             KeyState::Used { commit, .. } => Ok(commit),
             KeyState::Unused { through } => {
                 request.key = Some(IdempotencyKey::new(name, 0).unused_through(through));

@@ -224,6 +224,9 @@ impl Plan {
             for Bridge { voter, commits, terms } in keys.bridges {
                 base.add_keys(&logs[&voter], commits, &terms)?;
             }
+            if !keys.is_complete {
+                base.give_up_other_keys();
+            }
             base.write()?;
         }
         log::restart(&work.disk, node, &self.restart)

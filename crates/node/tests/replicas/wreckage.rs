@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hexad_log::IdempotencyKey;
+use hexad_log::{IdempotencyKey, KeyState};
 use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Quad, Result, Shard, Side, TermRef};
 use hexad_node::recovery::{Plan, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_node::{PlacementOrder, WriteRequest};
 use hexad_runtime::Env;
 use hexad_runtime::sim::World;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::audit::{Triple, read_graph};
 use crate::damage::runs_of;
@@ -288,6 +288,55 @@ impl Scene {
 #[test]
 fn whatever_is_damaged_a_recovery_is_exact_and_admits_any_loss() {
     assert_recoveries_are_exact(Scene::damage);
+}
+
+/// The cluster may be older than a key's life, and a restart or a second recovery may come in between.
+#[test]
+fn for_ten_minutes_after_a_recovery_no_key_of_a_kept_write_is_taken_for_new() {
+    for_each_seed(async |world| {
+        let (mut config, random) = (TestConfig::new(3), world.random());
+        config.settings.log_retained_bytes = 64 << 20;
+        let cluster = TestCluster::start_with(world, config).await;
+        let mut scene = Scene { cluster, nodes: vec![1, 2, 3], writes: Vec::new() };
+        sleep(*random.choose(&[Duration::ZERO, 700 * SECOND]).unwrap()).await;
+        // Every store syncs this write, and every log then loses it.
+        scene.write().await;
+        sleep(5 * SECOND).await;
+        scene.make_history().await;
+        let key = scene.writes[0].1.as_bytes();
+        for disk in scene.nodes.iter().map(|&node| world.disk(node)) {
+            let first = disk.files().into_iter().filter(|name| name.ends_with(".segment")).min().unwrap();
+            disk.edit(&first, |bytes| {
+                let at = bytes.windows(key.len()).position(|it| it == key).unwrap();
+                bytes[at] ^= 1;
+            });
+        }
+        for round in 0..=random.below(2) {
+            let (plan, applied) = scene.recover(None).unwrap();
+            applied.unwrap();
+            assert_eq!((plan.keeps_everything(), plan.keeps_keys()), (true, round > 0));
+            start_and_read(&scene.cluster, &scene.nodes).await;
+            sleep(10 * SECOND).await;
+            scene.cut_power();
+        }
+        let look_up = async |key: &str| {
+            let log = scene.cluster.node(1).log().clone();
+            log.look_up_key(key, log.known_commit(), Instant::now() + 30 * SECOND).await
+        };
+        let started = Instant::now();
+        start_and_read(&scene.cluster, &scene.nodes).await;
+        for at in [started, started + 520 * SECOND] {
+            sleep_until(at).await;
+            for (_, key, _) in &scene.writes {
+                let state = look_up(key).await;
+                assert!(matches!(state, Ok(KeyState::Used { .. }) | Err(Error::Unavailable(_))), "{state:?}");
+            }
+        }
+        sleep_until(started + 660 * SECOND).await;
+        scene.cut_power();
+        start_and_read(&scene.cluster, &scene.nodes).await;
+        assert!(matches!(look_up("new").await, Ok(KeyState::Unused { .. })));
+    });
 }
 
 #[test]
