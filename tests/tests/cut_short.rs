@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hexad_node::load::{Call, WriteQuads};
+use hexad_node::load::{Call, CountTriples, WriteQuads};
 use hexad_tests::{Cluster, Request, hexad, preloadable, wait_until, web_server};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -482,6 +482,55 @@ fn a_release_is_compared_with_what_its_graph_has_grown_to_meanwhile() {
         run(&cluster, &REPLACE, triples(2000), 0);
         assert!(finish(slow, triples(stump).as_bytes(), 1).contains("--allow-shrink"));
         assert_eq!(size(&cluster), 2000);
+    }
+}
+
+/// Starts a replacement behind a proxy that runs `meanwhile` after each count of the graph, before the loader hears of it.
+fn replace_with_a_gap(cluster: &Cluster, mut meanwhile: impl FnMut(&str) + Send + 'static) -> Child {
+    let node = cluster.url(1).to_owned();
+    let proxy = web_server(move |mut visit| {
+        let method = visit.head[0].split(' ').next().unwrap();
+        let reply = Request::new(method, visit.path.clone()).bare_body(visit.body).send();
+        if visit.path.ends_with(CountTriples::PATH) {
+            meanwhile(&node);
+        }
+        let (status, length) = (reply.status, reply.body.len());
+        let refusal =
+            if status == 409 { format!("{}: 1\r\n", hexad_model::REFUSED_HEADER) } else { String::new() };
+        let head =
+            format!("HTTP/1.1 {status} X\r\n{refusal}connection: close\r\ncontent-length: {length}\r\n\r\n");
+        let _ = visit.socket.write_all(&[head.as_bytes(), &reply.body].concat());
+    });
+    let mut load = hexad();
+    load.args(REPLACE).args(["--endpoint", cluster.url(1)]);
+    load.env("http_proxy", &proxy).env("HTTP_PROXY", &proxy).env("NO_PROXY", "<-loopback>");
+    load.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+#[test]
+fn a_graph_that_grows_between_its_count_and_the_commit_is_counted_again() {
+    let cluster = Cluster::start(1);
+    // Each path of the stump meets each path of the load that overtakes it.
+    for (stump, growth) in [(10, 400), (10, 2000), (600, 400), (600, 2000)] {
+        cluster.update(1, "DROP ALL").ok();
+        run(&cluster, &REPLACE, triples(900).replace("urn:p", "urn:q"), 0);
+        let grow = move |node: &str| _ = finish(start(node, &REPLACE[..2]), triples(growth).as_bytes(), 0);
+        let said = finish(replace_with_a_gap(&cluster, grow), triples(stump).as_bytes(), 1);
+        assert!(said.contains(&format!("of the {} in", 900 + growth)), "{said}");
+        assert_eq!(size(&cluster), 900 + growth);
+    }
+}
+
+#[test]
+fn small_writes_and_loads_of_other_graphs_after_every_count_hold_up_no_release() {
+    let cluster = Cluster::start(1);
+    for release in [10, 2000, 2000] {
+        let write = |node: &str| {
+            finish(start(node, &REPLACE[..2]), b"<urn:s> <urn:q> <urn:o> .", 0);
+            finish(start(node, &["load"]), triples(1500).as_bytes(), 0);
+        };
+        finish(replace_with_a_gap(&cluster, write), triples(release).as_bytes(), 0);
+        assert_eq!(size(&cluster), 1500 + release);
     }
 }
 

@@ -310,6 +310,7 @@ impl Reply {
             format!("{base} answered {status}: {}", problem["detail"].as_str().unwrap_or("no details"));
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => Error::Unavailable(message),
+            StatusCode::CONFLICT => Error::Conflict(message),
             _ if status.is_client_error() => Error::Invalid(message),
             _ => Error::Timeout(message),
         })

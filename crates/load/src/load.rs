@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_log::{LoadOutcome, LoadStep};
+use hexad_log::{LoadOutcome, LoadStep, SizeBound};
 use hexad_model::{Commit, Error, Placement, Result, Term};
-use hexad_node::load::CountQuads;
+use hexad_node::load::{CountQuads, ReplaceQuads};
 use indicatif::ProgressBar;
 
 use crate::cluster::Cluster;
@@ -15,10 +15,13 @@ use crate::partitions::Partitions;
 use crate::progress::{Amount, Steps};
 use crate::runs::Runs;
 use crate::scratch::ScratchSpace;
-use crate::session::{Session, unexpected};
+use crate::session::{Session, unexpected, until_allowed};
 use crate::settings::Settings;
 use crate::signals::SIGNAL_SPREAD_TIME;
 use crate::{input, parallel, runs, shrink, small, staging, terms};
+
+/// How often a replacement is tried in a cluster that takes no [`SizeBound`] yet, where any insert is in its way.
+const UNBOUNDED_TRIES_MAX: usize = 20;
 
 /// What every step needs.
 pub(crate) struct Job<'a> {
@@ -78,14 +81,17 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
     let quads = parsed.quad_count;
 
     // A restore needs the log's check that nothing else has been inserted, and takes terms that a write would refuse.
-    let may_be_write = small::fits_one_write(&parsed) && inputs.empty_at.is_none();
+    let may_be_write = small::fits_one_write(&parsed)
+        && inputs.empty_at.is_none()
+        && (takes_bounds(cluster) || !settings.refuses_shrinking);
     let session = steps.run("open", Amount::Pieces(1), |progress| match may_be_write {
         true if quads <= small::ALWAYS_WRITTEN_QUADS_MAX => Ok(None),
         true => Session::try_open(cluster),
         false => Session::open(cluster, progress).map(Some),
     });
     let Some(session) = &session.map_err(Failure::NothingChanged)? else {
-        let commit = steps.run("commit", Amount::Pieces(1), |_| write(cluster, &parsed, settings))?;
+        let commit =
+            steps.run("commit", Amount::Pieces(1), |progress| write(cluster, &parsed, settings, progress))?;
         return Ok(Report { commit, quads, staged: None, times: steps.times });
     };
     session.while_alive(|| {
@@ -138,16 +144,39 @@ fn parse(
     Ok(parsed)
 }
 
-fn write(cluster: &Cluster, parsed: &Parsed, settings: &Settings) -> Result<Commit, Failure> {
+fn takes_bounds(cluster: &Cluster) -> bool {
+    cluster.layout().format >= SizeBound::SINCE
+}
+
+fn write(
+    cluster: &Cluster,
+    parsed: &Parsed,
+    settings: &Settings,
+    progress: &ProgressBar,
+) -> Result<Commit, Failure> {
     let write = small::as_write(parsed, settings.replaced_graph()).map_err(Failure::NothingChanged)?;
     // A sending that arrives when the log has forgotten its key must not be applied again.
     cluster.date_calls().map_err(Failure::NothingChanged)?;
-    shrink::check(cluster, settings, small::distinct_quads(&write)).map_err(Failure::NothingChanged)?;
-    cluster.stop.check_signals().map_err(Failure::NothingChanged)?;
-    cluster.ask_anyone(&write).map_err(|error| match error {
-        Error::Timeout(_) => Failure::OutcomeUnknown(error),
-        _ => Failure::NothingChanged(error),
-    })
+    let (triples, mut is_in_doubt) = (small::distinct_quads(&write), false);
+    let outcome = until_allowed(cluster, progress, || {
+        let bound = shrink::check(cluster, settings, triples)?;
+        cluster.stop.check_signals()?;
+        let written = match bound {
+            Some(bound) => cluster.ask_anyone(&ReplaceQuads { write: write.clone(), bound }),
+            None => cluster.ask_anyone(&write),
+        };
+        is_in_doubt = matches!(written, Err(Error::Timeout(_)));
+        match written {
+            Err(Error::Conflict(_)) => Ok(LoadOutcome::Wait(shrink::MAY_HAVE_GROWN.into())),
+            written => written.map(LoadOutcome::Committed),
+        }
+    });
+    match outcome {
+        Ok(LoadOutcome::Committed(commit)) => Ok(commit),
+        Ok(other) => Err(Failure::NothingChanged(unexpected(other))),
+        Err(error) if is_in_doubt => Err(Failure::OutcomeUnknown(error)),
+        Err(error) => Err(Failure::NothingChanged(error)),
+    }
 }
 
 fn build(job: &Job<'_>, parsed: Parsed, empty_at: Option<Commit>, steps: &mut Steps) -> Result<Built> {
@@ -184,19 +213,28 @@ fn build(job: &Job<'_>, parsed: Parsed, empty_at: Option<Commit>, steps: &mut St
 
 fn commit(job: &Job<'_>, runs: &Runs, progress: &ProgressBar) -> Result<Commit, Failure> {
     let session = job.session;
-    let mut was_asked_for = false;
-    let outcome = session.step(progress, || {
+    let (mut was_asked_for, takes_bounds) = (false, takes_bounds(session.cluster));
+    let mut step = || {
         // Each replica is asked again what it holds: it may have lost its disk since.
         let shards: Vec<_> =
             job.placement.shards().iter().zip(&runs.files).filter(|(_, it)| !it.is_empty()).collect();
         let stage = |(shard, files): (&hexad_model::Shard, &Vec<_>)| staging::stage(session, shard.id, files);
         let staged = parallel::map(shards, job.settings.threads, stage)?;
-        shrink::check(session.cluster, job.settings, runs.distinct_quads)?;
+        let bound = shrink::check(session.cluster, job.settings, runs.additions.quads)?;
+        if let Some(bound) = bound.filter(|_| !takes_bounds) {
+            session.take(LoadStep::RequireNoInsertAfter(bound.snapshot))?;
+        }
         session.cluster.stop.check_signals()?;
         was_asked_for = true;
-        Ok(LoadStep::Commit(staged))
-    });
-    let error = match outcome {
+        Ok(match takes_bounds {
+            true => LoadStep::CommitBounded { staged, additions: runs.additions, bound },
+            false => LoadStep::Commit(staged),
+        })
+    };
+    let mut tries = std::iter::repeat_with(|| session.step(progress, &mut step)).take(UNBOUNDED_TRIES_MAX);
+    let minds_any_insert = job.settings.refuses_shrinking && !takes_bounds;
+    let outcome = tries.find(|outcome| !(minds_any_insert && matches!(outcome, Ok(LoadOutcome::Refused(_)))));
+    let error = match outcome.unwrap_or_else(|| Err(shrink::needs_upgrade())) {
         Ok(LoadOutcome::Committed(commit)) => return Ok(commit),
         Ok(other) => unexpected(other),
         Err(error) => error,

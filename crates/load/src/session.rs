@@ -11,6 +11,7 @@ use hexad_model::{Commit, Error, Layout, Result};
 use indicatif::ProgressBar;
 
 use crate::cluster::{Cluster, PATIENCE};
+use crate::shrink::MAY_HAVE_GROWN;
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const WAIT_FIRST: Duration = Duration::from_millis(20);
@@ -87,6 +88,7 @@ impl<'a> Session<'a> {
                     }
                     reason
                 }
+                LoadOutcome::MayHaveGrown => MAY_HAVE_GROWN.to_owned(),
                 outcome => return Ok(outcome),
             };
             Ok(LoadOutcome::Wait(reason))
@@ -141,7 +143,8 @@ impl<'a> Session<'a> {
     }
 }
 
-fn until_allowed(
+/// Asks again for as long as the answer is to wait.
+pub(crate) fn until_allowed(
     cluster: &Cluster,
     progress: &ProgressBar,
     mut ask: impl FnMut() -> Result<LoadOutcome>,

@@ -1,32 +1,53 @@
 //! Keeps a part of a release from replacing a whole graph.
 //!
-//! A file or a pipe that ends between two statements looks whole. Only its size gives it away, beside the graph's.
+//! A file or a pipe that ends between two statements looks whole. Only its size gives it away, beside the graph's. The
+//! graph is counted before each try to commit, and the log takes the commit only if it cannot have outgrown the release
+//! since.
 
+use hexad_log::SizeBound;
 use hexad_model::{Error, Result};
-use hexad_node::load::{CountTriples, UNGUARDED_TRIPLES_MAX};
+use hexad_node::load::{CountTriples, ReadCommit, UNGUARDED_TRIPLES_MAX};
 
 use crate::cluster::Cluster;
 use crate::settings::Settings;
 
 const KEPT_PERCENT_MIN: u64 = 90;
 
-/// Fails if a release of `release_triples` distinct triples is too small to replace its graph.
-///
-/// Call it just before every try to commit, since writers and other loads may fill the graph until then.
-pub(crate) fn check(cluster: &Cluster, settings: &Settings, release_triples: u64) -> Result<()> {
-    let Some(graph) = settings.graph.as_ref().filter(|_| settings.refuses_shrinking) else { return Ok(()) };
-    let graph_triples = cluster.ask_anyone(&CountTriples { graph_iri: graph.as_str().into() }).map_err(|error| {
+/// Why a load counts again.
+pub(crate) const MAY_HAVE_GROWN: &str = "the graph may have outgrown the release since it was counted";
+
+/// Fails if a release of `release_triples` distinct triples is too small to replace its graph. Otherwise gives the bound
+/// that its commit must carry, if it needs one.
+pub(crate) fn check(
+    cluster: &Cluster,
+    settings: &Settings,
+    release_triples: u64,
+) -> Result<Option<SizeBound>> {
+    let Some(graph) = settings.graph.as_ref().filter(|_| settings.refuses_shrinking) else { return Ok(None) };
+    let snapshot = cluster.ask_anyone(&ReadCommit)?;
+    let triples = cluster.ask_anyone(&CountTriples { graph_iri: graph.as_str().into() }).map_err(|error| {
         Error::Unavailable(format!(
             "cannot count the triples of {graph}: {error}. Try again, or add --allow-shrink if the release is known \
              to be whole"
         ))
     })?;
-    if graph_triples > UNGUARDED_TRIPLES_MAX && release_triples * 100 < graph_triples * KEPT_PERCENT_MIN {
+    let triples_max = UNGUARDED_TRIPLES_MAX.max(release_triples * 100 / KEPT_PERCENT_MIN);
+    if triples > triples_max {
         return Err(Error::Invalid(format!(
             "the release has {release_triples} distinct triples, which is under {KEPT_PERCENT_MIN}% of the \
-             {graph_triples} in {graph}. It may be cut short, or lack a file. If the graph is meant to shrink, add \
+             {triples} in {graph}. It may be cut short, or lack a file. If the graph is meant to shrink, add \
              --allow-shrink"
         )));
     }
-    Ok(())
+    Ok(Some(SizeBound { snapshot, triples, triples_max }))
+}
+
+/// The error of a load whose cluster takes no [`SizeBound`] yet, and was never without inserts for long enough.
+pub(crate) fn needs_upgrade() -> Error {
+    Error::Unavailable(
+        "other writes kept coming between the count of the graph and the commit, and in its present format the cluster \
+         cannot tell whether they made the graph outgrow the release. Run `hexad cluster upgrade`, or add \
+         --allow-shrink if the release is known to be whole"
+            .into(),
+    )
 }

@@ -46,8 +46,8 @@ pub use loads::{
     Staged,
 };
 pub use record::{
-    IdempotencyKey, KeyState, Outcome, ReadPattern, ReadPoint, Reads, Record, SeenGraph, ShardEvent, Tick,
-    Trimmed, Witness, Write,
+    Additions, IdempotencyKey, KeyState, Outcome, ReadPattern, ReadPoint, Reads, Record, SeenGraph,
+    ShardEvent, SizeBound, Tick, Trimmed, Witness, Write,
 };
 pub use sequencer::ClearRoom;
 pub use state::StoreId;

@@ -24,7 +24,7 @@ use std::collections::BTreeMap;
 use hexad_model::{Bucket, Commit, Id, Layout, NodeId, ShardId, TermKind};
 use serde::{Deserialize, Serialize};
 
-use crate::record::Counters;
+use crate::record::{Additions, Counters, SizeBound};
 use crate::state::Zones;
 
 /// How many committed loads are remembered, for clients that missed the answer.
@@ -105,6 +105,12 @@ pub enum LoadStep {
     RequireNoInsertAfter(Commit),
     /// The load's commit will first remove all that this graph holds.
     ClearAtCommit(Id),
+    /// As `Commit`, but it says what it adds, for the sake of others' bounds. Its own is on the graph that it clears.
+    CommitBounded {
+        staged: Vec<Staged>,
+        additions: Additions,
+        bound: Option<SizeBound>,
+    },
 }
 
 /// Files of one shard, and the nodes that have synced all of them.
@@ -140,6 +146,8 @@ pub enum LoadOutcome {
     Aborted,
     /// The load ended so long ago that the log does not know how.
     Forgotten,
+    /// The graph may no longer be within the commit's bound. Count it again.
+    MayHaveGrown,
 }
 
 /// A number for each kind of term and each bucket of one shard.
@@ -268,6 +276,11 @@ impl Loads {
         self.terms_adopted_at.get(usize::from(bucket)).copied().unwrap_or(0)
     }
 
+    /// The graph that an open load will clear.
+    pub fn cleared_graph(&self, load: LoadId) -> Option<Id> {
+        self.open.get(&load)?.cleared_graph
+    }
+
     /// Whether every record about `load` is answered with [`LoadOutcome::Committed`].
     pub fn has_committed(&self, load: LoadId) -> bool {
         self.committed.contains_key(&load)
@@ -356,7 +369,10 @@ impl Loads {
                 self.load_mut(load).hubs_pinned_at.get_or_insert(context.commit);
                 LoadOutcome::Done(context.commit)
             }
-            LoadStep::Commit(staged) => self.commit(load, staged, context),
+            // The leader has checked the bound.
+            LoadStep::Commit(staged) | LoadStep::CommitBounded { staged, .. } => {
+                self.commit(load, staged, context)
+            }
             LoadStep::RequireNoInsertAfter(commit) => {
                 open.requires_no_insert_after = Some(commit);
                 LoadOutcome::Done(context.commit)

@@ -59,6 +59,8 @@ pub enum Record {
         format: Format,
         known_by: Vec<NodeId>,
     },
+    /// A write that clears one graph. The outcome is [`Outcome::Conflict`] unless that is within the bound.
+    BoundedWrite(Write, SizeBound),
 }
 
 impl Record {
@@ -97,6 +99,9 @@ impl Record {
                     | Step::ClearAtCommit(_),
                 ),
             ) => Format::FIRST,
+            Self::BoundedWrite(..) | Self::Load(Load::Step(_, Step::CommitBounded { .. })) => {
+                SizeBound::SINCE
+            }
         }
     }
 
@@ -108,7 +113,7 @@ impl Record {
     /// The client's idempotency key.
     pub(crate) fn key(&self) -> Option<IdempotencyKey> {
         match self {
-            Self::Write(write) => write.key,
+            Self::Write(write) | Self::BoundedWrite(write, _) => write.key,
             Self::LookUpKey { key, .. } => Some(*key),
             _ => None,
         }
@@ -118,9 +123,15 @@ impl Record {
     /// none of those steps.
     pub(crate) fn adds_data(&self) -> bool {
         match self {
-            Self::Write(_) => true,
+            Self::Write(_) | Self::BoundedWrite(..) => true,
             Self::Load(LoadRecord::Step(_, step)) => {
-                matches!(step, LoadStep::StartTerms(_) | LoadStep::AdoptTerms(_) | LoadStep::Commit(_))
+                matches!(
+                    step,
+                    LoadStep::StartTerms(_)
+                        | LoadStep::AdoptTerms(_)
+                        | LoadStep::Commit(_)
+                        | LoadStep::CommitBounded { .. }
+                )
             }
             _ => false,
         }
@@ -131,7 +142,7 @@ impl Record {
         const FIXED_BYTES: usize = 256;
         FIXED_BYTES
             + match self {
-                Self::Write(write) => {
+                Self::Write(write) | Self::BoundedWrite(write, _) => {
                     let patterns = write.reads.as_ref().map_or(0, |reads| size_of_val(&*reads.patterns));
                     let quads = size_of_val(&*write.deletes) + size_of_val(&*write.inserts);
                     write.terms.size_bytes() + size_of_val(&*write.clears) + quads + patterns
@@ -154,7 +165,8 @@ impl Record {
         // An entry holds a quad up to three times, each with its side.
         const QUAD_BYTES: usize = 3 * (1 + 4 * ID_BYTES);
         let bytes = match self {
-            Self::Write(Write { terms, clears, deletes, inserts, .. }) => {
+            Self::Write(write) | Self::BoundedWrite(write, _) => {
+                let Write { terms, clears, deletes, inserts, .. } = write;
                 // A new term's id is there twice, beside its length.
                 let terms_bytes = terms.size_bytes() + terms.len() * 3 * ID_BYTES;
                 let clears_bytes = clears.len() * shards * (1 + ID_BYTES);
@@ -277,6 +289,42 @@ impl SeenGraph {
     pub fn map_ids(self, map: impl Fn(Id) -> Id) -> Self {
         let witness = self.witness.map(|it| Witness { parts: it.parts.map(|part| part.map(&map)), ..it });
         Self { graph: map(self.graph), witness, ..self }
+    }
+}
+
+/// A condition on the size of the graph that a commit clears.
+///
+/// Unlike [`Reads`] of the graph, this lets other commits write to it meanwhile, as long as they add little.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SizeBound {
+    /// The graph was counted at this commit, or a later one.
+    pub snapshot: Commit,
+    /// How many it had then.
+    pub triples: u64,
+    /// How many it may have just before the commit.
+    pub triples_max: u64,
+}
+
+impl SizeBound {
+    /// The first format in which the log takes one.
+    pub const SINCE: Format = Format::V14;
+}
+
+/// The most that a commit inserts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Additions {
+    /// `None` unless all the quads are in one graph.
+    pub graph: Option<Id>,
+    pub quads: u64,
+}
+
+impl Additions {
+    /// Those of a load that does not say.
+    pub(crate) const UNKNOWN: Self = Self { graph: None, quads: u64::MAX };
+
+    /// The most that go into `graph`.
+    pub(crate) fn to(self, graph: Id) -> u64 {
+        if self.graph.is_none_or(|only| only == graph) { self.quads } else { 0 }
     }
 }
 

@@ -6,6 +6,7 @@ mod sorted;
 
 use std::io::BufWriter;
 
+use hexad_log::Additions;
 use hexad_model::{BUCKETS, Bucket, Hubs, Id, Order, Result, Side};
 use hexad_node::load::confined::{ListKind, ListWriter};
 use hexad_store::RunWriter;
@@ -32,7 +33,8 @@ pub(crate) struct Pieces {
 pub(crate) struct Runs {
     /// For each of the placement's shards.
     pub files: Vec<Vec<BuiltFile>>,
-    pub distinct_quads: u64,
+    /// Repeats are not counted.
+    pub additions: Additions,
 }
 
 pub(crate) fn sort(
@@ -159,27 +161,30 @@ pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) ->
         Ok((run.shard, file, entries))
     })?;
     // Each ordering has each quad once.
-    let distinct_quads = built.iter().map(|(_, _, entries)| entries).sum::<u64>() / Order::ALL.len() as u64;
+    let quads = built.iter().map(|(_, _, entries)| entries.quads).sum::<u64>() / Order::ALL.len() as u64;
+    let graphs = built.iter().map(|(_, _, entries)| entries.graph);
+    let graph = graphs.reduce(|one, other| one.filter(|_| one == other)).flatten();
     let mut files: Vec<Vec<BuiltFile>> = shards.iter().map(|_| Vec::new()).collect();
     built.into_iter().for_each(|(shard, file, _)| files[shard].push(file));
-    Ok(Runs { files, distinct_quads })
+    Ok(Runs { files, additions: Additions { graph, quads } })
 }
 
-/// Returns how many entries it has emitted.
+/// Returns what it has emitted.
 #[inline]
 fn merge_until_stopped(
     job: &Job<'_>,
     pieces: Vec<Extent>,
     mut emit: impl FnMut([Id; 4]) -> Result<()>,
-) -> Result<u64> {
+) -> Result<Additions> {
     const CHECK_EVERY_ENTRIES: u64 = 1 << 20;
-    let mut entries = 0;
+    let (mut entries, mut only_graph) = (0, None);
     merge::merge(pieces, job.settings.chunk_bytes(), job.space, |[a, b, c, graph]| {
         if entries % CHECK_EVERY_ENTRIES == 0 {
             job.session.cluster.stop.check()?;
         }
+        only_graph = Some(Id(graph)).filter(|&graph| entries == 0 || only_graph == Some(graph));
         entries += 1;
         emit([Id(a), Id(b), Id(c), Id(graph)])
     })?;
-    Ok(entries)
+    Ok(Additions { graph: only_graph, quads: entries })
 }

@@ -102,7 +102,7 @@ impl Sequencer {
     ) -> Result<Decision> {
         let (placement, clears) = (&self.state.layout.placement, self.count_clears(record));
         self.limits.check_commit(placement, record.size_bytes(), "use `hexad load`")?;
-        if let Record::Write(write) = record {
+        if let Record::Write(write) | Record::BoundedWrite(write, _) = record {
             write.terms.iter().try_for_each(|term| term.parts().check_length())?;
         }
         if clears == 0 {
@@ -122,7 +122,7 @@ impl Sequencer {
     /// How many clears the record gives each shard. That of a graph whose name has no id yet is left out of the entry.
     fn count_clears(&self, record: &Record) -> usize {
         match record {
-            Record::Write(write) => {
+            Record::Write(write) | Record::BoundedWrite(write, _) => {
                 let is_new_graph = |target: &&GraphTarget| {
                     matches!(target, GraphTarget::One(id) if id.is_temporary()
                         && id.counter() < write.terms.len() as u64

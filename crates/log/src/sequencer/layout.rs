@@ -3,16 +3,13 @@
 //! Splits, spreading hubs and loads each move entries by rules that assume the others stand still, so each
 //! is refused while another is under way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hexad_model::{
-    AccessPolicy, Commit, Format, GraphTarget, Hub, Id, NodeId, Placement, ShardChanges, TOKENS_MAX, Token,
-};
+use hexad_model::{AccessPolicy, Commit, Format, Hub, Id, NodeId, Placement, TOKENS_MAX, Token};
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
-use crate::loads::LoadRecord;
-use crate::record::{Outcome, ShardEvent};
+use crate::record::Outcome;
 use crate::state::{LayoutChange, voters, voters_of};
 
 fn refuse<T>(reason: impl Into<String>) -> Result<T, Outcome> {
@@ -107,7 +104,7 @@ impl Sequencer {
         Ok(draft.committed())
     }
 
-    fn new_hubs(&self, objects: &[Id], commit: Commit) -> Vec<(Id, Hub)> {
+    pub(super) fn new_hubs(&self, objects: &[Id], commit: Commit) -> Vec<(Id, Hub)> {
         let plain = objects.iter().filter(|&&object| self.state.layout.hubs.get(object).is_none());
         plain.map(|&object| (object, Hub { spreading_from: commit, spread_from: None })).collect()
     }
@@ -158,33 +155,6 @@ impl Sequencer {
         }
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_format(format));
         Ok(draft.committed())
-    }
-
-    pub(super) fn load(&mut self, record: &LoadRecord, draft: &mut Draft) -> Outcome {
-        let (outcome, effects) = self.state.apply_load(draft.commit, record.clone());
-        draft.effect.load = Some(record.clone());
-        if effects.changes_quads {
-            draft.effect.is_write = true;
-            self.window.record_load(draft.commit, effects.cleared_graph);
-        }
-        let (hubs, open) = (self.new_hubs(&effects.hubs, draft.commit), self.state.loads.open());
-        if !hubs.is_empty() || open != self.state.layout.loads {
-            let change = LayoutChange::new(&self.state.layout, draft.commit);
-            draft.effect.layout = Some(change.with_hubs(hubs).with_loads(open));
-        }
-        let cleared_graph = effects.cleared_graph;
-        let mut events = BTreeMap::new();
-        if let Some(graph) = cleared_graph {
-            // A shard that gets no files may still hold some of the graph.
-            let clear = ShardChanges { clears: vec![GraphTarget::One(graph)], ..ShardChanges::default() };
-            let shards = self.state.layout.placement.shards();
-            events.extend(shards.iter().map(|shard| (shard.id, ShardEvent::Changes(clear.clone()))));
-        }
-        for (load, staged) in effects.adoptions {
-            events.insert(staged.shard, ShardEvent::Adopt { load, files: staged.files, cleared_graph });
-        }
-        draft.events = events.into_iter().collect();
-        Outcome::Load(outcome)
     }
 }
 

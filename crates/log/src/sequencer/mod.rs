@@ -7,7 +7,9 @@
 //! back the last few entries, and sends back every lookup and every read from before those.
 
 mod admission;
+mod growth;
 mod layout;
+mod load;
 mod recall;
 mod terms;
 mod window;
@@ -18,6 +20,7 @@ use raft::prelude::Entry;
 
 pub use self::admission::ClearRoom;
 use self::admission::RecentClears;
+use self::growth::Growth;
 pub(crate) use self::recall::RECALLED_BYTES_MAX;
 use self::terms::RecentTerms;
 use self::window::Window;
@@ -32,6 +35,7 @@ pub(crate) struct Sequencer {
     last: Commit,
     terms: RecentTerms,
     window: Window,
+    growth: Growth,
     clears: RecentClears,
     limits: Limits,
 }
@@ -83,6 +87,7 @@ impl Sequencer {
             last,
             terms: RecentTerms::new(unknown_through, limits.terms_bytes),
             window: Window::new(unknown_through, limits.window_bytes),
+            growth: Growth::new(unknown_through),
             clears: RecentClears::default(),
             limits,
         };
@@ -95,7 +100,7 @@ impl Sequencer {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.terms.size_bytes() + self.window.size_bytes()
+        self.terms.size_bytes() + self.window.size_bytes() + self.growth.size_bytes()
     }
 
     /// The commit that this request, or one with the same key, has made, and the outcome that follows from
@@ -137,7 +142,7 @@ impl Sequencer {
         draft.effect.request = (!is_idempotent(record)).then_some(request);
         draft.effect.key = record.key();
         let verdict = match record {
-            Record::Write(write) => {
+            Record::Write(write) | Record::BoundedWrite(write, _) => {
                 let unused_through = write.key.and_then(|key| key.unused_through);
                 if unused_through.is_some_and(|commit| commit < self.state.keys.expired_through()) {
                     return Ok(Decision::Answer(Outcome::KeyTooOld));
@@ -148,7 +153,8 @@ impl Sequencer {
                 }
                 write::check(write)?;
                 draft.effect.is_write = !is_idempotent(record);
-                self.write(write, &mut draft)
+                let bound = if let Record::BoundedWrite(_, bound) = record { Some(*bound) } else { None };
+                self.write(write, bound, &mut draft)
             }
             Record::MoveHubEntries { read_at, quads } => self.move_hub_entries(*read_at, quads, &mut draft),
             Record::SetPlacement { layout_version, placement } => {
@@ -172,7 +178,7 @@ impl Sequencer {
                 Err(Outcome::Key(KeyState::Unused { through: self.last.min(*sent_after) }))
             }
             Record::LookUpKey { .. } => Err(Outcome::KeyTooOld),
-            Record::Load(record) => Ok(self.load(record, &mut draft)),
+            Record::Load(record) => self.load(record, &mut draft),
         };
         Ok(match verdict {
             Ok(outcome) => Decision::Propose(self.finish(draft), outcome),
@@ -219,7 +225,7 @@ impl Draft {
 /// Whether committing the record twice does no harm. Its sender then needs the whole outcome each time.
 pub(crate) fn is_idempotent(record: &Record) -> bool {
     match record {
-        Record::Write(write) => {
+        Record::Write(write) | Record::BoundedWrite(write, _) => {
             write.key.is_none()
                 && write.clears.is_empty()
                 && write.deletes.is_empty()

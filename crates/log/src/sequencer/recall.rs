@@ -8,7 +8,7 @@ use raft::prelude::Entry;
 
 use super::Sequencer;
 use crate::entry::slices_of;
-use crate::record::ShardEvent;
+use crate::record::{Additions, ShardEvent};
 
 /// About the most of the log that is read back: a second of heavy writing. No record is taken meanwhile.
 pub(crate) const RECALLED_BYTES_MAX: usize = 2 << 20;
@@ -18,9 +18,11 @@ impl Sequencer {
     /// add conflicts.
     pub(super) fn recall(&mut self, entry: &Entry) -> Result<()> {
         let (mut clears, mut deletes, mut inserts) = (Vec::new(), Vec::new(), Vec::new());
+        let mut has_adoptions = false;
         for slice in slices_of(entry, ShardId::ALL) {
             let ShardEvent::Changes(changes) = slice.decode()? else {
                 self.window.record_unknown(entry.index);
+                has_adoptions = true;
                 continue;
             };
             for (&id, term) in changes.term_ids.iter().zip(changes.terms.iter()) {
@@ -35,6 +37,11 @@ impl Sequencer {
             }
         }
         self.terms.forget_excess();
+        self.growth.record_write(entry.index, &clears, &inserts);
+        // After the clears, which a load sends to the shards that get none of its files.
+        if has_adoptions {
+            self.growth.record_load(entry.index, None, Additions::UNKNOWN);
+        }
         self.window.record(entry.index, clears, deletes, inserts);
         Ok(())
     }

@@ -3,7 +3,7 @@
 use hexad_model::{Commit, Error, GraphTarget, HubState, Id, Inline, Quad, Result, ShardChanges};
 
 use super::{Draft, Sequencer, Verdict};
-use crate::record::{Outcome, ShardEvent, Write};
+use crate::record::{Outcome, ShardEvent, SizeBound, Write};
 
 /// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
 pub(super) fn check(write: &Write) -> Result<()> {
@@ -19,7 +19,7 @@ pub(super) fn check(write: &Write) -> Result<()> {
 }
 
 impl Sequencer {
-    pub(super) fn write(&mut self, write: &Write, draft: &mut Draft) -> Verdict {
+    pub(super) fn write(&mut self, write: &Write, bound: Option<SizeBound>, draft: &mut Draft) -> Verdict {
         let adoptions = write.terms.iter().map(|term| self.state.loads.terms_adopted_at(term.bucket()));
         if let Some(adopted_at) = adoptions.max() {
             let at_least = adopted_at.max(self.terms.forgotten_through());
@@ -35,6 +35,11 @@ impl Sequencer {
             _ => id,
         };
         if write.seen_graph.is_some_and(|seen| !self.window.is_still_as_seen(seen.map_ids(resolve))) {
+            return Err(Outcome::Conflict);
+        }
+        if let Some(bound) = bound
+            && !matches!(*write.clears, [GraphTarget::One(graph)] if self.growth.is_within(resolve(graph), bound))
+        {
             return Err(Outcome::Conflict);
         }
         if let Some(reads) = &write.reads {
@@ -83,6 +88,7 @@ impl Sequencer {
         self.deliver(slices, draft);
         draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
         draft.effect.inserts_quads = !inserts.is_empty();
+        self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })
     }

@@ -312,7 +312,8 @@ impl Voter {
         if let Some(problem) = self.disk_problem() {
             return Err(Error::Unavailable(problem));
         }
-        let is_bulky = matches!(record, Record::Write(_) | Record::MoveHubEntries { .. });
+        let is_bulky =
+            matches!(record, Record::Write(_) | Record::BoundedWrite(..) | Record::MoveHubEntries { .. });
         if is_bulky || matches!(record, Record::Load(_)) {
             self.check_followers_disks()?;
         }

@@ -58,7 +58,9 @@ impl Call for LoadRecord {
             && node.log().layout().loads.contains(load)
         {
             let admitted = match step {
-                LoadStep::Commit(staged) => backlog::admit(node, staged).await,
+                LoadStep::Commit(staged) | LoadStep::CommitBounded { staged, .. } => {
+                    backlog::admit(node, staged).await
+                }
                 LoadStep::AdoptTerms(staged) => backlog::admit_terms(node, staged).await.map(|()| None),
                 _ => Ok(None),
             };

@@ -41,7 +41,7 @@ pub use graph_size::{CountTriples, UNGUARDED_TRIPLES_MAX};
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
 pub use quotas::Grant;
 pub(crate) use quotas::Quotas;
-pub use small::{SENT_AFTER_HEADER, WriteQuads};
+pub use small::{ReplaceQuads, SENT_AFTER_HEADER, SmallLoad, WriteQuads};
 pub use staging::Upload;
 pub(crate) use staging::{
     FOLDER, Partial, adopt, intact_files, list as list_staged, open_staged, remove_all_but,

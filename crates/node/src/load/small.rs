@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hexad_log::{IdempotencyKey, KeyState};
+use hexad_log::{IdempotencyKey, KeyState, SizeBound};
 use hexad_model::{Commit, Error, GraphTarget, Id, Quad, Result, Term, TermKind, TermRef};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -47,8 +47,18 @@ impl WriteQuads {
     /// Commits it, unless another sending has. This one arrived after the commit `sent_after`, and fails if it has
     /// waited for so long since, as in a paused node, that the log may have forgotten its key.
     pub async fn commit(self, node: &Node, sent_after: Commit) -> Result<Commit> {
+        self.commit_within(node, None, sent_after).await
+    }
+
+    /// As [`Self::commit`], with a `bound` on the graph that it replaces.
+    pub async fn commit_within(
+        self,
+        node: &Node,
+        bound: Option<SizeBound>,
+        sent_after: Commit,
+    ) -> Result<Commit> {
         let (name, deadline) = (format!("load {:032x}", self.key), Instant::now() + Self::TIMEOUT);
-        let mut request = self.into_request(deadline)?;
+        let mut request = WriteRequest { size_bound: bound, ..self.into_request(deadline)? };
         // A loader's calls name its epoch, so none is taken after a recovery.
         match node.log().look_up_new_key(&name, sent_after, deadline).await? {
             KeyState::Used { commit, .. } => Ok(commit),
@@ -91,6 +101,41 @@ impl Call for WriteQuads {
 
     async fn answer(self, node: &Node) -> Result<Commit> {
         self.commit(node, node.log().known_commit()).await
+    }
+}
+
+/// As [`WriteQuads`], but it fails with [`Error::Conflict`] unless the graph that it replaces is within a bound.
+#[derive(Serialize, Deserialize)]
+pub struct ReplaceQuads {
+    pub write: WriteQuads,
+    pub bound: SizeBound,
+}
+
+impl Call for ReplaceQuads {
+    const PATH: &'static str = "/load/replace";
+    const TIMEOUT: Duration = WriteQuads::TIMEOUT;
+    const WORKING_BYTES: usize = WriteQuads::WORKING_BYTES;
+    type Reply = Commit;
+
+    async fn answer(self, node: &Node) -> Result<Commit> {
+        self.write.commit_within(node, Some(self.bound), node.log().known_commit()).await
+    }
+}
+
+/// Either call that carries a small load.
+pub trait SmallLoad: Call<Reply = Commit> {
+    fn into_parts(self) -> (WriteQuads, Option<SizeBound>);
+}
+
+impl SmallLoad for WriteQuads {
+    fn into_parts(self) -> (WriteQuads, Option<SizeBound>) {
+        (self, None)
+    }
+}
+
+impl SmallLoad for ReplaceQuads {
+    fn into_parts(self) -> (WriteQuads, Option<SizeBound>) {
+        (self.write, Some(self.bound))
     }
 }
 

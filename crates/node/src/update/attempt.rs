@@ -97,6 +97,7 @@ pub(super) async fn run(
         inserts: inserts.into_iter().collect(),
         reads: seen.snapshot.map(|snapshot| Reads { snapshot, patterns: seen.patterns }),
         seen_graph,
+        size_bound: None,
         deadline: request.deadline,
     };
     let was_graph_empty = seen_graph.is_some_and(|graph| graph.witness.is_none());

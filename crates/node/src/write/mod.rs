@@ -65,7 +65,7 @@ impl Node {
             if at_least == 0 && !found.pause.is_zero() {
                 sleep(found.pause.min(request.deadline.saturating_duration_since(Instant::now()) / 2)).await;
             }
-            match self.log().append(Record::Write(record(request, &found)), request.deadline).await? {
+            match self.log().append(record(request, &found), request.deadline).await? {
                 Outcome::Committed { commit, ids: numbered } => {
                     return Ok((commit, self.dictionary.remember(terms, found, numbered)));
                 }
@@ -146,7 +146,7 @@ fn parts(
 }
 
 /// Replaces each placeholder by its term's id, or by a slot for the log to fill.
-fn record(request: &WriteRequest, found: &Found) -> Write {
+fn record(request: &WriteRequest, found: &Found) -> Record {
     let mut unknown = TermList::default();
     let id_or_slot = |(term, id): (hexad_model::TermRef<'_>, &Option<Id>)| {
         id.unwrap_or_else(|| {
@@ -161,7 +161,7 @@ fn record(request: &WriteRequest, found: &Found) -> Write {
     for pattern in reads.iter_mut().flat_map(|reads| &mut reads.patterns) {
         *pattern = pattern.map_ids(resolved);
     }
-    Write {
+    let write = Write {
         key: request.key,
         looked_up_at: found.absent_at,
         clears: request.clears.iter().map(|target| target.map_ids(resolved)).collect(),
@@ -170,6 +170,10 @@ fn record(request: &WriteRequest, found: &Found) -> Write {
         terms: unknown,
         reads,
         seen_graph: request.seen_graph.map(|seen| seen.map_ids(resolved)),
+    };
+    match request.size_bound {
+        Some(bound) => Record::BoundedWrite(write, bound),
+        None => Record::Write(write),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
-use hexad_log::{IdempotencyKey, Reads, SeenGraph};
+use hexad_log::{IdempotencyKey, Reads, SeenGraph, SizeBound};
 use hexad_model::{GraphTarget, Id, Inline, Quad, TermList, TermRef};
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
@@ -23,6 +23,8 @@ pub struct WriteRequest {
     pub reads: Option<Reads>,
     /// It also fails with a conflict if this graph may have come or gone.
     pub seen_graph: Option<SeenGraph>,
+    /// And if the one graph that it clears may not be within this bound.
+    pub size_bound: Option<SizeBound>,
     pub deadline: Instant,
 }
 
@@ -37,6 +39,7 @@ impl WriteRequest {
             inserts: Vec::new(),
             reads: None,
             seen_graph: None,
+            size_bound: None,
             deadline,
         }
     }

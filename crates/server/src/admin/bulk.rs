@@ -14,8 +14,8 @@ use hexad_model::{Bucket, Commit, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetHistory, GetIntroducer,
-    GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit,
-    SENT_AFTER_HEADER, TermsOf, Upload, WriteQuads, addressee, append_for_admin, check_formats,
+    GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, ReplaceQuads,
+    SENT_AFTER_HEADER, SmallLoad, TermsOf, Upload, WriteQuads, addressee, append_for_admin, check_formats,
     knows_introducer, wrong_version,
 };
 use hexad_runtime::{Pool, Reservation};
@@ -51,7 +51,8 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(CountTriples::PATH, post(answer::<CountTriples>))
         .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
-        .route(WriteQuads::PATH, post(write))
+        .route(WriteQuads::PATH, post(write::<WriteQuads>))
+        .route(ReplaceQuads::PATH, post(write::<ReplaceQuads>))
         .route(FILES_PATH, put(receive_file))
         .route(FORMAT_12_PATH, post(refuse_format_12))
 }
@@ -68,7 +69,8 @@ pub fn confined_routes() -> Router<Arc<Server>> {
         .route(&path(ListStaged::PATH), post(answer_confined::<ListStaged>))
         .route(&path(CountTriples::PATH), post(count_confined))
         .route(&path(LoadRecord::PATH), post(append_confined))
-        .route(&path(WriteQuads::PATH), post(write_confined))
+        .route(&path(WriteQuads::PATH), post(write_confined::<WriteQuads>))
+        .route(&path(ReplaceQuads::PATH), post(write_confined::<ReplaceQuads>))
         .route(&path(FILES_PATH), put(receive_list))
         .route(&path(FORMAT_12_PATH), post(refuse_format_12))
 }
@@ -136,18 +138,21 @@ async fn count_confined(
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, count).await
 }
 
-async fn write(
+async fn write<C: SmallLoad>(
     State(server): State<Arc<Server>>,
     Extension(arrival): Extension<SentAfter>,
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let write = |write: WriteQuads| write.commit(&server.node, first_sent_after(arrival, &headers));
+    let write = |load: C| {
+        let (write, bound) = load.into_parts();
+        write.commit_within(&server.node, bound, first_sent_after(arrival, &headers))
+    };
     answer_with(&server, &connection, None, &headers, body, write).await
 }
 
-async fn write_confined(
+async fn write_confined<C: SmallLoad>(
     State(server): State<Arc<Server>>,
     Extension(arrival): Extension<SentAfter>,
     Extension(connection): Extension<Connection>,
@@ -156,7 +161,7 @@ async fn write_confined(
     body: Body,
 ) -> Result<Response, Problem> {
     let confined = confine(&client, &headers)?;
-    let write = |write: WriteQuads| confined.write(&server.node, write, first_sent_after(arrival, &headers));
+    let write = |load: C| confined.write(&server.node, load, first_sent_after(arrival, &headers));
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, write).await
 }
 

@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use hexad_log::{Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_log::{Additions, Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
 use hexad_model::{Commit, Error, Id, Result, ShardId, TERM_BYTES_MAX, Term};
 use hexad_runtime::Pool;
 use tokio::time::Instant;
@@ -33,7 +33,7 @@ pub(super) use self::staged::TripleSum;
 use super::quotas::counted_buckets;
 use super::small::check_term;
 use super::staging::UPLOAD_BYTES;
-use super::{Call, CountTriples, Upload, WriteQuads};
+use super::{Call, CountTriples, SmallLoad, Upload};
 use crate::Node;
 
 /// A confined client puts this before the path of each call.
@@ -63,11 +63,12 @@ impl ConfinedClient {
     }
 
     /// [Commits](WriteQuads::commit) a small load.
-    pub async fn write(&self, node: &Node, write: WriteQuads, sent_after: Commit) -> Result<Commit> {
+    pub async fn write(&self, node: &Node, load: impl SmallLoad, sent_after: Commit) -> Result<Commit> {
+        let (write, bound) = load.into_parts();
         if !write.is_within(&self.graph) {
             return Err(Error::Invalid("this load may change only the graph that it named".into()));
         }
-        write.commit(node, sent_after).await
+        write.commit_within(node, bound, sent_after).await
     }
 
     /// Counts the triples of the client's own graph.
@@ -192,18 +193,27 @@ async fn harmless_step(node: &Node, load: LoadId, graph: Id, step: LoadStep) -> 
             check_files(&staged, |kind| kind == ListKind::Terms)?;
             LoadStep::AdoptTerms(staged::confirm(node, load, staged).await.staged)
         }
-        LoadStep::Commit(staged) => {
-            let placement = &node.log().layout_at_least(load).await?.placement;
-            if staged.len() > placement.shards().len() {
-                return Err(Error::Invalid("a commit names each shard at most once".into()));
-            }
-            staged.iter().try_for_each(|staged| check_files(staged, |kind| kind != ListKind::Terms))?;
-            let shards = join_all(staged.into_iter().map(|it| staged::confirm(node, load, it))).await;
-            staged::check_orderings_agree(&shards)?;
-            LoadStep::Commit(shards.into_iter().map(|it| it.staged).collect())
-        }
+        LoadStep::Commit(staged) => LoadStep::Commit(confirmed_runs(node, load, staged).await?),
+        // A false number can mislead only a replacement of this graph, which the client could empty anyway.
+        LoadStep::CommitBounded { staged, additions, bound } => LoadStep::CommitBounded {
+            staged: confirmed_runs(node, load, staged).await?,
+            additions: Additions { graph: Some(graph), ..additions },
+            bound,
+        },
         _ => return Err(needs_admin()),
     })
+}
+
+/// The files of a commit, with only the holders that have them.
+async fn confirmed_runs(node: &Node, load: LoadId, staged: Vec<Staged>) -> Result<Vec<Staged>> {
+    let placement = &node.log().layout_at_least(load).await?.placement;
+    if staged.len() > placement.shards().len() {
+        return Err(Error::Invalid("a commit names each shard at most once".into()));
+    }
+    staged.iter().try_for_each(|staged| check_files(staged, |kind| kind != ListKind::Terms))?;
+    let shards = join_all(staged.into_iter().map(|it| staged::confirm(node, load, it))).await;
+    staged::check_orderings_agree(&shards)?;
+    Ok(shards.into_iter().map(|it| it.staged).collect())
 }
 
 /// At most one file of each kind may be adopted. Two dictionaries could give one id to two terms.
