@@ -177,6 +177,8 @@ step_checker_disasters() {
     --also documents --writers 1 --readers 1 --rest-ms 150
 }
 
+step_checker_slow_dials() { checker --seed 1 --nodes 9 --faults slow-dials:node,slow-dials:leader-zone; }
+
 # The quickest of crates/checker/old-seeds.sh.
 step_checker_tokens() {
   HEXAD_TOKEN=hexad_checker checker --seed 5008 --faults revoke:node,revoke:leader --also tokens

@@ -73,6 +73,7 @@ figures come from a machine that was busy with other work, or from single runs o
 The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](replaced-tests.md) says which tests had to change, and [runs/benchmarks.md](runs/benchmarks.md#what-the-fixes-for-correctness-cost) what the fixes cost.
 
 **Tried, and still open in part**
+- [N1: slow connections gave a false 503](bugs/n1-slow-connections.md)
 - [I1: on busy cores, a fault stops reads for more than 2 s](bugs/i1-fault-on-busy-cores.md)
 - [L5: a voter that was left behind on a full disk cannot help to replace the leader](bugs/voter-left-behind-on-a-full-disk.md)
 - [Replicas come back too slowly after a recovery that kept only one](bugs/slow-copying-after-a-recovery.md)

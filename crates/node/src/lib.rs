@@ -20,6 +20,7 @@ mod late_log;
 pub mod load;
 mod lowering;
 mod membership;
+mod neighbours;
 mod node;
 mod placement;
 mod query;

@@ -107,6 +107,7 @@ impl Node {
         });
         tasks.spawn(check_disk(node.env.clone(), node.replicas.clone())).detach();
         tasks.spawn(watch_for_sick_disk(node.env.clone())).detach();
+        tasks.spawn(crate::neighbours::keep_connected(node.clone())).detach();
         tasks.spawn(placement::control(node.clone())).detach();
         crate::load::answer_peers(&node);
         crate::load::report_backlog(&node);

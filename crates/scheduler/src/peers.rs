@@ -17,16 +17,16 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use hexad_model::{NodeId, Placement, Shard};
-use hexad_runtime::{Env, Message, RpcError, TrafficClass};
+use hexad_runtime::{Env, Message, Network, RpcError, TrafficClass};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::tuning::{
-    LATENESS_HALF_LIFE, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, QUEUE_DELAY_MAX, ROUNDS_PER_TIMEOUT,
-    SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN, TIMEOUTS_PER_LAG,
-    UNAVAILABLE_AFTER,
+    LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, QUEUE_DELAY_MAX,
+    ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
+    TIMEOUTS_PER_LAG, UNAVAILABLE_AFTER,
 };
 use crate::{Class, Scheduler};
 
@@ -145,9 +145,12 @@ impl State {
         faded(self.lateness, LATENESS_HALF_LIFE)
     }
 
-    fn is_lost(&self, node: NodeId) -> bool {
-        let limit = (self.lateness() * LOST_AFTER_LATE_PINGS).clamp(UNAVAILABLE_AFTER, LOST_AFTER_MAX);
+    fn is_lost(&self, net: &Network, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| {
+            let is_first_dial =
+                peer.pinged_at == peer.unconfirmed_since && net.is_dialling(node, Ping::TRAFFIC_CLASS);
+            let limit_min = if is_first_dial { LOST_AFTER_DIALLING } else { UNAVAILABLE_AFTER };
+            let limit = (self.lateness() * LOST_AFTER_LATE_PINGS).clamp(limit_min, LOST_AFTER_MAX);
             peer.refuses_connections || peer.unconfirmed_since.is_some_and(|since| since.elapsed() >= limit)
         })
     }
@@ -281,13 +284,14 @@ impl Peers {
 
     /// Whether `node` refuses connections, or has been silent or unfit for longer than a lack of cores would explain.
     pub fn is_lost(&self, node: NodeId) -> bool {
-        self.0.state.lock().is_lost(node)
+        self.0.state.lock().is_lost(&self.0.env.net, node)
     }
 
     /// Whether `node` is alive, and there is so much work that it may well fail a call for that reason alone.
     pub fn is_late(&self, node: NodeId) -> bool {
         let state = self.0.state.lock();
-        let peer = state.peers.get(&node).filter(|peer| peer.was_fit() && !state.is_lost(node));
+        let peer =
+            state.peers.get(&node).filter(|peer| peer.was_fit() && !state.is_lost(&self.0.env.net, node));
         peer.and_then(|peer| peer.pong.as_ref()).is_some_and(|pong| {
             // Long queries may queue on a node that has cores to spare for all else.
             let is_backed_up = |&(class, delay): &(Class, Duration)| {

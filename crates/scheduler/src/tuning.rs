@@ -97,6 +97,10 @@ pub const ATTEMPTS_AT_ONCE_MAX: usize = 4;
 /// restarts, or a shard that moves, is usually back by then.
 pub const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
 
+/// A peer whose first ping is still waiting for its connection is not lost before this. A network that loses a few
+/// packets takes 3 s to open one.
+pub const LOST_AFTER_DIALLING: Duration = Duration::from_millis(3_150);
+
 /// Where pings keep coming late, a silent peer counts as lost only after this many times their delay. On a machine
 /// that is short of cores, the worst delay is several times the usual one.
 pub const LOST_AFTER_LATE_PINGS: u32 = 8;

@@ -110,6 +110,18 @@ fn the_promises_hold_when_files_cannot_be_read() {
 }
 
 #[test]
+fn the_promises_hold_when_every_connection_takes_three_seconds_to_open() {
+    async fn scenario(world: sim::World, seed: u64) -> History {
+        world.set_dial_time(std::time::Duration::from_secs(3));
+        scenario::run(world, seed, false).await
+    }
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| scenario(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
 fn a_graph_is_replaced_in_one_commit_under_faults() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| releases::run(world, seed).await))

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::cluster::Node;
 use super::run;
@@ -56,6 +56,26 @@ pub fn repartition(some: &[Node], rest: &[Node]) -> Result<()> {
     nft(&format!(
         "{HEAL}; table ip checker {{ chain cuts {{ type filter hook input priority 0; {rules}; }}; }}"
     ))
+}
+
+/// Drops each new connection's SYNs for 2.5 s, so that the one which is sent after 3 s opens it.
+pub fn slow_dials(nodes: &[Node]) -> Result<()> {
+    let (flow, peers) = ("ip saddr . tcp sport . ip daddr", addresses(nodes));
+    let set = "type ipv4_addr . inet_service . ipv4_addr; flags dynamic, timeout";
+    let syn = format!("ip saddr {{ {peers} }} ip daddr {{ {peers} }} tcp flags & (syn | ack) == syn");
+    nft(&format!(
+        "table ip checker {{ counter slowed {{ }}; set known {{ {set}; timeout 30s; }}; \
+         set young {{ {set}; timeout 2s500ms; }}; chain cuts {{ type filter hook input priority 0; \
+         {syn} {flow} != @known add @known {{ {flow} }} add @young {{ {flow} }} counter name slowed; \
+         {syn} {flow} @young drop; }}; }}"
+    ))
+}
+
+/// How many connections [`slow_dials`] has held up.
+pub fn dials_slowed() -> Result<u64> {
+    let listing = run(Command::new("nft").arg("list counter ip checker slowed"))?;
+    let count = listing.split_whitespace().skip_while(|&word| word != "packets").nth(1);
+    Ok(count.context("a counter has packets")?.parse()?)
 }
 
 fn addresses(nodes: &[Node]) -> String {

@@ -20,6 +20,8 @@ pub enum Kind {
     NoCallsOut,
     NoCallsIn,
     Lossy,
+    /// New connections between nodes take 3 s to open, and the struck nodes restart meanwhile.
+    SlowDials,
     /// Cut off from one other zone, while the third hears both.
     Bridge,
     Wipe,

@@ -47,8 +47,15 @@ struct Failure {
     unexplained: usize,
     /// How often it failed one while it had too much work. Those are not counted as unexplained.
     late: usize,
-    /// The cause of its last failure, if that was a spill. Such a node has been reached, and so have its shards.
-    failed_spill: Option<Cause>,
+    /// Why it last failed. It is `None` if the node has only stalled.
+    cause: Option<Cause>,
+}
+
+impl Failure {
+    /// A node that failed to spill has been reached, and so have its shards.
+    fn failed_spill(&self) -> Option<&Cause> {
+        self.cause.as_ref().filter(|cause| matches!(cause, Cause::CannotSpill(_)))
+    }
 }
 
 /// Why another attempt on a node would do no better.
@@ -165,7 +172,7 @@ impl<'a> Router<'a> {
             first_at: Instant::now(),
             unexplained: 0,
             late: 0,
-            failed_spill: None,
+            cause: None,
         }));
         failing_for
     }
@@ -181,7 +188,7 @@ impl<'a> Router<'a> {
     ) -> Result<Option<Duration>> {
         let failing_for = self.note_stall(node);
         let failure = self.failures.last_mut().expect("it has just been noted");
-        failure.failed_spill = matches!(cause, Cause::CannotSpill(_)).then(|| cause.clone());
+        failure.cause = Some(cause.clone());
         if cause.is_overload() || self.peers.is_late(node) {
             failure.late += 1;
         } else if !self.peers.fails_pings(node) {
@@ -191,21 +198,22 @@ impl<'a> Router<'a> {
         let shards_that_are = |verdict: Hopeless| {
             let held =
                 placement.shards().iter().filter(|shard| shard.serving().any(|replica| replica == node));
-            let hopeless = held.filter(|shard| self.verdict_on_shard(shard) == Some(verdict));
-            let ids: Vec<String> = hopeless.map(|shard| shard.id.to_string()).collect();
-            (!ids.is_empty()).then(|| ids.join(" or "))
+            let hopeless: Vec<_> =
+                held.filter(|shard| self.verdict_on_shard(shard) == Some(verdict)).collect();
+            let ids: Vec<String> = hopeless.iter().map(|shard| shard.id.to_string()).collect();
+            (!ids.is_empty()).then(|| (ids.join(" or "), self.describe_replicas(&hopeless)))
         };
-        if let Some(shards) = shards_that_are(Hopeless::Unreachable) {
+        if let Some((shards, causes)) = shards_that_are(Hopeless::Unreachable) {
             return Err(Error::Unavailable(format!(
-                "no replica of shard {shards} can be reached (node {node}: {cause})"
+                "no replica of shard {shards} can be reached ({causes})"
             )));
         }
         if shards_that_are(Hopeless::CannotSpill).is_some() {
             return Err(self.refusal_for_spill());
         }
-        if let Some(shards) = shards_that_are(Hopeless::Overloaded) {
+        if let Some((shards, causes)) = shards_that_are(Hopeless::Overloaded) {
             return Err(Error::Overloaded(format!(
-                "no replica of shard {shards} keeps up with its work (node {node}: {cause})"
+                "no replica of shard {shards} keeps up with its work ({causes})"
             )));
         }
         // The entry node is the one that no choice of replicas can avoid.
@@ -221,9 +229,20 @@ impl<'a> Router<'a> {
         }
     }
 
+    /// Says how each replica of `shards` has let the query down, the most recent first.
+    fn describe_replicas(&self, shards: &[&Shard]) -> String {
+        let is_replica =
+            |it: &&Failure| shards.iter().any(|shard| shard.serving().any(|node| node == it.node));
+        let describe = |Failure { node, cause, .. }: &Failure| match cause {
+            Some(cause) => format!("node {node}: {cause}"),
+            None => format!("node {node}: it does not answer"),
+        };
+        Vec::from_iter(self.failures.iter().rev().filter(is_replica).map(describe)).join("; ")
+    }
+
     /// Names the node that failed to spill last. One must have.
     fn refusal_for_spill(&self) -> Error {
-        let last = self.failures.iter().rev().find_map(|it| Some((it.node, it.failed_spill.as_ref()?)));
+        let last = self.failures.iter().rev().find_map(|it| Some((it.node, it.failed_spill()?)));
         let (node, cause) = last.expect("the verdict rests on a failed spill");
         needs_disk(node, cause)
     }
@@ -237,7 +256,7 @@ impl<'a> Router<'a> {
             if verdicts.len() < DOUBTS_AT_ONCE_MAX && shard.serving().all(|node| self.peers.fails_pings(node))
             {
                 let replicas = Vec::from_iter(shard.serving());
-                verdicts.push(async move { self.peers.are_all_lost(&replicas).await.then_some(shard.id) });
+                verdicts.push(async move { self.peers.are_all_lost(&replicas).await.then_some(shard) });
             }
         }
         let first_lost = async {
@@ -249,7 +268,9 @@ impl<'a> Router<'a> {
         };
         match timeout(time_max, first_lost).await {
             Ok(Some(shard)) => Error::Unavailable(format!(
-                "no replica of shard {shard} can be reached, and the rest is {refusal}"
+                "no replica of shard {} can be reached ({}), and the rest is {refusal}",
+                shard.id,
+                Vec::from_iter(shard.serving().map(|node| format!("node {node}"))).join(", ")
             )),
             _ => refusal,
         }
@@ -272,7 +293,7 @@ impl<'a> Router<'a> {
             return Some(Hopeless::Unreachable);
         }
         if failure.unexplained >= UNEXPLAINED_FAILURES_MAX {
-            return Some(if failure.failed_spill.is_some() {
+            return Some(if failure.failed_spill().is_some() {
                 Hopeless::CannotSpill
             } else {
                 Hopeless::Unreachable

@@ -34,6 +34,7 @@ mod refusals;
 mod repair;
 mod replaced;
 mod sick_disks;
+mod slow_dials;
 mod texts;
 mod traffic;
 mod two_zones;

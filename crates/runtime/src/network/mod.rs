@@ -20,6 +20,7 @@ mod handshake;
 mod inbound;
 mod metered;
 mod names;
+mod opening;
 mod outbound;
 mod outbox;
 mod read_ahead;
@@ -151,10 +152,11 @@ impl From<RpcError> for Error {
 }
 
 pub(crate) struct Stream {
-    pub reader: Box<dyn AsyncRead + Send + Unpin>,
+    pub reader: Reader,
     pub writer: Writer,
 }
 
+type Reader = Box<dyn AsyncRead + Send + Unpin>;
 type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
 /// The seam between the protocol and real or simulated sockets.
@@ -257,7 +259,7 @@ impl Network {
 
     /// Sends `message` and waits for its handler's result, however long that takes. It fails with
     /// [`Error::Unreachable`] at once if the peer refuses or breaks the connection, and after about three
-    /// seconds if the peer falls silent. A call to this node itself is not serialised.
+    /// seconds if the peer falls silent, or 4.5 if it has to be dialled. A call to this node itself is not serialised.
     pub async fn call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply> {
         Ok(self.try_call(to, message).await?)
     }
@@ -309,18 +311,32 @@ impl Network {
         }
     }
 
-    /// Sends `message` one way, after waiting for room in the queues. It is lost only if the connection fails.
+    /// Sends `message` one way, once the connection is open and has room. It is lost only if that breaks.
     pub async fn send_when_room<M: Message>(&self, to: NodeId, message: M) -> Result<()> {
         if to == self.0.node {
             self.0.handlers.send_locally(to, message);
             return Ok(());
         }
+        self.connection(to, M::TRAFFIC_CLASS).opened.wait().await.clone()?;
         self.connection_with_room(to, M::TRAFFIC_CLASS).await;
         let request = self.encode(&message)?;
         self.0.sent.count(request.len());
         // The connection that had room may have closed since.
         self.connection(to, M::TRAFFIC_CLASS).push(frame::seal(request, Kind::Send, message_type::<M>(), 0));
         Ok(())
+    }
+
+    /// Opens a connection ahead of need, and keeps it for as long as this is called every 20 s. Returns false if it had
+    /// to dial.
+    pub fn keep_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
+        let existed = self.0.outbound.read().contains_key(&(to, traffic_class));
+        self.connection(to, traffic_class).keep_alive();
+        existed
+    }
+
+    /// Whether `to` is being dialled, and its machine has yet to answer.
+    pub fn is_dialling(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
+        self.0.outbound.read().get(&(to, traffic_class)).is_some_and(|it| it.is_dialling.load(Relaxed))
     }
 
     /// Handles messages of one type from now on, in place of any earlier handler. Until then, their callers

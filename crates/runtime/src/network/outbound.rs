@@ -15,31 +15,36 @@ use hexad_model::{Cause, Error, NodeId, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::time::{Instant, sleep_until};
 
-use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
+use super::opening::{Opened, open};
 use super::outbox::Outbox;
 use super::ticker::{Ticker, Watched};
-use super::{RpcError, Shared, Stream, TrafficClass, handshake};
+use super::{RpcError, Shared, TrafficClass};
 
-/// Shorter than the kernel's first retry of a lost SYN and its back-off, so a healed cut is noticed soon.
-const DIAL_TIMEOUT: Duration = Duration::from_millis(1000);
 pub(super) const TICK: Duration = Duration::from_millis(500);
 /// Silence is counted in ticks, not read off a clock, so that a node that was frozen does not blame its peers.
 const SILENT_TICKS_MAX: u32 = 6;
+pub(super) const SILENCE_MAX: Duration = TICK.saturating_mul(SILENT_TICKS_MAX);
 /// A one-way message this long after the last is not followed by a ping, which would triple its cost. In a
 /// large cluster most are like that. The kernel is told to give up on them instead.
 const LONE_AFTER: Duration = Duration::from_secs(2);
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A connection that is to be kept is pinged after resting for this long.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(90);
 /// One-way messages are dropped when this much is queued.
 const QUEUED_BYTES_MAX: usize = 8 << 20;
 
 pub(super) struct Outbound {
-    peer: NodeId,
-    traffic_class: TrafficClass,
+    pub peer: NodeId,
+    pub traffic_class: TrafficClass,
     pub outbox: Outbox,
+    /// No dial has been answered yet.
+    pub is_dialling: AtomicBool,
+    /// Unset while the peer is being dialled and greeted.
+    pub opened: SetOnce<Result<()>>,
     calls: Mutex<Calls>,
     ticker: Arc<Ticker>,
     /// A tick has found that the peer does not answer.
@@ -88,6 +93,8 @@ impl Outbound {
             peer,
             traffic_class,
             outbox: Outbox::new(&network.leaving, &network.tasks, traffic_class),
+            is_dialling: AtomicBool::new(true),
+            opened: SetOnce::new(),
             calls: Mutex::default(),
             ticker: network.outbound_tickers.of(traffic_class.caller_pool()),
             silent: Notify::new(),
@@ -97,8 +104,7 @@ impl Outbound {
 
     pub fn start(self: &Arc<Self>, network: &Arc<Shared>) {
         let reason = "this node is stopping".to_owned();
-        let mut running =
-            Running { connection: self.clone(), network: network.clone(), reason, was_connected: false };
+        let mut running = Running { connection: self.clone(), network: network.clone(), reason };
         network
             .tasks
             .in_pool(self.traffic_class.caller_pool())
@@ -139,6 +145,13 @@ impl Outbound {
     pub fn push(self: &Arc<Self>, frame: Vec<u8>) {
         self.outbox.push(frame);
         self.note_use(&mut self.calls.lock());
+    }
+
+    /// Keeps both ends from closing the connection as idle.
+    pub fn keep_alive(self: &Arc<Self>) {
+        if self.calls.lock().resting_since.is_some_and(|since| since.elapsed() >= KEEP_ALIVE_AFTER) {
+            self.push(signal(Kind::Ping, 0));
+        }
     }
 
     fn note_use(self: &Arc<Self>, calls: &mut Calls) {
@@ -236,48 +249,18 @@ struct Running {
     connection: Arc<Outbound>,
     network: Arc<Shared>,
     reason: String,
-    /// Until this is set, no request has been written to a socket.
-    was_connected: bool,
 }
 
 impl Running {
     async fn run(&mut self) {
         let (connection, network) = (&self.connection, &*self.network);
-        let connect_to = async |address: Option<String>| {
-            let dialling = network.dialer.dial(connection.peer, address.clone(), connection.traffic_class);
-            let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
-            let mut reader = FrameReader::new(reader, &network.arriving);
-            let greeting = handshake::greet(
-                network,
-                connection.peer,
-                connection.traffic_class,
-                network.addresses.is_hearsay(network.node, connection.peer, address.as_deref()),
-                &mut reader,
-                &mut writer,
-            );
-            let claim = timeout(TICK * SILENT_TICKS_MAX, greeting).await??;
-            if let Some(address) = address {
-                network.addresses.set(connection.peer, Source::LastConnection, &address);
-            }
-            io::Result::Ok((reader, writer, claim))
-        };
-        let connect = async {
-            let mut addresses = network.addresses.candidates(connection.peer).into_iter();
-            let first = connect_to(addresses.next()).await;
-            if first.is_err() {
-                for address in addresses {
-                    if let Ok(halves) = connect_to(Some(address)).await {
-                        return Ok(halves);
-                    }
-                }
-            }
-            first
-        };
-        let (mut reader, writer, claim) = match connection.outbox.unless_stalled(connect).await {
-            Ok(halves) => halves,
+        // Boxed, so that an open connection does not keep the memory.
+        let opening = Box::pin(open(network, connection));
+        let Opened { mut reader, writer, claim } = match connection.outbox.unless_stalled(opening).await {
+            Ok(opened) => opened,
             Err(error) => return self.reason = format!("cannot connect: {error}"),
         };
-        self.was_connected = true;
+        let _ = connection.opened.set(Ok(()));
         let outcome = tokio::select! {
             biased;
             outcome = network.forks.parted_from(claim) => outcome,
@@ -300,7 +283,9 @@ impl Drop for Running {
             node: connection.peer,
             cause: Cause::Failed(std::mem::take(&mut self.reason)),
         };
-        let error = if self.was_connected { RpcError::Failed(error) } else { RpcError::NotSent(error) };
+        // No request is written to a socket before the connection has opened.
+        let was_open = connection.opened.set(Err(error.clone())).is_err();
+        let error = if was_open { RpcError::Failed(error) } else { RpcError::NotSent(error) };
         let waiting = {
             let mut calls = connection.calls.lock();
             calls.ending.get_or_insert(Ending::Failed(error.clone()));

@@ -208,6 +208,16 @@ impl World {
         self.0.switch.set_loss(probability);
     }
 
+    /// From now on a new connection takes this much longer to open. Open ones are as quick as before.
+    pub fn set_dial_time(&self, time: Duration) {
+        self.0.switch.set_dial_time(time);
+    }
+
+    /// How many dials have been slowed by [`World::set_dial_time`].
+    pub fn slow_dials(&self) -> usize {
+        self.0.switch.slow_dials()
+    }
+
     /// How many tasks have panicked, in all processes so far.
     pub fn panics(&self) -> usize {
         let machines = self.0.machines.lock();

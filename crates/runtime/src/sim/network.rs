@@ -42,6 +42,8 @@ struct State {
     usual_delay: Duration,
     rare_delay: Duration,
     loss: f64,
+    dial_time: Duration,
+    slow_dials: usize,
 }
 
 impl State {
@@ -68,6 +70,8 @@ impl Switch {
             usual_delay: Duration::from_millis(2),
             rare_delay: Duration::from_millis(2),
             loss: 0.0,
+            dial_time: Duration::ZERO,
+            slow_dials: 0,
         })))
     }
 
@@ -117,6 +121,14 @@ impl Switch {
         self.0.lock().loss = probability;
     }
 
+    pub fn set_dial_time(&self, time: Duration) {
+        self.0.lock().dial_time = time;
+    }
+
+    pub fn slow_dials(&self) -> usize {
+        self.0.lock().slow_dials
+    }
+
     fn rewire(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.0.lock();
         change(&mut state);
@@ -152,7 +164,11 @@ impl Dialer for Port {
         traffic_class: TrafficClass,
     ) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
-            let delay = self.switch.0.lock().delay();
+            let delay = {
+                let mut state = self.switch.0.lock();
+                state.slow_dials += usize::from(!state.dial_time.is_zero());
+                state.dial_time + state.delay()
+            };
             sleep(delay).await;
             let (is_cut, listener) = {
                 let state = self.switch.0.lock();

@@ -12,6 +12,7 @@ mod lost_zones;
 mod mistakes;
 mod old_disks;
 mod requests;
+mod slow_dials;
 mod storm;
 mod takeovers;
 mod upgrade;
@@ -158,6 +159,7 @@ impl Nemesis<'_> {
             Kind::NoCallsOut => self.cut(blow, &[(struck, others)], Cut::Calls, blow.due()),
             Kind::NoCallsIn => self.cut(blow, &[(others, struck)], Cut::Calls, blow.due()),
             Kind::Lossy => self.cut(blow, &[(struck, others)], Cut::Lossy, Due::Nothing),
+            Kind::SlowDials => self.slow_dials(blow),
             Kind::Bridge => {
                 let [a, b, _] = blow.zones(&mut self.random)?;
                 self.cut(blow, &[(&a, &b), (&b, &a)], Cut::Packets, Due::Detour)
