@@ -196,7 +196,10 @@ pub struct Revision {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Bearer {
     Holder(Role),
+    /// With the write role, for the graph of notes alone.
+    Limited,
     Revoked,
+    Expired,
     /// With a forged token, or none.
     Stranger,
 }
@@ -219,10 +222,14 @@ pub enum Door {
     Load,
     Dump,
     Tokens,
+    /// A query for any triple outside the graph of notes, which opens if it finds one.
+    OtherGraphs,
+    /// An update outside the graph of notes.
+    OtherUpdate,
 }
 
 impl Door {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Query,
         Self::Fetch,
         Self::Metrics,
@@ -231,6 +238,8 @@ impl Door {
         Self::Load,
         Self::Dump,
         Self::Tokens,
+        Self::OtherGraphs,
+        Self::OtherUpdate,
     ];
 }
 
@@ -238,11 +247,12 @@ impl Bearer {
     /// The table of roles in docs/running/access.md.
     pub fn may_open(self, door: Door) -> bool {
         let needed = match door {
-            Door::Query | Door::Fetch | Door::Metrics => Role::Read,
-            Door::Update | Door::Post => Role::Write,
+            Door::Query | Door::Fetch | Door::Metrics | Door::OtherGraphs => Role::Read,
+            Door::Update | Door::Post | Door::OtherUpdate => Role::Write,
             Door::Load | Door::Dump | Door::Tokens => Role::Admin,
         };
         matches!(self, Self::Holder(role) if role >= needed)
+            || self == Self::Limited && matches!(door, Door::Query | Door::Fetch | Door::Update | Door::Post)
     }
 }
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Id, NodeId, Order, ShardChanges, ShardId, TermList};
+use hexad_model::{AllowedGraphs, Commit, Id, NodeId, Order, ShardChanges, ShardId, TermList};
 use hexad_plan::Var;
 use hexad_runtime::{Message, TrafficClass};
 use hexad_scheduler::{Expense, Priority};
@@ -266,11 +266,17 @@ pub(crate) enum Source {
     Seen(RelationId),
     /// The shard's named graphs.
     Graphs(Var),
+    /// Those of them that are [allowed](physical::Graphs::Allowed).
+    AllowedGraphs(Var, AllowedGraphs),
 }
 
 impl Source {
     pub fn size_bytes(&self) -> usize {
-        if let Self::Rows(rows) = self { rows.size_bytes() } else { 0 }
+        match self {
+            Self::Rows(rows) => rows.size_bytes(),
+            Self::AllowedGraphs(_, allowed) => allowed.size_bytes(),
+            _ => 0,
+        }
     }
 }
 

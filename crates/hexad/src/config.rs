@@ -125,7 +125,13 @@ impl Config {
             ("settings", "threads") => self.threads = Some(text.parse().context("threads")?),
             ("settings", "voter_memory") => self.voter_memory = Some(text.into()),
             ("settings", name) => drop(self.settings.insert(name.into(), value)),
-            ("http", name) => drop(self.http.insert(name.into(), value)),
+            ("http", name) => match name.split_once('.') {
+                None => drop(self.http.insert(name.into(), value)),
+                Some((table, name)) => {
+                    let inner = self.http.entry(table).or_insert(toml::Table::new().into()).as_table_mut();
+                    inner.with_context(|| format!("http.{table} is no table"))?.insert(name.into(), value);
+                }
+            },
             (table, _) => bail!("there is no table of settings called {table}"),
         }
         Ok(())
@@ -149,7 +155,14 @@ impl Config {
         hexad_node::initial_placement(&self.founders(), self.shards, copies)?;
         self.check_durations()?;
         let is_hash = |hash: String| hash.len() == 64 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let hash = self.http_settings()?.admin_token_sha256;
+        let hexad_server::Settings { admin_token_sha256: hash, oidc, .. } = self.http_settings()?;
+        if let Some(provider) = &oidc {
+            hexad_server::check_provider(provider)?;
+            ensure!(
+                hash.is_some(),
+                "http.oidc needs a cluster that asks for tokens; see `hexad token first --help`"
+            );
+        }
         ensure!(hash.is_none_or(is_hash), "admin_token_sha256 is the hash that `hexad token first` prints");
         Ok(())
     }
@@ -165,6 +178,7 @@ impl Config {
             ("review_interval", node.review_interval),
             ("founding_delay", node.founding_delay),
             ("http.timeout", http.timeout),
+            ("http.oidc_key_age_max", http.oidc_key_age_max),
             ("http.patience", http.patience),
             ("http.drain_time_max", http.drain_time_max),
         ] {

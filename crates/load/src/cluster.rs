@@ -311,6 +311,7 @@ impl Reply {
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => Error::Unavailable(message),
             StatusCode::CONFLICT => Error::Conflict(message),
+            StatusCode::FORBIDDEN => Error::Forbidden(message),
             _ if status.is_client_error() => Error::Invalid(message),
             _ => Error::Timeout(message),
         })

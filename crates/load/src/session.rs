@@ -41,12 +41,12 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Opens a load unless that means waiting.
+    /// Opens a load unless that means waiting, or the client may send only writes.
     pub fn try_open(cluster: &'a Cluster) -> Result<Option<Self>> {
-        match cluster.ask_anyone(&LoadRecord::Open { token: rand::random() })? {
-            LoadOutcome::Done(load) => Ok(Some(Self::new(cluster, load))),
-            LoadOutcome::Wait(_) => Ok(None),
-            other => Err(unexpected(other)),
+        match cluster.ask_anyone(&LoadRecord::Open { token: rand::random() }) {
+            Ok(LoadOutcome::Done(load)) => Ok(Some(Self::new(cluster, load))),
+            Ok(LoadOutcome::Wait(_)) | Err(Error::Forbidden(_)) => Ok(None),
+            other => Err(unexpected(other?)),
         }
     }
 

@@ -70,12 +70,14 @@ impl Record {
         use {LoadRecord as Load, LoadStep as Step};
         // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
         match self {
+            Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
+            Self::SetToken { token: Some(token), .. } if token.has_limits() => Format::V14,
             Self::Write(_)
             | Self::SetPlacement { .. }
             | Self::StartHubs { .. }
             | Self::MoveHubEntries { .. }
             | Self::FinishHubs { .. }
-            | Self::SetToken { token: None | Some(Token { sha256: _, role: _ }), .. }
+            | Self::SetToken { .. }
             | Self::SetAccess(_)
             | Self::LookUpKey { .. }
             | Self::Upgrade { .. }
@@ -150,7 +152,9 @@ impl Record {
                 Self::MoveHubEntries { quads, .. } => size_of_val(&**quads),
                 Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
                 Self::Load(record) => named::size_bytes(record),
-                Self::SetToken { name, .. } => name.len(),
+                Self::SetToken { name, token } => {
+                    name.len() + token.as_ref().map_or(0, |token| token.graphs.size_bytes())
+                }
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,

@@ -69,6 +69,9 @@ pub enum Error {
     /// Several tasks of one query have filled a node's memory between them. It may fit if they run one at a time.
     #[error("over budget: {0}")]
     Crowded(String),
+    /// The client has no right to do this. Nothing changed.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 impl Error {

@@ -15,11 +15,13 @@ mod hubs;
 mod id;
 mod inline;
 mod invalid_terms;
+mod oidc;
 mod placement;
 mod quad;
 mod raft_terms;
 pub mod rdf_1_2;
 mod resolution;
+mod rights;
 mod term;
 mod token;
 mod validity;
@@ -36,12 +38,14 @@ pub use hubs::{Hub, HubState, Hubs};
 pub use id::{BUCKETS, Bucket, Id, TermKind};
 pub use inline::Inline;
 pub use invalid_terms::{remote_literal, unreadable_term};
+pub use oidc::OidcProvider;
 pub use placement::{Layout, MEMORY_BYTES_MIN, Member, NodeId, Placement, Replica, Shard, ShardId};
 pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
 pub use resolution::{iri_of_url, resolve_iri};
+pub use rights::{AllowedGraphs, GraphRights, GraphRule};
 pub use term::{TERM_BYTES_MAX, Term, TermList, TermParts, TermRef};
-pub use token::{AccessPolicy, Role, TOKENS_MAX, Token, Tokens};
+pub use token::{AccessPolicy, Role, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Token, Tokens};
 pub use validity::{
     RDF_NAMESPACE, is_rdf_xml_syntax_name, is_xml_name, is_xml_name_part, is_xml_name_start,
     valid_blank_label,

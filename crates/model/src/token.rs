@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, GraphRights, OidcProvider, Result};
 
 /// Each role may do all that those before it may.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +29,23 @@ pub struct Token {
     /// In hexadecimal. The token itself is stored nowhere.
     pub sha256: String,
     pub role: Role,
+    #[serde(default = "GraphRights::all", skip_serializing_if = "GraphRights::is_all")]
+    pub graphs: GraphRights,
+    /// From this moment on, by the clock of the node that is asked, it is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<SystemTime>,
+}
+
+impl Token {
+    pub fn unlimited(sha256: String, role: Role) -> Self {
+        Self { sha256, role, graphs: GraphRights::all(), expires_at: None }
+    }
+
+    /// Whether it has anything that a node of format 13 would not enforce.
+    pub fn has_limits(&self) -> bool {
+        let Self { sha256: _, role: _, graphs, expires_at } = self;
+        !graphs.is_all() || expires_at.is_some()
+    }
 }
 
 /// Whether a cluster asks for tokens, and what a client without one may do. A cluster has one such policy at a time.
@@ -42,6 +60,9 @@ pub struct AccessPolicy {
     pub admin_token_sha256: Option<String>,
     /// By default everything, or nothing once there is an administrator.
     pub anonymous_role: Option<Role>,
+    /// Whose JWTs count as tokens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oidc: Option<OidcProvider>,
 }
 
 impl AccessPolicy {
@@ -60,6 +81,8 @@ impl AccessPolicy {
             "http.admin_token_sha256"
         } else if self.anonymous_role != in_force.anonymous_role {
             "http.anonymous_role"
+        } else if self.oidc != in_force.oidc {
+            "http.oidc"
         } else {
             return Ok(());
         };
@@ -84,3 +107,5 @@ pub type Tokens = BTreeMap<String, Token>;
 
 /// Every node holds them all, and looks through them for each request.
 pub const TOKENS_MAX: usize = 1000;
+/// For the graphs of all tokens together, since they are part of every copy of the layout.
+pub const TOKEN_RULES_BYTES_MAX: usize = 512 << 10;

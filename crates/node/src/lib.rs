@@ -38,8 +38,11 @@ pub use lowering::Statement;
 pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade};
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_stuck};
-pub use query::{Answer, QueryRequest};
+pub use query::{Answer, QueryRequest, ReadScope, SnapshotChoice};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
-pub use update::{Existence, GraphDigest, GraphVersions, Precondition, UpdateRequest, Updated, writer_name};
+pub use update::{
+    Existence, GraphDigest, GraphVersions, Precondition, UpdateRequest, Updated, check_rights, graph_name,
+    writer_name,
+};
 pub use write::{Placeholders, WriteRequest};

@@ -307,7 +307,7 @@ pub fn query_request(node: &Node, text: &str) -> QueryRequest {
         explain: Explain::No,
         restartable: true,
         client: "test".into(),
-        at: None,
+        scope: crate::ReadScope::LATEST,
         overlay: None,
         held_bytes: 0,
         held_up: Duration::ZERO,

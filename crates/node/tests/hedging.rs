@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hexad_model::{AnswerRows, Error, NodeId, Result};
 use hexad_node::testing::{TestCluster, TestConfig};
-use hexad_node::{AnswerSink, Explain, Node, QueryRequest};
+use hexad_node::{AnswerSink, Explain, Node, QueryRequest, ReadScope};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
 
@@ -44,7 +44,7 @@ async fn stream(node: &Node, count: Option<&AtomicUsize>) -> Result<()> {
         explain: Explain::No,
         restartable: false,
         client: "test".into(),
-        at: None,
+        scope: ReadScope::LATEST,
         overlay: None,
         held_bytes: 0,
         held_up: Duration::ZERO,

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{AnswerRows, Error, NodeId, Result};
+use hexad_model::{AnswerRows, Error, GraphRights, NodeId, Result};
 use hexad_node::testing::{TestCluster, try_count_rows_as};
-use hexad_node::{AnswerSink, Explain, QueryRequest, UpdateRequest};
+use hexad_node::{AnswerSink, Explain, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
 
@@ -153,6 +153,7 @@ fn updates_that_outrun_the_cores_are_slowed_and_not_refused() {
                 update: hexad_sparql::parse_update(&text, None).unwrap(),
                 key: None,
                 precondition: None,
+                rights: GraphRights::all(),
                 union_default_graph: false,
                 client: "test".into(),
                 deadline: Instant::now() + 120 * SECOND,
@@ -182,7 +183,10 @@ fn streamed_queries_are_refused_like_any_others() {
                 explain: Explain::No,
                 restartable: false,
                 client: "test".into(),
-                at: Some(node.log().read_commit().await?),
+                scope: ReadScope {
+                    snapshot: SnapshotChoice::OfWrite(node.log().read_commit().await?),
+                    ..ReadScope::LATEST
+                },
                 overlay: None,
                 held_bytes: 0,
                 held_up: Duration::ZERO,
@@ -255,7 +259,7 @@ fn a_small_cycle_is_closed_without_further_stages_while_each_would_wait_for_core
                 explain: Explain::Analyze,
                 restartable: true,
                 client: "another".into(),
-                at: None,
+                scope: ReadScope::LATEST,
                 overlay: None,
                 held_bytes: 0,
                 held_up: Duration::ZERO,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use hexad_model::{AnswerRows, Error, NodeId, Result};
 use hexad_node::testing::{TestCluster, TestConfig};
-use hexad_node::{AnswerSink, Explain, Node, QueryRequest};
+use hexad_node::{AnswerSink, Explain, Node, QueryRequest, ReadScope};
 use hexad_runtime::sim::{self, World};
 use hexad_scheduler::tuning::{QUEUE_DELAY_MAX, TIMEOUT_MIN};
 use tokio::time::{Instant, sleep};
@@ -51,7 +51,7 @@ async fn count_paths(node: &Node, client: &str, start: &str, hops: u32) -> Resul
         explain: Explain::No,
         restartable: true,
         client: client.into(),
-        at: None,
+        scope: ReadScope::LATEST,
         overlay: None,
         held_bytes: 0,
         held_up: Duration::ZERO,

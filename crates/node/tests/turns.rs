@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hexad_model::{AnswerRows, Error, NodeId, Result};
 use hexad_node::testing::{TestCluster, TestConfig};
-use hexad_node::{AnswerSink, Explain, Node, QueryRequest};
+use hexad_node::{AnswerSink, Explain, Node, QueryRequest, ReadScope};
 use hexad_runtime::Pool;
 use hexad_runtime::sim::{self, World};
 use parking_lot::Mutex;
@@ -42,7 +42,7 @@ impl Client {
             explain: Explain::No,
             restartable: false,
             client: "test".into(),
-            at: None,
+            scope: ReadScope::LATEST,
             overlay: None,
             held_bytes: 0,
             held_up: Duration::ZERO,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_log::{IdempotencyKey, ShardEvent};
-use hexad_model::{Commit, Error, Result, ShardId};
+use hexad_model::{Commit, Error, GraphRights, Result, ShardId};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_node::{Node, UpdateRequest};
 use hexad_runtime::{Pool, sim};
@@ -21,6 +21,7 @@ async fn keyed_update(node: Arc<Node>, text: &str, key: Option<&str>) -> Result<
         update,
         key,
         precondition: None,
+        rights: GraphRights::all(),
         union_default_graph: false,
         client: "test".into(),
         deadline: Instant::now() + TIMEOUT,

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use hexad_model::{Error, NodeId, Result};
 use tokio::sync::watch;
 
-use crate::{Cpu, Disk, Memory, Network, PeerTls, Random, Tasks, ThreadPool};
+use crate::{Cpu, Disk, Memory, Network, PeerTls, Random, Tasks, ThreadPool, WallClock};
 
 /// How often, and how far apart, [`Env::retry_io`] tries.
 const IO_TRIES: usize = 10;
@@ -21,6 +21,7 @@ pub struct Env {
     pub cpu: Cpu,
     pub tasks: Tasks,
     pub random: Random,
+    pub clock: WallClock,
     /// When this process started, in microseconds since 1970 by a clock that may be wrong.
     pub started_at: u64,
     /// Why the node has stopped itself, if it has. See [`Env::halt`].
@@ -55,6 +56,7 @@ impl Env {
             cpu: Cpu::default(),
             tasks,
             random: Random::from_entropy(),
+            clock: WallClock::System,
             started_at: micros_now(),
             fatal: watch::Sender::default(),
         })
@@ -72,6 +74,7 @@ impl Env {
             cpu: Cpu::default(),
             tasks,
             random: Random::from_entropy(),
+            clock: WallClock::System,
             started_at: micros_now(),
             fatal: watch::Sender::default(),
         })

@@ -18,6 +18,7 @@ pub mod sim;
 pub mod stack;
 mod tasks;
 mod threads;
+mod wall_clock;
 
 pub use cpu::Cpu;
 pub use descriptors::Descriptors;
@@ -33,3 +34,4 @@ pub use prefetch::{CACHE_LINE_BYTES, prefetch};
 pub use random::Random;
 pub use tasks::{Task, Tasks};
 pub use threads::{ThreadPool, ordinary_threads, prepare_threads_with, threads_bytes};
+pub use wall_clock::WallClock;

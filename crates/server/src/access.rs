@@ -1,7 +1,7 @@
 //! Who sent a request, and what they may do.
 //!
 //! A token is 256 random bits, so one SHA-256 is enough to store it safely: there is no dictionary to try.
-//! It comes as `Bearer TOKEN`, or as the password of `Basic` with any user name.
+//! It comes as `Bearer TOKEN`, or as the password of `Basic` with any user name. So does a [JWT](oidc).
 //!
 //! Without a token, a web page from [another origin](origins) may never write, and may read only if it is listed or the
 //! endpoint has been made public. Its token must come as `Bearer`: a browser adds any `Basic` password that it
@@ -15,7 +15,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hexad_log::ReadPoint;
-use hexad_model::{Error, Layout, Role};
+use hexad_model::{Error, Format, GraphRights, Layout, Role, Token};
 use hexad_node::despite_overload;
 use hexad_node::load::{Call, GetHistory, GetLayout, confined};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::admin::tokens;
 use crate::connections::Connection;
 use crate::parameters::{Parameters, header_text};
-use crate::{Problem, Server, Settings, hosts, origins};
+use crate::{Problem, Server, Settings, hosts, oidc, origins};
 
 /// What an operator or a loader asks during an outage. None of it reads or changes data.
 const PATHS_WITHOUT_LOG: [&str; 5] =
@@ -39,14 +39,23 @@ pub struct Client {
     pub arrived: Instant,
     /// How long the request waited for the commit log to say who may do what.
     pub held_up: Duration,
-    /// The hash of its token, which unlike the name is never given to anybody else.
+    /// The hash of its token, which unlike the name is never given to anybody else. All JWTs of a subject have one.
     pub token_sha256: Option<String>,
     role: Option<Role>,
+    /// The graphs to which its role applies.
+    pub graphs: GraphRights,
     /// Whether it has no token, and is a web page from another origin.
     is_foreign_page: bool,
     /// Whether it has no token, and reached us by a name that [may be a stranger's](hosts).
     may_be_rebound: bool,
     confirmation: Option<Confirmation>,
+}
+
+/// Whom a token or a JWT stands for.
+#[derive(Clone)]
+pub struct Subject {
+    pub name: String,
+    pub token: Token,
 }
 
 /// What the log said when a token was checked.
@@ -88,6 +97,7 @@ impl Client {
                 arrived,
                 held_up: arrived.elapsed(),
                 role,
+                graphs: GraphRights::all(),
                 token_sha256: None,
                 is_foreign_page,
                 may_be_rebound,
@@ -107,21 +117,31 @@ impl Client {
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
         let hash = tokens::token_hash(&token);
-        let (name, role, confirmation) = match hash == *admin_hash {
-            true => (tokens::FIRST_ADMIN.into(), Role::Admin, None),
+        let (Subject { name, token: Token { sha256, role, graphs, expires_at } }, confirmation) = match hash
+            == *admin_hash
+        {
+            true => (
+                Subject { name: tokens::FIRST_ADMIN.into(), token: Token::unlimited(hash, Role::Admin) },
+                None,
+            ),
             // The log is asked every time, so that a revocation holds on every node from the moment of its commit.
             false => {
                 let (layout, confirmation) = confirmed_layout(server, head, arrived).await?;
-                let (name, role) = tokens::find(&layout, &hash).ok_or_else(unknown)?;
-                (name, role, Some(confirmation))
+                (bearer_of(server, &layout, &token, &hash).await?.ok_or_else(unknown)?, Some(confirmation))
             }
         };
+        // Read after the wait for the log, which may have been long.
+        if expires_at.is_some_and(|end| end <= server.node.env().clock.now()) {
+            return Err(Problem::new(StatusCode::UNAUTHORIZED, "this token has expired; get a new one"));
+        }
         Ok(Self {
             name,
             arrived,
             held_up: arrived.elapsed(),
-            role: Some(role).max(policy.anonymous_role),
-            token_sha256: Some(hash),
+            // The routes of a higher role might not keep to its graphs.
+            role: Some(role).max(policy.anonymous_role.filter(|_| graphs.is_all())),
+            graphs,
+            token_sha256: Some(sha256),
             may_be_rebound: false,
             is_foreign_page: false,
             confirmation,
@@ -133,6 +153,14 @@ impl Client {
     pub fn confirmed_snapshot(head: &Parts) -> Option<ReadPoint> {
         let Confirmation { point, received_bytes } = Self::of(head).confirmation?;
         (Connection::of(head).received_bytes() == received_bytes).then_some(point)
+    }
+
+    /// For a request whose answer depends on all graphs. `reason` says why, or what to do instead.
+    pub fn require_all_graphs(&self, reason: &str) -> Result<(), Error> {
+        if self.graphs.read.is_all() {
+            return Ok(());
+        }
+        Err(Error::Forbidden(format!("this needs a token that may read all graphs: {reason}")))
     }
 
     pub fn require(&self, role: Role) -> Result<(), Problem> {
@@ -150,6 +178,21 @@ impl Client {
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
         Ok(())
+    }
+}
+
+async fn bearer_of(
+    server: &Server,
+    layout: &Layout,
+    token: &str,
+    sha256: &str,
+) -> Result<Option<Subject>, Problem> {
+    match &server.node.access_policy(layout).oidc {
+        // Nodes of an earlier format would not keep to a JWT's graphs.
+        Some(provider) if oidc::is_jwt(token) && layout.format >= Format::V14 => {
+            Box::pin(server.jwts.verify(provider, token, sha256)).await.map(Some)
+        }
+        _ => Ok(tokens::find(layout, sha256)),
     }
 }
 
@@ -223,3 +266,6 @@ fn token_in(authorization: &str) -> Option<(String, bool)> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod simulation;

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use hexad_log::{IdempotencyKey, ReadPoint};
 use hexad_model::{AnswerRows, Commit, Error};
-use hexad_node::{AnswerSink, Explain, GraphDigest, QueryRequest, UpdateRequest};
+use hexad_node::{AnswerSink, Explain, GraphDigest, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest};
 use hexad_sparql::Update;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -91,7 +91,10 @@ impl Question {
             explain,
             restartable: !streams,
             client: job.client.clone(),
-            at: None,
+            scope: ReadScope {
+                snapshot: SnapshotChoice::Latest,
+                graphs: Client::of(head).graphs.read.clone(),
+            },
             overlay: None,
             held_bytes: room.as_ref().map_or(0, Room::query_pool_bytes),
             held_up: Client::of(head).held_up,
@@ -174,7 +177,7 @@ impl Question {
         let read_point = self.snapshot(server).await?;
         let (format, commit, hang_up) = (self.format, read_point.commit, self.hang_up.clone());
         let mut gzip = self.may_gzip.then(Gzip::new);
-        self.request.at = Some(read_point);
+        self.request.scope.snapshot = SnapshotChoice::Fixed(read_point);
 
         let (sender, mut receiver) = mpsc::channel(STREAM_CHUNKS_AHEAD);
         let task = server.node.env().tasks.spawn(self.stream_to(server.clone(), sender));
@@ -240,6 +243,7 @@ fn respond(format: Format, commit: Commit, is_gzipped: bool, body: Body) -> Resp
 /// The request to run an update, if its `key` is new. The `rooms` hold its memory.
 pub fn update_request(
     job: &Job,
+    client: &Client,
     update: Update,
     rooms: &[Room],
     key: Option<IdempotencyKey>,
@@ -249,6 +253,7 @@ pub fn update_request(
         update,
         key,
         precondition: None,
+        rights: client.graphs.clone(),
         union_default_graph: false,
         client: job.client.clone(),
         deadline: job.deadline,

@@ -17,10 +17,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
 use hexad_log::ReadPoint;
-use hexad_model::{AnswerRows, Error};
+use hexad_model::{AnswerRows, Error, GraphRights};
 use hexad_node::load::UNGUARDED_TRIPLES_MAX;
 use hexad_node::{
-    AnswerSink, Existence, Explain, QueryRequest, UpdateRequest, Updated, despite_overload, writer_name,
+    AnswerSink, Existence, Explain, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest, Updated,
+    despite_overload, graph_name, writer_name,
 };
 use hexad_sparql::Update;
 use oxrdf::NamedNode;
@@ -135,6 +136,7 @@ async fn run_write(
         }
         None => return Err(no_graph_named()),
     };
+    Client::of(head).graphs.require_write(graph_name(&graph))?;
     let operation = Operation { server, head, job: job.clone(), graph };
     let write = async {
         if head.method == Method::DELETE {
@@ -201,6 +203,19 @@ impl Operation<'_> {
         }
     }
 
+    fn rights(&self) -> &GraphRights {
+        &Client::of(self.head).graphs
+    }
+
+    /// The default graph always exists. A client that writes a graph blindly is not told whether that does.
+    fn may_be_absent(&self) -> bool {
+        self.graph != GraphName::DefaultGraph && self.is_readable()
+    }
+
+    fn is_readable(&self) -> bool {
+        self.rights().read.allows(graph_name(&self.graph))
+    }
+
     fn not_found(&self) -> Problem {
         Problem::new(StatusCode::NOT_FOUND, format!("there is no graph {}", self.graph))
     }
@@ -237,14 +252,20 @@ impl Operation<'_> {
         // A 404 commits its key too, or a late repeat would delete a graph that was made after that answer. And a
         // condition is checked after the graph's existence, and must have its turn to fail.
         let may_refuse_early = key.is_none() && precondition.is_none();
-        let existence = (self.graph != GraphName::DefaultGraph).then(|| Existence {
+        let existence = self.may_be_absent().then(|| Existence {
             graph: self.graph.clone(),
             refusal_if_empty: may_refuse_early.then_some(Error::PreconditionFailed),
             refusal_unless_empty: None,
             key_if_empty: key.map(|key| key.for_log(true)),
         });
         let update = Update { operations: vec![self.drop_graph()] };
-        let request = answer::update_request(&self.job, update, &[], key.map(|key| key.for_log(false)));
+        let request = answer::update_request(
+            &self.job,
+            Client::of(self.head),
+            update,
+            &[],
+            key.map(|key| key.for_log(false)),
+        );
         match self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await {
             Err(Error::PreconditionFailed) if may_refuse_early => Err(self.not_found()),
             Err(error) => Err(error.into()),
@@ -277,12 +298,12 @@ impl Operation<'_> {
         if is_put && documents.iter().all(|document| document.bytes.trim_ascii().is_empty()) {
             self.refuse_emptying_a_large_graph().await?;
         }
-        let replaces_graph = is_put && is_doubtful && self.has_triples().await?;
+        let replaces_graph = is_put && is_doubtful && (!self.is_readable() || self.has_triples().await?);
         let Parsed { quads: data, room, doubt, .. } =
             documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
 
-        // The default graph always exists, and one whose name we chose is always new.
-        let may_be_new = !is_minted && self.graph != GraphName::DefaultGraph;
+        // A graph whose name we chose is always new.
+        let may_be_new = !is_minted && self.may_be_absent();
         // Another write may fill the graph after the look above.
         let doubt = doubt.filter(|_| is_put);
         let existence = (may_be_new || doubt.is_some()).then(|| Existence {
@@ -294,7 +315,8 @@ impl Operation<'_> {
         let replaced = is_put.then(|| self.drop_graph());
         let operations = replaced.into_iter().chain([hexad_sparql::Operation::InsertData { data }]).collect();
         let (rooms, key) = ([room], key.map(|key| key.for_log(is_minted)));
-        let request = answer::update_request(&self.job, Update { operations }, &rooms, key);
+        let request =
+            answer::update_request(&self.job, Client::of(self.head), Update { operations }, &rooms, key);
         let Updated { commit, was_graph_empty } =
             self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await?;
         Ok(Written { commit, was_graph_absent: is_minted || may_be_new && was_graph_empty })
@@ -306,6 +328,8 @@ impl Operation<'_> {
 
     /// No bytes are what curl sends for a file that is missing, and for a pipe whose producer has failed.
     async fn refuse_emptying_a_large_graph(&self) -> Result<(), Problem> {
+        self.rights()
+            .require_read(graph_name(&self.graph), "a PUT of an empty document, unlike a DELETE,")?;
         let first_triples = format!("SELECT ?p {} LIMIT {}", self.pattern(), UNGUARDED_TRIPLES_MAX + 1);
         let count = format!("SELECT (COUNT(*) AS ?count) {{ {first_triples} }}");
         if self.matches(&format!("{{ {{ {count} }} FILTER(?count > {UNGUARDED_TRIPLES_MAX}) }}")).await? {
@@ -330,9 +354,9 @@ impl Operation<'_> {
     async fn ask(&self, pattern: &str, at: ReadPoint) -> Result<bool, Error> {
         // A write asks as an update's `WHERE` clause does, which waits for a core where a query would be refused. A read
         // asks as its stream does.
-        let (client, restartable) = match self.job.kind {
-            Kind::Query => (self.job.client.clone(), false),
-            Kind::Update => (writer_name(&self.job.client), true),
+        let (client, snapshot) = match self.job.kind {
+            Kind::Query => (self.job.client.clone(), SnapshotChoice::Fixed(at)),
+            Kind::Update => (writer_name(&self.job.client), SnapshotChoice::OfWrite(at)),
         };
         let request = QueryRequest {
             id: self.job.id,
@@ -340,9 +364,9 @@ impl Operation<'_> {
             union_default_graph: false,
             deadline: self.job.deadline,
             explain: Explain::No,
-            restartable,
+            restartable: true,
             client,
-            at: Some(at),
+            scope: ReadScope { snapshot, graphs: self.rights().read.clone() },
             overlay: None,
             held_bytes: 0,
             held_up: Duration::ZERO,

@@ -24,6 +24,7 @@ mod limits;
 mod listen;
 mod metrics;
 mod negotiation;
+mod oidc;
 mod origins;
 mod outbound;
 mod pace_clock;
@@ -56,8 +57,9 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use admin::ORDER_STUCK;
-pub use admin::tokens::{check_token_name, new_token, token_hash};
+pub use admin::tokens::{check_token_name, new_token, parse_token_lifetime, token_hash};
 pub use listen::Listener;
+pub use oidc::check_provider;
 pub use probes::Readiness;
 pub(crate) use problem::Problem;
 pub use resident::resident_bytes;
@@ -72,6 +74,7 @@ pub struct Server {
     hosts: Arc<hosts::Hosts>,
     connections: Arc<connections::Connections>,
     known_commits: arrival::KnownCommits,
+    jwts: Arc<oidc::Verifier>,
     rooms: room::Rooms,
     plans: plans::Plans,
     /// One permit for each blocking thread that long documents may take.
@@ -117,6 +120,7 @@ impl Server {
             connections: connections::Connections::new(capacity, &env.memory),
             // A start that was paused may have left old requests in the listener's backlog.
             known_commits: arrival::KnownCommits::new(listener.is_new()),
+            jwts: oidc::Verifier::new(env, settings.oidc_key_age_max),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             plans: plans::Plans::new(&env.memory),
             document_threads: Arc::new(tokio::sync::Semaphore::new(documents::THREADS_MAX)),
@@ -177,7 +181,7 @@ mod tests {
     }
 
     fn writer_token(secret: &str) -> Token {
-        Token { sha256: token_hash(secret), role: Role::Write }
+        Token::unlimited(token_hash(secret), Role::Write)
     }
 
     async fn status_of(server: &Arc<Server>, method: &str, token: &str) -> StatusCode {

@@ -14,9 +14,10 @@ use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts, TextEncoder};
 
+use crate::access::Client;
 use crate::connections::Connection;
 use crate::running::Kind;
-use crate::{Server, reports, resident};
+use crate::{Problem, Server, reports, resident};
 
 const WELL_FORMED: &str = "metrics have valid names";
 const DURATION_BUCKETS_SECONDS: [f64; 14] =
@@ -63,7 +64,9 @@ impl Metrics {
 pub async fn scrape(
     State(server): State<Arc<Server>>,
     Extension(connection): Extension<Connection>,
-) -> Response {
+    Extension(client): Extension<Client>,
+) -> Result<Response, Problem> {
+    client.require_all_graphs("metrics show the size of the store and its traffic")?;
     let Metrics { responses, jobs, durations, sent_bytes } = &server.metrics;
     let mut page =
         Page([responses.collect(), jobs.collect(), durations.collect(), sent_bytes.collect()].concat());
@@ -71,7 +74,7 @@ pub async fn scrape(
     add_resources(&mut page, &server);
     page.0.retain(|family| !family.get_metric().is_empty());
     let text = TextEncoder::new().encode_to_string(&page.0).expect(WELL_FORMED);
-    reports::respond(&connection, "text/plain; version=0.0.4; charset=utf-8", text.into())
+    Ok(reports::respond(&connection, "text/plain; version=0.0.4; charset=utf-8", text.into()))
 }
 
 fn add_node(page: &mut Page, server: &Server) {

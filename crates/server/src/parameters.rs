@@ -60,7 +60,7 @@ impl Parameters {
         Ok(values.pop())
     }
 
-    fn take_all(&mut self, name: &str) -> Vec<String> {
+    pub fn take_all(&mut self, name: &str) -> Vec<String> {
         self.0.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
     }
 

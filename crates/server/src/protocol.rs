@@ -9,7 +9,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
-use hexad_node::UpdateRequest;
+use hexad_node::{UpdateRequest, check_rights};
 use hexad_sparql::{Operation, Update, parse_update_within};
 use spargebra::algebra::QueryDataset;
 use tokio::time::Instant;
@@ -96,11 +96,13 @@ async fn handle(
                     if let Some(dataset) = dataset {
                         set_update_dataset(&mut update, &Arc::new(dataset))?;
                     }
+                    // The node checks again, but only after the documents have been fetched.
+                    check_rights(&update, &client.graphs)?;
                     let loaded =
                         outbound::load_documents(&server, &client.name, &mut update, deadline).await?;
                     let key = key.as_ref().map(|key| key.for_log(false));
                     let rooms = [room, loaded];
-                    let request = answer::update_request(&job, update, &rooms, key);
+                    let request = answer::update_request(&job, &client, update, &rooms, key);
                     let commit = server
                         .node
                         .update(UpdateRequest { union_default_graph: is_union, ..request })

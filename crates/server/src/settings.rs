@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hexad_model::{AccessPolicy, Role};
+use hexad_model::{AccessPolicy, OidcProvider, Role};
 use oxrdf::NamedNode;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
@@ -39,8 +39,15 @@ pub struct Settings {
     pub admin_token_sha256: Option<String>,
     /// What clients without a token may do. By default everything, or nothing once there is an administrator.
     pub anonymous_role: Option<Role>,
-    /// The two settings above belong to the whole cluster. A file changes them only if it also raises this number.
+    // Off by default. It lets people in with their organisation's own accounts, and has no gain to measure. It is off
+    // because it has to name a provider. Set it if you have one. See journal/jwts.md.
+    /// The OpenID Connect provider whose JWTs count as tokens.
+    pub oidc: Option<OidcProvider>,
+    /// The three settings above belong to the whole cluster. A file changes them only if it also raises this number.
     pub access_version: u32,
+    /// For how long after the provider has last listed a key JWTs with that key are accepted.
+    #[serde(with = "humantime_serde")]
+    pub oidc_key_age_max: Duration,
     // Empty by default. It lets clients without a token come through a proxy or an alias, and has no gain to measure.
     // It is empty because a web page can point a name of its own at a node. List the names that you control, when
     // clients use them. See journal/workbench-and-access.md.
@@ -82,6 +89,7 @@ impl Settings {
             version: self.access_version,
             admin_token_sha256: self.admin_token_sha256.as_deref().map(str::to_ascii_lowercase),
             anonymous_role: self.anonymous_role,
+            oidc: self.oidc.clone(),
         }
     }
 }
@@ -105,7 +113,9 @@ impl Default for Settings {
             spool_bytes_max: 8 << 30,
             admin_token_sha256: None,
             anonymous_role: None,
+            oidc: None,
             access_version: 0,
+            oidc_key_age_max: Duration::from_secs(600),
             allowed_hosts: Vec::new(),
             allowed_origins: Origins::default(),
             base_iri: NamedNode::new_unchecked("http://localhost/"),

@@ -2,6 +2,8 @@
 //! the peer port, and listening beyond loopback by mistake.
 
 mod commands;
+mod graphs;
+mod jwts;
 mod launcher;
 mod origins;
 mod policy;

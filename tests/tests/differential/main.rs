@@ -16,6 +16,7 @@ mod failed_transfer;
 mod generate;
 mod graphs;
 mod libraries;
+mod limited;
 mod reference;
 mod requests;
 mod shrink;

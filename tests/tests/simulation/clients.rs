@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AnswerRows, NodeId, Result, TermRef};
-use hexad_node::{AnswerSink, Explain, Node, QueryRequest, UpdateRequest};
+use hexad_model::{AnswerRows, GraphRights, NodeId, Result, TermRef};
+use hexad_node::{AnswerSink, Explain, Node, QueryRequest, ReadScope, UpdateRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::check::row_text;
@@ -55,6 +55,7 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
             update,
             key,
             precondition: None,
+            rights: GraphRights::all(),
             union_default_graph: false,
             client: "writer".into(),
             deadline: Instant::now() + TIMEOUT,
@@ -81,7 +82,7 @@ pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
         explain: Explain::No,
         restartable: true,
         client: "reader".into(),
-        at: None,
+        scope: ReadScope::LATEST,
         overlay: None,
         held_bytes: 0,
         held_up: Duration::ZERO,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::recovery::VOTER_FOLDER;
-use hexad_model::{Commit, Error, NodeId, Result};
+use hexad_model::{Commit, Error, GraphRights, NodeId, Result};
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_node::{Node, ReplicaState, UpdateRequest};
 use hexad_runtime::sim::World;
@@ -286,6 +286,7 @@ impl Disaster<'_> {
                 update: hexad_sparql::parse_update(&text, Some(BASE))?,
                 key: None,
                 precondition: None,
+                rights: GraphRights::all(),
                 union_default_graph: false,
                 client: "writer".into(),
                 deadline: Instant::now() + TIMEOUT,

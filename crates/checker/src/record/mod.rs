@@ -114,7 +114,7 @@ impl Also {
             Self::Copies => vec![|user| user.take_copies()],
             Self::Timeouts => vec![|user| user.time_timeouts()],
             Self::LateKeys => vec![|user| user.resend_late()],
-            Self::Tokens => vec![|user| user.try_tokens()],
+            Self::Tokens => vec![|user| user.try_tokens(), |user| user.try_limited_tokens()],
             Self::Rivals => vec![swap, swap, swap, |user| user.reuse_keys()],
             Self::Releases => vec![|user| user.publish_releases(), |user| user.read_releases()],
             Self::Cycles => vec![|user| user.ask_about_cycles()],

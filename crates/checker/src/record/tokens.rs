@@ -1,4 +1,4 @@
-//! A client that makes and revokes tokens, and tries every door with them, with old ones, with a forged one and with none.
+//! A client that makes, limits and revokes tokens, and tries every door with them, with old ones, with a forged one and with none.
 //!
 //! A write that should be denied is aimed at the base lane. So if it took effect all the same, answers would show it.
 
@@ -6,7 +6,7 @@ use std::io::Write as _;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::prelude::*;
@@ -20,6 +20,7 @@ use crate::local::run;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const COMMAND_SECONDS_MAX: &str = "5";
+const LIFETIME: Duration = Duration::from_secs(20);
 const TRIES_PER_TOKEN: usize = 10;
 const FORGED: &str = "hexad_AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA";
 
@@ -42,10 +43,36 @@ impl User<'_> {
         }
     }
 
+    pub(super) fn try_limited_tokens(&mut self) {
+        let flags =
+            ["--role=write", &format!("--write-graph={NAMESPACE}note*"), &format!("--expires={LIFETIME:?}")];
+        let mut expired = None::<String>;
+        while self.goes_on() {
+            let valid_until = Instant::now() + LIFETIME;
+            let Ok((_, token)) = self.all.create_token_with(&self.choose_node(), &flags) else { continue };
+            let expired_by = Instant::now() + LIFETIME;
+            while self.goes_on() && Instant::now() < expired_by {
+                let (to, door) = self.choose_door();
+                let access = self.all.knock(&to, door, Bearer::Limited, Some(&token));
+                // A later request may be let in or not.
+                if Instant::now() < valid_until {
+                    self.all.recorder.add(&Event::Access(access));
+                }
+                if let Some(old) = &expired {
+                    self.try_doors(Bearer::Expired, Some(old), 1);
+                }
+            }
+            expired = Some(token);
+        }
+    }
+
+    fn choose_door(&mut self) -> (Endpoint, Door) {
+        (self.choose_node(), *Door::ALL.choose(&mut self.random).expect("there are doors"))
+    }
+
     fn try_doors(&mut self, bearer: Bearer, token: Option<&str>, tries: usize) {
         for _ in 0..tries {
-            let (to, door) =
-                (self.choose_node(), *Door::ALL.choose(&mut self.random).expect("there are doors"));
+            let (to, door) = self.choose_door();
             self.all.try_door(&to, door, bearer, token);
             if !self.goes_on() {
                 return;
@@ -57,9 +84,12 @@ impl User<'_> {
 impl Clients<'_> {
     /// Gives its name and its text.
     pub fn create_token(&self, at: &Endpoint, role: Role) -> Result<(String, String)> {
+        self.create_token_with(at, &[&format!("--role={role:?}").to_lowercase()])
+    }
+
+    fn create_token_with(&self, at: &Endpoint, flags: &[&str]) -> Result<(String, String)> {
         let name = format!("bearer-{}", self.serial.fetch_add(1, Relaxed));
-        let role = format!("--role={role:?}").to_lowercase();
-        let token = run(&mut self.hexad_at(at, &["token", "create", &name, &role]))?;
+        let token = run(&mut self.hexad_at(at, &[&["token", "create", &name], flags].concat()))?;
         Ok((name, token.trim().into()))
     }
 
@@ -76,10 +106,14 @@ impl Clients<'_> {
     }
 
     fn try_door(&self, to: &Endpoint, door: Door, bearer: Bearer, token: Option<&str>) {
+        self.recorder.add(&Event::Access(self.knock(to, door, bearer, token)));
+    }
+
+    fn knock(&self, to: &Endpoint, door: Door, bearer: Bearer, token: Option<&str>) -> Access {
         let start_us = self.recorder.now_us();
         let opened = self.opens(to, door, token, bearer.may_open(door));
         let call = Call { node: to.node, start_us, end_us: self.recorder.now_us() };
-        self.recorder.add(&Event::Access(Access { call, bearer, door, opened }));
+        Access { call, bearer, door, opened }
     }
 
     /// None if the request failed for some other reason than its token.
@@ -94,7 +128,20 @@ impl Clients<'_> {
                 "update",
                 format!("INSERT DATA {{ GRAPH <{NAMESPACE}notes> {{ {triple} }} }}"),
             ),
-            Door::Update => Request::sparql("update", format!("INSERT DATA {{ {triple} }}")),
+            Door::OtherGraphs => {
+                let named = format!("GRAPH ?g {{ ?s ?p ?o }} FILTER(?g != <{NAMESPACE}notes>)");
+                Request::sparql(
+                    "query",
+                    format!("SELECT ?p {{ {{ ?s ?p ?o }} UNION {{ {named} }} }} LIMIT 1"),
+                )
+                .with("Accept", "text/tab-separated-values")
+            }
+            Door::OtherUpdate if is_allowed => {
+                Request::sparql("update", format!("DELETE DATA {{ {triple} }}"))
+            }
+            Door::Update | Door::OtherUpdate => {
+                Request::sparql("update", format!("INSERT DATA {{ {triple} }}"))
+            }
             Door::Post if is_allowed => Request::triples(Method::POST, notes, triple),
             Door::Post => Request::triples(Method::POST, "/store?default".into(), triple),
             Door::Load => return self.try_command(to, &["load"], token, &triple),
@@ -102,6 +149,9 @@ impl Clients<'_> {
             Door::Tokens => return self.try_command(to, &["token", "list"], token, ""),
         };
         match Client::new(self.recorder, false, token.map(String::from)).send(to, &request, TIMEOUT) {
+            Ok(reply) if door == Door::OtherGraphs => {
+                Some(reply.into_body().read_to_string().ok()?.contains('<'))
+            }
             Ok(_) | Err(Failure::Status { code: 404, .. }) => Some(true),
             Err(Failure::Status { code: 401 | 403, .. }) => Some(false),
             Err(_) => None,

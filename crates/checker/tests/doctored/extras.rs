@@ -309,6 +309,9 @@ fn a_door_that_opens_to_the_wrong_token_or_not_to_the_right_one_is_caught() {
     assert_eq!(knock((Bearer::Revoked, Door::Query, None)), []);
     assert_eq!(knock((Bearer::Revoked, Door::Metrics, Some(true))), [Promise::Access]);
     assert_eq!(knock((Bearer::Stranger, Door::Query, Some(true))), [Promise::Access]);
+    assert_eq!(knock((Bearer::Expired, Door::Query, Some(true))), [Promise::Access]);
+    assert_eq!(knock((Bearer::Limited, Door::OtherGraphs, Some(true))), [Promise::Access]);
+    assert_eq!(knock((Bearer::Limited, Door::OtherUpdate, Some(true))), [Promise::Access]);
     assert_eq!(knock((reader, Door::Update, Some(true))), [Promise::Access]);
     assert_eq!(knock((writer, Door::Dump, Some(true))), [Promise::Access]);
     assert_eq!(knock((reader, Door::Fetch, Some(false))), [Promise::Access]);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Layout, Member, NodeId};
+use hexad_model::{AllowedGraphs, Commit, Layout, Member, NodeId};
 use hexad_plan::Program;
 use hexad_scheduler::Job;
 use rustc_hash::FxHashSet;
@@ -39,6 +39,8 @@ pub struct Attempt<'a> {
     pub replicas: &'a [NodeId],
     /// Is told whenever the attempt is waiting for a node that seems to have stopped. It must be quick.
     pub on_stall: Box<dyn Fn(Stall) + Send + Sync>,
+    /// No others exist for it.
+    pub graphs: &'a AllowedGraphs,
     pub union_default_graph: bool,
     pub overlay: Option<&'a SharedOverlay>,
     /// How much of this node's query memory the request holds already, for its text and syntax tree.

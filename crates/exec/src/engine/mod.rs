@@ -83,7 +83,14 @@ impl Engine {
         let dispatcher = Dispatcher::new(&context, layout, overlay, ending);
         let constants = self.constants.resolve(&context, &program.constants).await?;
 
-        let mut planner = Planner::new(context, dispatcher, &self.planner_caches, program, constants);
+        let mut planner = Planner::new(
+            context,
+            dispatcher,
+            &self.planner_caches,
+            program,
+            constants,
+            attempt.graphs.clone(),
+        );
         planner.choose_graphs(attempt.union_default_graph);
         planner.absorb_own_usage()?;
         let explanation = match attempt.explain {

@@ -12,8 +12,9 @@ use hexad_store::{Estimate, Matches, Scan, Snapshot};
 use smallvec::SmallVec;
 
 use super::Site;
+use super::graph_filter::GraphFilter;
 use super::sift::Semijoin;
-use super::step::{BoxOperator, Input, Operator, Step};
+use super::step::{BoxOperator, Input, Need, Operator, Step};
 use crate::physical::{GraphSet, Graphs, Match, Place};
 use crate::rows::{Batch, add, sorted_rows};
 
@@ -61,6 +62,7 @@ struct IndexJoin<'a> {
     pattern: &'a Match,
     rows_wanted: usize,
     semijoin: Semijoin,
+    filter: GraphFilter,
     matches: Matches,
     sweep: Option<Sweep>,
 }
@@ -84,8 +86,8 @@ struct Sweep {
 
 /// It reads at most `rows_wanted` entries for each batch that it gives.
 pub(super) fn join_index<'a>(site: &'a dyn Site, pattern: &'a Match, rows_wanted: usize) -> BoxOperator<'a> {
-    let (semijoin, matches, sweep) = Default::default();
-    Box::new(IndexJoin { site, pattern, rows_wanted, semijoin, matches, sweep })
+    let (semijoin, filter, matches, sweep) = Default::default();
+    Box::new(IndexJoin { site, pattern, rows_wanted, semijoin, filter, matches, sweep })
 }
 
 impl Operator for IndexJoin<'_> {
@@ -93,23 +95,32 @@ impl Operator for IndexJoin<'_> {
         let Self { site, pattern, rows_wanted, ref mut matches, .. } = *self;
         let Some(sweep) = &mut self.sweep else {
             input.batch.take_if(|batch| batch.is_empty());
-            if let Some(step) = self.semijoin.step(site, pattern, &mut input.batch)? {
+            if let Some(step) = self.semijoin.step(site, pattern, &mut self.filter, &mut input.batch)? {
                 return Ok(step);
             }
             let Some(batch) = input.take() else { return Ok(input.lack()) };
             self.sweep = Some(Sweep::new(site, pattern, batch)?);
             return Ok(Step::Worked);
         };
-        if sweep.pairs.next < matches.len() {
+        if sweep.pairs.next < matches.len() && !self.filter.is_blocked() {
             return sweep.next_pairs(site, pattern, matches).map(Step::Rows);
         }
-        if sweep.read(site, pattern, rows_wanted, matches)? {
+        if self.filter.is_blocked() || sweep.read(site, pattern, rows_wanted, matches)? {
+            let Some(graphs) = self.filter.wanted(site, &pattern.graphs, &matches.columns[3]) else {
+                return Ok(Step::Blocked);
+            };
+            sweep.accept(site, pattern, graphs, matches);
             return Ok(Step::Worked);
         }
         let Some(Sweep { batch, groups, counts: Some(counts), .. }) = self.sweep.take() else {
             return Ok(Step::Worked);
         };
         counted(batch, groups.as_ref(), pattern, &counts).map(Step::Rows)
+    }
+
+    fn need(&mut self) -> Need<'_> {
+        let Graphs::Allowed(allowed) = &self.pattern.graphs else { unreachable!("only names block a scan") };
+        Need::Work(Box::pin(self.filter.fetch_names(self.site, allowed)))
     }
 }
 
@@ -172,7 +183,13 @@ impl Sweep {
         if let Some(range) = self.range.as_mut().filter(|_| self.was_full) {
             range.note_read(site, pattern, quads)?;
         }
-        discard_misfits(matches, pattern, pattern.graphs.within(site.scope().dataset), &mut self.previous);
+        Ok(true)
+    }
+
+    /// Keeps or counts those of the `matches` that have just been read which fit the pattern.
+    fn accept(&mut self, site: &dyn Site, pattern: &Match, graphs: GraphSet<'_>, matches: &mut Matches) {
+        let quads = matches.quads();
+        discard_misfits(matches, pattern, graphs, &mut self.previous);
         if matches.len() < quads {
             site.note_uneven();
         }
@@ -182,7 +199,6 @@ impl Sweep {
             merge_runs(matches, pattern);
             self.pairs = Pairs { next: 0, skip: 0 };
         }
-        Ok(true)
     }
 }
 

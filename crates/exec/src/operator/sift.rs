@@ -7,6 +7,7 @@ use hexad_model::{Id, Result};
 use hexad_store::{Matches, Scan};
 
 use super::Site;
+use super::graph_filter::GraphFilter;
 use super::step::Step;
 use crate::budget::Grant;
 use crate::physical::{GraphSet, Match, Place};
@@ -37,6 +38,7 @@ impl Semijoin {
         &mut self,
         site: &dyn Site,
         pattern: &Match,
+        filter: &mut GraphFilter,
         input: &mut Option<Batch>,
     ) -> Result<Option<Step>> {
         let ([Place::Const(first), Place::Const(second), Place::Bound(var)], None, Some(batch)) =
@@ -44,13 +46,13 @@ impl Semijoin {
         else {
             return Ok(None);
         };
-        let wanted = pattern.graphs.within(site.scope().dataset);
         if let Some(members) = self.0.as_mut().filter(|members| members.scan.is_some()) {
-            if members.read(site, wanted)? {
-                return Ok(Some(Step::Worked));
+            if let Some(step) = members.read(site, pattern, filter)? {
+                return Ok(Some(step));
             }
         } else {
-            let is_one_graph = matches!(wanted, GraphSet::Among([_]));
+            let is_one_graph =
+                matches!(pattern.graphs.within(site.scope().dataset), Some(GraphSet::Among([_])));
             let is_large = batch.len as f64 >= site.tuned(ROWS_MIN);
             if !(is_large || self.0.is_some()) || !(is_one_graph || pattern.merged) {
                 return Ok(None);
@@ -101,14 +103,17 @@ impl Members {
         Ok(Some(Self { bitmap: Bitmap::new(extent), extent, scan, _grant: grant }))
     }
 
-    /// Adds the next entries that are in the `wanted` graphs. False if none were left.
-    fn read(&mut self, site: &dyn Site, wanted: GraphSet<'_>) -> Result<bool> {
-        let Some((scan, matches)) = &mut self.scan else { return Ok(false) };
-        if !scan.next(matches, READ_ROWS)? {
+    /// Adds the next entries that are in the pattern's graphs. `None` if none were left.
+    fn read(&mut self, site: &dyn Site, pattern: &Match, filter: &mut GraphFilter) -> Result<Option<Step>> {
+        let Some((scan, matches)) = &mut self.scan else { return Ok(None) };
+        if !filter.is_blocked() && !scan.next(matches, READ_ROWS)? {
             self.scan = None;
-            return Ok(false);
+            return Ok(None);
         }
         let [_, _, found, graphs] = &matches.columns;
+        let Some(wanted) = filter.wanted(site, &pattern.graphs, graphs) else {
+            return Ok(Some(Step::Blocked));
+        };
         if wanted.contains_all(graphs) {
             self.bitmap.extend(found.iter().copied());
         } else {
@@ -116,6 +121,6 @@ impl Members {
             self.bitmap.extend(entries.map(|(id, _)| *id));
         }
         site.spend(matches.len() / 4);
-        Ok(true)
+        Ok(Some(Step::Worked))
     }
 }

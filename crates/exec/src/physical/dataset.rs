@@ -3,7 +3,7 @@
 //! A query may list tens of thousands of graphs, and have thousands of patterns. So the lists are held once, in the
 //! attempt's header, and a pattern only names one.
 
-use hexad_model::Id;
+use hexad_model::{AllowedGraphs, GraphRule, Id};
 use serde::{Deserialize, Serialize};
 
 /// The graphs of a query's `FROM` and `FROM NAMED`. Each list is sorted.
@@ -19,7 +19,7 @@ impl Dataset {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Graphs {
     All,
     Named,
@@ -29,17 +29,45 @@ pub(crate) enum Graphs {
     ListedDefault,
     /// Those of [`Dataset::named`].
     ListedNamed,
+    /// Those whose names these rules allow. Only a client with limits has any, and so only a cluster of format 14.
+    Allowed(AllowedGraphs),
 }
 
 impl Graphs {
-    pub fn within<'a>(&'a self, dataset: &'a Dataset) -> GraphSet<'a> {
-        match self {
+    /// It needs no names if ids will do.
+    pub fn of(allowed: AllowedGraphs) -> Self {
+        match allowed.rules() {
+            None => Self::All,
+            Some([]) => Self::Only(None),
+            Some([GraphRule::Default]) => Self::Only(Some(Id::DEFAULT_GRAPH)),
+            Some(_) if allowed.allows_all_named() => Self::Named,
+            Some(_) => Self::Allowed(allowed),
+        }
+    }
+
+    /// As [`Self::of`], without the default graph.
+    pub fn named(allowed: &AllowedGraphs) -> Self {
+        match allowed.rules() {
+            None => Self::Named,
+            Some([GraphRule::Default, named @ ..]) => Self::of(AllowedGraphs::new(named.to_vec())),
+            Some(_) => Self::of(allowed.clone()),
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        if let Self::Allowed(allowed) = self { allowed.size_bytes() } else { 0 }
+    }
+
+    /// `None` if they go by name.
+    pub fn within<'a>(&'a self, dataset: &'a Dataset) -> Option<GraphSet<'a>> {
+        Some(match self {
             Self::All => GraphSet::All,
             Self::Named => GraphSet::Named,
             Self::Only(graph) => GraphSet::Among(graph.as_slice()),
             Self::ListedDefault => GraphSet::Among(&dataset.default),
             Self::ListedNamed => GraphSet::Among(&dataset.named),
-        }
+            Self::Allowed(_) => return None,
+        })
     }
 }
 

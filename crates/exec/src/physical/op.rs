@@ -93,7 +93,9 @@ impl Op {
     /// About the memory that a copy of it takes. All that can grow with the query's text is counted.
     pub fn size_bytes(&self) -> usize {
         let heap_bytes = match self {
-            Self::Match(pattern) => size_of_val(pattern.within.as_deref().unwrap_or_default()),
+            Self::Match(pattern) => {
+                size_of_val(pattern.within.as_deref().unwrap_or_default()) + pattern.graphs.size_bytes()
+            }
             Self::Nested { ops, .. } => size_bytes(ops),
             Self::Union(arms) => arms.iter().map(|ops| size_bytes(ops)).sum(),
             Self::Filter(expr) | Self::Extend { expr, .. } => expr.size_bytes(),

@@ -11,12 +11,10 @@ use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
 use hexad_runtime::{Pool, stack};
 
 use super::pushdown::Pushdown;
-use super::{Fragment, Location, Planner, RequiredProperties};
+use super::{Fragment, Planner, RequiredProperties};
 use crate::budget::Grant;
-use crate::dispatch::Start;
 use crate::operator;
-use crate::physical::{Graphs, Op, Operand, Route, ShardIndex};
-use crate::protocol::Source;
+use crate::physical::{Op, Operand, Route};
 use crate::rows::Batch;
 
 /// Each arm of a `UNION`, and each graph, adds branches to a fragment. Every branch has its own tasks, and its own copy
@@ -287,19 +285,6 @@ impl Planner<'_> {
         }
         self.current_graph = enclosing;
         Ok(all.finish())
-    }
-
-    async fn list_graphs(&mut self) -> Result<Vec<Id>> {
-        if self.named_graphs == Graphs::ListedNamed {
-            return Ok(self.context.header.dataset.named.clone());
-        }
-        let var = self.fresh_var();
-        let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, Source::Graphs(var))).collect();
-        self.distinct_values(
-            Fragment::new(Start::Given(sources), VarSet::of(var), Location::Scattered, 1.0),
-            var,
-        )
-        .await
     }
 
     /// Brings each different graph or endpoint that the rows have for `var` to the coordinator.

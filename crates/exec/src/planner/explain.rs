@@ -112,7 +112,9 @@ fn milliseconds(duration: Duration) -> f64 {
 impl Planner<'_> {
     /// The plan, and the order in which each group would be joined if every estimate came true.
     pub async fn explain(&mut self) -> Result<Value> {
-        let (plan, groups) = self.program.describe();
+        let (plan, mut groups) = self.program.describe();
+        // Statistics count the entries of all graphs, and the order of the joins follows from them.
+        groups.retain(|_| self.readable.is_all());
         let (mut joins, mut grant) = (Vec::new(), self.context.grant());
         let steps: usize = groups.iter().map(|group| 1 + group.triples.len() + group.members.len()).sum();
         grant.reserve_required(steps * OBJECT_BYTES, "its explanation")?;
@@ -122,6 +124,10 @@ impl Planner<'_> {
         // The macro would copy them.
         let mut explanation = json!({ "commit": self.context.header.commit, "shards": self.shards() });
         (explanation["plan"], explanation["joins"]) = (plan, joins.into());
+        if !self.readable.is_all() {
+            explanation["withheld"] =
+                "joins, stages and totals are shown to a token that may read all graphs".into();
+        }
         Ok(explanation)
     }
 
@@ -173,6 +179,10 @@ impl Planner<'_> {
         let mut trace = std::mem::take(&mut self.trace);
         let _listed = std::mem::replace(&mut self.explanation, self.context.grant());
         let (mut explanation, me) = (self.explain().await?, self.context.worker.env.node);
+        if !self.readable.is_all() {
+            explanation["stages"] = json!([]);
+            return Ok(explanation);
+        }
         explanation["stages"] = trace.take_stages().into();
         explanation["time_ms"] = milliseconds(took).into();
         explanation["totals"] = json!({

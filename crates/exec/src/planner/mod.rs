@@ -4,7 +4,7 @@
 //! Most steps only add an operator to a fragment. When the next step needs the rows somewhere else, the
 //! operators so far are run as a stage, and what comes back is counts. Only the final rows come here.
 //!
-//! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
+//! `graphs` says what the query may read. `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
 //! places each one. `correlate` has `OPTIONAL`, `EXISTS` and `MINUS`, `service` has `SERVICE`, `equality` the joins on `=`,
 //! `range` turns comparisons into seeks, `star` those of them that need no exchange, and `pushdown` tries such stars early. `closure` has the paths,
 //! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
@@ -19,6 +19,7 @@ mod equality;
 mod evaluate;
 mod explain;
 mod fragment;
+mod graphs;
 mod group;
 mod moves;
 mod progress;
@@ -34,7 +35,7 @@ mod triple;
 
 use std::sync::Arc;
 
-use hexad_model::{Id, Layout, Result};
+use hexad_model::{AllowedGraphs, Id, Layout, Result};
 use hexad_plan::{Program, Slot, Var};
 use hexad_runtime::Env;
 
@@ -42,8 +43,7 @@ use self::explain::Trace;
 use self::fragment::{Fragment, Location, RequiredProperties};
 use crate::budget::Grant;
 use crate::dispatch::Dispatcher;
-use crate::physical::{Dataset, ENTRY, Graphs, Op, Operand, ShardIndex};
-use crate::protocol::Header;
+use crate::physical::{ENTRY, Graphs, Op, Operand, ShardIndex};
 use crate::rows::Buffer;
 use crate::worker::Context;
 
@@ -66,6 +66,7 @@ pub(crate) struct Planner<'a> {
     layout: Arc<Layout>,
     dispatcher: Dispatcher,
     constants: Vec<Id>,
+    readable: AllowedGraphs,
     default_graphs: Graphs,
     named_graphs: Graphs,
     /// What [`hexad_plan::Graph::Current`] stands for.
@@ -94,6 +95,7 @@ impl<'a> Planner<'a> {
         caches: &'a Caches,
         program: &'a Program,
         constants: Vec<Id>,
+        readable: AllowedGraphs,
     ) -> Self {
         Self {
             caches,
@@ -106,36 +108,15 @@ impl<'a> Planner<'a> {
             context,
             program,
             constants,
-            default_graphs: Graphs::All,
-            named_graphs: Graphs::Named,
+            readable,
+            default_graphs: Graphs::Only(None),
+            named_graphs: Graphs::Only(None),
             current_graph: Id::DEFAULT_GRAPH,
             next_var: program.names.len(),
             truncated: false,
             trace: Trace::default(),
             nesting: 0,
             silent_failures: service::SilentFailures::default(),
-        }
-    }
-
-    /// Sets the graphs that the query reads.
-    pub fn choose_graphs(&mut self, union_default_graph: bool) {
-        let ids = |graphs: &Option<Vec<usize>>| {
-            let mut ids: Vec<Id> = graphs.iter().flatten().map(|&graph| self.constants[graph]).collect();
-            ids.sort_unstable();
-            ids.dedup();
-            ids
-        };
-        let given = &self.program.dataset;
-        let dataset = Dataset { default: ids(&given.default), named: ids(&given.named) };
-        self.default_graphs = match (&given.default, &dataset.default[..]) {
-            (None, _) if union_default_graph => Graphs::All,
-            (None, _) => Graphs::Only(Some(Id::DEFAULT_GRAPH)),
-            (Some(_), few @ ([] | [_])) => Graphs::Only(few.first().copied()),
-            (Some(_), _) => Graphs::ListedDefault,
-        };
-        self.named_graphs = if given.named.is_some() { Graphs::ListedNamed } else { Graphs::Named };
-        if dataset.size_bytes() > 0 {
-            self.context.header = Arc::new(Header { dataset, ..Header::clone(&self.context.header) });
         }
     }
 

@@ -149,13 +149,10 @@ impl Planner<'_> {
             (Side::Object, [true, false, _]) => Order::Osp,
             (Side::Object, _) => Order::Ops,
         };
-        let named_graphs = self.named_graphs.within(&self.context.header.dataset);
-        let named = |id: Id| Graphs::Only(named_graphs.contains(id).then_some(id));
-        let (graphs, graph) = match triple.graph {
-            Graph::Default => (self.default_graphs, None),
-            Graph::Current => (named(self.current_graph), None),
-            Graph::Named(Slot::Const(constant)) => (named(self.constants[constant]), None),
-            Graph::Named(slot) => (self.named_graphs, Some(self.place_of(slot, bound))),
+        let graphs = self.graphs_of(triple.graph);
+        let graph = match triple.graph {
+            Graph::Named(slot @ Slot::Var(_)) => Some(self.place_of(slot, bound)),
+            _ => None,
         };
         let merged = graph.is_none() && !matches!(graphs, Graphs::Only(_));
         // A subject has few triples, and so has an object that is not a hub.

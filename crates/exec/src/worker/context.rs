@@ -15,7 +15,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::{AttemptState, Worker};
-use crate::operator::{Federation, GraphState, Scope, Site, Terms, Workspace};
+use crate::operator::{Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{RelationId, ShardIndex};
 use crate::protocol::{Header, Input, Target, Transfer, Usage};
 use crate::rows::{Batch, Buffer};
@@ -101,6 +101,10 @@ impl Site for Context {
     fn graphs(&self) -> &GraphState {
         self.state.make_lasting();
         &self.state.graphs
+    }
+
+    fn verdicts(&self) -> &Verdicts {
+        &self.worker.verdicts
     }
 
     fn federation(&self) -> Result<&dyn Federation> {

@@ -40,7 +40,7 @@ pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::stalls::OnStall;
 use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
-use crate::operator::Federation;
+use crate::operator::{Federation, Verdicts};
 use crate::protocol::{
     AttemptId, Call, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning, Push, Report,
     ReportStall, RunCell, RunTask, Target, TermsOf,
@@ -60,6 +60,7 @@ pub(crate) struct Worker {
     pub(crate) budget: Arc<Budget>,
     pub(crate) scheduler: Scheduler,
     pub(crate) texts: TextCache,
+    verdicts: Verdicts,
     pub(crate) peers: Peers,
     /// Set by whoever speaks HTTP.
     pub federation: OnceLock<Box<dyn Federation>>,
@@ -84,6 +85,7 @@ impl Worker {
             budget: Budget::new(env, limits)?,
             scheduler: scheduler.clone(),
             texts: TextCache::new(&env.memory),
+            verdicts: Verdicts::new(&env.memory),
             peers: peers.clone(),
             federation: OnceLock::new(),
             host: Box::new(host),

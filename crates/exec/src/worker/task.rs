@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use hexad_model::{Error, Result, ShardId};
+use hexad_plan::Var;
 use hexad_scheduler::Job;
 use tokio::time::Instant;
 
@@ -111,16 +113,20 @@ fn open(context: &Context, source: Source) -> Result<Feed<'_>> {
         Source::Relation(relation) => {
             Feed::new(operator::read_source(context, context.take_input(relation)?))
         }
-        Source::Graphs(var) => {
-            let mut grant = context.grant();
-            let graphs = context
-                .snapshot()
-                .graphs(|bytes| grant.reserve_required(bytes, "listing the named graphs"))?;
-            let batches = operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)]));
-            Feed::new(batches.inspect(move |_| _ = &grant))
+        Source::Graphs(var) => Feed::new(named_graphs(context, var)?),
+        Source::AllowedGraphs(var, allowed) => {
+            let keep = move |batch| operator::keep_allowed_graphs(context, allowed.clone(), batch);
+            Feed::stream(stream::iter(named_graphs(context, var)?).and_then(keep).boxed())
         }
         Source::Seen(set) => Feed::stream(operator::read_visited(context, set)?),
     })
+}
+
+fn named_graphs(context: &Context, var: Var) -> Result<impl Iterator<Item = Result<Batch>> + Send> {
+    let mut grant = context.grant();
+    let graphs =
+        context.snapshot().graphs(|bytes| grant.reserve_required(bytes, "listing the named graphs"))?;
+    Ok(operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)])).inspect(move |_| _ = &grant))
 }
 
 pub(super) async fn estimate(worker: Arc<Worker>, request: Estimate) -> Result<Vec<(u64, u64)>> {

@@ -1,8 +1,11 @@
 //! `hexad token`.
 
 use std::io::{Write, stdout};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use hexad_model::GraphRule;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde_json::Value;
 
@@ -22,9 +25,11 @@ pub enum Command {
         #[arg(long, value_parser = ["read", "write", "admin"])]
         role: String,
         #[command(flatten)]
+        limits: Limits,
+        #[command(flatten)]
         endpoint: Endpoint,
     },
-    /// Show the tokens' names and roles
+    /// Show the tokens' names, roles and limits
     List(Endpoint),
     /// Make every node refuse a token
     Revoke {
@@ -34,6 +39,51 @@ pub enum Command {
         #[command(flatten)]
         endpoint: Endpoint,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Limits {
+    /// A graph that it may read: an IRI, a prefix that ends in `*`, or `default`. No others exist for it. Without
+    /// --write-graph it then writes none
+    #[arg(long, value_name = "GRAPH")]
+    read_graph: Vec<GraphRule>,
+    /// A graph that it may write, in the same form. Without --read-graph it reads only these
+    #[arg(long, value_name = "GRAPH")]
+    write_graph: Vec<GraphRule>,
+    /// How long it is valid, such as 12h or 30d
+    #[arg(long, value_name = "TIME", value_parser = hexad_server::parse_token_lifetime)]
+    expires: Option<Duration>,
+}
+
+impl Limits {
+    /// Where a token with these limits is made.
+    fn path(&self, name: &str, role: &str) -> String {
+        let read = self.read_graph.iter().map(|rule| ("read-graph", rule.to_string()));
+        let write = self.write_graph.iter().map(|rule| ("write-graph", rule.to_string()));
+        let expires = self.expires.map(|lifetime| ("expires", format!("{}ms", lifetime.as_millis())));
+        let parameter =
+            |(name, value): (_, String)| format!("&{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
+        let limits: String = read.chain(write).chain(expires).map(parameter).collect();
+        let kind = if limits.is_empty() { "tokens" } else { "limited-tokens" };
+        format!("/admin/{kind}/{name}?role={role}{limits}")
+    }
+}
+
+/// A line of `hexad token list`.
+fn row(token: &Value) -> [String; 5] {
+    let text = |key: &str, absent: &str| token[key].as_str().unwrap_or(absent).to_owned();
+    let graphs = |key: &str| match token[key].as_array() {
+        None => "all".into(),
+        Some(rules) if rules.is_empty() => "none".into(),
+        Some(rules) => Vec::from_iter(rules.iter().filter_map(Value::as_str)).join(" "),
+    };
+    [
+        text("name", ""),
+        text("role", ""),
+        graphs("read_graphs"),
+        graphs("write_graphs"),
+        text("expires", "never"),
+    ]
 }
 
 /// A name goes into a URL, where a `/`, `?` or `#` would make another request of it.
@@ -51,8 +101,8 @@ impl Command {
                 let hash = hexad_server::token_hash(&token);
                 eprintln!("Put this under [http] in the cluster's file:\nadmin_token_sha256 = \"{hash}\"");
             }
-            Self::Create { name, role, endpoint } => {
-                let path = format!("/admin/tokens/{name}?role={role}");
+            Self::Create { name, role, limits, endpoint } => {
+                let path = limits.path(&name, &role);
                 let made: Value = endpoint.call(Method::POST, &path).await?.json().await?;
                 let token = made["token"].as_str().context("the answer holds no token")?;
                 if let Err(error) = writeln!(stdout(), "{token}") {
@@ -64,9 +114,11 @@ impl Command {
             }
             Self::List(endpoint) => {
                 let tokens: Vec<Value> = endpoint.call(Method::GET, "/admin/tokens").await?.json().await?;
-                let row =
-                    |token: &Value| ["name", "role"].map(|key| token[key].as_str().unwrap_or("").to_owned());
-                writeln!(stdout(), "{}", table(["name", "role"]).add_rows(tokens.iter().map(row)))?;
+                writeln!(
+                    stdout(),
+                    "{}",
+                    table(["name", "role", "reads", "writes", "expires"]).add_rows(tokens.iter().map(row))
+                )?;
             }
             Self::Revoke { name, endpoint } => {
                 super::confirmed(&endpoint.call(Method::DELETE, &format!("/admin/tokens/{name}")).await?)?;

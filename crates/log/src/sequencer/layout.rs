@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hexad_model::{AccessPolicy, Commit, Format, Hub, Id, NodeId, Placement, TOKENS_MAX, Token};
+use hexad_model::{
+    AccessPolicy, Commit, Format, Hub, Id, NodeId, Placement, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Token,
+};
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
 use crate::record::Outcome;
@@ -124,10 +126,14 @@ impl Sequencer {
 
     pub(super) fn set_token(&mut self, name: &str, token: Option<&Token>, draft: &mut Draft) -> Verdict {
         let layout = &self.state.layout;
+        let rules_bytes: usize = layout.tokens.values().chain(token).map(|it| it.graphs.size_bytes()).sum();
         match (token, layout.tokens.get(name)) {
             (Some(_), Some(_)) => return refuse(format!("there is a token called {name} already")),
             (Some(_), None) if layout.tokens.len() >= TOKENS_MAX => {
                 return refuse("there are too many tokens");
+            }
+            (Some(_), None) if rules_bytes > TOKEN_RULES_BYTES_MAX => {
+                return refuse("the tokens list too many graphs; revoke some, or name graphs by a prefix");
             }
             (None, None) => return refuse(format!("there is no token called {name}")),
             _ => {}

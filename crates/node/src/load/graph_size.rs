@@ -15,7 +15,9 @@ use spargebra::term::TriplePattern;
 use tokio::time::Instant;
 
 use super::Call;
-use crate::{AnswerSink, Explain, Node, QueryRequest, despite_overload, writer_name};
+use crate::{
+    AnswerSink, Explain, Node, QueryRequest, ReadScope, SnapshotChoice, despite_overload, writer_name,
+};
 
 /// A graph of up to this many triples may shrink freely: an edit of a few lines is a large part of it.
 pub const UNGUARDED_TRIPLES_MAX: u64 = 1000;
@@ -48,7 +50,10 @@ impl Call for CountTriples {
                 restartable: true,
                 client: writer_name("hexad load"),
                 // As part of a write it waits under overload, and is not refused.
-                at: Some(node.read_commit(deadline).await?),
+                scope: ReadScope {
+                    snapshot: SnapshotChoice::OfWrite(node.read_commit(deadline).await?),
+                    ..ReadScope::LATEST
+                },
                 overlay: None,
                 held_bytes: 0,
                 held_up: Duration::ZERO,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hexad_log::Record;
-use hexad_model::{AccessPolicy, Layout, Result};
+use hexad_model::{AccessPolicy, Format, Layout, Result};
 use hexad_runtime::Disk;
 use tokio::time::{Instant, sleep};
 
@@ -45,6 +45,9 @@ impl Bootstrap {
     /// Waits until the cluster has the policy of this node's file. Fails if it is not going to.
     pub(super) async fn agree_on_access(&self, node: &Node, mut layout: Arc<Layout>) -> Result<()> {
         let in_file = &self.0.config.access;
+        if in_file.oidc.is_some() {
+            layout.format.require(Format::V14, "the setting http.oidc")?;
+        }
         while in_file.supersedes(node.identity().access_policy(Some(&layout))) {
             let record = Record::SetAccess(Arc::new(in_file.clone()));
             if let Err(error) = node.log().append(record, Instant::now() + LOG_TIMEOUT).await {

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{AccessPolicy, Epoch, Error, Format, NodeId, RandomId, Result};
+use hexad_model::{AccessPolicy, Epoch, Error, Format, NodeId, RandomId, Result, Role};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -22,9 +22,20 @@ const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// An error names no more nodes than this.
 const NAMED_NODES_MAX: usize = 10;
 
-/// Asks the coordinator to found the cluster. It carries the policy by which the client was let in.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Found(pub AccessPolicy);
+/// Asks the coordinator to found the cluster. It carries the part of the [`AccessPolicy`] by which the client was let in.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Found {
+    version: u32,
+    admin_token_sha256: Option<String>,
+    anonymous_role: Option<Role>,
+}
+
+impl From<&AccessPolicy> for Found {
+    fn from(policy: &AccessPolicy) -> Self {
+        let AccessPolicy { version, admin_token_sha256, anonymous_role, oidc: _ } = policy.clone();
+        Self { version, admin_token_sha256, anonymous_role }
+    }
+}
 
 impl Message for Found {
     const NAME: &'static str = "node.found";
@@ -57,7 +68,7 @@ impl Bootstrap {
         }
         let no_voter = || Error::Invalid("the cluster's file has no machine to found it on".into());
         let coordinator = self.coordinator().ok_or_else(no_voter)?;
-        let request = Found(self.0.config.access.clone());
+        let request = Found::from(&self.0.config.access);
         match timeout(COORDINATOR_TIMEOUT, self.env().net.call(coordinator, request)).await {
             Ok(Err(error @ Error::Unreachable { .. })) => Err(Error::Unavailable(format!(
                 "founding a cluster takes every node in its file, and {error}"
@@ -89,13 +100,13 @@ impl Bootstrap {
     }
 
     /// The coordinator's part.
-    pub(super) async fn found_here(&self, access: AccessPolicy) -> Result<Epoch> {
+    pub(super) async fn found_here(&self, request: Found) -> Result<Epoch> {
         let (config, me) = (&self.0.config, self.env().node);
         let _claiming = self.0.claiming.lock().await;
         if let Some(identity) = self.0.identity.get() {
             return Err(already_founded(me, identity.epoch));
         }
-        if access != config.access {
+        if request != Found::from(&config.access) {
             return Err(Error::Invalid(format!(
                 "the cluster's file is not the same on every machine: node {me} has other settings for tokens"
             )));
@@ -130,7 +141,7 @@ impl Bootstrap {
             members: config.founders.clone(),
             shards,
             copies: config.copies,
-            access,
+            access: config.access.clone(),
             format: Format::NEWEST,
         };
         let epoch = Epoch::first(RandomId(self.env().random.u128()));

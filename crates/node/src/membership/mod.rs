@@ -237,9 +237,9 @@ impl Bootstrap {
             ready(Ok(()))
         });
         let this = self.clone();
-        net.handle(move |_, Found(access)| {
+        net.handle(move |_, request: Found| {
             let this = this.clone();
-            async move { this.found_here(access).await }
+            async move { this.found_here(request).await }
         });
     }
 

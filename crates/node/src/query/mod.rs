@@ -5,6 +5,7 @@
 
 mod attempts;
 mod routing;
+mod scope;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use self::attempts::{Plan, Query};
 use self::routing::Router;
+pub use self::scope::{ReadScope, SnapshotChoice};
 use crate::{Node, Replicas, Settings, Statement};
 
 /// On a busy node a query waits for others to share the confirmation of its snapshot, which saves most of the log's
@@ -44,8 +46,7 @@ pub struct QueryRequest {
     /// False if the sink passes rows on at once. A failure after its first rows is then final.
     pub restartable: bool,
     pub client: String,
-    /// The snapshot to read, if it is part of an update or is streamed. Any other query reads the latest.
-    pub at: Option<ReadPoint>,
+    pub scope: ReadScope,
     pub overlay: Option<Arc<SharedOverlay>>,
     /// How much of this node's query memory the request holds already, for its text and syntax tree.
     pub held_bytes: usize,
@@ -55,7 +56,7 @@ pub struct QueryRequest {
 
 impl QueryRequest {
     fn is_part_of_update(&self) -> bool {
-        self.at.is_some() && self.restartable
+        matches!(self.scope.snapshot, SnapshotChoice::OfWrite(_))
     }
 }
 
@@ -283,7 +284,7 @@ impl Node {
     }
 
     async fn read_point(&self, request: &QueryRequest) -> Result<ReadPoint> {
-        if let Some(point) = request.at {
+        if let SnapshotChoice::Fixed(point) | SnapshotChoice::OfWrite(point) = request.scope.snapshot {
             return Ok(point);
         }
         let leader = self.log().leader();

@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_log::{ReadPattern, Reads};
-use hexad_model::{Commit, Error, GraphTarget, Result};
+use hexad_model::{Commit, Error, GraphTarget, Id, Result};
 use hexad_runtime::Pool;
 use hexad_sparql::{Operation, Transfer};
-use spargebra::algebra::GraphPattern;
+use rustc_hash::FxHashSet;
+use spargebra::algebra::{self, GraphPattern};
 use spargebra::term::{GraphName, TriplePattern, Variable};
 use tokio::time::Instant;
 
 use super::changes::{Allowance, Changes};
 use super::template::{self, Templates};
 use super::view::View;
-use super::{Existence, GraphDigest, UpdateRequest, Updated, reads, transfer, union};
+use super::{Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, transfer, union};
 use crate::load::UNGUARDED_TRIPLES_MAX;
 use crate::lowering::CancelOnDrop;
 use crate::{Node, WriteRequest};
@@ -58,6 +59,7 @@ pub(super) async fn run(
     }
 
     if let Some(precondition) = &request.precondition {
+        request.rights.require_read(graph_name(&precondition.graph), "If-Match or If-None-Match")?;
         // The graph counts as read, so the commit goes through only if it is still as it was found here.
         let pattern = any_triple_of(&precondition.graph);
         let reads = reads::reads_of(&pattern, None);
@@ -78,7 +80,7 @@ pub(super) async fn run(
         match run_operation(node, request, index, &mut changes, &mut seen, &cancel).await {
             Ok(next) => index = next,
             Err(error) => {
-                if matches!(error, Error::Invalid(_) | Error::OverBudget(_)) {
+                if matches!(error, Error::Invalid(_) | Error::OverBudget(_) | Error::Forbidden(_)) {
                     seen.patterns.truncate(earlier_patterns);
                     confirm_reads(node, seen, &changes, request.deadline).await?;
                 }
@@ -130,7 +132,17 @@ async fn run_operation(
             })
             .await?;
         }
-        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => template::clear(changes, graph)?,
+        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => match graph {
+            algebra::GraphTarget::NamedGraphs | algebra::GraphTarget::AllGraphs
+                if !request.rights.read.is_all() =>
+            {
+                clear_readable_named_graphs(node, request, changes, seen).await?;
+                if *graph == algebra::GraphTarget::AllGraphs && request.rights.read.allows_default() {
+                    changes.clear(GraphTarget::One(Id::DEFAULT_GRAPH))?;
+                }
+            }
+            _ => template::clear(changes, graph)?,
+        },
         Operation::Create { silent: true, .. } => {}
         // A document that could be read has become `INSERT DATA`.
         Operation::Load { silent: true, source, destination } => {
@@ -163,7 +175,7 @@ async fn run_operation(
         Operation::Transfer { kind, silent, from, to } => {
             if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
                 if is_empty_by_now(node, request, to, changes, seen).await?
-                    && had_solution(node, request, &any_triple_of(to), changes, seen).await?
+                    && may_have_had_triples(node, request, to, changes, seen).await?
                 {
                     return Err(Error::Invalid(format!(
                         "this update has emptied the graph {to}, and there is no graph {from} to fill it from; correct \
@@ -202,8 +214,9 @@ async fn run_operation(
             drop(view);
             let (deadline, is_cancelled) = (request.deadline, cancel.flag());
             let must_stop = move || Instant::now() > deadline || is_cancelled.load(Relaxed);
+            let writable = request.rights.write.clone();
             off_thread(node, changes, move |changes| {
-                templates.apply(changes, solutions.batches(), &must_stop)
+                templates.apply(changes, solutions.batches(), &writable, &must_stop)
             })
             .await?;
         }
@@ -216,6 +229,32 @@ async fn run_operation(
         }
     }
     Ok(index + 1)
+}
+
+/// `CLEAR NAMED`, for a client to which some graphs do not exist.
+async fn clear_readable_named_graphs(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<()> {
+    let readable = &request.rights.read;
+    if readable.allows_all_named() {
+        return changes.clear(GraphTarget::Named);
+    }
+    let graphs: FxHashSet<Id> = if let Some(names) = rights::listed_names(readable) {
+        names.into_iter().map(|name| changes.id(name)).collect()
+    } else {
+        let name = Variable::new_unchecked("g");
+        let inner = Box::new(any_triple_of(&GraphName::DefaultGraph));
+        let pattern = GraphPattern::Graph { name: name.clone().into(), inner };
+        let solutions =
+            read(node, request, &pattern, changes, seen).await?.select(&pattern, &[name], true, None).await?;
+        let names =
+            solutions.batches().iter().flat_map(|batch| (0..batch.rows).flat_map(|row| batch.row(row)));
+        names.flatten().map(|name| changes.terms.id(name)).collect()
+    };
+    changes.clear_each(&graphs)
 }
 
 /// Fails with a conflict if anything that was `seen` has changed since.
@@ -245,11 +284,23 @@ async fn has_solution(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
+    let view = read(node, request, pattern, changes, seen).await?;
+    Ok(view.select(pattern, &[], true, Some(1)).await?.rows() > 0)
+}
+
+/// A view for `pattern`, which counts as read.
+async fn read<'a>(
+    node: &'a Arc<Node>,
+    request: &'a UpdateRequest,
+    pattern: &GraphPattern,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<View<'a>> {
     let reads = reads::reads_of(pattern, None);
     let view = View::open(node, request, None, &reads, changes).await?;
     seen.snapshot.get_or_insert(view.commit());
     seen.patterns.extend(view.read_patterns(&reads, changes).await?);
-    Ok(view.select(pattern, &[], true, Some(1)).await?.rows() > 0)
+    Ok(view)
 }
 
 /// Whether the operations so far have removed triples, and `graph` has none after them.
@@ -289,11 +340,23 @@ async fn emptied_before_load(
         // if the others are in it.
         let is_emptied = template::is_cleared(changes, &graph)
             || is_empty_by_now(node, request, &graph, changes, seen).await?;
-        if is_emptied && had_solution(node, request, &any_triple_of(&graph), changes, seen).await? {
+        if is_emptied && may_have_had_triples(node, request, &graph, changes, seen).await? {
             return Ok(Some(format!("the graph {graph}")));
         }
     }
     Ok(None)
+}
+
+/// Whether `graph` has triples without the `changes`. One that the client cannot read is guarded as if it had.
+async fn may_have_had_triples(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    graph: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    Ok(!request.rights.read.allows(graph_name(graph))
+        || had_solution(node, request, &any_triple_of(graph), changes, seen).await?)
 }
 
 /// Whether `pattern` matches without the `changes`. It counts as read.
@@ -307,7 +370,8 @@ async fn had_solution(
     Ok(earlier_solutions(node, request, pattern, 1, changes, seen).await? > 0)
 }
 
-/// Whether `graph`, without the `changes`, has too many triples to be emptied by accident. It counts as read.
+/// Whether `graph`, without the `changes`, has too many triples to be emptied by accident, or may have, since the
+/// client cannot read it. It counts as read.
 async fn was_large(
     node: &Arc<Node>,
     request: &UpdateRequest,
@@ -316,7 +380,8 @@ async fn was_large(
     seen: &mut Seen,
 ) -> Result<bool> {
     let limit = UNGUARDED_TRIPLES_MAX as usize + 1;
-    Ok(earlier_solutions(node, request, &any_triple_of(graph), limit, changes, seen).await? == limit)
+    Ok(!request.rights.read.allows(graph_name(graph))
+        || earlier_solutions(node, request, &any_triple_of(graph), limit, changes, seen).await? == limit)
 }
 
 async fn earlier_solutions(

@@ -109,6 +109,14 @@ impl Changes {
         self.account()
     }
 
+    /// As [`Self::clear`] for each of `graphs`, in one pass over the changes.
+    pub fn clear_each(&mut self, graphs: &FxHashSet<Id>) -> Result<()> {
+        self.deletes.retain(|quad| !graphs.contains(&quad.graph));
+        self.inserts.retain(|quad| !graphs.contains(&quad.graph));
+        self.clears.extend(graphs.iter().copied().map(GraphTarget::One));
+        self.account()
+    }
+
     pub fn delete(&mut self, quad: Quad) -> Result<()> {
         self.inserts.remove(&quad);
         self.deletes.insert(quad);

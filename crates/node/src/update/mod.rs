@@ -14,6 +14,7 @@ mod changes;
 mod existence;
 mod precondition;
 mod reads;
+mod rights;
 mod template;
 mod transfer;
 mod union;
@@ -24,13 +25,14 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_log::{IdempotencyKey, ReadPattern, Reads};
-use hexad_model::{Commit, Error, GraphTarget, Result};
+use hexad_model::{Commit, Error, GraphRights, GraphTarget, Result};
 use hexad_runtime::Pool;
 use hexad_sparql::Update;
 use tokio::time::{Instant, sleep};
 
 pub use self::existence::Existence;
 pub use self::precondition::{GraphDigest, GraphVersions, Precondition};
+pub use self::rights::{check_rights, graph_name};
 use crate::{Node, WriteRequest};
 
 const ATTEMPTS_MAX: u32 = 40;
@@ -51,6 +53,7 @@ pub struct UpdateRequest {
     pub key: Option<IdempotencyKey>,
     /// What must be true at the moment of the commit.
     pub precondition: Option<Precondition>,
+    pub rights: GraphRights,
     /// Whether the client's queries take the union of all graphs for their default graph. The update is then refused
     /// where that would make a difference.
     pub union_default_graph: bool,
@@ -95,6 +98,7 @@ impl Node {
         mut request: UpdateRequest,
         existence: Option<Existence>,
     ) -> Result<Updated> {
+        check_rights(&request.update, &request.rights)?;
         transfer::expand(&mut request.update);
         if request.union_default_graph {
             union::refuse_default_graph(&request.update)?;
@@ -128,7 +132,12 @@ impl Node {
                 // Writers are slowed, not dropped.
                 Err(error @ Error::Overloaded(_)) => refusal = error,
                 // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.
-                Err(error @ (Error::Invalid(_) | Error::OverBudget(_) | Error::PreconditionFailed)) => {
+                Err(
+                    error @ (Error::Invalid(_)
+                    | Error::OverBudget(_)
+                    | Error::PreconditionFailed
+                    | Error::Forbidden(_)),
+                ) => {
                     let commit = self.earlier_commit(request.key, request.deadline).await?.ok_or(error)?;
                     return Ok(Updated { commit, was_graph_empty: false });
                 }

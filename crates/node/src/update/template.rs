@@ -1,6 +1,6 @@
 //! From the quads and quad templates of an operation to changes.
 
-use hexad_model::{AnswerRows, Error, GraphTarget, Id, Quad, Result, TermKind};
+use hexad_model::{AllowedGraphs, AnswerRows, Error, GraphTarget, Id, Quad, Result, TermKind};
 use rustc_hash::FxHashMap;
 use spargebra::algebra;
 use spargebra::term::{
@@ -123,13 +123,22 @@ impl Templates {
         &self,
         changes: &mut Changes,
         solutions: &[AnswerRows],
+        writable: &AllowedGraphs,
         must_stop: &impl Fn() -> bool,
     ) -> Result<()> {
         if self.has_remote_terms {
             self.check_inserted_terms(solutions)?;
         }
-        instantiate(changes, &self.deletes, 0, solutions, must_stop, Changes::delete)?;
-        instantiate(changes, &self.inserts, self.blank_nodes.len(), solutions, must_stop, Changes::insert)
+        instantiate(changes, &self.deletes, 0, solutions, writable, must_stop, Changes::delete)?;
+        instantiate(
+            changes,
+            &self.inserts,
+            self.blank_nodes.len(),
+            solutions,
+            writable,
+            must_stop,
+            Changes::insert,
+        )
     }
 
     fn check_inserted_terms(&self, solutions: &[AnswerRows]) -> Result<()> {
@@ -193,6 +202,7 @@ fn instantiate(
     template: &[[Slot; 4]],
     blank_nodes: usize,
     solutions: &[AnswerRows],
+    writable: &AllowedGraphs,
     must_stop: &impl Fn() -> bool,
     change: fn(&mut Changes, Quad) -> Result<()>,
 ) -> Result<()> {
@@ -219,6 +229,15 @@ fn instantiate(
                 };
                 if subject == Some(TermKind::Literal) || graph == Some(TermKind::Literal) {
                     continue;
+                }
+                if let Slot::Column(column) = slots[3]
+                    && !term(column).is_some_and(|name| writable.allows_term(name))
+                {
+                    return Err(Error::Forbidden(
+                        "a variable names a graph that this token may not write to, so nothing was changed; leave \
+                         such graphs out with a FILTER"
+                            .into(),
+                    ));
                 }
                 let [subject, predicate, object, graph] = slots.map(|slot| match slot {
                     Slot::Fixed(id) => id,

@@ -14,10 +14,10 @@ use spargebra::Query;
 use spargebra::algebra::{GraphPattern, QueryDataset};
 use spargebra::term::Variable;
 
-use super::UpdateRequest;
 use super::changes::{Allowance, Changes};
 use super::reads::{Domain, End, Read};
-use crate::{AnswerSink, Explain, Node, Placeholders, QueryRequest};
+use super::{UpdateRequest, rights};
+use crate::{AnswerSink, Explain, Node, Placeholders, QueryRequest, ReadScope, SnapshotChoice};
 
 /// With more reads than this, all changes go into the overlay without being tested against each.
 const FILTERED_READS_MAX: usize = 32;
@@ -113,7 +113,10 @@ impl<'a> View<'a> {
             explain: Explain::No,
             restartable: true,
             client: super::writer_name(&self.request.client),
-            at: Some(self.at),
+            scope: ReadScope {
+                snapshot: SnapshotChoice::OfWrite(self.at),
+                graphs: self.request.rights.read.clone(),
+            },
             overlay: self.overlay.clone(),
             held_bytes: self.request.held_bytes,
             held_up: Duration::ZERO,
@@ -141,7 +144,7 @@ impl<'a> View<'a> {
 
         let mut patterns = Vec::new();
         let mut narrowed_count = 0;
-        let narrowed_bytes_max = self.node.log().record_bytes_max() / NARROWED_SHARE_INVERSE;
+        let narrowed_bytes_max = self.narrowed_bytes_max();
         let bytes_of = |terms: &TermList| terms.size_bytes() + terms.len() * size_of::<ReadPattern>();
         for read in reads {
             let wide = changes.pattern(read);
@@ -162,8 +165,30 @@ impl<'a> View<'a> {
                 (End::Object, object) => ReadPattern { object, ..wide },
             }));
         }
+        let patterns = self.in_readable_graphs(patterns, changes);
         changes.note_reads(patterns.len())?;
         Ok(patterns)
+    }
+
+    /// Narrows reads of any named graph to those that the client may read, if its rights list them. Writes that it cannot
+    /// see then do not conflict with it.
+    fn in_readable_graphs(&self, mut patterns: Vec<ReadPattern>, changes: &mut Changes) -> Vec<ReadPattern> {
+        let Some(names) = rights::listed_names(&self.request.rights.read) else { return patterns };
+        let is_wide = |pattern: &ReadPattern| pattern.graph == GraphTarget::Named;
+        let bytes = patterns.iter().filter(|it| is_wide(it)).count() * names.len() * size_of::<ReadPattern>();
+        if changes.narrowed_bytes + bytes > self.narrowed_bytes_max() {
+            return patterns;
+        }
+        changes.narrowed_bytes += bytes;
+        for wide in Vec::from_iter(patterns.extract_if(.., |it| is_wide(it))) {
+            let graphs = names.iter().map(|&name| GraphTarget::One(changes.id(name)));
+            patterns.extend(graphs.map(|graph| ReadPattern { graph, ..wide }));
+        }
+        patterns
+    }
+
+    fn narrowed_bytes_max(&self) -> usize {
+        self.node.log().record_bytes_max() / NARROWED_SHARE_INVERSE
     }
 
     /// `None` if they are too many.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hexad_log::{LoadOutcome, LoadRecord, LoadStep, ReadPattern, Reads, Staged};
-use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Order, Quad, TermRef};
+use hexad_model::{Commit, Error, GraphRights, GraphTarget, Id, NodeId, Order, Quad, TermRef};
 use hexad_node::load::{Call, Upload};
 use hexad_node::recovery::Plan;
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
@@ -85,6 +85,7 @@ fn a_write_whose_precondition_failed_is_not_recovered() {
                     if_match: None,
                     if_none_match: Some(GraphVersions::Any),
                 }),
+                rights: GraphRights::all(),
                 union_default_graph: false,
                 client: "writer".into(),
                 deadline: Instant::now() + 30 * SECOND,

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 pub(crate) use self::delays::Delays;
 pub use self::disk::{DiskImage, ReadFaults, SimDisk};
 use self::network::Switch;
-use crate::{Cpu, Env, Memory, Random, Tasks};
+use crate::{Cpu, Env, Memory, Random, Tasks, WallClock};
 
 const DEFAULT_MEMORY_BYTES: usize = 256 << 20;
 const START_GAP_MICROS: u64 = 1_000_000;
@@ -56,6 +56,7 @@ pub struct World(Arc<Shared>);
 struct Shared {
     random: Random,
     switch: Switch,
+    clock: WallClock,
     machines: Mutex<Machines>,
 }
 
@@ -77,7 +78,12 @@ impl World {
 
     pub fn new(seed: u64) -> Self {
         let random = Random::from_seed(seed);
-        Self(Arc::new(Shared { switch: Switch::new(random.fork()), random, machines: Mutex::default() }))
+        Self(Arc::new(Shared {
+            switch: Switch::new(random.fork()),
+            random,
+            clock: WallClock::SimulatedSince(tokio::time::Instant::now()),
+            machines: Mutex::default(),
+        }))
     }
 
     pub fn random(&self) -> &Random {
@@ -107,6 +113,7 @@ impl World {
             cpu: Cpu::simulated(),
             tasks,
             random: self.0.random.fork(),
+            clock: self.0.clock,
             started_at,
             fatal: Default::default(),
         };

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use axum::routing::{post, put};
 use axum::{Extension, Router};
@@ -21,6 +22,7 @@ use hexad_node::load::{
 use hexad_runtime::{Pool, Reservation};
 use http_body::Body as _;
 use http_body_util::BodyExt;
+use oxrdf::NamedNodeRef;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
@@ -61,17 +63,22 @@ pub fn routes() -> Router<Arc<Server>> {
 pub fn confined_routes() -> Router<Arc<Server>> {
     let path = |path| format!("{}{path}", confined::PATH_PREFIX);
     Router::new()
-        .route(&path(GetHistory::PATH), post(answer_confined::<GetHistory>))
-        .route(&path(GetIntroducer::PATH), post(answer_confined::<GetIntroducer>))
-        .route(&path(GetLayout::PATH), post(answer_confined::<GetLayout>))
-        .route(&path(ReadCommit::PATH), post(answer_confined::<ReadCommit>))
         .route(&path(IdsOf::PATH), post(answer_confined::<IdsOf>))
         .route(&path(ListStaged::PATH), post(answer_confined::<ListStaged>))
-        .route(&path(CountTriples::PATH), post(count_confined))
         .route(&path(LoadRecord::PATH), post(append_confined))
-        .route(&path(WriteQuads::PATH), post(write_confined::<WriteQuads>))
-        .route(&path(ReplaceQuads::PATH), post(write_confined::<ReplaceQuads>))
         .route(&path(FILES_PATH), put(receive_list))
+        .route_layer(from_fn(require_all_graphs))
+        // Only what a small load calls is below that layer, and so open to a client that may not read all graphs.
+        .route(&path(GetHistory::PATH), post(answer_confined::<GetHistory>))
+        .route(&path(GetIntroducer::PATH), post(answer_confined::<GetIntroducer>))
+        .route(&path(GetLayout::PATH), post(layout_for_confined))
+        .route(&path(ReadCommit::PATH), post(answer_confined::<ReadCommit>))
+        .route(&path(CountTriples::PATH), post(count_confined).layer(from_fn(require_readable_graph)))
+        .route(&path(WriteQuads::PATH), post(write_confined::<WriteQuads>))
+        .route(
+            &path(ReplaceQuads::PATH),
+            post(write_confined::<ReplaceQuads>).layer(from_fn(require_readable_graph)),
+        )
         .route(&path(FORMAT_12_PATH), post(refuse_format_12))
 }
 
@@ -81,9 +88,59 @@ async fn refuse_format_12(State(server): State<Arc<Server>>) -> Problem {
 
 /// Every request that can change anything comes through here, with the graph that its load is for.
 fn confine(client: &Client, headers: &HeaderMap) -> Result<ConfinedClient, Problem> {
+    let graph = graph_in(headers)?;
+    client.graphs.require_write(graph)?;
+    Ok(ConfinedClient::new(owner(client).into(), graph.as_str())?)
+}
+
+fn graph_in(headers: &HeaderMap) -> Result<NamedNodeRef<'_>, Problem> {
     let graph = headers.get(confined::GRAPH_HEADER).and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let graph = graph.ok_or_else(|| Problem::bad_request("the request names no graph"))?;
-    Ok(ConfinedClient::new(owner(client).into(), graph)?)
+    Ok(NamedNodeRef::new_unchecked(graph))
+}
+
+/// Stands before the calls that speak in ids. Those tell which terms the store has, and a client that loaded every id into
+/// its own graph could read them all.
+async fn require_all_graphs(
+    Extension(client): Extension<Client>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    client.require_all_graphs(&format!(
+        "a bulk load uses the dictionary of the whole store. With this token, load up to {} triples and {} KiB of text \
+         at once, or send the file to /store?graph=IRI",
+        WriteQuads::QUADS_MAX,
+        WriteQuads::TERM_BYTES_MAX >> 10
+    ))?;
+    Ok(next.run(request).await)
+}
+
+/// Stands before the calls whose answers depend on the size of the load's graph.
+async fn require_readable_graph(
+    Extension(client): Extension<Client>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    client.graphs.require_read(graph_in(request.headers())?, "counting")?;
+    Ok(next.run(request).await)
+}
+
+/// How many hubs and loads there are says something of other graphs, and a small load needs neither.
+async fn layout_for_confined(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+    Extension(client): Extension<Client>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let layout = async |call: GetLayout| {
+        let mut layout = call.answer(&server.node).await?;
+        if !client.graphs.read.is_all() {
+            (layout.0.hubs, layout.0.loads) = Default::default();
+        }
+        Ok(layout)
+    };
+    answer_with(&server, &connection, Some(owner(&client)), &headers, body, layout).await
 }
 
 /// What tells a confined client from all others. Clients without a token count as one.

@@ -2,6 +2,7 @@
 //! data, and every request that begins after it sees it.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -10,17 +11,21 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hexad_log::{Outcome, Record};
-use hexad_model::{Error, Layout, Result, Role, Token};
+use hexad_model::{AllowedGraphs, Error, Format, GraphRights, GraphRule, Layout, Result, Role, Token};
+use humantime_serde::re::humantime;
 use ring::rand::{SecureRandom, SystemRandom};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use crate::access::Subject;
 use crate::parameters::Parameters;
 use crate::{Problem, Server};
 
 /// The name of the token whose hash is in the cluster's file.
 pub const FIRST_ADMIN: &str = "admin";
 const NAME_BYTES_MAX: usize = 64;
+const LIFETIME_MAX: Duration = Duration::from_hours(100 * 366 * 24);
+const LIMIT_PARAMETERS: [&str; 3] = ["read-graph", "write-graph", "expires"];
 
 pub fn new_token() -> String {
     let mut secret = [0; 32];
@@ -47,19 +52,47 @@ pub fn check_token_name(name: &str) -> Result<()> {
     }
 }
 
-/// The name and role of the token with this hash.
-pub fn find(layout: &Layout, sha256: &str) -> Option<(String, Role)> {
+/// The token with this hash, and its name.
+pub fn find(layout: &Layout, sha256: &str) -> Option<Subject> {
     let found = layout.tokens.iter().find(|(_, token)| token.sha256 == sha256);
-    found.map(|(name, token)| (name.clone(), token.role))
+    found.map(|(name, token)| Subject { name: name.clone(), token: token.clone() })
 }
 
+/// A token with limits is made at a path of its own. A node of format 13 would ignore the limits' parameters, and
+/// make one without them.
 pub fn routes() -> Router<Arc<Server>> {
-    Router::new().route("/admin/tokens", get(list)).route("/admin/tokens/{name}", post(create).delete(revoke))
+    Router::new()
+        .route("/admin/tokens", get(list))
+        .route("/admin/tokens/{name}", post(create_unlimited).delete(revoke))
+        .route("/admin/limited-tokens/{name}", post(create))
 }
 
 async fn list(State(server): State<Arc<Server>>) -> Result<Json<Value>, Problem> {
-    let layout = server.confirmed_layout().await?;
-    Ok(Json(layout.tokens.iter().map(|(name, token)| json!({ "name": name, "role": token.role })).collect()))
+    let texts = |graphs: &AllowedGraphs| {
+        graphs.rules().map(|rules| Vec::from_iter(rules.iter().map(GraphRule::to_string)))
+    };
+    let describe = |(name, token): (&String, &Token)| {
+        json!({
+            "name": name,
+            "role": token.role,
+            "read_graphs": texts(&token.graphs.read),
+            "write_graphs": if token.role == Role::Read { Some(Vec::new()) } else { texts(&token.graphs.write) },
+            "expires": token.expires_at.map(|end| humantime::format_rfc3339_seconds(end).to_string()),
+        })
+    };
+    Ok(Json(server.confirmed_layout().await?.tokens.iter().map(describe).collect()))
+}
+
+async fn create_unlimited(
+    server: State<Arc<Server>>,
+    name: Path<String>,
+    head: Parts,
+) -> Result<(StatusCode, Json<Value>), Problem> {
+    let mut parameters = Parameters::of_url(&head)?;
+    if LIMIT_PARAMETERS.iter().any(|limit| !parameters.take_all(limit).is_empty()) {
+        return Err(Problem::bad_request("a token with limits is made at /admin/limited-tokens/NAME"));
+    }
+    create(server, name, head).await
 }
 
 async fn create(
@@ -71,11 +104,40 @@ async fn create(
         return Err(Problem::bad_request("this cluster asks for no tokens; see `hexad token first --help`"));
     }
     check_token_name(&name)?;
-    let role = serde_json::from_value(Parameters::of_url(&head)?.take("role")?.into());
+    let secret = new_token();
+    let token =
+        described_token(token_hash(&secret), Parameters::of_url(&head)?, server.node.env().clock.now())?;
+    // The leader checks this too, but one of an earlier version could not even read the record.
+    if token.has_limits() {
+        server.confirmed_layout().await?.format.require(Format::V14, "a token with limits")?;
+    }
+    commit(&server, name, Some(token)).await?;
+    Ok((StatusCode::CREATED, Json(json!({ "token": secret }))))
+}
+
+fn described_token(sha256: String, mut parameters: Parameters, now: SystemTime) -> Result<Token, Problem> {
+    let role = serde_json::from_value(parameters.take("role")?.into());
     let role = role.map_err(|_| Problem::bad_request("`role` is read, write or admin"))?;
-    let token = new_token();
-    commit(&server, name, Some(Token { sha256: token_hash(&token), role })).await?;
-    Ok((StatusCode::CREATED, Json(json!({ "token": token }))))
+    let [read, write, expires] = LIMIT_PARAMETERS;
+    let mut rules =
+        |name| parameters.take_all(name).iter().map(|rule| rule.parse()).collect::<Result<Vec<_>>>();
+    let graphs = match (rules(read)?, rules(write)?) {
+        (read, write) if read.is_empty() && write.is_empty() => GraphRights::all(),
+        (read, write) if read.is_empty() => GraphRights::limited(role, write.clone(), write)?,
+        (read, write) => GraphRights::limited(role, read, write)?,
+    };
+    let lifetime = parameters.take(expires)?.as_deref().map(parse_token_lifetime).transpose()?;
+    // A limit that is misspelt must not be left out.
+    parameters.refuse_unknown("a new token")?;
+    Ok(Token { sha256, role, graphs, expires_at: lifetime.map(|lifetime| now + lifetime) })
+}
+
+/// A length of time with its unit, such as `30d`.
+pub fn parse_token_lifetime(text: &str) -> Result<Duration> {
+    let lifetime = humantime::parse_duration(text).ok().filter(|it| !it.is_zero() && *it <= LIFETIME_MAX);
+    lifetime.ok_or_else(|| {
+        Error::Invalid("a token expires after a time such as 90s, 12h or 30d, of up to 100 years".into())
+    })
 }
 
 /// Once it returns, no node accepts the token for a new request.

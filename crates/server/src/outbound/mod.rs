@@ -80,14 +80,17 @@ impl Places {
     }
 
     fn client(&self, redirects: redirect::Policy) -> ClientBuilder {
-        let builder = Client::builder()
-            .dns_resolver(SharedLookUps)
-            .redirect(redirects)
-            .user_agent(concat!("hexad/", env!("CARGO_PKG_VERSION")));
-        // The system's authorities take long to read, and may be missing.
-        let uses_tls = self.0.iter().any(|place| place.scheme() == "https");
-        if uses_tls { builder } else { builder.tls_certs_only([]) }
+        client(redirects, self.0.iter().any(|place| place.scheme() == "https"))
     }
+}
+
+pub fn client(redirects: redirect::Policy, uses_tls: bool) -> ClientBuilder {
+    let builder = Client::builder()
+        .dns_resolver(SharedLookUps)
+        .redirect(redirects)
+        .user_agent(concat!("hexad/", env!("CARGO_PKG_VERSION")));
+    // The system's authorities take long to read, and may be missing.
+    if uses_tls { builder } else { builder.tls_certs_only([]) }
 }
 
 /// A look-up outlives a request that times out. The usual resolver gives each a thread of the node's, until none is left.

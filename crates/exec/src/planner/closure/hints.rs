@@ -185,10 +185,10 @@ impl Planner<'_> {
             }
         }
         match (path.closure.graph, self.default_graphs.within(&self.context.header.dataset)) {
-            (Graph::Default, GraphSet::Among(graphs)) => graphs.hash(&mut hasher),
-            (Graph::Default, _) => {}
+            (Graph::Default, Some(GraphSet::Among(graphs))) => graphs.hash(&mut hasher),
+            (Graph::Default, _) => self.readable.hash(&mut hasher),
             (Graph::Current, _) => self.current_graph.hash(&mut hasher),
-            (Graph::Named(slot), _) => role(slot).hash(&mut hasher),
+            (Graph::Named(slot), _) => (role(slot), &self.readable).hash(&mut hasher),
         }
         hasher.finish()
     }

@@ -68,7 +68,7 @@ fn layout_change(random: &Random, layout: &Layout, commit: Commit) -> LayoutChan
     new.copies.wanted = if random.chance(0.5) { CopyCount::Auto } else { "2".parse().unwrap() };
     new.copies.assign(4, random.below(2) as CopyNumber);
     let access =
-        AccessPolicy { version: 3, admin_token_sha256: Some("cd".into()), anonymous_role: Some(role()) };
+        AccessPolicy { version: 3, admin_token_sha256: Some("cd".into()), anonymous_role: Some(role()), oidc: None };
     LayoutChange::new(layout, commit)
         .with_placement(&layout.placement, &new)
         .with_hubs(vec![(
@@ -76,7 +76,7 @@ fn layout_change(random: &Random, layout: &Layout, commit: Commit) -> LayoutChan
             Hub { spreading_from: 7, spread_from: random.chance(0.8).then_some(commit) },
         )])
         .with_loads(vec![commit])
-        .with_token("name", random.chance(0.7).then(|| Token { sha256: "ab".into(), role: role() }))
+        .with_token("name", random.chance(0.7).then(|| Token::unlimited("ab".into(), role())))
         .with_access(random.chance(0.3).then(|| access.into()))
         .awaiting_second_zone(random.chance(0.3))
 }

@@ -1,0 +1,79 @@
+//! Which graphs a query reads: its [dataset](https://www.w3.org/TR/sparql11-query/#specifyingDataset), less those that its
+//! client may not read. Every pattern gets its graphs from here, and so does every list of graphs.
+
+use std::sync::Arc;
+
+use hexad_model::{Id, Result};
+use hexad_plan::{Graph, Slot, VarSet};
+
+use super::Planner;
+use super::fragment::{Fragment, Location};
+use crate::dispatch::Start;
+use crate::physical::{Dataset, Graphs, ShardIndex};
+use crate::protocol::{Header, Source};
+
+impl Planner<'_> {
+    /// Sets the default graph and the named ones.
+    pub fn choose_graphs(&mut self, union_default_graph: bool) {
+        let readable = &self.readable;
+        let given = &self.program.dataset;
+        let ids = |graphs: &Option<Vec<usize>>| {
+            self.sorted_ids(graphs.iter().flatten().filter(|&&graph| self.may_read(graph)))
+        };
+        let dataset = Dataset { default: ids(&given.default), named: ids(&given.named) };
+        self.default_graphs = match (&given.default, &dataset.default[..]) {
+            (None, _) if union_default_graph => Graphs::of(readable.clone()),
+            (None, _) => Graphs::Only(readable.allows_default().then_some(Id::DEFAULT_GRAPH)),
+            (Some(_), few @ ([] | [_])) => Graphs::Only(few.first().copied()),
+            (Some(_), _) => Graphs::ListedDefault,
+        };
+        self.named_graphs = if given.named.is_some() { Graphs::ListedNamed } else { Graphs::named(readable) };
+        if dataset.size_bytes() > 0 {
+            self.context.header = Arc::new(Header { dataset, ..Header::clone(&self.context.header) });
+        }
+    }
+
+    /// Those that a pattern reads, if it is in `graph`.
+    pub(super) fn graphs_of(&self, graph: Graph) -> Graphs {
+        let named = |id: Id| {
+            let is_in_dataset = self.named_graphs != Graphs::ListedNamed
+                || self.context.header.dataset.named.binary_search(&id).is_ok();
+            Graphs::Only((id != Id::DEFAULT_GRAPH && is_in_dataset).then_some(id))
+        };
+        match graph {
+            Graph::Default => self.default_graphs.clone(),
+            // It comes from `list_graphs`, so it may be read unless the dataset has left it out.
+            Graph::Current => named(self.current_graph),
+            Graph::Named(Slot::Const(constant)) if self.may_read(constant) => named(self.constants[constant]),
+            Graph::Named(Slot::Const(_)) => Graphs::Only(None),
+            Graph::Named(Slot::Var(_)) => self.named_graphs.clone(),
+        }
+    }
+
+    /// A graph of `FROM NAMED` is listed whether or not it exists, and so also if it is hidden.
+    pub(super) async fn list_graphs(&mut self) -> Result<Vec<Id>> {
+        if let Some(listed) = &self.program.dataset.named {
+            return Ok(self.sorted_ids(listed.iter()));
+        }
+        let var = self.fresh_var();
+        let source = match &self.named_graphs {
+            Graphs::Named => Source::Graphs(var),
+            Graphs::Allowed(allowed) => Source::AllowedGraphs(var, allowed.clone()),
+            _ => return Ok(Vec::new()),
+        };
+        let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, source.clone())).collect();
+        let fragment = Fragment::new(Start::Given(sources), VarSet::of(var), Location::Scattered, 1.0);
+        self.distinct_values(fragment, var).await
+    }
+
+    fn may_read(&self, constant: usize) -> bool {
+        self.readable.is_all() || self.readable.allows_term(self.program.constants[constant].as_ref())
+    }
+
+    fn sorted_ids<'c>(&self, constants: impl Iterator<Item = &'c usize>) -> Vec<Id> {
+        let mut ids: Vec<Id> = constants.map(|&constant| self.constants[constant]).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+}

@@ -1,0 +1,140 @@
+//! The keys that a provider listed at one time, and checking a JWT with them.
+
+use hexad_model::OidcProvider;
+use hexad_runtime::{Memory, Pool, Reservation};
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{Jwk, KeyAlgorithm, KeyOperations, PublicKeyUse};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+use tokio::time::Instant;
+
+use super::{claims, invalid};
+use crate::Problem;
+use crate::access::Subject;
+
+/// How far the provider's clock may be ahead of ours, for `nbf`.
+const CLOCK_SKEW_SECONDS: u64 = 30;
+/// The part of the cache pool that goes to JWTs that have been checked, as its inverse.
+const POOL_SHARE_INVERSE: usize = 64;
+/// A hash, a subject, and what the cache spends on them.
+const ENTRY_BYTES: usize = 768;
+
+/// The key with which a JWT claims to be signed.
+pub struct Signer {
+    id: Option<String>,
+    algorithm: Algorithm,
+}
+
+impl Signer {
+    pub fn of(jwt: &str) -> Result<Self, Problem> {
+        let header = jsonwebtoken::decode_header(jwt).map_err(invalid)?;
+        // Its secret would be a key that the provider publishes.
+        if header.alg.family() == AlgorithmFamily::Hmac {
+            return Err(invalid("it must be signed with RSA, ECDSA or EdDSA"));
+        }
+        if header.crit.is_some() {
+            return Err(invalid("it has extensions that are marked as critical"));
+        }
+        Ok(Self { id: header.kid, algorithm: header.alg })
+    }
+}
+
+struct Key {
+    id: Option<String>,
+    algorithm: Option<KeyAlgorithm>,
+    public: DecodingKey,
+}
+
+impl Key {
+    /// `None` unless it is for signatures.
+    fn of(jwk: &Jwk) -> Option<Self> {
+        let common = &jwk.common;
+        let signs = common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature)
+            && common.key_operations.as_ref().is_none_or(|it| it.contains(&KeyOperations::Verify));
+        let public = DecodingKey::from_jwk(jwk).ok().filter(|_| signs)?;
+        Some(Self { id: common.key_id.clone(), algorithm: common.key_algorithm, public })
+    }
+
+    fn suits(&self, signer: &Signer) -> bool {
+        (signer.id.is_none() || signer.id == self.id)
+            && self.public.family() == signer.algorithm.family()
+            && self.algorithm.is_none_or(|algorithm| algorithm == signer.algorithm.into())
+    }
+}
+
+#[derive(Clone)]
+struct Bytes;
+
+impl Weighter<String, Subject> for Bytes {
+    fn weight(&self, _: &String, subject: &Subject) -> u64 {
+        (ENTRY_BYTES + subject.token.graphs.size_bytes()) as u64
+    }
+}
+
+pub struct KeySet {
+    pub provider: OidcProvider,
+    /// When the provider was asked for them.
+    pub listed_at: Instant,
+    keys: Vec<Key>,
+    /// By their hash, the JWTs that these keys have passed. Checking a signature costs as much as a short query.
+    verified: Cache<String, Subject, Bytes>,
+    _memory: Reservation,
+}
+
+impl KeySet {
+    pub fn new(provider: OidcProvider, listed: &[Jwk], listed_at: Instant, memory: &Memory) -> Self {
+        let (bytes, mut reservation) =
+            (memory.limit(Pool::Cache) / POOL_SHARE_INVERSE, memory.empty(Pool::Cache));
+        reservation.force_grow(bytes);
+        let options = OptionsBuilder::new()
+            .shards(1)
+            .weight_capacity(bytes as u64)
+            .estimated_items_capacity(bytes / ENTRY_BYTES)
+            .build()
+            .expect("both capacities are set");
+        Self {
+            provider,
+            listed_at,
+            keys: listed.iter().filter_map(Key::of).collect(),
+            verified: Cache::with_options(
+                options,
+                Bytes,
+                DefaultHashBuilder::default(),
+                DefaultLifecycle::default(),
+            ),
+            _memory: reservation,
+        }
+    }
+
+    pub fn has(&self, signer: &Signer) -> bool {
+        self.keys.iter().any(|key| key.suits(signer))
+    }
+
+    /// Checks all but the JWT's expiry.
+    pub fn verify(&self, signer: &Signer, jwt: &str, sha256: &str) -> Result<Subject, Problem> {
+        if let Some(subject) = self.verified.get(sha256) {
+            return Ok(subject);
+        }
+        let key = self.keys.iter().find(|key| key.suits(signer));
+        let key = key.ok_or_else(|| invalid("the provider does not list its key; log in again"))?;
+        let OidcProvider { issuer, audience, .. } = &self.provider;
+        let mut validation = Validation::new(signer.algorithm);
+        validation.set_required_spec_claims(&["iss", "aud", "sub", "exp"]);
+        validation.set_issuer(&[issuer]);
+        validation.set_audience(&[audience]);
+        (validation.validate_exp, validation.validate_nbf, validation.leeway) =
+            (false, true, CLOCK_SKEW_SECONDS);
+        let decoded =
+            jsonwebtoken::decode(jwt, &key.public, &validation).map_err(|error| match error.kind() {
+                ErrorKind::InvalidIssuer => invalid(format_args!("its issuer must be {issuer}")),
+                ErrorKind::InvalidAudience => invalid(format_args!("its audience must be {audience}")),
+                ErrorKind::ImmatureSignature => invalid("it is not valid yet"),
+                ErrorKind::InvalidSignature => invalid("its signature is wrong"),
+                _ => invalid(error),
+            })?;
+        let subject = claims::subject(&self.provider, &decoded.claims)?;
+        self.verified.insert(sha256.into(), subject.clone());
+        Ok(subject)
+    }
+}

@@ -1,0 +1,191 @@
+//! JWTs from an OpenID Connect provider that runs in the test.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use hexad_tests::{Cluster, Reply, Request, wait_until, web_server};
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
+use p256::pkcs8::EncodePrivateKey;
+use parking_lot::Mutex;
+use rsa::Generate;
+use rsa::pkcs1::EncodeRsaPrivateKey;
+use serde_json::{Value, json};
+
+use crate::{ANYTHING, locked, try_up, with};
+
+struct Key {
+    header: Header,
+    secret: EncodingKey,
+}
+
+impl Key {
+    fn new(id: &str, algorithm: Algorithm) -> Self {
+        let secret = match algorithm {
+            Algorithm::RS256 => {
+                EncodingKey::from_rsa_der(rsa::PrivateKey::generate().to_pkcs1_der().unwrap().as_bytes())
+            }
+            Algorithm::ES256 => {
+                let key = p256::SecretKey::from_slice(&rand::random::<[u8; 32]>()).unwrap();
+                EncodingKey::from_ec_der(key.to_pkcs8_der().unwrap().as_bytes())
+            }
+            _ => EncodingKey::from_secret(&[7; 64]).unwrap(),
+        };
+        Self { header: Header { kid: Some(id.into()), ..Header::new(algorithm) }, secret }
+    }
+
+    fn public(&self) -> Value {
+        let mut jwk = Jwk::from_encoding_key(&self.secret, self.header.alg).unwrap();
+        jwk.common.key_id = self.header.kid.clone();
+        json!(jwk)
+    }
+}
+
+struct Provider {
+    issuer: String,
+    /// `None` while it is down.
+    keys: Arc<Mutex<Option<Vec<Value>>>>,
+}
+
+impl Provider {
+    fn start() -> Self {
+        let keys = Arc::new(Mutex::new(None));
+        let listed = keys.clone();
+        let issuer = web_server(move |mut visit| {
+            let own_url = format!("http://{}", visit.socket.local_addr().unwrap());
+            let body = match (&*listed.lock(), visit.path.as_str()) {
+                (None, _) => return,
+                (Some(keys), "/keys") => json!({ "keys": keys }),
+                (_, "/.well-known/openid-configuration") => {
+                    json!({ "issuer": own_url, "jwks_uri": format!("{own_url}/keys") })
+                }
+                (_, path) => panic!("{path} was asked for"),
+            };
+            let _ = write!(visit.socket, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}");
+        });
+        Self { issuer, keys }
+    }
+
+    fn list(&self, keys: &[&Key]) {
+        *self.keys.lock() =
+            Some(keys.iter().map(|key| key.public()).chain([json!({ "kty": "future" })]).collect());
+    }
+
+    /// And its first token.
+    fn trusting_cluster(&self, key_age_max: &str) -> (Cluster, String) {
+        let (builder, admin) = locked();
+        let builder = builder
+            .set("http.oidc.issuer", &format!("'{}'", self.issuer))
+            .set("http.oidc.audience", "'hexad'");
+        (builder.set("http.oidc_key_age_max", key_age_max).start(), admin)
+    }
+
+    /// A curator's, but for the `changes`, in which `null` removes a claim.
+    fn jwt(&self, key: &Key, changes: Value) -> String {
+        let mut claims = json!({
+            "iss": self.issuer, "aud": ["hexad", "wiki"], "sub": "curator-1", "exp": get_current_timestamp() + 3600,
+            "hexad_role": ["staff", "read", "write"], "hexad_read_graphs": ["urn:lab:*"], "hexad_write_graphs": "urn:lab:1",
+        });
+        let fields = claims.as_object_mut().unwrap();
+        fields.extend(changes.as_object().unwrap().clone());
+        fields.retain(|_, value| !value.is_null());
+        jsonwebtoken::encode(&key.header, &claims, &key.secret).unwrap()
+    }
+}
+
+fn ask(cluster: &Cluster, jwt: &str) -> Reply {
+    let request = || with(jwt, cluster.query_request(1, "SELECT ?g { GRAPH ?g { ?s ?p ?o } } ORDER BY ?g"));
+    Request::send_until_admitted(|| request().header("Accept", "text/tab-separated-values"))
+}
+
+#[test]
+fn a_jwt_gives_exactly_the_rights_of_its_claims() {
+    let (provider, key, shared) =
+        (Provider::start(), Key::new("1", Algorithm::RS256), Key::new("2", Algorithm::HS256));
+    let elliptic = Key::new("3", Algorithm::ES256);
+    provider.list(&[&key, &shared, &elliptic]);
+    let (cluster, admin) = provider.trusting_cluster("10m");
+    let insert = |token: &str, node, graph| {
+        let request =
+            cluster.update_request(node, &format!("INSERT DATA {{ GRAPH <{graph}> {{ [] a 1 }} }}"));
+        with(token, request).header("Idempotency-Key", graph).send()
+    };
+    insert(&admin, 1, "urn:donors").ok();
+    let jwt = provider.jwt(&key, json!({}));
+    assert_eq!(insert(&jwt, 1, "urn:lab:2").status, 403);
+    let commit = insert(&jwt, 1, "urn:lab:1").commit();
+    assert_eq!(
+        insert(&provider.jwt(&elliptic, json!({ "jti": "renewed" })), 2, "urn:lab:1").commit(),
+        commit
+    );
+    assert_eq!(ask(&cluster, &jwt).ok().rows(), [["<urn:lab:1>"]]);
+    assert!(insert(&provider.jwt(&key, json!({ "sub": "curator-2" })), 3, "urn:lab:1").commit() > commit);
+
+    let now = get_current_timestamp();
+    for (changes, status, rows) in [
+        (json!({ "hexad_read_graphs": ["*", "default"] }), 200, 3),
+        (json!({ "hexad_role": "admin", "hexad_read_graphs": null, "hexad_write_graphs": null }), 200, 3),
+        (json!({ "hexad_read_graphs": [] }), 200, 0),
+        (json!({ "hexad_read_graphs": null }), 200, 0),
+        (json!({ "hexad_read_graphs": null, "hexad_write_graphs": null }), 403, 0),
+        (json!({ "hexad_read_graphs": [true] }), 403, 0),
+        (json!({ "hexad_role": "admin" }), 403, 0),
+        (json!({ "hexad_role": "staff" }), 403, 0),
+        (json!({ "iss": "https://example.org" }), 401, 0),
+        (json!({ "iss": null }), 401, 0),
+        (json!({ "aud": "wiki" }), 401, 0),
+        (json!({ "aud": null }), 401, 0),
+        (json!({ "sub": "" }), 401, 0),
+        (json!({ "exp": now - 1 }), 401, 0),
+        (json!({ "exp": null }), 401, 0),
+        (json!({ "nbf": now + 3600 }), 401, 0),
+    ] {
+        let reply = ask(&cluster, &provider.jwt(&key, changes.clone()));
+        assert_eq!((reply.status, reply.rows().len()), (status, rows), "{changes}: {}", reply.text());
+    }
+    assert_eq!(insert(&provider.jwt(&key, json!({ "hexad_role": "read" })), 1, "urn:lab:1").status, 403);
+    // Its header is `{"alg":"none"}`.
+    let unsigned = format!("eyJhbGciOiJub25lIn0.{}.", jwt.split('.').nth(1).unwrap());
+    let signed_by = |key: &Key| provider.jwt(key, json!({}));
+    for forged in [unsigned, "a.b.c".into(), signed_by(&shared), signed_by(&Key::new("3", Algorithm::ES256))]
+    {
+        assert_eq!(ask(&cluster, &forged).status, 401, "{forged}");
+    }
+
+    let brief = provider.jwt(&key, json!({ "exp": get_current_timestamp() + 3 }));
+    wait_until("a JWT that has been accepted expires", || ask(&cluster, &brief).text().contains("expired"));
+
+    cluster.down();
+    let other_audience = "--set=http.oidc.audience='other'";
+    assert!(try_up(&cluster, &[other_audience]).unwrap_err().contains("http.access_version=1"));
+    try_up(
+        &cluster,
+        &[other_audience, "--set=http.oidc.role_claim='/realm/roles'", "--set=http.access_version=1"],
+    )
+    .unwrap();
+    assert_eq!(ask(&cluster, &jwt).status, 401);
+    ask(&cluster, &provider.jwt(&key, json!({ "aud": "other", "realm": { "roles": ["read"] } }))).ok();
+}
+
+#[test]
+fn keys_rotate_and_a_provider_that_is_down_lets_nobody_in() {
+    let provider = Provider::start();
+    let (cluster, admin) = provider.trusting_cluster("4s");
+    let [old, new] = ["old", "new"].map(|id| Key::new(id, Algorithm::ES256));
+    let status = |key| ask(&cluster, &provider.jwt(key, json!({}))).status;
+    assert_eq!(status(&old), 503);
+    with(&admin, cluster.query_request(1, ANYTHING)).send().ok();
+
+    provider.list(&[&old]);
+    assert_eq!([status(&old), status(&new)], [200, 401]);
+    provider.list(&[&old, &new]);
+    assert_eq!([status(&new), status(&old)], [200, 200]);
+    provider.list(&[&new]);
+    wait_until("a withdrawn key is refused", || status(&old) == 401);
+
+    *provider.keys.lock() = None;
+    assert_eq!(status(&old), 503);
+    wait_until("the last keys are too old", || status(&new) == 503);
+    provider.list(&[&new]);
+    assert_eq!(status(&new), 200);
+}
