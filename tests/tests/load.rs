@@ -346,7 +346,10 @@ fn gateway_that_loses_the_commit(node_url: &str, stays_shut: bool) -> String {
     let (node_url, mut is_shut) = (node_url.to_owned(), false);
     web_server(move |Visit { path, body, mut socket, .. }| {
         let is_commit = path == LoadRecord::PATH
-            && matches!(postcard::from_bytes(&body), Ok(LoadRecord::Step(_, LoadStep::Commit(_))));
+            && matches!(
+                postcard::from_bytes(&body),
+                Ok(LoadRecord::Step(_, LoadStep::Commit(_) | LoadStep::CommitBounded { .. }))
+            );
         let reply =
             (!is_shut).then(|| Request::new("POST", format!("{node_url}{path}")).bare_body(body).send());
         is_shut |= is_commit && stays_shut;
