@@ -171,6 +171,9 @@ step_checker_short() { checker --seed 1 --faults short; }
 # Six nodes lose the log's quorum along with any shard. Nine can show that the other shards go on.
 step_checker_lost_shard() { checker --seed 2 --nodes 9 --faults lose-shard,cold-start:leader --also rivals; }
 
+# With fewer nodes, those without a vote share their shards.
+step_checker_dead_nodes() { checker --seed 4 --nodes 15 --faults dead-in-every-zone --writers 1 --readers 1; }
+
 # Harm to several zones at once, hard requests, and documents from sources that fail.
 step_checker_disasters() {
   checker --seed 3 --faults last-copy:zone,damage-every-log,damage-every-replica,recover-in-error,requests \

@@ -742,6 +742,30 @@ fn folders_with_later_writes_are_set_aside_only_with_roll_back() {
 }
 
 #[test]
+fn no_flag_sets_aside_a_shard_that_the_zone_lacks() {
+    // Node 6 misses a load, and then either keeps its disk or loses it.
+    for is_disk_lost in [false, true] {
+        let cluster = Cluster::builder().nodes(6).set("voters_max", "3").start();
+        cluster.kill(6);
+        load(&cluster, 1000..2000);
+        write(&cluster, 1, 0);
+        wait_for_logs(&cluster.status()[..3], 0);
+        cluster.down();
+        if is_disk_lost {
+            fs::remove_dir_all(cluster.data_dir(6)).unwrap();
+        }
+
+        let before = contents(cluster.dir());
+        let refusal = recover(&cluster, &["--zone=c", "--roll-back", "--give-up-absent"]).unwrap_err();
+        assert!(refusal.contains("(zone a) has one") && refusal.contains("Leave out --zone"), "{refusal}");
+        assert!(contents(cluster.dir()) == before);
+        recover(&cluster, &["--zone=c", "--zone=a"]).unwrap();
+        cluster.up();
+        assert_eq!(writes(&cluster, 3), Vec::from_iter((0..1).chain(1000..2000)));
+    }
+}
+
+#[test]
 fn giving_up_the_absent_does_not_cover_voters_that_are_at_hand_without_their_logs() {
     let cluster = cluster_whose_last_zone_lagged();
     for node in 1..=2 {

@@ -516,7 +516,7 @@ impl LoadContext<'_> {
         if staged.iter().any(|staged| self.zones.has_changed_since_offer(placement, staged)) {
             return Some(LoadOutcome::OfferAgain(self.commit));
         }
-        self.zones.objection_to(placement, staged).map(LoadOutcome::TooFewZones)
+        self.zones.objection_to(self.layout, staged).map(LoadOutcome::TooFewZones)
     }
 
     fn counters_of(&self, shard: ShardId) -> ShardCounters {

@@ -6,7 +6,8 @@
 //!
 //! That is the `scenario`. Others add files that are `unreadable`, `cold_starts` without a voter, a `disaster` that
 //! only one zone survives, `releases` that replace graphs by bulk loads, further `copies`, and an `operator`.
-//! `two_zones` checks the first promise on the disks. Each has a test here, and each test runs all the seeds.
+//! `two_zones` checks the first promise on the disks, and `dead_nodes` does while no two zones are whole. Each has a
+//! test here, and each test runs all the seeds.
 //!
 //! ```text
 //! HEXAD_SEEDS=0..10000 cargo test --release -p hexad-tests --test simulation
@@ -20,6 +21,7 @@ mod clients;
 mod cluster;
 mod cold_starts;
 mod copies;
+mod dead_nodes;
 mod disaster;
 mod faults;
 mod history;
@@ -150,6 +152,24 @@ fn two_zones_could_each_recover_every_acknowledged_write_and_load() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| two_zones::run(world, seed).await))
             .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn with_dead_nodes_in_several_zones_writes_and_loads_go_on_and_survive_any_zone() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| dead_nodes::run(world, seed, dead_nodes::in_calm).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn with_dead_nodes_in_several_zones_and_other_faults_the_loss_of_any_zone_loses_nothing() {
+    check_seeds(|seed| {
+        catch_unwind(|| {
+            sim::run(seed, async |world| dead_nodes::run(world, seed, dead_nodes::in_storm).await)
+        })
+        .map_err(|_| "it panicked".into())
     });
 }
 

@@ -120,6 +120,11 @@ keep_a_replaced_graph() {
     replace crates/log/src/loads.rs 'open.cleared_graph = Some(graph);' 'let _ = graph;'
 }
 
+# Any two zones acknowledge a write, whichever shards they lack.
+count_zones_that_lack_a_shard() {
+    replace crates/log/src/state/zones.rs 'zones.iter().filter(|zone| zone.has(shard))' 'zones.iter().filter(|zone| zone.has(shard) || true)'
+}
+
 # The test that must catch each bug.
 declare -A tests=(
     [acknowledge_before_sync]=hold_under_faults
@@ -137,6 +142,7 @@ declare -A tests=(
     [count_a_replaced_process]=an_operator
     [accept_a_stale_report]=an_operator_loses_only
     [stop_at_a_damaged_entry]=a_recovery_
+    [count_zones_that_lack_a_shard]=with_dead_nodes
     [keep_a_replaced_graph]=an_operator_loses_only
 )
 

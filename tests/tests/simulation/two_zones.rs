@@ -119,7 +119,7 @@ async fn refill_and_lose_power(cluster: &Cluster) -> Result<(), String> {
 }
 
 /// Breaks off at `end`, in the middle of any fault, and gives the last commit that was acknowledged.
-async fn write_and_load(
+pub async fn write_and_load(
     cluster: &Cluster,
     end: Instant,
     faults: Option<&Faults<'_>>,

@@ -124,7 +124,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn list_shards(&self, ask: &Node) -> Result<String> {
+    pub fn list_shards(&self, ask: &Node) -> Result<String> {
         run(self.hexad().args(["cluster", "shards", "--endpoint", &ask.http]))
     }
 

@@ -104,6 +104,8 @@ pub enum Kind {
     RecoverMissedLoad,
     /// Two zones are lost for good, and the third runs alone for a while.
     RecoverAlone,
+    /// A node dies with its disk in each zone, and while they are rebuilt, a zone is lost. It needs 15 nodes.
+    DeadInEveryZone,
     /// `hexad recover` on a stopped zone, while the others run.
     RecoverInError,
     /// Every node stops during a storm, and two zones must each be able to recover every write.

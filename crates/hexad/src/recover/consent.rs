@@ -21,6 +21,13 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
             Err(error) => unreadable.push((member.id, format!("cannot be read: {error:#}"))),
         }
     }
+    let left_out = plan.shards_left_out_in(&set_aside)?;
+    ensure!(
+        args.zone.is_empty() || left_out.is_empty(),
+        "the folders that --zone would set aside have shards that the others lack:\n  {}\nNothing was changed, and no \
+         flag allows this. Leave out --zone to use every folder here, or name those zones too",
+        left_out.join("\n  ")
+    );
     let absent = plan.absent_majority(&set_aside, listed).unwrap_or_default();
 
     // A voter whose folder is here is not absent, so giving up the absent does not cover what it may have held.

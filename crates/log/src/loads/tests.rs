@@ -44,7 +44,7 @@ impl Machine {
         self.effects = LoadEffects::default();
         let Self { loads, layout, zones, counters, commit, effects } = self;
         let outcome = loads.apply(record, LoadContext { commit: *commit, layout, zones, counters, effects });
-        zones.adopt(*commit, &layout.placement, effects.adoptions.iter().map(|(_, staged)| staged));
+        zones.adopt(*commit, layout, effects.adoptions.iter().map(|(_, staged)| staged));
         outcome
     }
 
@@ -230,11 +230,7 @@ fn two_copies_that_each_missed_another_load_do_not_make_their_zone_whole() {
 fn files_are_offered_again_if_a_holder_has_restarted_since_it_was_asked() {
     let mut machine = Machine::new();
     let started = machine.open();
-    machine.zones.apply(
-        started,
-        &machine.layout.placement,
-        &[ZoneChange::Started { node: 3, process_id: 7 }],
-    );
+    machine.zones.apply(started, &machine.layout, &[ZoneChange::Started { node: 3, process_id: 7 }]);
     let LoadOutcome::OfferAgain(offered_after) = machine.load(vec![staged(&[1, 2, 3])]) else { panic!() };
     assert!(machine.commits(vec![Staged { offered_after, ..staged(&[1, 2, 3]) }]));
 }

@@ -180,6 +180,22 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     })
 }
 
+/// The commits in a folder's log after which fewer than two zones were whole. No zone need be able to recover those
+/// alone, so the simulation asks for this before it judges one. This blocks.
+pub fn commits_without_two_whole_zones(disk: &Disk) -> Result<Vec<Commit>> {
+    let mut commits = Vec::new();
+    let options = ScanOptions { is_unreadable_damaged: false, through: Commit::MAX };
+    Scan::run(&disk.read_only(), options, |scanned| {
+        if let Scanned::Applied { state, .. } = scanned
+            && state.zones.iter().filter(|(_, zone)| zone.is_whole()).count() < 2
+        {
+            commits.push(state.history.through());
+        }
+        Ok(())
+    })?;
+    Ok(commits)
+}
+
 impl LogReport {
     /// Those that the folder has saved, and those of its committed entries.
     pub fn layouts_known_committed(&self) -> impl Iterator<Item = &Layout> {

@@ -20,7 +20,7 @@ pub(crate) use self::layout_change::LayoutChange;
 use self::recent::RecentKeys;
 pub(crate) use self::recent::{Generation, Key, KeyUse};
 pub use self::zones::StoreId;
-pub(crate) use self::zones::{Condition, Zone, ZoneChange, Zones, zones_needed};
+pub(crate) use self::zones::{Condition, Zone, ZoneChange, Zones, are_enough, zones_needed};
 use crate::entry::Effect;
 use crate::loads::{LoadContext, LoadEffects, LoadOutcome, LoadRecord, Loads};
 use crate::record::Counters;
@@ -94,13 +94,14 @@ impl State {
             if voters(&layout) != voters(&self.layout) {
                 self.heir = effect.heir;
             }
-            if !Arc::ptr_eq(&layout.placement, &self.layout.placement) {
-                self.zones.follow(commit, &self.layout.placement, &layout.placement);
+            if !Arc::ptr_eq(&layout.placement, &self.layout.placement) || layout.format != self.layout.format
+            {
+                self.zones.follow(commit, &self.layout.placement, &layout);
             }
             self.layout = layout;
         }
         if !effect.zones.is_empty() {
-            self.zones.apply(commit, &self.layout.placement, &effect.zones);
+            self.zones.apply(commit, &self.layout, &effect.zones);
         }
         if effect.is_write {
             self.last_write = commit;
@@ -121,7 +122,7 @@ impl State {
         let outcome =
             loads.apply(record, LoadContext { commit, layout, zones, counters, effects: &mut effects });
         if !effects.adoptions.is_empty() {
-            zones.adopt(commit, &layout.placement, effects.adoptions.iter().map(|(_, staged)| staged));
+            zones.adopt(commit, layout, effects.adoptions.iter().map(|(_, staged)| staged));
         }
         (outcome, effects)
     }

@@ -1,17 +1,19 @@
 //! When a leader may tell a client that its data is safe.
 //!
 //! Raft's majority is not enough, since a zone may vote while it lacks data that its entries build on. So a write or
-//! a load is acknowledged only once, in each of two [whole](crate::state::Zones) zones, a voter has synced it in a log
-//! that reaches back to the zone's base. Either zone could then recover it alone.
+//! a load is acknowledged only once every shard, touched or not, is held by two zones. A zone *holds* a shard if it
+//! [has](crate::state::Zones) it, and a voter of that same zone has synced the commit in a log that reaches back to the
+//! zone's base. Whichever zone is then lost, the others can recover the commit between them.
 //!
 //! Nor is it enough that they have the entry. A deposed leader's last entries look just the same, and their clients may
 //! have been refused, so a recovery keeps only what it knows to be committed. A voter therefore counts only for the
 //! commits that it has also *noted* on its disk, which takes a second round. For the same reason a commit is *readable*,
 //! and any record is answered, only once a majority has noted it: no recovery from most voters takes back what was seen.
 //!
-//! While there are no two such zones, writes are held unproposed, and after a while refused. Elections, reads and all
+//! While some shard has no two such zones, writes are held unproposed, and after a while refused. Elections, reads and all
 //! other records need only Raft's majority, so repair never waits for this.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,7 +24,7 @@ use super::Voter;
 use super::messages::AppendReply;
 use crate::loads::LoadRecord;
 use crate::record::Record;
-use crate::state::{State, majority, zones_needed};
+use crate::state::{State, Zone, are_enough, majority};
 use crate::storage::{Room, raft_id};
 
 /// How long writes are held for want of a second zone, before they are refused at once.
@@ -82,24 +84,24 @@ impl Voter {
         self.leader.iter_mut().for_each(|leader| leader.readable = leader.readable.max(readable));
     }
 
-    /// Whether the entries that `voter` syncs are, with its zone's replicas, enough for a recovery.
-    fn could_recover_zone(&self, state: &State, voter: &Member, heard: Heard) -> bool {
+    /// The zone of `voter`, if the entries that it syncs are enough to recover the shards which that zone has.
+    fn zone_served_by<'a>(&self, state: &'a State, voter: &Member) -> Option<&'a Zone> {
+        let (heard, zone) = (self.heard_from(voter)?, state.zones.zone(&voter.zone)?);
+        if !self.shared.config.has_replicas {
+            return Some(Zone::WHOLE);
+        }
         // A restarted voter's own replicas may be old, and are marked only by the entry that names its process.
         let is_known = state.zones.node(voter.id).is_some_and(|it| it.process_id == Some(heard.process_id));
-        let zone = state.zones.zone(&voter.zone);
-        !self.shared.config.has_replicas
-            || (is_known && zone.is_some_and(|zone| zone.is_whole() && heard.trimmed_through <= zone.base))
+        (is_known && heard.trimmed_through <= zone.base).then_some(zone)
     }
 
-    /// The last commit that each zone could recover alone. Zones that could recover none are left out.
-    pub(super) fn recoverable<'a>(&self, state: &'a State) -> BTreeMap<&'a str, Commit> {
-        let mut zones: BTreeMap<&str, Commit> = BTreeMap::new();
+    /// The last commit to which each zone could bring the shards that it has. Zones that could reach none are left out.
+    pub(super) fn recoverable<'a>(&self, state: &'a State) -> BTreeMap<&'a str, (&'a Zone, Commit)> {
+        let mut zones = BTreeMap::new();
         for voter in state.layout.placement.voters() {
             let noted = self.noted_by(voter);
-            if self.heard_from(voter).is_some_and(|heard| self.could_recover_zone(state, voter, heard))
-                && state.zones.zone(&voter.zone).is_some_and(|zone| noted >= zone.cleared_at)
-            {
-                let through = zones.entry(&voter.zone).or_default();
+            if let Some(zone) = self.zone_served_by(state, voter).filter(|zone| noted >= zone.cleared_at) {
+                let (_, through) = zones.entry(voter.zone.as_str()).or_insert((zone, noted));
                 *through = noted.max(*through);
             }
         }
@@ -109,45 +111,48 @@ impl Voter {
     /// The last commit that may be acknowledged to a client.
     pub(super) fn acknowledged(&self) -> Commit {
         let (Some(state), Some(leader)) = (&self.state, &self.leader) else { return 0 };
-        nth_highest(self.recoverable(state).into_values(), zones_needed(&state.layout.placement))
-            .min(leader.readable)
+        let mut by_progress = Vec::from_iter(self.recoverable(state).into_values());
+        by_progress.sort_unstable_by_key(|&(_, through)| Reverse(through));
+        let (mut by_progress, mut counted, mut commit) =
+            (by_progress.into_iter(), Vec::new(), leader.readable);
+        while !are_enough(&counted, &state.layout) {
+            let Some((zone, through)) = by_progress.next() else { return 0 };
+            counted.push(zone);
+            commit = commit.min(through);
+        }
+        commit
     }
 
-    /// The zones in which a new write would be recoverable as soon as their voters have synced it.
-    pub(super) fn available_zones<'a>(&self, state: &'a State) -> Vec<&'a str> {
-        let is_available = |voter: &&Member| {
-            self.heard_from(voter).is_some_and(|heard| {
-                heard.at.elapsed() < SILENCE_MAX && self.could_recover_zone(state, voter, heard)
-            })
-        };
-        let mut zones: Vec<&str> =
-            state.layout.placement.voters().filter(is_available).map(|it| it.zone.as_str()).collect();
-        zones.sort_unstable();
-        zones.dedup();
-        zones
+    /// The zones that would hold their shards at a new commit as soon as their voters have synced it.
+    pub(super) fn available_zones<'a>(&self, state: &'a State) -> BTreeMap<&'a str, &'a Zone> {
+        let answers =
+            |voter: &&Member| self.heard_from(voter).is_some_and(|it| it.at.elapsed() < SILENCE_MAX);
+        let voters = state.layout.placement.voters().filter(answers);
+        voters.filter_map(|it| Some((it.zone.as_str(), self.zone_served_by(state, it)?))).collect()
     }
 
     /// Why a new write could not be acknowledged, if it could not.
     fn shortage(&self) -> Option<String> {
         let state = self.leader.as_ref()?.sequencer.state();
-        let (placement, available) = (&state.layout.placement, self.available_zones(state));
-        if available.len() >= zones_needed(placement) {
+        let available = self.available_zones(state);
+        if are_enough(&Vec::from_iter(available.values().copied()), &state.layout) {
             return None;
         }
-        let others = state.zones.iter().filter(|(name, _)| !available.contains(name));
-        let reasons = others.map(|(name, zone)| {
+        let mut reasons = Vec::new();
+        for (name, zone) in state.zones.iter() {
             if !zone.is_whole() {
-                format!("zone {name} {}", zone.describe_lack())
-            } else if placement.voters().any(|voter| voter.zone == name) {
-                format!("zone {name} has no voter that answers and is up to date")
-            } else {
-                format!("zone {name} has no vote")
+                reasons.push(format!("zone {name} {}", zone.describe_lack()));
             }
-        });
+            if !state.layout.placement.voters().any(|voter| voter.zone == name) {
+                reasons.push(format!("zone {name} has no vote"));
+            } else if !available.contains_key(name) {
+                reasons.push(format!("zone {name} has no voter that answers and is up to date"));
+            }
+        }
         Some(format!(
-            "the commit log takes a write only if two zones could each recover it, but {}. Start or retire the nodes \
-             that are down, or wait for those that are copying",
-            Vec::from_iter(reasons).join(", and ")
+            "the commit log takes a write only if two zones could recover each shard, but {}. Start or retire the \
+             nodes that are down, or wait for those that are copying",
+            reasons.join(", and ")
         ))
     }
 

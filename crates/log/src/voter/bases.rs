@@ -278,11 +278,13 @@ impl Voter {
         let overdue = bases.relief.get(name).filter(|(_, since)| since.elapsed() > FLUSH_PATIENCE);
         let Some(&(relief, _)) = overdue.filter(|relief| relief.0 > zone.base) else { return Vec::new() };
         let needed = zones_needed(&state.layout.placement);
-        if self.available_zones(state).into_iter().filter(|&other| other != name).count() < needed {
+        // Only whole zones count here. The others may lack the very shards whose history this one gives up.
+        let stands_in = |other: &str, zone: &Zone| other != name && zone.is_whole();
+        if self.available_zones(state).iter().filter(|(other, it)| stands_in(other, it)).count() < needed {
             return Vec::new();
         }
-        let elsewhere = self.recoverable(state).into_iter().filter(|&(other, _)| other != name);
-        let safe_elsewhere = nth_highest(elsewhere.map(|(_, commit)| commit), needed).min(self.applied);
+        let elsewhere = self.recoverable(state).into_iter().filter(|(other, (it, _))| stands_in(other, it));
+        let safe_elsewhere = nth_highest(elsewhere.map(|(_, (_, commit))| commit), needed).min(self.applied);
         if lowest < relief {
             let lagging = synced.into_iter().filter(|replica| replica.commit < relief);
             lagging.map(|Synced { node, shard, .. }| ZoneChange::Marked { node, shard }).collect()

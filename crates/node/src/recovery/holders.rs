@@ -59,13 +59,26 @@ pub(super) struct Target<'a> {
     pub reports: &'a BTreeMap<NodeId, Report>,
 }
 
+/// Why a commit cannot be reached.
+pub(super) struct Shortfall {
+    pub error: Error,
+    /// The shards that no store can bring to it, if that is the cause.
+    pub shards: Vec<ShardId>,
+}
+
+impl From<Error> for Shortfall {
+    fn from(error: Error) -> Self {
+        Self { error, shards: Vec::new() }
+    }
+}
+
 impl Target<'_> {
     /// The replicas of shards that cover all buckets, in order. The error says what each of `shards` lacks.
     ///
     /// Those shards are used if they can be. Otherwise any will do that the stores hold, such as one that has since
     /// been split, or the halves of one that was splitting.
-    pub fn holders(&self, shards: &[Shard]) -> Result<Vec<Holder>> {
-        let (mut holders, mut missing) = (Vec::new(), Vec::new());
+    pub fn holders(&self, shards: &[Shard]) -> Result<Vec<Holder>, Shortfall> {
+        let (mut holders, mut missing): (Vec<Holder>, _) = (Vec::new(), Vec::new());
         for shard in shards {
             let empty = |reasons| self.empty_holder(shard).map(|holder| vec![holder]).ok_or(reasons);
             match self.holders_of(shard.id).or_else(empty) {
@@ -85,7 +98,14 @@ impl Target<'_> {
         if missing.is_empty() {
             return Ok(holders);
         }
-        self.holders_of_any_shards().ok_or_else(|| Error::Unavailable(missing.join("; ")))
+        self.holders_of_any_shards().ok_or_else(|| Shortfall {
+            error: Error::Unavailable(missing.join("; ")),
+            shards: shards
+                .iter()
+                .map(|it| it.id)
+                .filter(|&id| holders.iter().all(|it| it.shard != id))
+                .collect(),
+        })
     }
 
     /// Two shards are either disjoint or nested, so taking the widest at each bucket finds a cover if there is one.

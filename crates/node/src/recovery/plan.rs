@@ -22,7 +22,7 @@ use hexad_model::{
 
 use super::absence::has_sound_log;
 use super::history::{Usable, committed_histories, usable_part};
-use super::holders::{Holder, Target};
+use super::holders::{Holder, Shortfall, Target};
 use super::report::{DamagedStoreReport, Report, StoreReport};
 use super::salvage::{self, KeySources};
 use crate::membership::FOUNDING_VERSION;
@@ -48,6 +48,8 @@ pub struct Plan {
     pub(super) last_layout: Layout,
     /// The replicas that are kept.
     pub(super) holders: Vec<Holder>,
+    /// The shards of which no survivor has a store that its log can bring up to date.
+    pub(super) lacking: Vec<ShardId>,
     /// As [`Target::spreads_hubs`].
     pub(super) spreads_hubs: bool,
     /// For each node, the bulk loads of the kept history of which it has staged files.
@@ -132,14 +134,19 @@ impl Plan {
         }
         let (newest, outcome) =
             newest.ok_or_else(|| refusal("the folders hold neither a log nor a shard", &doubts))?;
+        let mut lacking = Vec::new();
         let (cut, Outcome { layout, holders, spreads_hubs }) = match outcome {
             Ok(outcome) => (newest, outcome),
             // What keeps the shards from the newest commit says best what is missing.
-            Err(missing) => {
+            Err(Shortfall { error: missing, shards }) => {
                 let older = cuts[1..].iter().find_map(|&cut| Some((cut, survivors.outcome_of(cut).ok()?)));
                 let (cut, outcome) = older.ok_or_else(|| refusal(&missing.to_string(), &doubts))?;
                 if (newest.term, newest.commit) > (cut.term, cut.commit) {
                     doubts.insert(0, missing.to_string());
+                    // Without a log, stores that lack nothing still end at different commits.
+                    if !matches!(newest.source, Source::Store(_)) {
+                        lacking = shards;
+                    }
                 }
                 (cut, outcome)
             }
@@ -157,6 +164,7 @@ impl Plan {
         let damaged = reports.values().flat_map(|report| &report.damaged_stores);
         let at_hand: BTreeSet<ShardId> = damaged.filter(|it| is_made_up_for(it)).map(|it| it.shard).collect();
         let absent = holders.iter().filter(|it| it.folder.is_none() && !at_hand.contains(&it.shard));
+        lacking.extend(absent.clone().map(|holder| holder.shard));
         doubts.extend(absent.map(|holder| {
             format!("there is no surviving replica of shard {}, so it is rebuilt from the log", holder.shard)
         }));
@@ -219,6 +227,7 @@ impl Plan {
             reports,
             last_layout,
             holders,
+            lacking,
             spreads_hubs,
             kept_loads,
             restart,
@@ -409,7 +418,7 @@ impl<'a> Survivors<'a> {
     }
 
     /// Fails unless every shard can reach `cut`.
-    fn outcome_of(&self, cut: Cut<'a>) -> Result<Outcome> {
+    fn outcome_of(&self, cut: Cut<'a>) -> Result<Outcome, Shortfall> {
         let committed = self.committed_layouts();
         // The layouts of the history that is kept, newest first. A log's last entries may not be the committed ones.
         let layouts: Vec<&Layout> = match cut.source {
@@ -427,7 +436,8 @@ impl<'a> Survivors<'a> {
                 return Err(Error::Unavailable(format!(
                     "no survivor holds the layout of commit {}",
                     cut.commit
-                )));
+                ))
+                .into());
             }
         };
         let newest = layouts[0];

@@ -6,7 +6,7 @@
 
 use hexad_log::LastWrite;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, History, Layout, NodeId, Result};
+use hexad_model::{Commit, Epoch, Error, History, Layout, NodeId, Result, ShardId};
 use hexad_runtime::Disk;
 use hexad_store::Lineage;
 
@@ -29,6 +29,8 @@ pub struct SetAside {
     seen: History,
     /// Each with the last commit that its store has synced.
     lineages: Vec<(Lineage, Commit)>,
+    /// Those of its stores.
+    shards: Vec<ShardId>,
 }
 
 impl SetAside {
@@ -36,8 +38,8 @@ impl SetAside {
     pub fn read(disk: &Disk) -> Result<Option<Self>> {
         let disk = &before_recovery(disk)?;
         let Some((identity, _)) = read_identity(disk)? else { return Ok(None) };
-        let mut lineages = Vec::new();
-        for folder in folders::list(disk)? {
+        let (stores, mut lineages) = (folders::list(disk)?, Vec::new());
+        for folder in &stores {
             match Lineage::read(disk, &folder.path()) {
                 // The voters' logs speak for every acknowledged write. A manifest only adds to them.
                 Err(Error::Corrupt(_)) => {}
@@ -51,6 +53,7 @@ impl SetAside {
             log: log::inspect(disk)?,
             last_write: LastWrite::read(disk)?,
             lineages,
+            shards: stores.iter().map(|folder| folder.shard).collect(),
         }))
     }
 
@@ -77,6 +80,10 @@ impl SetAside {
         Committed::all_in(self.node(), stores, &self.log)
     }
 
+    fn contradicts(&self, others: &[Committed<'_>]) -> bool {
+        self.histories().any(|own| others.iter().any(|other| own.contradicts(other)))
+    }
+
     /// The commit up to which its log proves that nothing was written after `commit`.
     fn idle_through(&self, commit: Commit) -> Option<Commit> {
         let committed = self.log.entries.as_ref()?.committed;
@@ -85,6 +92,24 @@ impl SetAside {
 }
 
 impl Plan {
+    /// One line for each of `folders` that has a shard which the survivors lack, and that could take part instead.
+    ///
+    /// Writes go on while no zone has every shard, so to do without such a folder may undo far more than the last few.
+    pub fn shards_left_out_in(&self, folders: &[SetAside]) -> Result<Vec<String>> {
+        let kept = committed_histories(self.reports.values())?;
+        let usable =
+            folders.iter().filter(|it| it.identity.epoch == self.recovery.from && !it.contradicts(&kept));
+        let left_out_in = |folder: &SetAside| {
+            let shard = self.lacking.iter().find(|&&it| folder.shards.iter().any(|own| own.overlaps(it)))?;
+            Some(format!(
+                "no surviving replica of shard {shard} is complete, but node {} (zone {}) has one",
+                folder.node(),
+                folder.identity.zone
+            ))
+        };
+        Ok(usable.filter_map(left_out_in).collect())
+    }
+
     /// One line for each of `folders` that has commits which the plan drops, and which a client may have made.
     pub fn losses_in(&self, folders: &[SetAside]) -> Result<Vec<String>> {
         let epoch = self.recovery.from;
@@ -107,7 +132,7 @@ impl Plan {
             } else if folder.identity.epoch != epoch {
                 // An earlier recovery has given it up already.
                 return None;
-            } else if folder.histories().any(|own| kept.iter().any(|kept| own.contradicts(kept))) {
+            } else if folder.contradicts(&kept) {
                 "holds other commits than the survivors do, under the same numbers".to_owned()
             } else if newest > idle_through {
                 format!("has the commits from {} to {newest}", self.commit + 1)

@@ -11,6 +11,7 @@ use crate::history::{Due, Event, Promise};
 use crate::local::cluster::{Node, ids};
 use crate::local::plan::Kind;
 use crate::local::{disk, network, run};
+use crate::record::{PATIENCE, eventually};
 
 /// So slow that even the first load's data is still being copied when the fault ends.
 const SLOW_COPIES: &str = "--set=copy_bytes_per_second=5000";
@@ -62,6 +63,49 @@ impl Nemesis<'_> {
             })?;
         }
         self.start_recovered(&blow.all)
+    }
+
+    /// In each zone, a node without a vote dies with its disk. No two share a shard, so writes must not pause, and a load
+    /// must commit. Then, before any is rebuilt, every node stops and a zone is lost. The rest must recover every write.
+    pub(super) fn dead_in_every_zone(&mut self, blow: &Blow) -> Result<()> {
+        self.slow_copies_down(&blow.all)?;
+        let mut all = self.settle()?;
+        all.shuffle(&mut self.random);
+        let (shards, mut dead) = (self.cluster.shards(&all[0])?, Vec::new());
+        for node in all.iter().filter(|node| !node.voter) {
+            let is_apart = |other: &Node| {
+                let has_both = |(_, on): &(String, Vec<u32>)| on.contains(&node.id) && on.contains(&other.id);
+                other.zone != node.zone && !shards.iter().any(has_both)
+            };
+            if dead.iter().all(is_apart) {
+                dead.push(node.clone());
+            }
+        }
+        ensure!(dead.len() == 3, "each zone has a node without a vote that holds other shards");
+        let (dead, living) = split(&all, |node| dead.iter().any(|it| it.id == node.id));
+        let rebuilds =
+            || self.cluster.list_shards(&living[0]).unwrap_or_default().matches("being built").count();
+
+        let deaths =
+            Blow { struck: dead.clone(), spared: living.clone(), all: Vec::new(), fault: blow.fault };
+        self.window(&deaths, Due::Service, || {
+            self.cluster.kill(&dead)?;
+            dead.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
+            ensure!(eventually(PATIENCE, || rebuilds() >= dead.len()), "the dead nodes' places are taken");
+            self.hold(&deaths, HOLD)?;
+            let has_loaded = self.clients.load_one_lane(&living[0].endpoint());
+            self.recorder.observe(Promise::Available, "a load commits while no zone is whole", has_loaded);
+            Ok(())
+        })?;
+        let what = "no zone was whole when the load had committed";
+        self.recorder.observe(Promise::Evidence, what, rebuilds() >= dead.len());
+
+        self.cluster.kill(&living)?;
+        let (lost, _) = split(&all, |node| node.zone == blow.struck[0].zone);
+        lost.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
+        eprint!("{}", run(self.cluster.hexad().args(["recover", "--dir"]).arg(self.cluster.dir()))?);
+        self.restart_all_with(&all, USUAL_COPIES)?;
+        self.start_recovered(&all)
     }
 
     /// One zone stops, and the others go on. Its operator takes them for lost, and tries to recover it on a machine

@@ -210,6 +210,7 @@ impl Nemesis<'_> {
             Kind::Drill => self.drill(blow),
             Kind::RecoverCopying | Kind::RecoverMissedLoad => self.recover_while_copying(blow),
             Kind::RecoverAlone => self.recover_alone(blow),
+            Kind::DeadInEveryZone => self.dead_in_every_zone(blow),
             Kind::RecoverInError => self.recover_in_error(blow),
             Kind::StormyPowerCut => self.stormy_power_cut(blow),
             Kind::RetirePowerCut => self.retire_and_power_cut(blow),
