@@ -45,6 +45,21 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} has fewer than two current replicas.
 
+      # The series moves with the lead, so a short gap must not start the wait again.
+      - alert: HexadRepairStalled
+        expr: max by (cause) (last_over_time(hexad_shards_not_rebuilt{cause!="queued"}[3m])) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Lost replicas are not being rebuilt: {{ $labels.cause }}. `hexad cluster status` says which, and what to do."
+
+      - alert: HexadRepairQueued
+        expr: max(last_over_time(hexad_shards_not_rebuilt{cause="queued"}[3m])) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: Lost replicas have been waiting for other copies or for a split for an hour. See `hexad cluster status`.
+
       - alert: HexadNodeNotReady
         expr: hexad_ready == 0
         for: 15m

@@ -7,7 +7,7 @@ figures come from a machine that was busy with other work, or from single runs o
 **Storage**
 - [Term ids](ids.md), [the index format](index-format.md) and [the dictionary](dictionary.md)
 - [Seeking](seeking.md): the merge join of keys with a run, and [scans that decode into columns and skip young layers](columnar-scans.md)
-- [Deltas, versions and compaction](compaction.md), [half an hour of writes](ageing.md), and [when writers wait for merges](backpressure.md)
+- [Deltas, versions and compaction](compaction.md), [runs in pieces](pieces.md), [half an hour of writes](ageing.md), and [when writers wait for merges](backpressure.md)
 - [Versioned formats](versioned-formats.md): named fields, reading format 12, and [rolling upgrades](rolling-upgrades.md)
 - [Folders from old versions](old-folders.md): how the tests know that they still open
 - [A shard that is larger than memory](larger-than-memory.md)
@@ -50,7 +50,7 @@ figures come from a machine that was busy with other work, or from single runs o
 **The cluster**
 - [A cluster is founded once](founding.md): its id, its epochs, and finding its members
 - [Placement, health and hubs](placement-and-hubs.md), and [when a voter may call itself ready](voter-leases.md)
-- [Catch-up and repair](catch-up-and-repair.md), and [moving and splitting shards](moving-shards.md)
+- [Catch-up and repair](catch-up-and-repair.md), [repair at full size](repair-at-size.md), and [moving and splitting shards](moving-shards.md)
 - [More copies, not more shards](more-copies.md)
 - [The transport](transport.md) and what its queues may hold, [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
 - [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; [data as it is published](published-data.md); and [whole backups](backups.md)

@@ -31,7 +31,7 @@ damaged, or that a new process has just found. Those now wait only for the other
 | Hard-link the runs into both halves, and filter on reading | The low bits of an id are its bucket, so the halves interleave in every block. Each scan would pay until compaction, and old versions of a hub's entries belong to different halves at different snapshots. |
 | **Build both halves beside the whole, then swap** | Chosen. It takes twice the disk for a while, and the halves have no history from before. |
 
-These were weighed on paper; only the last was built. The halves follow the feed for their own buckets. Queries
+These were weighed on paper; only the last was built. (It has since [lost its need for twice the disk](pieces.md#splits).) The halves follow the feed for their own buckets. Queries
 that began before the swap keep reading the whole. While a hub spreads, nothing says which half should have an
 entry whose two ends are both in the whole, so the two never overlap.
 

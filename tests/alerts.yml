@@ -64,3 +64,27 @@ tests:
           - { labels: '{alertname="HexadBug", instance="c"}', value: 1 }
       - { expr: *pages, eval_time: 35m }
       - { expr: *pages, eval_time: 56m }
+
+  - name: a repair is stalled across a change of leader, and another is only queued
+    interval: 1m
+    input_series:
+      - { series: 'hexad_shards_not_rebuilt{instance="a", cause="no-room"}', values: 1x5 stale }
+      - { series: 'hexad_shards_not_rebuilt{instance="b", cause="no-room"}', values: _x7 1x10 stale }
+      - { series: 'hexad_shards_not_rebuilt{instance="a", cause="no-ready-node"}', values: 1x3 stale }
+      - { series: 'hexad_shards_not_rebuilt{instance="b", cause="queued"}', values: 2x70 }
+    alert_rule_test:
+      - { alertname: HexadRepairStalled, eval_time: 9m }
+      - alertname: HexadRepairStalled
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { cause: no-room, severity: page }
+            exp_annotations:
+              summary: "Lost replicas are not being rebuilt: no-room. `hexad cluster status` says which, and what to do."
+      - { alertname: HexadRepairStalled, eval_time: 22m }
+      - { alertname: HexadRepairQueued, eval_time: 59m }
+      - alertname: HexadRepairQueued
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: Lost replicas have been waiting for other copies or for a split for an hour. See `hexad cluster status`.

@@ -18,4 +18,4 @@ It logs each zone's reason once, when it begins. Its `/ready` carries them to `h
 
 **Tests.** node: `placement::review::tests::room`, and in `replicas`, `a_lost_shard_is_rebuilt_in_less_than_twice_its_size_and_until_then_the_leader_says_why_not`, which has the 1.38 times of that run.
 
-**What remains.** A shard is not rebuilt in pieces on several nodes, and no metric or alert tells of a stalled repair. A node that is full but alive is still relieved only by one with twice the room. The large run was not repeated.
+**What remains.** Rebuilding in parts, and the alert, came [later](../repair-at-size.md). A node that is full but alive is still relieved only by one with twice the room. The large run was not repeated.

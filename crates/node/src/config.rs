@@ -59,7 +59,9 @@ pub struct Settings {
     pub voters_max: usize,
     /// A shard that is larger than this is split in two.
     pub shard_bytes_max: u64,
-    /// How fast one node sends files to replicas that are being built.
+    /// Merges write files of a 64th of their shard, and at most 256 MiB, but of at least this size.
+    pub piece_bytes_min: u64,
+    /// How fast one node sends files to replicas that are being built, unless its queries are waiting.
     pub copy_bytes_per_second: u64,
     /// How fast one node re-reads its own files in search of corruption.
     pub scrub_bytes_per_second: u64,
@@ -94,8 +96,9 @@ impl Default for Settings {
             hub_entries_min: None,
             dead_after: Duration::from_secs(120),
             voters_max: 6,
-            shard_bytes_max: 8 << 30,
-            copy_bytes_per_second: 48 << 20,
+            shard_bytes_max: 64 << 30,
+            piece_bytes_min: hexad_store::PIECE_BYTES_MIN,
+            copy_bytes_per_second: 256 << 20,
             scrub_bytes_per_second: 2 << 20,
             flush_interval: Duration::from_secs(30),
             log_retained_bytes: 512 << 20,

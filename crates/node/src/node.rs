@@ -75,7 +75,7 @@ impl Node {
         let waits = scheduler.clone();
         log.give_way_to_reads(move || waits.short_query_delay());
         let peers = Peers::start(&env, &scheduler);
-        let replicas = Replicas::start(&env, zone, &config.settings, &log, &peers).await?;
+        let replicas = Replicas::start(&env, zone, &config.settings, &log, &scheduler, &peers).await?;
         let queries = Queries::start(&env, &config.settings, &log, &scheduler, &peers, &replicas)?;
         let dictionary = Dictionary::start(&env, zone, &log, &peers, &replicas);
         let node = Arc::new(Self {

@@ -1,6 +1,6 @@
 //! What a node says about itself, for `hexad cluster status`, `/ready` and the metrics.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_log::{ClearRoom, VOTER_FREE_BYTES_MIN};
 use hexad_model::{Commit, Layout, NodeId, Placement, Replica, Shard, ShardId};
@@ -8,6 +8,7 @@ use hexad_runtime::{DiskSickness, Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::placement::StalledRepair;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -188,6 +189,11 @@ impl Node {
     /// Why zones are not rebuilding the shards that they lack. Only the leader of the commit log knows.
     pub fn stalled_repairs(&self) -> Vec<String> {
         self.stalled_repairs.lock().iter().map(ToString::to_string).collect()
+    }
+
+    /// As [`Node::stalled_repairs`], as the number of shards for each cause.
+    pub fn stalled_shard_counts(&self) -> BTreeMap<String, u64> {
+        StalledRepair::count_by_cause(&self.stalled_repairs.lock())
     }
 
     /// Whether the cluster has let it go. It only passes requests on, and may never be ready.

@@ -52,13 +52,14 @@ pub struct TestConfig {
 }
 
 impl TestConfig {
-    /// Settings with which a few hundred triples make hubs and flushes, and trim the log.
+    /// Settings with which a few hundred triples make hubs, flushes and runs of several files, and trim the log.
     pub fn new(nodes: u32) -> Self {
         let settings = Settings {
             query_time_max: Duration::from_secs(60),
             hub_entries_min: Some(32),
             flush_interval: Duration::from_secs(1),
             log_retained_bytes: 16 << 10,
+            piece_bytes_min: 1 << 10,
             review_interval: Duration::from_millis(500),
             founding_delay: Duration::ZERO,
             ..Settings::default()

@@ -110,6 +110,12 @@ fn add_node(page: &mut Page, server: &Server) {
             shards,
         );
     }
+    page.gauges(
+        "hexad_shards_not_rebuilt",
+        "Lost replicas that nobody is rebuilding. Only the leader says.",
+        "cause",
+        server.node.stalled_shard_counts(),
+    );
 
     let mut each_replica = |name, help, value: &dyn Fn(&hexad_node::ReplicaStatus) -> u64| {
         page.gauges(name, help, "shard", status.replicas.iter().map(|it| (it.shard.to_string(), value(it))));

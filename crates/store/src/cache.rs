@@ -18,6 +18,8 @@ use hexad_runtime::{Memory, Pool, Reservation, prefetch};
 use parking_lot::Mutex;
 
 use crate::codec::LONG_BYTES;
+use crate::gauge::Gauge;
+use crate::piece::PIECE_BYTES_MIN;
 
 /// A page's reference counts, its place in the queue, and the allocator's headers.
 const PAGE_OVERHEAD_BYTES: usize = 96;
@@ -30,7 +32,7 @@ const FULL_BELOW_PARTS: usize = 16;
 /// Bloom filters may take this part of it.
 const FILTERS_PART: usize = 8;
 
-/// One for each node, shared by its shards.
+/// One for each node, shared by its shards. So it also carries the few figures that they have in common.
 #[derive(Clone)]
 pub struct Cache(Arc<Inner>);
 
@@ -39,6 +41,10 @@ struct Inner {
     queue: Mutex<Queue>,
     misses: AtomicU64,
     filter_bytes: AtomicUsize,
+    piece_bytes_min: u64,
+    open_bytes: Gauge,
+    memtable_bytes: Gauge,
+    unflushed_bytes: Gauge,
 }
 
 /// The memory of one Bloom filter.
@@ -147,12 +153,40 @@ impl<T: Send + Sync> Evict for Arc<[Slot<T>]> {
 
 impl Cache {
     pub fn new(memory: &Memory) -> Self {
+        Self::with_piece_bytes_min(memory, PIECE_BYTES_MIN)
+    }
+
+    /// For stores whose merges begin a further file only after `piece_bytes_min`.
+    pub fn with_piece_bytes_min(memory: &Memory, piece_bytes_min: u64) -> Self {
         Self(Arc::new(Inner {
             memory: memory.clone(),
             queue: Mutex::default(),
             misses: 0.into(),
             filter_bytes: 0.into(),
+            piece_bytes_min,
+            open_bytes: Gauge::default(),
+            memtable_bytes: Gauge::default(),
+            unflushed_bytes: Gauge::default(),
         }))
+    }
+
+    pub(crate) fn piece_bytes_min(&self) -> u64 {
+        self.0.piece_bytes_min
+    }
+
+    /// The size of all pieces that are open.
+    pub(crate) fn open_bytes(&self) -> &Gauge {
+        &self.0.open_bytes
+    }
+
+    /// The size of all memtables that stores or their snapshots have.
+    pub(crate) fn memtable_bytes(&self) -> &Gauge {
+        &self.0.memtable_bytes
+    }
+
+    /// The size of those that the stores have.
+    pub(crate) fn unflushed_bytes(&self) -> &Gauge {
+        &self.0.unflushed_bytes
     }
 
     /// Makes room for a Bloom filter, unless it is too large or filters have used up their share.

@@ -1,16 +1,16 @@
-//! Making other replicas from this one: a checkpoint for a peer to copy, or the half of a split.
+//! What others take from a store: a checkpoint for a peer to copy, and the highest ids for a recovery.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hexad_model::{Bucket, Commit, Error, Id, Order, Quad, Result, ShardId, Side};
+use hexad_model::{Bucket, Commit, Error, Id, Result, ShardId};
 use hexad_runtime::{Disk, File};
 
-use crate::compaction::{DictionaryMerge, for_each_id};
-use crate::file::Sink;
+use crate::compaction::for_each_id;
 use crate::manifest::{MANIFEST_FILE, Manifest};
-use crate::run::{Run, Runs, run_name};
-use crate::{Cache, Matches, ShardStore};
+use crate::piece::{Piece, piece_name};
+use crate::run::{Run, Runs};
+use crate::{Cache, ShardStore};
 
 /// The durable state of a store at one moment. Its files stay readable whatever compaction does. Copy them
 /// into a folder, the manifest last, and [`ShardStore::open`] opens it.
@@ -29,7 +29,7 @@ impl Checkpoint {
             let file = disk.open(format!("{dir}/{name}")).ok()?;
             Some((name, file.len().ok()?, Arc::new(file)))
         };
-        let runs = manifest.runs.iter().filter_map(|name| open(run_name(name.number))).collect();
+        let runs = manifest.runs.iter().filter_map(|name| open(piece_name(name.number))).collect();
         Ok(Self { commit: manifest.durable, manifest: manifest.encode(), runs })
     }
 
@@ -60,11 +60,11 @@ impl Checkpoint {
 impl ShardStore {
     pub fn checkpoint(&self) -> Checkpoint {
         let on_disk = self.on_disk.lock();
-        let listed = |run: Run| (run_name(run.number()), run.file().bytes, run.file().file.clone());
+        let listed = |it: Piece| (piece_name(it.number()), it.file().bytes, it.file().file.clone());
         Checkpoint {
             commit: on_disk.manifest.durable,
             manifest: on_disk.manifest.encode(),
-            runs: on_disk.runs.iter().map(listed).collect(),
+            runs: on_disk.runs.pieces().map(listed).collect(),
         }
     }
 
@@ -73,68 +73,17 @@ impl ShardStore {
     pub fn highest_ids(&self) -> Result<Vec<Id>> {
         highest_ids(&self.layers().runs)
     }
-
-    /// Writes a durable store for `child` in `dir`, replacing anything there. It holds the quads visible at
-    /// `at` that `keep` accepts, the terms that its buckets had then, and no history. This store goes on working.
-    pub fn derive(
-        &self,
-        dir: &str,
-        child: ShardId,
-        at: Commit,
-        keep: impl Fn(Side, Quad) -> bool,
-    ) -> Result<()> {
-        let snapshot = self.snapshot(at)?;
-        if self.durable() < at {
-            self.flush()?;
-        }
-        self.disk.remove_dir(dir)?;
-        self.disk.create_dir(dir)?;
-        let _charge = self.charge_merge();
-        let create = |number| Sink::create(&self.disk, &format!("{dir}/{}", run_name(number)));
-        let mut matches = Matches::default();
-        for (number, order) in (0..).zip(Order::ALL) {
-            let mut writer = create(number)?.into_run(order);
-            let mut scan = snapshot.scan(order, 0, vec![[Id(0); 3]]);
-            while scan.next(&mut matches, 4096)? {
-                let rows = (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row]));
-                rows.filter(|row| keep(order.side(), order.quad(*row)))
-                    .try_for_each(|row| writer.push(row))?;
-            }
-            writer.finish()?.finish()?;
-        }
-        let dictionary = Order::ALL.len() as u64;
-        let writer = create(dictionary)?.into_dictionary();
-        DictionaryMerge::append(writer, &self.layers().runs.dictionaries, child, at)?.finish()?.finish()?;
-
-        let lineage = self.state.lock().lineage.through(at);
-        let mut manifest = Manifest {
-            durable: at,
-            horizon: at,
-            lineage,
-            next_run_number: dictionary + 1,
-            ..Manifest::empty(child)
-        };
-        for number in 0..=dictionary {
-            // The quads have lost their commits, and the terms keep theirs.
-            let adopted_at = if number == dictionary { 0 } else { at };
-            let run = Run::open(&self.disk, dir, number, adopted_at, None, &self.cache)?;
-            manifest.runs.extend((!run.is_empty()).then(|| run.file().name.clone()));
-        }
-        manifest.write(&self.disk, dir)
-    }
 }
 
 /// As [`ShardStore::highest_ids`], for the run in one file. A run of an ordering has none. This blocks.
 pub fn highest_ids_in(file: File, cache: &Cache) -> Result<Vec<Id>> {
-    let mut runs = Runs::default();
-    runs.push(Run::of_file(file, 0, 0, None, cache)?);
-    highest_ids(&runs)
+    highest_ids(&Runs::from_iter(Run::of(Piece::of_file(file, 0, 0, None, cache)?)))
 }
 
 /// The highest id of each kind and bucket in the dictionary of `runs`.
 fn highest_ids(runs: &Runs) -> Result<Vec<Id>> {
     let mut highest = HighestIds::default();
-    runs.dictionaries.iter().try_for_each(|run| for_each_id(run, |id| highest.note(id)))?;
+    runs.dictionary_pieces().try_for_each(|piece| for_each_id(piece, |id| highest.note(id)))?;
     Ok(highest.into_vec())
 }
 

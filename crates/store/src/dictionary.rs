@@ -11,8 +11,8 @@ use hexad_model::{BUCKETS, Error, Id, Result, TermList, TermRef};
 
 use crate::codec::{Symbols, TermBlock, Text};
 use crate::entry;
-use crate::file::{Sweep, bucket_of_term_key, hash_key, id_of_hash_entry, term_key};
-use crate::run::DictionaryRun;
+use crate::file::{Sweep, bucket_of_hash_key, bucket_of_term_key, hash_key, id_of_hash_entry, term_key};
+use crate::piece::DictionaryPiece;
 use crate::snapshot::View;
 
 /// A term key or a hash key, and the position in the caller's list that it stands for.
@@ -25,14 +25,14 @@ fn key_of(wanted: &Wanted) -> [u64; 3] {
     [wanted.0, 0, 0]
 }
 
-/// Calls `found` for each of the sorted term keys that `run` holds, with its index, until that returns false.
+/// Calls `found` for each of the sorted term keys that `piece` holds, with its index, until that returns false.
 fn find_terms(
-    run: &DictionaryRun,
+    piece: &DictionaryPiece,
     wanted: &[Wanted],
     mut found: impl FnMut(usize, &TermBlock, &Symbols, Range<usize>) -> Result<bool>,
 ) -> Result<bool> {
     let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
-    while sweep.next_group(&run.terms, wanted, key_of, None, &mut visits)? {
+    while sweep.next_group(&piece.terms, wanted, key_of, None, &mut visits)? {
         visits
             .iter()
             .for_each(|visit| visit.block.prefetch(wanted[visit.keys.start].0, wanted[visit.keys.end - 1].0));
@@ -76,12 +76,14 @@ pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut Term
     // The terms in the order of the runs, and where each id's is. No term is empty.
     let (mut text, mut places) = (Text::default(), vec![0..0; ids.len()]);
     for run in &view.runs().dictionaries {
-        let fits = find_terms(run, &missing, |index, block, symbols, codes| {
-            places[missing[index].1] = block.read(codes, symbols, &mut text)?;
-            Ok(text.len() <= max_bytes)
-        })?;
-        if !fits {
-            return Ok(false);
+        for (piece, wanted) in run.deal(&missing, |(key, _)| bucket_of_term_key(*key)) {
+            let fits = find_terms(piece, wanted, |index, block, symbols, codes| {
+                places[wanted[index].1] = block.read(codes, symbols, &mut text)?;
+                Ok(text.len() <= max_bytes)
+            })?;
+            if !fits {
+                return Ok(false);
+            }
         }
         missing.retain(|(_, position)| places[*position].is_empty());
     }
@@ -103,10 +105,12 @@ pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut Term
 pub(crate) fn id_without_term(view: &View, ids: &[Id]) -> Result<Option<Id>> {
     let (mut missing, mut is_found) = (sorted_term_keys(ids), vec![false; ids.len()]);
     for run in &view.runs().dictionaries {
-        find_terms(run, &missing, |index, _, _, _| {
-            is_found[missing[index].1] = true;
-            Ok(true)
-        })?;
+        for (piece, wanted) in run.deal(&missing, |(key, _)| bucket_of_term_key(*key)) {
+            find_terms(piece, wanted, |index, _, _, _| {
+                is_found[wanted[index].1] = true;
+                Ok(true)
+            })?;
+        }
         missing.retain(|(_, position)| !is_found[*position]);
     }
     let is_in_memtable = |key: u64| view.memtables().any(|memtable| memtable.terms.term(key).is_some());
@@ -119,7 +123,9 @@ pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
     missing.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| terms.get(a.1).cmp(&terms.get(b.1))));
     let mut ids = vec![None; terms.len()];
     for run in &view.runs().dictionaries {
-        RunLookup::new(run, terms, &missing, &mut ids).search()?;
+        for (piece, wanted) in run.deal(&missing, |(key, _)| bucket_of_hash_key(*key)) {
+            PieceLookup::new(piece, terms, wanted, &mut ids).search()?;
+        }
         missing.retain(|(_, position)| ids[*position].is_none());
     }
     for (hash, position) in missing {
@@ -128,35 +134,35 @@ pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
     Ok(ids)
 }
 
-/// Looks terms up in one run.
-struct RunLookup<'a> {
-    run: &'a DictionaryRun,
+/// Looks terms up in one piece.
+struct PieceLookup<'a> {
+    piece: &'a DictionaryPiece,
     terms: &'a TermList,
     /// The wanted terms by hash, and within each hash by text.
     groups: Vec<&'a [Wanted]>,
     /// For each group, how many of its terms have no id yet.
     missing_counts: Vec<usize>,
-    /// Ids that the run lists under the hash of a group, each with that group, oldest first.
+    /// Ids that the piece lists under the hash of a group, each with that group, oldest first.
     candidates: Vec<(Id, usize)>,
     ids: &'a mut [Option<Id>],
 }
 
-impl<'a> RunLookup<'a> {
+impl<'a> PieceLookup<'a> {
     fn new(
-        run: &'a DictionaryRun,
+        piece: &'a DictionaryPiece,
         terms: &'a TermList,
         wanted: &'a [Wanted],
         ids: &'a mut [Option<Id>],
     ) -> Self {
         let groups: Vec<&[Wanted]> = wanted.chunk_by(|a, b| a.0 == b.0).collect();
         let missing_counts = groups.iter().map(|group| group.len()).collect();
-        Self { run, terms, groups, missing_counts, candidates: Vec::new(), ids }
+        Self { piece, terms, groups, missing_counts, candidates: Vec::new(), ids }
     }
 
     fn search(mut self) -> Result<()> {
         let keys: Vec<[Id; 3]> = self.groups.iter().map(|group| key_of(&group[0]).map(Id)).collect();
         let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
-        while sweep.next_group(&self.run.hashes, &keys, entry::key_of, Some(1), &mut visits)? {
+        while sweep.next_group(&self.piece.hashes, &keys, entry::key_of, Some(1), &mut visits)? {
             visits.iter().for_each(|visit| visit.block.prefetch_join(1, &keys[visit.keys.clone()]));
             for (index, visit) in visits.iter().enumerate() {
                 visit.block.join(1, &keys[visit.keys.clone()], |position, entries| {
@@ -183,7 +189,7 @@ impl<'a> RunLookup<'a> {
         let mut by_id: Vec<Wanted> = self.candidates.iter().map(|(id, _)| term_key(*id)).zip(0..).collect();
         by_id.sort_unstable();
         let (mut matches, mut text) = (vec![&[][..]; by_id.len()], Text::default());
-        find_terms(self.run, &by_id, |index, block, symbols, codes| {
+        find_terms(self.piece, &by_id, |index, block, symbols, codes| {
             text.clear();
             block.read(codes, symbols, &mut text)?;
             let (candidate, term) = (by_id[index].1, TermRef::from_encoded(text.as_str()?));

@@ -1,22 +1,24 @@
-//! Everything that changes a store's folder: flushes, commits that find no memory, adopted bulk loads, and finished merges.
+//! Everything that changes a store's folder: flushes, commits that find no memory, adopted bulk loads, and each piece of a merge.
 //!
 //! Each writes and syncs new runs, then replaces the manifest, and only then tells readers and removes what
 //! is no longer listed. A failure at any point leaves the store as it was.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::{Commit, Error, Format, GraphTarget, Id, Order, Result, ShardChanges, TermRef};
+use hexad_model::{Commit, Error, Format, GraphTarget, Id, Order, Result, ShardChanges, ShardId, TermRef};
 use hexad_runtime::{DiskMutex, Pool, Reservation};
 
-use crate::compaction::{MERGE_MEMORY_BYTES, merge_next};
+use crate::compaction::{MERGE_MEMORY_BYTES, Progress, merge_next};
 use crate::entry::Entry;
 use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
 use crate::manifest::Manifest;
 use crate::memtable::{Memtable, sorted_entries};
-use crate::run::{Run, RunFilter, Runs, run_name};
+use crate::piece::{PIECES_SINCE, Piece, piece_name};
+use crate::run::{Run, RunFilter, Runs};
 use crate::store::ShardStore;
 
 /// A write to many shards makes them all flush together. Those that find no memory for it take turns, by holding this.
@@ -30,29 +32,31 @@ pub(crate) struct Durable {
     pub maybe_listed: Vec<u64>,
 }
 
-/// A run that is written and synced, but not yet listed.
-pub(crate) struct NewRun {
+/// A piece that is written and synced, but not yet listed.
+pub(crate) struct NewPiece {
     pub number: u64,
+    /// For the whole run that it ends.
     pub filter: Option<RunFilter>,
+    pub buckets: Option<ShardId>,
 }
 
 /// One replacement of the manifest.
 struct Change {
     durable: Commit,
     horizon: Commit,
-    /// The runs that the only new run replaces; otherwise new runs go to the ends of their lists.
-    replaced: Vec<u64>,
+    /// Where the new pieces go, if a merge wrote them. Otherwise each is a run at the end of its list.
+    merge: Option<Progress>,
     /// The numbers that the [unlisted](crate::unlisted) runs have in the folder, each with the commit that adopted it.
     listed: Vec<(u64, Commit)>,
-    added: Vec<NewRun>,
+    added: Vec<NewPiece>,
     adopted_at: Commit,
     /// What the commit `durable` clears, unless it has been applied already.
     clears: Vec<GraphTarget>,
 }
 
 impl ShardStore {
-    fn run_path(&self, number: u64) -> String {
-        format!("{}/{}", self.dir, run_name(number))
+    pub(crate) fn run_path(&self, number: u64) -> String {
+        format!("{}/{}", self.dir, piece_name(number))
     }
 
     pub(crate) fn create_run(&self) -> Result<(u64, Sink)> {
@@ -83,11 +87,11 @@ impl ShardStore {
     }
 
     /// A merge that filled the disk would stop flushes and the commit log too.
-    pub(crate) fn check_room_to_merge(&self, input_bytes: u64) -> Result<()> {
+    pub(crate) fn check_room_to_write(&self, bytes: u64) -> Result<()> {
         let free_bytes = self.disk.free_bytes()?;
-        if free_bytes < input_bytes + input_bytes / 4 {
+        if free_bytes < bytes + bytes / 4 {
             return Err(Error::Disk(format!(
-                "no room to merge {input_bytes} bytes of runs: {free_bytes} are free"
+                "no room to merge {bytes} bytes of runs: {free_bytes} are free"
             )));
         }
         Ok(())
@@ -110,12 +114,13 @@ impl ShardStore {
         let _turn = is_crowded.then(|| CROWDED_FLUSH.lock());
         let _charge = self.charge_merge();
         let (mut listed, mut added) = (Vec::new(), Vec::new());
-        let finish =
-            |number, sink: Sink, filter| sink.finish().map(|()| added.push(NewRun { number, filter }));
+        let finish = |number, sink: Sink, filter| {
+            sink.finish().map(|()| added.push(NewPiece { number, filter, buckets: None }))
+        };
         let result = unlisted
             .iter()
             .try_for_each(|it| {
-                self.put_into_folder(it).map(|number| listed.push((number, it.run.file().name.adopted_at)))
+                self.put_into_folder(it).map(|number| listed.push((number, it.piece.file().name.adopted_at)))
             })
             .and_then(|()| self.write_runs(&memtables, || self.create_run(), finish));
         if result.is_err() {
@@ -126,7 +131,7 @@ impl ShardStore {
         let change = Change {
             durable: commit,
             horizon: 0,
-            replaced: Vec::new(),
+            merge: None,
             listed,
             added,
             adopted_at: 0,
@@ -195,8 +200,9 @@ impl ShardStore {
         let mut charge = self.charge_merge();
         charge.force_grow(Memtable::bytes_for(changes) / 3);
         let mut added = Vec::new();
-        let mut finish =
-            |number, sink: Sink, filter| sink.finish().map(|()| added.push(NewRun { number, filter }));
+        let mut finish = |number, sink: Sink, filter| {
+            sink.finish().map(|()| added.push(NewPiece { number, filter, buckets: None }))
+        };
         let result = Order::ALL.into_iter().try_for_each(|order| {
             let entries = sorted_entries(commit, changes, order);
             self.write_index(order, vec![&entries], || self.create_run(), &mut finish)
@@ -210,7 +216,7 @@ impl ShardStore {
         self.publish(Change {
             durable: commit,
             horizon: 0,
-            replaced: Vec::new(),
+            merge: None,
             listed: Vec::new(),
             added,
             adopted_at: 0,
@@ -230,17 +236,17 @@ impl ShardStore {
         // Every memtable must be older than the adopted runs, so none may be left.
         self.flush()?;
         let _flushing = self.flushing.lock();
-        let mut added = Vec::<NewRun>::new();
+        let mut added = Vec::<NewPiece>::new();
         for file in files {
             let number = self
                 .link_run(file.as_ref())
                 .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)))?;
-            added.push(NewRun { number, filter: None });
+            added.push(NewPiece { number, filter: None, buckets: None });
         }
         self.publish(Change {
             durable: commit,
             horizon: 0,
-            replaced: Vec::new(),
+            merge: None,
             listed: Vec::new(),
             added,
             adopted_at: commit,
@@ -248,37 +254,60 @@ impl ShardStore {
         })
     }
 
-    pub(crate) fn publish_merge(&self, inputs: &[u64], output: NewRun, horizon: Commit) -> Result<()> {
+    pub(crate) fn publish_merge(
+        &self,
+        progress: Progress,
+        added: Vec<NewPiece>,
+        horizon: Commit,
+    ) -> Result<()> {
         self.publish(Change {
             durable: 0,
             horizon,
-            replaced: inputs.to_vec(),
+            merge: Some(progress),
             listed: Vec::new(),
-            added: vec![output],
+            added,
             adopted_at: 0,
             clears: Vec::new(),
         })
     }
 
+    /// A run for each piece, except that the files into which a loader has cut one are joined again.
+    fn runs_of(&self, pieces: &[(Piece, Option<Arc<RunFilter>>)]) -> Result<Vec<Run>> {
+        let may_join = self.disk.format().get() >= PIECES_SINCE;
+        let mut runs = Vec::<Run>::new();
+        for (piece, filter) in pieces {
+            let mut earlier = smallvec::SmallVec::new();
+            if let Some(run) = runs.last().filter(|_| may_join)
+                && piece.continues_load(&run.last_piece())?
+            {
+                earlier = run.pieces();
+                runs.pop();
+            }
+            runs.extend(Run::new(earlier.into_iter().chain([piece.clone()]), None, filter.clone()));
+        }
+        Ok(runs)
+    }
+
     fn publish(&self, change: Change) -> Result<()> {
-        let listed =
-            change.listed.iter().map(|&(number, adopted_at)| (NewRun { number, filter: None }, adopted_at));
+        let listed = change
+            .listed
+            .iter()
+            .map(|&(number, adopted_at)| (NewPiece { number, filter: None, buckets: None }, adopted_at));
         let added: Vec<_> =
             listed.chain(change.added.into_iter().map(|run| (run, change.adopted_at))).collect();
         let numbers: Vec<u64> = added.iter().map(|(run, _)| run.number).collect();
-        let open = |(run, adopted_at): (NewRun, Commit)| {
-            Run::open(&self.disk, &self.dir, run.number, adopted_at, run.filter, &self.cache)
+        let open = |(new, adopted_at): (NewPiece, Commit)| {
+            let piece = Piece::open(&self.disk, &self.dir, new.number, adopted_at, new.buckets, &self.cache)?;
+            Ok((piece, new.filter.map(Arc::new)))
         };
         let added = added.into_iter().map(open).collect::<Result<Vec<_>>>();
-        let added = added.inspect_err(|_| self.remove_runs(numbers.iter().copied()))?;
+        let added = added.and_then(|pieces| Ok((self.runs_of(&pieces)?, pieces)));
+        let (new_runs, pieces) = added.inspect_err(|_| self.remove_runs(numbers.iter().copied()))?;
 
         let mut on_disk = self.on_disk.lock();
-        let runs = Arc::new(if change.replaced.is_empty() {
-            let mut runs = Runs::clone(&on_disk.runs);
-            added.into_iter().for_each(|run| runs.push(run));
-            runs
-        } else {
-            on_disk.runs.replacing(&change.replaced, &added[0])
+        let runs = Arc::new(match &change.merge {
+            Some(progress) => progress.apply(&on_disk.runs, &pieces),
+            None => on_disk.runs.iter().chain(new_runs).collect(),
         });
         let durable = on_disk.manifest.durable.max(change.durable);
         let mut clears = self.layers().clears.clone();
@@ -296,7 +325,7 @@ impl ShardStore {
             durable,
             horizon: on_disk.manifest.horizon.max(change.horizon),
             next_run_number: self.next_run_number.load(Relaxed),
-            runs: runs.iter().map(|run| run.file().name.clone()).collect(),
+            runs: runs.names(),
             clears,
             lineage,
         };
@@ -314,13 +343,14 @@ impl ShardStore {
             layers.memtables.retain(|memtable| memtable.first_commit > durable);
             layers.runs = runs.clone();
             layers.unlisted.drain(..change.listed.len());
-            layers.unlisted.iter().for_each(|it| Arc::make_mut(&mut layers.runs).push(it.run.clone()));
+            layers.unlisted.iter().for_each(|it| Arc::make_mut(&mut layers.runs).extend(it.run()));
             (state.durable, state.applied) = (durable, state.applied.max(durable));
         });
         drop(arranging);
         let mut unused = std::mem::take(&mut on_disk.maybe_listed);
-        unused.extend(change.replaced);
-        unused.retain(|number| manifest.runs.iter().all(|name| name.number != *number));
+        unused.extend(on_disk.manifest.runs.iter().map(|name| name.number));
+        let listed = BTreeSet::from_iter(manifest.runs.iter().map(|name| name.number));
+        unused.retain(|number| !listed.contains(number));
         (on_disk.manifest, on_disk.runs) = (manifest, runs);
         self.remove_runs(unused);
         Ok(())

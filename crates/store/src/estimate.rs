@@ -17,6 +17,7 @@ use crate::store::Layers;
 
 /// Neighbouring pairs of a memtable's range that are compared, to tell how many distinct values it has.
 const MEMTABLE_SAMPLES: usize = 16;
+const ALL_KEYS: Range<Key> = [0; 3]..[u64::MAX; 3];
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Estimate {
@@ -44,7 +45,7 @@ pub(crate) fn estimate_between(
     prefix_len: usize,
     bounds: Option<Range<Key>>,
 ) -> Result<Estimate> {
-    let Range { start: low, end: high } = bounds.clone().unwrap_or([0; 3]..[u64::MAX; 3]);
+    let Range { start: low, end: high } = bounds.clone().unwrap_or(ALL_KEYS);
     let hash = Filter::hash(order, prefix_len, &low);
     let may_have = |filter: &Filter| hash.is_none_or(|hash| filter.may_contain(hash));
     let mut total = Estimate::default();
@@ -67,8 +68,9 @@ pub(crate) fn estimate_between(
 }
 
 fn in_run(run: &IndexRun, prefix_len: usize, bounds: Option<&Range<Key>>) -> Result<Estimate> {
-    let Summary { entries: all_entries, distinct_firsts, .. } = run.summary;
-    let Some(bounds) = bounds else {
+    let Summary { entries: all_entries, distinct_firsts, .. } = *run.summary;
+    // The summary also counts what is below the floor.
+    let Some(bounds) = bounds.or(run.floor.and(Some(&ALL_KEYS))) else {
         return Ok(Estimate { entries: all_entries, distinct_next: distinct_firsts });
     };
     let (start, end) = (rank(run, &bounds.start)?, rank(run, &bounds.end)?);
@@ -82,9 +84,18 @@ fn in_run(run: &IndexRun, prefix_len: usize, bounds: Option<&Range<Key>>) -> Res
 }
 
 fn rank(run: &IndexRun, key: &Key) -> Result<Rank> {
-    let Some((block, start)) = run.table.block_at(key)? else { return Ok(run.table.end()) };
+    let key = run.floor.as_ref().map_or(key, |floor| key.max(floor));
+    let position = run.piece_at(key);
+    let found = run.pieces.get(position).map(|piece| piece.table.block_at(key)).transpose()?.flatten();
+    let Some((block, start)) = found else { return Ok(run.rank_before(position)) };
     let (pairs, entries) = block.rank(key);
-    Ok(Rank { pairs: start.pairs + pairs as u64, entries: start.entries + entries as u64 })
+    Ok(run.rank_before(position) + start + Rank { pairs: pairs as u64, entries: entries as u64 })
+}
+
+/// The last key of the block that holds the entry with `rank` entries before it.
+fn key_near(run: &IndexRun, rank: u64) -> Result<Option<Key>> {
+    let position = (1..run.pieces.len()).take_while(|&next| run.rank_before(next).entries <= rank).count();
+    run.pieces[position].table.key_near(rank - run.rank_before(position).entries)
 }
 
 pub(crate) fn split_points(
@@ -100,7 +111,7 @@ pub(crate) fn split_points(
     let mut points = Vec::new();
     if let Some((run, ranks)) = in_runs.into_iter().max_by_key(|(_, ranks)| ranks.end - ranks.start) {
         for part in 1..parts as u64 {
-            let key = run.table.key_near(ranks.start + (ranks.end - ranks.start) * part / parts as u64)?;
+            let key = key_near(run, ranks.start + (ranks.end - ranks.start) * part / parts as u64)?;
             points.extend(key.filter(|key| bounds.contains(key)).map(|key| Id(key[prefix_len])));
         }
     }
@@ -119,9 +130,13 @@ fn in_memtable(range: &[Entry], prefix_len: usize) -> Estimate {
 /// Adds up what each run noted of its heaviest objects, and what the memtables hold. Heaviest first.
 pub(crate) fn heavy_objects(layers: &Layers, at_least: u64) -> Vec<(Id, u64)> {
     let mut counts = FxHashMap::<Id, u64>::default();
-    for &(object, entries) in layers.runs.index(Order::Ops).iter().flat_map(|run| &run.summary.heavy_objects)
-    {
-        *counts.entry(object).or_default() += entries;
+    for run in layers.runs.index(Order::Ops) {
+        let [first, ..] = run.floor.unwrap_or_default();
+        let heavy = run.pieces.iter().flat_map(|piece| &piece.summary.heavy_objects);
+        // An object on the floor is partly in the merge's output, and counting it twice could make it a hub for good.
+        for &(object, entries) in heavy.filter(|(object, _)| run.floor.is_none() || object.0 > first) {
+            *counts.entry(object).or_default() += entries;
+        }
     }
     for memtable in &layers.memtables {
         for group in memtable.indexes[Order::Ops as usize].chunk_by(|a, b| a.columns[0] == b.columns[0]) {

@@ -12,7 +12,7 @@
 //! so any commit from the horizon on can be read as a [`Snapshot`].
 //!
 //! To read the code, start at `store`, then follow a query through `snapshot`, `scan`, `file` and `codec`,
-//! and a write through `memtable`, `durability` and `compaction`.
+//! and a write through `memtable`, `durability` and `compaction`. `run` shows how runs are made of files.
 //!
 //! Nothing here is asynchronous or starts a thread. The node decides when to flush, compact and scrub.
 
@@ -21,14 +21,18 @@ mod clears;
 mod codec;
 mod compaction;
 mod copy;
+mod derive;
 mod dictionary;
 mod durability;
 mod entry;
 mod estimate;
 mod file;
 mod filter;
+mod folder;
+mod gauge;
 mod manifest;
 mod memtable;
+mod piece;
 mod repair;
 mod run;
 mod scan;
@@ -40,11 +44,15 @@ mod unlisted;
 pub use cache::Cache;
 pub use clears::CLEAR_BYTES_MAX;
 pub use codec::exercise_decoders;
+pub use compaction::{IsUpper, Separation};
 pub use copy::{Checkpoint, highest_ids_in};
 pub use estimate::Estimate;
 pub use file::{DictionaryWriter, RunWriter, verify_file};
 pub use manifest::{Lineage, MANIFEST_FILE};
-pub use repair::{DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in};
+pub use piece::{PIECE_BYTES_MAX, PIECE_BYTES_MIN, PIECES_SINCE};
+pub use repair::{
+    Damage, DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in,
+};
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
 pub use snapshot::Snapshot;

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cache;
 use crate::clears::ClearLog;
-use crate::run::{RUN_EXTENSION, Run, RunName, Runs, run_name};
+use crate::piece::{Piece, PieceName, RUN_EXTENSION, piece_name};
+use crate::run::Runs;
 
 /// The manifest's name within a store's folder. A copy of a store is whole once this is written.
 pub const MANIFEST_FILE: &str = "manifest";
@@ -54,8 +55,8 @@ pub(crate) struct Manifest {
     pub horizon: Commit,
     /// A name that was once listed is never used again, so a peer that copies in rounds can go by names.
     pub next_run_number: u64,
-    /// Within each list, oldest first.
-    pub runs: Vec<RunName>,
+    /// Within each list the oldest run comes first, and within each run the piece with the lowest keys.
+    pub runs: Vec<PieceName>,
     #[serde(with = "rows")]
     pub clears: ClearLog,
     pub lineage: Lineage,
@@ -112,15 +113,12 @@ impl Manifest {
     }
 
     pub fn open_runs(&self, disk: &Disk, dir: &str, cache: &Cache) -> Result<Runs> {
-        let mut runs = Runs::default();
-        for name in &self.runs {
-            runs.push(Run::open_listed(disk, dir, name, cache)?);
-        }
-        Ok(runs)
+        let open = |name| Ok((name, Some(Piece::open_listed(disk, dir, name, cache)?)));
+        Ok(Runs::of_listed(&self.runs.iter().map(open).collect::<Result<Vec<_>>>()?))
     }
 
     pub fn remove_unlisted_runs(&self, disk: &Disk, dir: &str) -> Result<()> {
-        let listed: Vec<String> = self.runs.iter().map(|name| run_name(name.number)).collect();
+        let listed: Vec<String> = self.runs.iter().map(|name| piece_name(name.number)).collect();
         let names = disk.list(dir)?.into_iter();
         let mut unlisted = names.filter(|name| name.ends_with(RUN_EXTENSION) && !listed.contains(name));
         unlisted.try_for_each(|name| disk.remove(format!("{dir}/{name}")))

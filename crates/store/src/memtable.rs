@@ -11,6 +11,7 @@ use hexad_runtime::{Memory, Pool, Reservation};
 use crate::entry::Entry;
 use crate::file::{hash_key, term_key};
 use crate::filter::Filter;
+use crate::gauge::{Gauge, Share};
 
 /// At most, on average over the orderings.
 const FILTER_BYTES_PER_ENTRY: usize = 2;
@@ -21,6 +22,8 @@ pub(crate) struct Memtable {
     pub filters: [Filter; 6],
     pub terms: MemtableTerms,
     charge: Reservation,
+    /// Set once it is a layer of a store.
+    _share: Option<Share>,
 }
 
 #[derive(Default)]
@@ -74,7 +77,13 @@ impl Memtable {
             indexes,
             terms: MemtableTerms::new(commit, &changes.term_ids, &changes.terms),
             charge,
+            _share: None,
         }
+    }
+
+    /// Has it count towards `gauge` for as long as anybody keeps it.
+    pub fn counted_in(self, gauge: &Gauge) -> Arc<Self> {
+        Arc::new(Self { _share: Some(gauge.add(self.size_bytes() as u64)), ..self })
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -101,7 +110,7 @@ impl Memtable {
             }
             merged
         });
-        Some(Self { first_commit: older.first_commit, filters, indexes, terms, charge })
+        Some(Self { first_commit: older.first_commit, filters, indexes, terms, charge, _share: None })
     }
 }
 

@@ -5,7 +5,7 @@ use hexad_model::{Error, Result};
 use crate::ShardStore;
 use crate::file::unseal;
 use crate::manifest::Manifest;
-use crate::run::{Run, run_name};
+use crate::piece::{Piece, piece_name};
 
 /// One pass over a store, in steps that the caller can pace. It holds no file open between steps, and skips
 /// runs that were merged away meanwhile: merging checked them.
@@ -26,7 +26,7 @@ impl ShardStore {
             Manifest::read(&self.disk, &self.dir)?.ok_or_else(missing)?;
             // By name, because an open file outlives its removal or replacement.
             for name in &on_disk.manifest.runs {
-                let path = format!("{}/{}", self.dir, run_name(name.number));
+                let path = format!("{}/{}", self.dir, piece_name(name.number));
                 if !self.disk.exists(&path)? || unseal(&self.disk.open(&path)?)?.1 != name.checksum {
                     return Err(Error::Corrupt(format!("{path} is missing or was replaced")));
                 }
@@ -35,8 +35,8 @@ impl ShardStore {
             return Ok(Some(0));
         };
         while let Some(&number) = runs_left.last() {
-            let run = self.layers().runs.iter().find(|run| run.number() == number);
-            if let Some(bytes) = run.as_ref().and_then(|run| verify_index_page(run, scrub.index_page)) {
+            let piece = self.layers().runs.pieces().find(|piece| piece.number() == number);
+            if let Some(bytes) = piece.and_then(|piece| verify_index_page(&piece, scrub.index_page)) {
                 scrub.index_page += 1;
                 return bytes.map(Some);
             }
@@ -54,11 +54,11 @@ impl ShardStore {
     }
 }
 
-/// Index pages are counted through all of a run's tables. `None` past the last.
-fn verify_index_page(run: &Run, mut index_page: usize) -> Option<Result<u64>> {
-    for directory in run.directories() {
+/// Index pages are counted through all of a piece's tables. `None` past the last.
+fn verify_index_page(piece: &Piece, mut index_page: usize) -> Option<Result<u64>> {
+    for directory in piece.directories() {
         if index_page < directory.len() {
-            return Some(directory.verify_index_page(&run.file().file, index_page, usize::MAX));
+            return Some(directory.verify_index_page(&piece.file().file, index_page, usize::MAX));
         }
         index_page -= directory.len();
     }

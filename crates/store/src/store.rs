@@ -1,7 +1,7 @@
 //! A shard's state, and how commits enter it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hexad_model::{Commit, Error, History, Id, Order, RaftTerms, Result, ShardChanges, ShardId};
 use hexad_runtime::{Disk, DiskMutex, Env, Memory, Pool, Reservation};
@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::clears::ClearLog;
-use crate::compaction::Job;
+use crate::compaction::Merges;
 use crate::durability::Durable;
+use crate::gauge::Share;
 use crate::manifest::{Lineage, MANIFEST_FILE, Manifest};
 use crate::memtable::Memtable;
-use crate::run::{RUN_EXTENSION, Runs};
+use crate::piece::RUN_EXTENSION;
+use crate::run::Runs;
 use crate::snapshot::View;
 use crate::unlisted::Unlisted;
 use crate::{Cache, Snapshot};
@@ -26,6 +28,10 @@ const FLUSH_BYTES: usize = 16 << 20;
 const FLUSH_CLEARS: usize = 1000;
 /// Shards that have flushed all that they have may together overdraw the memory for memtables by one part in this many.
 const OVERDRAFT_PARTS: usize = 4;
+/// Memtables that only snapshots keep are many once they take one part in this many of their pool.
+const PINNED_PARTS: usize = 4;
+/// Then no memtable is merged that has one part in this many of the pool, since snapshots would keep both copies.
+const PINNED_MERGE_PARTS: usize = 64;
 
 /// What a snapshot reads. It is replaced, never changed.
 #[derive(Clone, Default)]
@@ -59,6 +65,7 @@ pub(crate) struct State {
     /// Counts the clears against the memory for memtables, so that the memtables make room for them. Nothing else is
     /// overhead in that pool. The log's leader keeps them within their share of it.
     clears_charge: Reservation,
+    unflushed_bytes: Share,
 }
 
 type BeforeSync = Box<dyn Fn(&Lineage) -> Result<()> + Send + Sync>;
@@ -75,8 +82,9 @@ pub struct ShardStore {
     pub(crate) cache: Cache,
     pub(crate) next_run_number: AtomicU64,
     pub(crate) before_sync: Option<BeforeSync>,
-    /// Merges under way, largest first.
-    pub(crate) jobs: Mutex<Vec<Job>>,
+    /// See [`ShardStore::set_shares_files`].
+    pub(crate) shares_files: AtomicBool,
+    pub(crate) merges: Mutex<Merges>,
     pub(crate) applying: DiskMutex<()>,
     pub(crate) flushing: DiskMutex<()>,
     pub(crate) on_disk: DiskMutex<Durable>,
@@ -86,6 +94,7 @@ pub struct ShardStore {
     pub(crate) state: Mutex<State>,
 }
 
+/// In the middle of a merge, what its inputs still hold below their floor counts twice.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
     /// Of one subject-side ordering, old versions and tombstones included.
@@ -139,6 +148,7 @@ impl ShardStore {
         let state = State {
             durable_clears: manifest.clears.len(),
             clears_charge,
+            unflushed_bytes: cache.unflushed_bytes().add(0),
             layers: Arc::new(Layers {
                 runs: runs.clone(),
                 unlisted: Vec::new(),
@@ -159,7 +169,8 @@ impl ShardStore {
             cache: cache.clone(),
             next_run_number: manifest.next_run_number.into(),
             before_sync: None,
-            jobs: Mutex::default(),
+            shares_files: false.into(),
+            merges: Mutex::default(),
             applying: DiskMutex::default(),
             flushing: DiskMutex::default(),
             on_disk: DiskMutex::new(Durable { manifest, runs, maybe_listed: Vec::new() }),
@@ -240,6 +251,7 @@ impl ShardStore {
         let (charge, bytes) = (&mut state.clears_charge, layers.clears.charged_bytes());
         charge.shrink(charge.bytes().saturating_sub(bytes));
         charge.force_grow(bytes - charge.bytes());
+        state.unflushed_bytes.set(layers.memtable_bytes() as u64);
         let old = std::mem::replace(&mut state.layers, Arc::new(layers));
         drop(state);
         drop(old);
@@ -256,17 +268,21 @@ impl ShardStore {
         }
         self.check_terms(changes)?;
         let (mut charge, bytes) = (self.memory.empty(Pool::Memtable), Memtable::bytes_for(changes));
-        if !charge.try_grow(bytes) {
+        let overdraft = self.memory.limit(Pool::Memtable) / OVERDRAFT_PARTS;
+        // While snapshots fill the pool, a flush would be needed for every commit.
+        if !(charge.try_grow(bytes)
+            || self.are_many_memtables_pinned() && charge.try_overdraw(bytes, overdraft))
+        {
             if !self.layers().memtables.is_empty() {
                 self.flush()?;
             }
             // Waiting for other shards or for old snapshots to let go could take for ever. But a memtable cannot simply
             // be made and flushed either: a snapshot that is taken meanwhile keeps it for as long as its query runs.
-            if !charge.try_overdraw(bytes, self.memory.limit(Pool::Memtable) / OVERDRAFT_PARTS) {
+            if !charge.try_overdraw(bytes, overdraft) {
                 return self.write_through(commit, changes);
             }
         }
-        let memtable = Arc::new(Memtable::new(commit, changes, charge));
+        let memtable = Memtable::new(commit, changes, charge).counted_in(self.cache.memtable_bytes());
         let arranging = self.arranging.lock();
         let mut clears = self.layers().clears.clone();
         clears.add(commit, &changes.clears);
@@ -301,10 +317,14 @@ impl ShardStore {
         };
         let Some((newest, others)) = layers.memtables.split_last() else { return };
         let mut newer_bytes = newest.size_bytes();
+        let bytes_max = match self.are_many_memtables_pinned() {
+            true => FLUSH_BYTES.min(self.memory.limit(Pool::Memtable) / PINNED_MERGE_PARTS),
+            false => FLUSH_BYTES,
+        };
         let due = others.iter().rev().take_while(|older| {
             let is_due = older.first_commit > flushing
                 && older.size_bytes() <= MEMTABLE_SIZE_RATIO * newer_bytes
-                && older.size_bytes() < FLUSH_BYTES;
+                && older.size_bytes() < bytes_max;
             newer_bytes += older.size_bytes() - size_of::<Memtable>();
             is_due
         });
@@ -313,7 +333,7 @@ impl ShardStore {
             if let Some(merged) = Memtable::merge(older, &layers.memtables[first + 1..], &self.memory) {
                 return self.change_layers(|layers, _| {
                     layers.memtables.truncate(first);
-                    layers.memtables.push(Arc::new(merged));
+                    layers.memtables.push(merged.counted_in(self.cache.memtable_bytes()));
                 });
             }
         }
@@ -358,13 +378,26 @@ impl ShardStore {
         // Those that are being flushed do not count, or each flush would be followed at once by a tiny one.
         let waiting = layers.memtables.iter().filter(|memtable| memtable.first_commit > flushing);
         let bytes: usize = waiting.map(|memtable| memtable.size_bytes()).sum();
-        let (used, limit) = (self.memory.used(Pool::Memtable), self.memory.limit(Pool::Memtable));
+        let (used, limit) = (self.unpinned_bytes(), self.memory.limit(Pool::Memtable));
         // Merging memtables needs room for a copy, and commits keep coming during the flush.
         bytes >= FLUSH_BYTES.min(limit / 3) || (used > limit / 2 && bytes >= limit / 32)
     }
 
+    /// What the node's stores use of the memory for memtables, without what only snapshots keep. No flush frees that, and
+    /// each early one would add seven small files for the next snapshots to keep open.
+    fn unpinned_bytes(&self) -> usize {
+        self.cache.unflushed_bytes().get() as usize + self.memory.overhead_bytes(Pool::Memtable)
+    }
+
+    /// Whether memtables that only snapshots keep take much of their pool.
+    fn are_many_memtables_pinned(&self) -> bool {
+        let pinned_bytes =
+            self.cache.memtable_bytes().get().saturating_sub(self.cache.unflushed_bytes().get());
+        pinned_bytes as usize > self.memory.limit(Pool::Memtable) / PINNED_PARTS
+    }
+
     pub fn disk_bytes(&self) -> u64 {
-        self.layers().runs.iter().map(|run| run.file().bytes).sum()
+        self.layers().runs.bytes()
     }
 
     /// The memory that clears take. They stay until the horizon has passed them and their entries are merged away.
@@ -381,13 +414,12 @@ impl ShardStore {
         Stats {
             entries: runs.index(Order::Spo).iter().map(|run| run.summary.entries).chain(in_memtables).sum(),
             terms: runs
-                .dictionaries
-                .iter()
-                .map(|run| run.terms.end().entries)
+                .dictionary_pieces()
+                .map(|piece| piece.terms.end().entries)
                 .chain(terms_in_memtables)
                 .sum(),
-            index_bytes: runs.indexes.iter().flatten().map(|run| run.file.bytes).sum(),
-            dictionary_bytes: runs.dictionaries.iter().map(|run| run.file.bytes).sum(),
+            index_bytes: runs.indexes.iter().flatten().map(|run| run.bytes()).sum(),
+            dictionary_bytes: runs.dictionaries.iter().map(|run| run.bytes()).sum(),
             memtable_bytes: layers.memtable_bytes() as u64,
             runs: runs.depth() as u64,
         }

@@ -13,6 +13,7 @@ use hexad_model::{Commit, Error, GraphTarget, Id, Result};
 use hexad_runtime::{File, Pool};
 
 use crate::ShardStore;
+use crate::piece::Piece;
 use crate::run::Run;
 
 const COPY_BYTES: u64 = 256 << 10;
@@ -20,9 +21,15 @@ const COPY_BYTES: u64 = 256 << 10;
 /// A run that readers see, and that is not in the store's folder.
 #[derive(Clone)]
 pub(crate) struct Unlisted {
-    pub run: Run,
+    pub piece: Piece,
     /// The file that it is read from, unless it is in memory.
     staged: Option<PathBuf>,
+}
+
+impl Unlisted {
+    pub fn run(&self) -> Option<Run> {
+        Run::of(self.piece.clone())
+    }
 }
 
 impl ShardStore {
@@ -38,7 +45,7 @@ impl ShardStore {
         if commit <= self.applied() {
             return Ok(());
         }
-        let open = |file, number, adopted_at| Run::of_file(file, number, adopted_at, None, &self.cache);
+        let open = |file, number, adopted_at| Piece::of_file(file, number, adopted_at, None, &self.cache);
         let next_number = || self.next_run_number.fetch_add(1, Relaxed);
         let (mut added, _charge) = (Vec::new(), self.charge_merge());
         let hold = |number, mut bytes: Vec<u8>, _filter| {
@@ -46,20 +53,20 @@ impl ShardStore {
             // The memtables that it replaces are about to give back more than this.
             let mut charge = self.memory.empty(Pool::Memtable);
             charge.force_grow(bytes.len());
-            added.push(Unlisted { run: open(File::in_memory(bytes, charge), number, 0)?, staged: None });
+            added.push(Unlisted { piece: open(File::in_memory(bytes, charge), number, 0)?, staged: None });
             Ok(())
         };
         self.write_runs(&self.layers().memtables, || Ok((next_number(), Vec::new())), hold)?;
         for path in files {
-            let run = open(self.disk.read_only().open(path)?, next_number(), commit)?;
-            added.push(Unlisted { run, staged: Some(path.as_ref().to_owned()) });
+            let piece = open(self.disk.read_only().open(path)?, next_number(), commit)?;
+            added.push(Unlisted { piece, staged: Some(path.as_ref().to_owned()) });
         }
 
         let _arranging = self.arranging.lock();
         let mut clears = self.layers().clears.clone();
         clears.add(commit, cleared_graph.map(GraphTarget::One).as_slice());
         self.change_layers(|layers, state| {
-            added.iter().for_each(|it| Arc::make_mut(&mut layers.runs).push(it.run.clone()));
+            Arc::make_mut(&mut layers.runs).extend(added.iter().filter_map(Unlisted::run));
             layers.unlisted.extend(added);
             (layers.memtables, layers.clears) = (Vec::new(), clears);
             state.applied = state.applied.max(commit);
@@ -77,7 +84,7 @@ impl ShardStore {
         if let Some(path) = &unlisted.staged {
             return self.link_run(path);
         }
-        let (source, (number, mut sink)) = (unlisted.run.file(), self.create_run()?);
+        let (source, (number, mut sink)) = (unlisted.piece.file(), self.create_run()?);
         for offset in (0..source.bytes).step_by(COPY_BYTES as usize) {
             let mut piece = vec![0; COPY_BYTES.min(source.bytes - offset) as usize];
             source.file.read_at(offset, &mut piece)?;

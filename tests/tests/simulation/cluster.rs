@@ -76,6 +76,7 @@ impl Cluster {
             scramble_plans: random.chance(0.3),
             batch_rows_max: pick(&[2, 16, 4096]) as usize,
             operator_bytes_max: pick(&[512, 1 << 20, 1 << 20]) as usize,
+            piece_bytes_min: [64, 256, 2 << 20][seed as usize % 3],
             ..config.settings
         };
         adjust(&mut config);

@@ -18,12 +18,13 @@ use crate::record::client::Endpoint;
 use crate::record::{PATIENCE, eventually, memory};
 
 /// What would take minutes or gigabytes to come about does so within a run.
-pub const SETTINGS: [&str; 7] = [
+pub const SETTINGS: [&str; 8] = [
     "--set=dead_after=25s",
     "--set=flush_interval=3s",
     "--set=hub_entries_min=2000",
     "--set=load_timeout=15s",
     "--set=log_retained_bytes=2000000",
+    "--set=piece_bytes_min=20000",
     "--set=review_interval=1s",
     "--set=scrub_bytes_per_second=10000000",
 ];

@@ -45,6 +45,10 @@ impl Draft {
         &self.members[&node].zone
     }
 
+    pub fn nodes_of(&self, zone: &str) -> BTreeSet<NodeId> {
+        self.members.values().filter(|member| member.zone == zone).map(|member| member.id).collect()
+    }
+
     /// The zone of a member, and the number of its copy there.
     pub fn copy_of(&self, node: NodeId) -> (&str, CopyNumber) {
         (self.zone_of(node), self.copies.number_of(node))

@@ -6,19 +6,21 @@
 //! up whatever the placement says is under way.
 
 mod copies;
+mod parts;
 mod stalls;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{Commit, CopyCount, NodeId, Placement, Replica, ShardId};
+use hexad_model::{Commit, CopyCount, Format, NodeId, Placement, Replica, ShardId};
+use hexad_store::PIECES_SINCE;
 
 pub use self::stalls::StalledRepair;
 use super::draft::{Draft, ZONES_WANTED};
-use crate::replicas::bytes_to_copy;
+use crate::replicas::room::{bytes_to_copy, bytes_to_rewrite};
 use crate::{NodeStatus, ReplicaState, ReplicaStatus};
 
-/// The most shards that are being split at once, as a share of all: a split doubles its shard on disk.
+/// The most shards that are being split at once, as a share of all: a split rewrites all of its shard.
 const SPLITTING_SHARE_MAX: f64 = 0.25;
 
 /// What the leader knows of one member.
@@ -51,6 +53,7 @@ pub struct Review<'a> {
     pub free_to_leave: &'a [NodeId],
     pub voters_max: usize,
     pub shard_bytes_max: u64,
+    pub format: Format,
     /// The commit that halves must have applied to take over. `None` while a hub spreads or a load is open.
     pub splits_from: Option<Commit>,
 }
@@ -74,6 +77,7 @@ impl Review<'_> {
                 self.restore_replicas(&mut draft, copy, purpose);
             }
         }
+        self.split_for_room(&mut draft);
         for copy in &copies {
             self.balance(&mut draft, copy);
         }
@@ -156,16 +160,26 @@ impl Review<'_> {
             .filter(|_| status.cannot_write())
     }
 
-    /// Whether there is a source to build `shard` from, and `node` has room to build and then compact it.
+    /// Whether there is a source to build `shard` from, and `node` has room to build it and for it to grow.
     fn can_build(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
         let room = self.room(node);
         self.size_bytes(draft, shard).is_some_and(|bytes| room > 0 && room / 2 >= bytes)
     }
 
-    /// As [`Review::can_build`], but the shard's largest merges may have to wait for room.
+    /// As [`Review::can_build`], but the disk may then be crowded.
     fn can_copy(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
         let room = self.room(node);
         self.size_bytes(draft, shard).is_some_and(|bytes| room > 0 && room >= bytes_to_copy(bytes))
+    }
+
+    /// Whether `node` has room to split its replica of `shard`.
+    fn can_split(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
+        let mut held = self.status(node).into_iter().flat_map(|status| &status.replicas);
+        let is_in_place =
+            self.format >= PIECES_SINCE && !held.any(|it| it.shard != shard && it.shard.covers(shard));
+        let room = self.room(node);
+        self.size_bytes(draft, shard)
+            .is_some_and(|bytes| room > 0 && room >= bytes_to_rewrite(bytes, is_in_place))
     }
 
     fn room(&self, node: NodeId) -> u64 {
@@ -176,8 +190,9 @@ impl Review<'_> {
     /// in vain for a while.
     fn is_stuck(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
         let mut replicas = self.status(node).into_iter().flat_map(|status| &status.replicas);
+        let has_room = if draft.splitting.contains(&shard) { Self::can_split } else { Self::can_build };
         replicas.any(|replica| shard.covers(replica.shard) && replica.problem.is_some())
-            && !self.can_build(draft, node, shard)
+            && !has_room(self, draft, node, shard)
     }
 
     /// The members of `copy` that can take on more work.
@@ -238,13 +253,18 @@ impl Review<'_> {
     }
 
     /// The replicas that take part in a split of `shard`. If three zones answer, it goes on without those that do not, whose
-    /// zones build the halves when they are back.
+    /// zones build the halves when they are back. Nor does it wait for a dead node whose zone needs the split in order to replace it.
     fn splitters(&self, draft: &Draft, shard: ShardId) -> Vec<Replica> {
         let all = &draft.shards[&shard];
         let answering = draft.zones_of(all.iter().filter(|it| self.status(it.node).is_some()));
         let takes_part =
             |it: &&Replica| answering.len() < ZONES_WANTED || answering.contains(draft.zone_of(it.node));
-        all.iter().filter(takes_part).copied().collect()
+        let is_awaited = |it: &&Replica| {
+            !self.is_dead(it.node) || !self.fits_only_in_parts(draft, shard, draft.zone_of(it.node))
+        };
+        let splitters = Vec::from_iter(all.iter().filter(takes_part).filter(is_awaited).copied());
+        // If all of them are on full disks, nobody can split it.
+        if splitters.is_empty() { all.clone() } else { splitters }
     }
 
     /// No split ends while a load is open, and a dump keeps one open for as long as its reader likes.
@@ -389,7 +409,7 @@ impl Review<'_> {
     fn start_split(&self, draft: &mut Draft, shard: ShardId) {
         let is_few = (draft.splitting.len() as f64) < draft.shards.len() as f64 * SPLITTING_SHARE_MAX;
         let is_sound = is_in_every_zone(draft, &self.splitters(draft, shard), |node| {
-            self.sound_replica(node, shard).is_some() && self.can_build(draft, node, shard)
+            self.sound_replica(node, shard).is_some() && self.can_split(draft, node, shard)
         });
         let is_free = draft.is_settled(shard) && !self.would_hold_up_a_retirement(draft, shard);
         if is_few && is_sound && is_free && shard.halves().is_some() {

@@ -1,23 +1,42 @@
 //! Building a replica from a peer's checkpoint.
 //!
 //! A large copy takes minutes, so it pins the log at the checkpoint, and afterwards replays what it missed.
+//! Several files are fetched at once, so that the network, both disks and the checksums all work at the same time.
 //! Every file is checked before it counts, so that damage on one replica does not spread to the next.
 
-use std::sync::Arc;
+use std::cmp::Reverse;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use hexad_model::{Cause, Commit, Error, NodeId, Result, ShardId};
-use hexad_runtime::Message;
-use hexad_store::{MANIFEST_FILE, ShardStore, verify_file};
+use hexad_runtime::{Message, Pool};
+use hexad_store::{Damage, MANIFEST_FILE, ShardStore, verify_file};
 use tokio::time::{Instant, timeout};
 
 use super::folders::Folder;
-use super::lend::{Borrow, GiveBack, Lent, ReadChunk};
+use super::lend::{Borrow, CHUNK_BYTES, GiveBack, Lent, ReadChunk};
+use super::room::bytes_to_copy;
 use super::{Replica, Shared};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Syncing as it goes keeps the commit log's own syncs from queueing behind gigabytes.
 pub(super) const UNSYNCED_BYTES_MAX: u64 = 16 << 20;
+/// How many files one copy fetches at a time, each with one chunk in flight.
+pub(super) const STREAMS_MAX: usize = 8;
+/// Those chunks may take one part in this many of the memory for background work.
+const STREAMS_MEMORY_PARTS: usize = 8;
+/// A node is busy while its short queries wait for a core for longer than this.
+const BUSY_QUERY_DELAY: Duration = Duration::from_millis(5);
+/// Its copies still go at this pace, since a shard is short of a replica until they end.
+pub(super) const BUSY_BYTES_PER_SECOND: u64 = 48 << 20;
+
+/// Slows a copy down while this node is busy, whether it sends `bytes` or receives them.
+pub(super) async fn give_way(shared: &Shared, bytes: u64) {
+    if shared.scheduler.short_query_delay() > BUSY_QUERY_DELAY {
+        shared.busy_copy_pace.spend(bytes).await;
+    }
+}
 
 /// Fills `folder`, under its unfinished name, from the first peer that can lend `at_least`.
 pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_least: Commit) -> Result<()> {
@@ -64,17 +83,14 @@ pub(super) async fn copy_from(
     let shard = folder.shard;
     let lent = call(shared, lender, Borrow { shard, at_least, takes_damaged: false }).await?;
     *replica.pin.lock() = Some(shared.log.pin(shard, lent.commit));
-    let fetched = fetch_checkpoint(shared, replica, lender, folder, &lent).await;
+    let transfer = Transfer { shared, replica, lender, folder, loan: lent.loan, verifies: true };
+    let fetched = async {
+        transfer.begin().await?;
+        transfer.fetch(lent.files).await
+    }
+    .await;
     shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
     fetched?;
-    let disk = shared.env.disk.clone();
-    let runs = lent.files.into_iter().map(|(name, _)| name).filter(|name| name != MANIFEST_FILE);
-    let mut paths = runs.map(move |name| format!("{}/{name}", folder.unfinished_path()));
-    shared
-        .env
-        .tasks
-        .blocking(move || paths.try_for_each(|path| verify_file(&disk, path, usize::MAX)))
-        .await?;
     // Opening checks the manifest, and that each file is the one that it lists.
     let (env, cache) = (shared.env.clone(), shared.cache.clone());
     let open =
@@ -86,83 +102,121 @@ pub(super) async fn copy_from(
     Ok(lent.commit)
 }
 
-/// Fills `folder`, under its unfinished name, with the files of the replica on `lender`, whether sound or not.
-pub(super) async fn copy_unchecked(
+/// Fills `folder`, under its unfinished name, with those files of the replica on `lender` that may help to repair `damage`,
+/// whether they are sound or not.
+pub(super) async fn copy_for_repair(
     shared: &Shared,
     replica: &Replica,
     lender: NodeId,
     folder: Folder,
+    damage: Damage,
 ) -> Result<()> {
-    let shard = folder.shard;
-    let lent = call(shared, lender, Borrow { shard, at_least: 0, takes_damaged: true }).await?;
-    let fetched = fetch_checkpoint(shared, replica, lender, folder, &lent).await;
-    shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
+    let (shard, disk) = (folder.shard, shared.env.disk.clone());
+    let Lent { loan, mut files, .. } =
+        call(shared, lender, Borrow { shard, at_least: 0, takes_damaged: true }).await?;
+    let transfer = Transfer { shared, replica, lender, folder, loan, verifies: false };
+    let fetch = async {
+        transfer.begin().await?;
+        transfer.fetch(files.extract_if(.., |(name, _)| name == MANIFEST_FILE).collect()).await?;
+        let wanted = move || damage.files_wanted_from(&disk, &folder.unfinished_path());
+        let wanted = shared.env.tasks.blocking(wanted).await?;
+        files.retain(|(name, _)| wanted.contains(name));
+        transfer.fetch(files).await
+    };
+    let fetched = fetch.await;
+    shared.env.net.send(lender, GiveBack { shard, loan });
     fetched
 }
 
-/// The free bytes that a node needs to copy a replica. Filling the disk would stop those that are already there.
-pub(crate) fn bytes_to_copy(replica_bytes: u64) -> u64 {
-    replica_bytes + replica_bytes / 4
-}
-
-async fn fetch_checkpoint(
-    shared: &Shared,
-    replica: &Replica,
-    lender: NodeId,
-    folder: Folder,
-    lent: &Lent,
-) -> Result<()> {
-    let disk = shared.env.disk.clone();
-    let prepare = move || {
-        disk.remove_dir(folder.unfinished_path())?;
-        disk.create_dir(folder.unfinished_path())?;
-        disk.free_bytes()
-    };
-    let free_bytes = shared.env.tasks.blocking(prepare).await?;
-    let bytes: u64 = lent.files.iter().map(|(_, len)| len).sum();
-    if bytes_to_copy(bytes) > free_bytes {
-        *shared.found_no_room_at.lock() = Some(Instant::now());
-        return Err(Error::Disk(format!("no room for {bytes} bytes: {free_bytes} are free")));
-    }
-    for (name, len) in &lent.files {
-        fetch_file(shared, replica, lender, folder, lent.loan, name, *len).await?;
-    }
-    Ok(())
-}
-
-async fn fetch_file(
-    shared: &Shared,
-    replica: &Replica,
+/// Files of one loan on their way into `folder`, under its unfinished name.
+struct Transfer<'a> {
+    shared: &'a Shared,
+    replica: &'a Replica,
     lender: NodeId,
     folder: Folder,
     loan: u64,
-    name: &str,
-    len: u64,
-) -> Result<()> {
-    let (tasks, path) = (&shared.env.tasks, format!("{}/{name}", folder.unfinished_path()));
-    if name.contains('/') {
-        return Err(Error::Corrupt(format!("a checkpoint lists {name}, which is outside its folder")));
+    /// Whether a damaged file fails the transfer.
+    verifies: bool,
+}
+
+impl Transfer<'_> {
+    /// Empties the folder.
+    async fn begin(&self) -> Result<()> {
+        let (disk, path) = (self.shared.env.disk.clone(), self.folder.unfinished_path());
+        self.shared
+            .env
+            .tasks
+            .blocking(move || disk.remove_dir(&path).and_then(|()| disk.create_dir(&path)))
+            .await
     }
-    let disk = shared.env.disk.clone();
-    let file = Arc::new(tasks.blocking(move || disk.create(path)).await?);
-    let (mut offset, mut synced) = (0, 0);
-    while offset < len {
-        check_wanted(replica)?;
-        let chunk =
-            call(shared, lender, ReadChunk { shard: folder.shard, loan, name: name.into(), offset }).await?;
-        if chunk.is_empty() {
-            return Err(Error::Corrupt(format!("{name} ends at byte {offset} of {len}")));
+
+    /// `files` are names and lengths.
+    async fn fetch(&self, mut files: Vec<(String, u64)>) -> Result<()> {
+        let (env, disk) = (&self.shared.env, self.shared.env.disk.clone());
+        let free_bytes = env.tasks.blocking(move || disk.free_bytes()).await?;
+        let bytes: u64 = files.iter().map(|(_, len)| len).sum();
+        if bytes_to_copy(bytes) > free_bytes {
+            *self.shared.found_no_room_at.lock() = Some(Instant::now());
+            return Err(Error::Disk(format!("no room for {bytes} bytes: {free_bytes} are free")));
         }
-        offset += chunk.len() as u64;
-        let (file, must_sync) = (file.clone(), offset >= len.min(synced + UNSYNCED_BYTES_MAX));
-        tasks
-            .blocking(move || file.append(&chunk).and_then(|()| if must_sync { file.sync() } else { Ok(()) }))
-            .await?;
-        if must_sync {
-            synced = offset;
-        }
+        let streams =
+            (env.memory.limit(Pool::Background) / STREAMS_MEMORY_PARTS / CHUNK_BYTES).clamp(1, STREAMS_MAX);
+        // Two nodes that lend to each other would wait for this memory for ever. Few replicas are built at a time.
+        let mut charge = env.memory.empty(Pool::Background);
+        charge.force_grow(streams * CHUNK_BYTES);
+        // Or the largest might be left to travel alone at the end.
+        files.sort_by_key(|&(_, len)| Reverse(len));
+        // No stream is dropped when another fails. Its call to the disk would go on, and could land in the next try's folder.
+        let failure = OnceLock::new();
+        let fetch = |(name, len): (String, u64)| {
+            let failure = &failure;
+            async move {
+                if let Err(error) = self.fetch_file(&name, len, failure).await {
+                    failure.get_or_init(|| error);
+                }
+            }
+        };
+        stream::iter(files).for_each_concurrent(streams, fetch).await;
+        failure.into_inner().map_or(Ok(()), Err)
     }
-    Ok(())
+
+    /// It gives up once another stream has set `failure`.
+    async fn fetch_file(&self, name: &str, len: u64, failure: &OnceLock<Error>) -> Result<()> {
+        let Self { shared, replica, lender, folder, loan, verifies } = *self;
+        let (tasks, path) = (&shared.env.tasks, format!("{}/{name}", folder.unfinished_path()));
+        if name.contains('/') {
+            return Err(Error::Corrupt(format!("a checkpoint lists {name}, which is outside its folder")));
+        }
+        let check_going_on = || failure.get().cloned().map_or_else(|| check_wanted(replica), Err);
+        check_going_on()?;
+        let (disk, created) = (shared.env.disk.clone(), path.clone());
+        let file = Arc::new(tasks.blocking(move || disk.create(created)).await?);
+        let (mut offset, mut synced) = (0, 0);
+        while offset < len {
+            check_going_on()?;
+            let chunk =
+                call(shared, lender, ReadChunk { shard: folder.shard, loan, name: name.into(), offset })
+                    .await?;
+            let (written, chunk_bytes) = (file.clone(), chunk.len() as u64);
+            if chunk_bytes == 0 {
+                return Err(Error::Corrupt(format!("{name} ends at byte {offset} of {len}")));
+            }
+            tasks.blocking(move || written.append(&chunk)).await?;
+            offset += chunk_bytes;
+            if offset >= len.min(synced + UNSYNCED_BYTES_MAX) {
+                let (_turn, file) = (shared.copy_syncs.acquire().await, file.clone());
+                tasks.blocking(move || file.sync()).await?;
+                synced = offset;
+            }
+            give_way(shared, chunk_bytes).await;
+        }
+        // At once, while the operating system still has it in memory.
+        if verifies && name != MANIFEST_FILE {
+            let disk = shared.env.disk.clone();
+            tasks.blocking(move || verify_file(&disk, path, usize::MAX)).await?;
+        }
+        Ok(())
+    }
 }
 
 /// A replica that has been given up stops copying, and so leaves the lender's bandwidth to those that are needed.

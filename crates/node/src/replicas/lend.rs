@@ -22,9 +22,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::pace::Pace;
-use super::{Shared, folders, upkeep};
+use super::{Shared, copy, folders, upkeep};
 
-const CHUNK_BYTES: usize = 512 << 10;
+pub(super) const CHUNK_BYTES: usize = 512 << 10;
 const LOANS_MAX: usize = 8;
 /// A second is allowed beside one that is not exclusive, so that a slow borrower cannot keep the rest waiting.
 const LOANS_PER_SHARD_MAX: usize = 2;
@@ -118,6 +118,8 @@ struct Loan {
     last_read: Instant,
     /// Until then, the shard is lent to no other node. `None` for a loan that is never exclusive.
     exclusive_until: Option<Instant>,
+    /// When its latest wait for the pace ends.
+    waits_until: Instant,
 }
 
 impl Loan {
@@ -133,7 +135,9 @@ impl Loan {
     /// Credits the borrower with a wait for the lender's pace. It keeps up if such waits are four fifths of its time.
     /// Below that, two at a time would multiply the replicas faster.
     fn note_wait(&mut self, ends_at: Instant) {
-        let credit = ends_at.saturating_duration_since(Instant::now()) * 5 / 4;
+        // Its calls wait side by side, and no moment counts twice.
+        let begins_at = std::mem::replace(&mut self.waits_until, ends_at).max(Instant::now());
+        let credit = ends_at.saturating_duration_since(begins_at) * 5 / 4;
         self.exclusive_until =
             self.exclusive_until.map(|until| (until + credit).min(ends_at + EXCLUSIVE_IDLE_MAX));
     }
@@ -178,7 +182,7 @@ impl Lender {
         self.check_room(&loans, key, takes_damaged)?;
         let now = Instant::now();
         let exclusive_until = self.ever_lent.lock().insert(key).then_some(now + EXCLUSIVE_IDLE_MAX);
-        loans.insert(key, Loan { id, checkpoint, last_read: now, exclusive_until });
+        loans.insert(key, Loan { id, checkpoint, last_read: now, exclusive_until, waits_until: now });
         shared.env.tasks.spawn(self.clone().end_when_idle(key, id)).detach();
         Ok(lent)
     }
@@ -240,13 +244,14 @@ impl Lender {
         };
         // Once as read, and once as sent.
         let _memory = env.memory.reserve(Pool::Background, 2 * CHUNK_BYTES).await?;
-        let (read, bytes) = (checkpoint.clone(), self.chunk_bytes() as usize);
+        let (read, bytes) = (checkpoint.clone(), self.chunk_bytes(copy::STREAMS_MAX) as usize);
         let chunk = env.tasks.blocking(move || read.read_at(&name, offset, bytes)).await?;
         let paid_at = self.pace.book(chunk.len() as u64);
         if let Some(loan) = self.loans.lock().get_mut(&(borrower, shard)) {
             loan.note_wait(paid_at);
         }
         sleep_until(paid_at).await;
+        copy::give_way(&self.shared, chunk.len() as u64).await;
         if let Some(loan) = self.loans.lock().get_mut(&(borrower, shard)) {
             loan.last_read = Instant::now();
         }
@@ -256,7 +261,7 @@ impl Lender {
     async fn read_staged(self: Arc<Self>, request: ReadStaged) -> Result<StagedChunk> {
         let (ReadStaged { load, shard, name, offset }, env) = (request, &self.shared.env);
         let _memory = env.memory.reserve(Pool::Background, 2 * CHUNK_BYTES).await?;
-        let (disk, bytes) = (env.disk.clone(), self.chunk_bytes());
+        let (disk, bytes) = (env.disk.clone(), self.chunk_bytes(1));
         let read = move || -> Result<_> {
             let file = crate::load::open_staged(&disk, load, shard, &name)?;
             let file_bytes = file.len()?;
@@ -266,12 +271,13 @@ impl Lender {
         };
         let reply = env.tasks.blocking(read).await?;
         self.pace.spend(reply.chunk.len() as u64).await;
+        copy::give_way(&self.shared, reply.chunk.len() as u64).await;
         Ok(reply)
     }
 
     /// At a slow pace a whole chunk would outlast the borrower's patience, and the copy would start again for ever.
-    fn chunk_bytes(&self) -> u64 {
-        self.shared.settings.copy_bytes_per_second.clamp(1, CHUNK_BYTES as u64)
+    fn chunk_bytes(&self, streams: usize) -> u64 {
+        (self.shared.settings.copy_bytes_per_second / streams as u64).clamp(1, CHUNK_BYTES as u64)
     }
 
     async fn end_when_idle(self: Arc<Self>, key: (NodeId, ShardId), id: u64) {

@@ -27,6 +27,7 @@ mod pace;
 mod parents;
 mod replay;
 mod replica;
+pub(crate) mod room;
 mod split;
 mod standing;
 mod stores;
@@ -40,13 +41,12 @@ use std::time::Duration;
 use hexad_log::Log;
 use hexad_model::{Cause, Commit, Error, Id, Result, ShardId};
 use hexad_runtime::{Env, Task};
-use hexad_scheduler::Peers;
-use hexad_store::{Cache, ShardStore, Snapshot};
+use hexad_scheduler::{Peers, Scheduler};
+use hexad_store::{Cache, PIECES_SINCE, ShardStore, Snapshot};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
-pub(crate) use self::copy::bytes_to_copy;
 pub(crate) use self::follow::apply_tick;
 use self::replica::{Replica, Role};
 use crate::{ReplicaState, ReplicaStatus, Settings};
@@ -74,6 +74,7 @@ pub struct Replicas(Arc<Shared>);
 struct Shared {
     env: Env,
     log: Log,
+    scheduler: Scheduler,
     peers: Peers,
     settings: Settings,
     zone: String,
@@ -90,6 +91,10 @@ struct Shared {
     compactions: Semaphore,
     builds: Semaphore,
     scrub_pace: pace::Pace,
+    /// See [`copy::give_way`].
+    busy_copy_pace: pace::Pace,
+    /// Copies sync one file at a time, so that the commit log never queues behind more.
+    copy_syncs: Semaphore,
     /// Whether the replicas' files could not be looked for just now, as when the node's whole folder has gone.
     is_folder_lost: AtomicBool,
 }
@@ -106,6 +111,7 @@ impl Replicas {
         zone: &str,
         settings: &Settings,
         log: &Log,
+        scheduler: &Scheduler,
         peers: &Peers,
     ) -> Result<Self> {
         let found = env.retry_io(folders::recover).await?;
@@ -113,10 +119,11 @@ impl Replicas {
         let shared = Arc::new(Shared {
             env: env.clone(),
             log: log.clone(),
+            scheduler: scheduler.clone(),
             peers: peers.clone(),
             settings: settings.clone(),
             zone: zone.to_owned(),
-            cache: Cache::new(&env.memory),
+            cache: Cache::with_piece_bytes_min(&env.memory, settings.piece_bytes_min),
             held: RwLock::default(),
             next_generation: AtomicU64::new(generation),
             report_wanted: Notify::new(),
@@ -126,6 +133,8 @@ impl Replicas {
             compactions: Semaphore::new(COMPACTIONS_MAX),
             builds: Semaphore::new(BUILDS_MAX),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
+            busy_copy_pace: pace::Pace::new(copy::BUSY_BYTES_PER_SECOND),
+            copy_syncs: Semaphore::new(1),
             is_folder_lost: false.into(),
         });
         for folder in found {
@@ -311,6 +320,20 @@ impl Shared {
 
     fn replica(&self, shard: ShardId) -> Option<Arc<Replica>> {
         self.held.read().get(&shard).map(|held| held.replica.clone())
+    }
+
+    /// Whether the replica of `shard` may have files in common with another, as a whole has with its halves.
+    fn shares_files(&self, shard: ShardId) -> bool {
+        self.held.read().keys().any(|&other| other != shard && other.overlaps(shard))
+    }
+
+    /// See [`room::bytes_to_rewrite`].
+    fn bytes_to_rewrite(&self, store: &ShardStore) -> u64 {
+        let has_parent = self.held.read().keys().any(|&it| it != store.shard() && it.covers(store.shard()));
+        room::bytes_to_rewrite(
+            store.disk_bytes(),
+            !has_parent && self.env.disk.format().get() >= PIECES_SINCE,
+        )
     }
 
     fn hold(self: &Arc<Self>, shard: ShardId, role: Role, folder: Option<folders::Folder>) {

@@ -89,10 +89,10 @@ impl Shared {
     /// Whether the history that this node keeps for its zone takes disk or memory that it needs.
     fn is_short_of_room(&self) -> bool {
         let stores: Vec<_> = self.held.read().values().filter_map(|held| held.replica.store()).collect();
-        let largest_bytes = stores.iter().map(|store| store.disk_bytes()).max().unwrap_or(0);
+        let merge_bytes = stores.iter().map(|store| self.bytes_to_rewrite(store)).max().unwrap_or(0);
         let clears_bytes: usize = stores.iter().map(|store| store.clears_bytes()).sum();
-        // Old versions go only in a merge, which itself needs room for a second copy of the store.
-        let is_disk_full = || self.env.disk.free_bytes().is_ok_and(|free| free / 2 < largest_bytes);
+        // Old versions go only in a merge, which itself needs room.
+        let is_disk_full = || self.env.disk.free_bytes().is_ok_and(|free| free < merge_bytes);
         self.found_no_room_at.lock().is_some_and(|at| at.elapsed() < NO_ROOM_MEMORY)
             || clears_bytes > self.env.memory.limit(Pool::Memtable) / CLEARS_SHARE
             || (self.log.awaits_base() && is_disk_full())

@@ -17,7 +17,7 @@ use super::{Replica, Shared, copy};
 
 /// After this many looks at a folder have met an I/O error, which takes ten seconds, the error counts as damage.
 const FAILED_READS_MAX: usize = 10;
-/// A repair that has failed for want of sound files is tried again, since a peer may have come back. It copies whole
+/// A repair that has failed for want of sound files is tried again, since a peer may have come back. It reads whole
 /// replicas, so it first rests for this many times as long as it took, and at least for [`REST_MIN`].
 const REST_PER_ATTEMPT: u32 = 4;
 const REST_MIN: Duration = Duration::from_secs(5);
@@ -172,7 +172,7 @@ async fn repair(
         let donor = loop {
             let (peer, copy) = (peers.pop().ok_or_else(|| error.clone())?, shared.new_folder(fresh.shard));
             borrowed.push(copy);
-            if copy::copy_unchecked(shared, replica, peer, copy).await.is_ok()
+            if copy::copy_for_repair(shared, replica, peer, copy, store.damage()).await.is_ok()
                 && let Ok(donor) = inspect(shared, replica, copy.unfinished_path(), Unreadable::Fails).await
             {
                 break donor;

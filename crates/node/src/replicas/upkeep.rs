@@ -103,7 +103,11 @@ async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardSt
 /// Merges give way to queries, until there are so many runs that queries gain more from having them merged, or
 /// other shards may be waiting for their memory.
 async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
-    while store.needs_compaction() {
+    loop {
+        store.set_shares_files(shared.shares_files(store.shard()));
+        if !store.needs_compaction() {
+            return Ok(());
+        }
         let turn = shared.compactions.acquire().await;
         let (start, stepping) = (Instant::now(), store.clone());
         let step = move || stepping.compact_step();
@@ -119,7 +123,6 @@ async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
             sleep(start.elapsed().min(STEP_TIME_MAX) * REST_PER_STEP).await;
         }
     }
-    Ok(())
 }
 
 /// A query that starts after a commit was applied here reads that commit or a later one. So once the longest

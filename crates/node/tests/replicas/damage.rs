@@ -18,7 +18,18 @@ use crate::two_zones::load_on;
 
 /// Three nodes with one shard, whose log no longer reaches back to its first writes. Also gives what was written.
 pub async fn cluster_at_rest(world: &World) -> (TestCluster, BTreeSet<Triple>) {
-    let cluster = TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(3) }).await;
+    at_rest(world, TestConfig::new(3)).await
+}
+
+/// As [`cluster_at_rest`], for tests that choose what to damage by taking each file for a run.
+pub async fn cluster_with_whole_runs(world: &World) -> (TestCluster, BTreeSet<Triple>) {
+    let mut config = TestConfig::new(3);
+    config.settings.piece_bytes_min = hexad_store::PIECE_BYTES_MIN;
+    at_rest(world, config).await
+}
+
+async fn at_rest(world: &World, config: TestConfig) -> (TestCluster, BTreeSet<Triple>) {
+    let cluster = TestCluster::start_with(world, TestConfig { shards: Some(1), ..config }).await;
     let mut written = BTreeSet::new();
     for round in 0..100 {
         let batch = triples(&format!("round{round}/"));
@@ -130,7 +141,7 @@ fn a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other() {
     // Each loses a page, and node 2 may have stopped earlier. Or node 1 loses a whole run, and node 2 all orderings.
     for (is_run_lost, is_behind) in [(false, false), (false, true), (true, false)] {
         for_each_seed(async |world| {
-            let (cluster, mut written) = cluster_at_rest(world).await;
+            let (cluster, mut written) = cluster_with_whole_runs(world).await;
             if is_behind {
                 world.kill(2);
                 cluster.insert(1, &triples("late")).await.unwrap();

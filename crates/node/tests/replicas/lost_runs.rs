@@ -11,7 +11,7 @@ use hexad_runtime::sim::World;
 use hexad_store::DictionaryWriter;
 
 use crate::audit::Triple;
-use crate::damage::{cluster_at_rest, cluster_with_a_long_log, runs_of};
+use crate::damage::{cluster_at_rest, cluster_with_a_long_log, cluster_with_whole_runs, runs_of};
 use crate::for_each_seed;
 use crate::lagging_zone::{start_and_read, write, written};
 use crate::two_zones::load_on;
@@ -87,7 +87,7 @@ async fn leave_node_1_behind(cluster: &TestCluster) {
 fn a_lost_run_is_written_again_from_a_replica_that_is_ahead() {
     for lost in [1, usize::MAX] {
         for_each_seed(async |world| {
-            let (cluster, graph) = cluster_at_rest(world).await;
+            let (cluster, graph) = cluster_with_whole_runs(world).await;
             leave_node_1_behind(&cluster).await;
             destroy(world, 1, &Vec::from_iter(runs_of(world, 1, None).into_iter().take(lost)));
             assert!(recovered(&cluster, &[]).await.is_none());
@@ -138,7 +138,7 @@ fn checksums_of_newer_runs_do_not_vouch_for_the_oldest() {
 #[test]
 fn lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_aborted() {
     for_each_seed(async |world| {
-        let (cluster, _) = cluster_at_rest(world).await;
+        let (cluster, _) = cluster_with_whole_runs(world).await;
         abort_a_load(&cluster).await;
         write(&cluster, 1000..1020).await;
         let mut rounds = 1020;

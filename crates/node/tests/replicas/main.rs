@@ -33,6 +33,7 @@ mod recovery;
 mod refusals;
 mod repair;
 mod replaced;
+mod room;
 mod sick_disks;
 mod slow_dials;
 mod texts;

@@ -9,7 +9,7 @@ use hexad_runtime::sim::{DiskImage, World};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::read_graph;
-use crate::damage::{cluster_at_rest, runs_of};
+use crate::damage::{cluster_with_whole_runs, runs_of};
 use crate::for_each_seed;
 use crate::lagging_zone::{recover, start_and_read};
 use crate::recovery::triples;
@@ -111,7 +111,7 @@ async fn count_all(cluster: &TestCluster) -> usize {
 /// Splits the only shard, whose log is trimmed, and cuts the power while the parent is still kept. Also gives the start of the
 /// paths of the parent's files.
 async fn stopped_after_a_split(world: &World) -> (TestCluster, String) {
-    let (cluster, _) = cluster_at_rest(world).await;
+    let (cluster, _) = cluster_with_whole_runs(world).await;
     let deadline = Instant::now() + Duration::from_secs(30);
     cluster.node(1).order(&PlacementOrder::Split(ShardId::ALL), deadline).await.unwrap();
     cluster.wait_until("it has split", || cluster.layout().placement.shard(ShardId::ALL).is_none()).await;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -75,6 +75,8 @@ struct State {
     durable_names: Names,
     journal: VecDeque<Change>,
     last_folder: FolderId,
+    /// One for each time that a file was opened, which dies when it is closed.
+    handles: Vec<Weak<Arc<Mutex<Inode>>>>,
     /// Handles from earlier mounts fail: a dead process cleans nothing up.
     mount: u64,
     process: Option<Tasks>,
@@ -99,6 +101,7 @@ impl SimDisk {
             durable_names: Names::new(),
             journal: VecDeque::new(),
             last_folder: ROOT,
+            handles: Vec::new(),
             mount: 0,
             process: None,
             health: Arc::default(),
@@ -219,6 +222,13 @@ impl SimDisk {
         self.0.lock().used_bytes()
     }
 
+    /// As [`SimDisk::used_bytes`], with the files that have lost their names but are still open.
+    pub fn held_bytes(&self) -> u64 {
+        let state = self.0.lock();
+        let open = state.handles.iter().filter_map(|handle| Some(Arc::clone(&*handle.upgrade()?)));
+        bytes_of(state.files().into_iter().map(|(_, inode)| inode).chain(open))
+    }
+
     /// The path of every file.
     pub fn files(&self) -> Vec<String> {
         self.0.lock().files().into_iter().map(|(path, _)| path).collect()
@@ -336,7 +346,7 @@ impl State {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.files().iter().map(|(_, inode)| inode.lock().used_bytes()).sum()
+        bytes_of(self.files().into_iter().map(|(_, inode)| inode))
     }
 
     fn free_bytes(&self) -> u64 {
@@ -411,6 +421,9 @@ impl Mount {
     }
 
     fn handle(&self, inode: Arc<Mutex<Inode>>) -> Box<dyn OpenFile> {
+        let (inode, handles) = (Arc::new(inode), &mut self.disk.0.lock().handles);
+        handles.retain(|handle| handle.strong_count() > 0);
+        handles.push(Arc::downgrade(&inode));
         Box::new(Handle { mount: self.clone(), inode })
     }
 }
@@ -431,7 +444,8 @@ impl Volume for Mount {
     }
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
-        Ok(self.handle(self.to_read()?.file(path)?))
+        let inode = self.to_read()?.file(path)?;
+        Ok(self.handle(inode))
     }
 
     fn open_read_only(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
@@ -523,9 +537,19 @@ impl Volume for Mount {
     }
 }
 
+/// A file with several names counts once.
+fn bytes_of(inodes: impl Iterator<Item = Arc<Mutex<Inode>>>) -> u64 {
+    let distinct = BTreeMap::from_iter(inodes.map(|inode| (Arc::as_ptr(&inode), inode)));
+    distinct.values().map(|inode| inode.lock().used_bytes()).sum()
+}
+
 struct Handle {
     mount: Mount,
-    inode: Arc<Mutex<Inode>>,
+    #[expect(
+        clippy::redundant_allocation,
+        reason = "the disk watches the outer count to see the handle close"
+    )]
+    inode: Arc<Arc<Mutex<Inode>>>,
 }
 
 impl OpenFile for Handle {

@@ -13,7 +13,7 @@ mod build;
 mod read;
 mod write;
 
-use hexad_model::{BUCKETS, Bucket, ShardId};
+use hexad_model::{BUCKETS, Bucket, Format, ShardId};
 use hexad_runtime::Env;
 use hexad_store::{Cache, ShardStore};
 
@@ -27,6 +27,7 @@ fn main() -> Result<()> {
     let memory_mib: usize = memory_mib.first().map_or(Ok(8192), |text| text.parse())?;
     let shard = ShardId { start: 0, end: (BUCKETS / shards.parse::<usize>()?) as Bucket };
     let env = Env::offline(1, folder, memory_mib << 20)?;
+    env.disk.format().raise(Format::NEWEST);
     let cache = Cache::new(&env.memory);
     if mode == "build" {
         env.disk.remove_dir("loaded")?;

@@ -1,13 +1,14 @@
-//! Merging dictionary runs: first the terms, then the hashes. Terms are never removed.
+//! Merging dictionary runs, a bucket at a time: first its terms, then its hashes. Terms are never removed.
 //!
-//! A merge can also cut a dictionary back to an earlier commit. The hashes do not say which of them are of later terms, so it then
-//! goes a bucket at a time, and remembers the ids that it has left out.
+//! A merge can also cut a dictionary back to an earlier commit. The hashes do not say which of them are of later terms, so it
+//! remembers the bucket's ids that it has left out.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::{Bucket, Commit, Id, Result, ShardId};
 
+use super::Step;
 use super::index_merge::EntryReader;
 use crate::codec::{TermBlock, Text};
 use crate::entry::Key;
@@ -15,10 +16,12 @@ use crate::file::{
     DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_hash_entry, id_of_term_key,
     keys_of_buckets, term_key,
 };
+use crate::piece::DictionaryPiece;
 use crate::run::DictionaryRun;
 
+/// Reads one piece.
 struct Input {
-    run: Arc<DictionaryRun>,
+    piece: Arc<DictionaryPiece>,
     terms: Stream<TermBlock>,
     /// The terms of the block that are still to be merged, and the key of the first.
     left: Range<usize>,
@@ -27,8 +30,40 @@ struct Input {
 }
 
 impl Input {
+    /// Stands at the first term that `run` has in `buckets` or after them, if it has any.
+    fn open(run: &DictionaryRun, buckets: ShardId) -> Result<Option<Self>> {
+        let buckets = ShardId { start: buckets.start.max(run.first_bucket()), ..buckets };
+        let piece = run.pieces.iter().find(|piece| piece.last_bucket >= buckets.start);
+        // Pages of other buckets may be damaged, so none is read that need not be.
+        let is_needed = |piece: &&Arc<DictionaryPiece>| {
+            buckets.start < buckets.end && piece.file.name.buckets_in(ShardId::ALL).overlaps(buckets)
+        };
+        let Some(piece) = piece.filter(is_needed) else { return Ok(None) };
+        let [term_keys, hash_keys] = keys_of_buckets(buckets);
+        let mut input = Self {
+            piece: piece.clone(),
+            terms: Stream::within(term_keys),
+            left: 0..0,
+            key: None,
+            hashes: EntryReader::new(Stream::within(hash_keys)),
+        };
+        input.next_term()?;
+        while input.key.is_some_and(|key| bucket_of_term_key(key) < buckets.start) {
+            input.next_term()?;
+        }
+        while input.next_hash()?.is_some_and(|[hash, ..]| bucket_of_hash_key(hash) < buckets.start) {
+            input.hashes.taken += 1;
+        }
+        Ok(Some(input))
+    }
+
+    #[inline]
+    fn next_hash(&mut self) -> Result<Option<Key>> {
+        Ok(self.hashes.peek(&self.piece.hashes, Some(0))?.first().map(|entry| entry.key()))
+    }
+
     fn next_term(&mut self) -> Result<()> {
-        let table = &self.run.terms;
+        let table = &self.piece.terms;
         self.left.start += 1;
         if self.left.is_empty() {
             self.terms.advance(table)?;
@@ -44,95 +79,116 @@ impl Input {
     }
 }
 
-/// Calls `visit` with the id of every term of `run`.
-pub(crate) fn for_each_id(run: &DictionaryRun, mut visit: impl FnMut(Id)) -> Result<()> {
+/// Calls `visit` with the id of every term of `piece`.
+pub(crate) fn for_each_id(piece: &DictionaryPiece, mut visit: impl FnMut(Id)) -> Result<()> {
     let mut terms = Stream::<TermBlock>::new();
-    while terms.advance(&run.terms)?
-        && let Some((block, _)) = terms.block(&run.terms)?
+    while terms.advance(&piece.terms)?
+        && let Some((block, _)) = terms.block(&piece.terms)?
     {
         (0..block.len()).for_each(|index| visit(id_of_term_key(block.key(index))));
     }
     Ok(())
 }
 
+/// Writes one piece of a merge's output.
 pub(crate) struct DictionaryMerge {
-    /// Oldest first.
-    inputs: Vec<Input>,
+    /// Oldest first, each with the piece that it is in.
+    inputs: Vec<(Arc<DictionaryRun>, Input)>,
     /// Terms of other buckets are left out, which is how a shard's dictionary is split. Their pages are not read.
-    shard: ShardId,
+    buckets: ShardId,
     /// Terms of later commits are left out too.
     through: Commit,
-    /// The hashes up to this bucket are merged before any term beyond it.
+    /// The one that is being merged.
     bucket: Bucket,
     /// The keys of its terms that are of later commits, in order.
     later_keys: Vec<u64>,
     writer: DictionaryWriter<Sink>,
+    piece_bytes: u64,
     text: Text,
 }
 
 impl DictionaryMerge {
-    pub fn new(runs: &[Arc<DictionaryRun>], shard: ShardId, sink: Sink) -> Result<Self> {
-        Self::onto(sink.into_dictionary(), runs, shard, Commit::MAX)
-    }
-
-    /// Adds the terms that `shard` had at the commit `through` to `writer`, which has only those of earlier buckets.
-    pub fn append(
-        writer: DictionaryWriter<Sink>,
+    /// Of the terms that `buckets` had at the commit `through`.
+    pub fn new(
         runs: &[Arc<DictionaryRun>],
-        shard: ShardId,
+        buckets: ShardId,
         through: Commit,
-    ) -> Result<DictionaryWriter<Sink>> {
-        let mut merge = Self::onto(writer, runs, shard, through)?;
-        merge.step(usize::MAX)?;
-        Ok(merge.writer)
-    }
-
-    fn onto(
-        writer: DictionaryWriter<Sink>,
-        runs: &[Arc<DictionaryRun>],
-        shard: ShardId,
-        through: Commit,
+        sink: Sink,
+        piece_bytes: u64,
     ) -> Result<Self> {
-        let open = |run: &Arc<DictionaryRun>| {
-            let [term_keys, hash_keys] = keys_of_buckets(shard);
-            let mut input = Input {
-                run: run.clone(),
-                terms: Stream::within(term_keys),
-                left: 0..0,
-                key: None,
-                hashes: EntryReader::new(Stream::within(hash_keys)),
-            };
-            input.next_term().map(|()| input)
+        let merge = Self {
+            inputs: Vec::new(),
+            buckets,
+            through,
+            bucket: buckets.start,
+            later_keys: Vec::new(),
+            writer: sink.into_dictionary(),
+            piece_bytes,
+            text: Text::default(),
         };
-        let inputs = runs.iter().map(open).collect::<Result<_>>()?;
-        let has_later_terms = runs.iter().any(|run| run.inventory().last_commit() > through);
-        let bucket = if has_later_terms { shard.start } else { shard.end - 1 };
-        Ok(Self { inputs, shard, through, bucket, later_keys: Vec::new(), writer, text: Text::default() })
+        merge.go_on(runs, buckets)
     }
 
-    /// True when done.
-    pub fn step(&mut self, terms: usize) -> Result<bool> {
+    /// Has the same piece go on with the next `buckets`, from other `runs`.
+    pub fn go_on(mut self, runs: &[Arc<DictionaryRun>], buckets: ShardId) -> Result<Self> {
+        self.inputs.clear();
+        for run in runs {
+            self.inputs.extend(Input::open(run, buckets)?.map(|input| (run.clone(), input)));
+        }
+        (self.bucket, self.buckets.end) = (buckets.start, buckets.end);
+        Ok(self)
+    }
+
+    pub fn step(&mut self, terms: usize) -> Result<Step> {
         for _ in 0..terms {
-            if !self.merge_term()? && !self.merge_hash()? {
-                if self.bucket + 1 == self.shard.end {
-                    return Ok(true);
-                }
-                self.bucket += 1;
-                self.later_keys.clear();
+            if self.merge_term()? || self.merge_hash()? {
+                continue;
+            }
+            self.leave_ended_pieces()?;
+            let next = self.least_key().map(bucket_of_term_key).filter(|&next| next < self.buckets.end);
+            let Some(next) = next else { return Ok(Step::Ended { floor: None }) };
+            if self.writer.size_bytes() >= self.piece_bytes {
+                let [term_keys, _] = keys_of_buckets(ShardId { start: next, ..self.buckets });
+                self.buckets.end = next;
+                return Ok(Step::Ended { floor: Some([*term_keys.start(), 0, 0]) });
+            }
+            self.bucket = next;
+            self.later_keys.clear();
+        }
+        Ok(Step::Unfinished)
+    }
+
+    /// The buckets that the piece stands for, once it has ended. `None` if runs are not cut.
+    pub fn buckets(&self) -> Option<ShardId> {
+        // A node can copy a merge that is half done before it hears that the format allows such.
+        let is_cut = self.piece_bytes < u64::MAX || self.inputs.iter().any(|(run, _)| run.first_bucket() > 0);
+        is_cut.then_some(self.buckets)
+    }
+
+    /// Moves the inputs whose pieces end with the current bucket on to their next.
+    fn leave_ended_pieces(&mut self) -> Result<()> {
+        let rest = ShardId { start: self.bucket + 1, ..self.buckets };
+        for (run, input) in self.inputs.iter_mut().filter(|(_, it)| it.piece.last_bucket == self.bucket) {
+            if let Some(next) = Input::open(run, rest)? {
+                *input = next;
             }
         }
-        Ok(false)
+        Ok(())
+    }
+
+    fn least_key(&self) -> Option<u64> {
+        self.inputs.iter().filter_map(|(_, input)| input.key).min()
     }
 
     fn merge_term(&mut self) -> Result<bool> {
-        let least = self.inputs.iter().filter_map(|input| input.key).min();
-        let Some(key) = least.filter(|&key| bucket_of_term_key(key) <= self.bucket) else { return Ok(false) };
-        let mut is_wanted = self.shard.contains(bucket_of_term_key(key));
-        for input in self.inputs.iter_mut().filter(|input| input.key == Some(key)) {
+        let least = self.least_key().filter(|&key| bucket_of_term_key(key) <= self.bucket);
+        let Some(key) = least else { return Ok(false) };
+        let mut is_wanted = true;
+        for (_, input) in self.inputs.iter_mut().filter(|(_, input)| input.key == Some(key)) {
             if std::mem::take(&mut is_wanted)
-                && let Some((block, symbols)) = input.terms.block(&input.run.terms)?
+                && let Some((block, symbols)) = input.terms.block(&input.piece.terms)?
             {
-                let arrival = input.run.arrival(block, input.left.start);
+                let arrival = input.piece.arrival(block, input.left.start);
                 if arrival.commit > self.through {
                     self.later_keys.push(key);
                 } else {
@@ -149,20 +205,19 @@ impl DictionaryMerge {
     /// Entries with equal hashes keep their order of age.
     fn merge_hash(&mut self) -> Result<bool> {
         let mut least: Option<(Key, usize)> = None;
-        for (index, input) in self.inputs.iter_mut().enumerate() {
-            if let Some(head) = input.hashes.peek(&input.run.hashes, Some(0))?.first()
-                && least.is_none_or(|(entry, _)| head.columns[0] < entry[0])
+        for (index, (_, input)) in self.inputs.iter_mut().enumerate() {
+            if let Some(head) = input.next_hash()?
+                && least.is_none_or(|(entry, _)| head[0] < entry[0])
             {
-                least = Some((head.key(), index));
+                least = Some((head, index));
             }
         }
         let Some((entry, index)) = least.filter(|(entry, _)| bucket_of_hash_key(entry[0]) <= self.bucket)
         else {
             return Ok(false);
         };
-        self.inputs[index].hashes.taken += 1;
-        let is_later = self.later_keys.binary_search(&term_key(id_of_hash_entry(&entry))).is_ok();
-        if self.shard.contains(bucket_of_hash_key(entry[0])) && !is_later {
+        self.inputs[index].1.hashes.taken += 1;
+        if self.later_keys.binary_search(&term_key(id_of_hash_entry(&entry))).is_err() {
             self.writer.push_hash(entry)?;
         }
         Ok(true)

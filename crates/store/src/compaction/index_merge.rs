@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Id, Result};
+use hexad_model::{Commit, Id, Order, Result};
 
+use super::{IsUpper, Step};
 use crate::clears::{Clears, LastGraph};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
 use crate::entry::Entry;
 use crate::file::{RunWriter, Sink, Stream, Table};
 use crate::run::{IndexRun, RunFilter};
 
-/// Entries in index order, a piece at a time.
+/// Entries in index order, some at a time.
 pub(crate) trait Sorted {
     /// Empty only at the end.
     fn peek(&mut self) -> Result<&[Entry]>;
@@ -92,22 +93,62 @@ impl EntryReader {
     }
 }
 
+/// Reads a run from its floor on.
 struct Input {
     run: Arc<IndexRun>,
+    /// The position of the piece that `reader` is in.
+    piece: usize,
     reader: EntryReader,
     /// Whether its keys have yet to be added to the output's filter.
     feeds_filter: bool,
 }
 
+impl Input {
+    fn new(run: &Arc<IndexRun>) -> Self {
+        let reader = EntryReader::new(Stream::starting_at(run.floor.unwrap_or_default()));
+        Self { run: run.clone(), piece: 0, reader, feeds_filter: true }
+    }
+
+    fn next_block(&mut self) -> Result<()> {
+        while let Some(piece) = self.run.pieces.get(self.piece) {
+            let entries = self.reader.peek(&piece.table, piece.adopted_stamp())?;
+            if !entries.is_empty() {
+                self.reader.taken = entries.partition_point(|entry| Some(entry.key()) < self.run.floor);
+                assert!(!self.reader.is_used_up(), "the stream passes over the blocks below the floor");
+                break;
+            }
+            (self.piece, self.reader.blocks) = (self.piece + 1, Stream::new());
+        }
+        Ok(())
+    }
+}
+
 impl Sorted for Input {
     #[inline]
     fn peek(&mut self) -> Result<&[Entry]> {
-        self.reader.peek(&self.run.table, self.run.adopted_stamp())
+        if self.reader.is_used_up() {
+            self.next_block()?;
+        }
+        Ok(&self.reader.entries[self.reader.taken..])
     }
 
     fn take(&mut self, entries: usize) {
         self.reader.taken += entries;
     }
+}
+
+/// Calls `visit` with all entries of `run`, some at a time, until that returns false.
+pub(crate) fn for_each_batch(
+    run: &Arc<IndexRun>,
+    mut visit: impl FnMut(&[Entry]) -> Result<bool>,
+) -> Result<()> {
+    let mut input = Input::new(run);
+    while let entries @ [_, ..] = input.peek()?
+        && visit(entries)?
+    {
+        input.reader.taken = input.reader.entries.len();
+    }
+    Ok(())
 }
 
 /// Calls `visit` with the entries of one ordering's runs, in index order. Of those that one commit made for one quad,
@@ -116,12 +157,8 @@ pub(crate) fn for_each_entry(
     runs: &[Arc<IndexRun>],
     mut visit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
-    let input = |run: &Arc<IndexRun>| Input {
-        run: run.clone(),
-        reader: EntryReader::new(Stream::new()),
-        feeds_filter: false,
-    };
-    let (mut inputs, mut merged, mut previous) = (Vec::from_iter(runs.iter().map(input)), Vec::new(), None);
+    let (mut inputs, mut merged, mut previous) =
+        (Vec::from_iter(runs.iter().map(Input::new)), Vec::new(), None);
     while merge_next(&mut inputs, &mut merged)? {
         for &entry in &merged {
             let version = Some((entry.columns, entry.commit()));
@@ -133,87 +170,119 @@ pub(crate) fn for_each_entry(
     Ok(())
 }
 
-pub(crate) struct IndexMerge {
-    inputs: Vec<Input>,
-    writer: RunWriter<Sink>,
-    filter: Option<RunFilter>,
+/// What a merge may drop. By default that is nothing.
+#[derive(Default)]
+pub(crate) struct Garbage {
     /// No snapshot can tell the commits up to here apart, so they all become this one, which takes no space.
-    /// It is before the next run's first commit, so that runs stay in order of age.
-    settled: Commit,
-    clears: Clears,
+    /// It is before the first commit of all later runs, so that runs stay in order of age.
+    pub settled: Commit,
+    /// Those up to the horizon.
+    pub clears: Clears,
+    /// Whether no older run has any of the inputs' keys, so that settled tombstones hide nothing.
+    pub has_oldest_run: bool,
+}
+
+/// The Bloom filter of a merge's output, which is handed from one piece to the next.
+pub(crate) struct GrowingFilter {
+    pub filter: RunFilter,
+    has_oldest_input: bool,
+}
+
+impl GrowingFilter {
+    pub fn new(mut filter: RunFilter, oldest_input: &IndexRun) -> Self {
+        // The oldest input has most of the keys, and its filter mostly has room for the rest.
+        let oldest = oldest_input.filter().filter(|it| it.size_bytes() == filter.filter.size_bytes());
+        if let Some(oldest) = oldest {
+            filter.filter = oldest.clone();
+        }
+        Self { filter, has_oldest_input: oldest.is_some() }
+    }
+
+    /// To be called once the oldest input is used up, and another has become the first.
+    pub fn note_oldest_input_ended(&mut self) {
+        self.has_oldest_input = false;
+    }
+}
+
+/// Writes one piece of a merge's output, or one of each of two outputs.
+pub(crate) struct IndexMerge {
+    order: Order,
+    inputs: Vec<Input>,
+    writers: Vec<RunWriter<Sink>>,
+    /// Chooses the second writer.
+    is_upper: Option<IsUpper>,
+    piece_bytes: u64,
+    is_full: bool,
+    filter: Option<GrowingFilter>,
+    garbage: Garbage,
     last_graph: LastGraph,
-    has_oldest_run: bool,
     previous: Option<Entry>,
 }
 
 impl IndexMerge {
-    /// `clears` are those up to the horizon.
-    pub fn new(
-        runs: &[Arc<IndexRun>],
-        has_oldest_run: bool,
-        settled: Commit,
-        clears: Clears,
-        sink: Sink,
-        mut filter: Option<RunFilter>,
-    ) -> Self {
-        let mut inputs: Vec<_> = runs
-            .iter()
-            .map(|run| Input {
-                run: run.clone(),
-                reader: EntryReader::new(Stream::new()),
-                feeds_filter: true,
-            })
-            .collect();
-        // The oldest input has most of the keys, and its filter mostly has room for the rest.
-        if let (Some(RunFilter { filter, .. }), Some(oldest)) = (&mut filter, runs[0].filter())
-            && oldest.size_bytes() == filter.size_bytes()
-        {
-            (*filter, inputs[0].feeds_filter) = (oldest.clone(), false);
-        }
+    pub fn new(runs: &[Arc<IndexRun>], garbage: Garbage, sink: Sink, piece_bytes: u64) -> Self {
         Self {
-            inputs,
-            writer: sink.into_run(runs[0].order),
-            filter,
-            settled,
-            clears,
+            order: runs[0].order,
+            inputs: runs.iter().map(Input::new).collect(),
+            writers: vec![sink.into_run(runs[0].order)],
+            is_upper: None,
+            piece_bytes,
+            is_full: false,
+            filter: None,
+            garbage,
             last_graph: None,
-            has_oldest_run,
             previous: None,
         }
     }
 
-    /// True when done.
-    pub fn step(&mut self, entries: usize) -> Result<bool> {
+    /// Has the inputs' keys added to `filter`.
+    pub fn feed(&mut self, filter: GrowingFilter) {
+        self.inputs[0].feeds_filter = !filter.has_oldest_input;
+        self.filter = Some(filter);
+    }
+
+    /// Has the quads for which `is_upper` holds written to `sink` instead.
+    pub fn divert(&mut self, is_upper: IsUpper, sink: Sink) {
+        self.writers.push(sink.into_run(self.order));
+        self.is_upper = Some(is_upper);
+    }
+
+    pub fn step(&mut self, entries: usize) -> Result<Step> {
+        let (&Garbage { settled, has_oldest_run, ref clears }, order) = (&self.garbage, self.order);
         let (mut merged, mut done) = (Vec::new(), 0);
         while done < entries {
-            for input in
-                self.inputs.iter_mut().filter(|input| input.feeds_filter && input.reader.is_used_up())
-            {
-                if let Some(RunFilter { filter, .. }) = &mut self.filter {
-                    filter.add(input.run.order, input.peek()?);
+            if let Some(growing) = &mut self.filter {
+                for input in self.inputs.iter_mut().filter(|it| it.feeds_filter && it.reader.is_used_up()) {
+                    growing.filter.filter.add(order, input.peek()?);
                 }
             }
             if !merge_next(&mut self.inputs, &mut merged)? {
-                return Ok(true);
+                return Ok(Step::Ended { floor: None });
             }
             let last = merged.last().copied();
             let mut previous = self.previous.as_ref();
             for entry in &merged {
-                let commit = entry.commit().max(self.settled);
+                if self.is_full && previous.is_some_and(|previous| previous.key() != entry.key()) {
+                    return Ok(Step::Ended { floor: Some(entry.key()) });
+                }
+                let commit = entry.commit().max(settled);
                 let is_superseded = previous.replace(entry).is_some_and(|newer| {
-                    newer.is_of_same_quad(entry) && newer.commit().max(self.settled) == commit
+                    newer.is_of_same_quad(entry) && newer.commit().max(settled) == commit
                 });
-                let is_spent = !entry.is_insert() && commit == self.settled && self.has_oldest_run;
-                if !is_superseded && !is_spent && !self.clears.hide(entry, &mut self.last_graph) {
-                    self.writer.push_entry(Entry::new(entry.columns, commit, entry.is_insert()))?;
+                let is_spent = !entry.is_insert() && commit == settled && has_oldest_run;
+                if !is_superseded && !is_spent && !clears.hide(entry, &mut self.last_graph) {
+                    let is_upper = |test: &IsUpper| test(order.side(), order.quad(entry.columns.map(Id)));
+                    let writer = &mut self.writers[usize::from(self.is_upper.as_ref().is_some_and(is_upper))];
+                    writer.push_entry(Entry::new(entry.columns, commit, entry.is_insert()))?;
+                    self.is_full |= writer.size_bytes() >= self.piece_bytes;
                 }
             }
             (self.previous, done) = (last, done + merged.len());
         }
-        Ok(false)
+        Ok(Step::Unfinished)
     }
 
-    pub fn finish(self) -> Result<Option<RunFilter>> {
-        self.writer.finish()?.finish().map(|()| self.filter)
+    pub fn finish(self) -> Result<Option<GrowingFilter>> {
+        self.writers.into_iter().try_for_each(|writer| writer.finish()?.finish()).map(|()| self.filter)
     }
 }

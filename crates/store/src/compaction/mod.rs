@@ -3,185 +3,128 @@
 //! Each list of runs is kept geometric: a run is merged with those after it once they amount to a set share
 //! of it, so the number of runs is logarithmic in the size of the shard. A merge advances in short steps, and smaller
 //! merges go ahead of larger ones, so that rewriting a huge run never lets young ones pile up.
+//!
+//! A merge gives up its inputs [a piece at a time](job), so it needs little disk. That frees nothing while old snapshots or
+//! another store hold those files, so the old, large runs are then *spared*, and only the young ones are merged.
 
 mod dictionary_merge;
 mod index_merge;
+mod job;
+mod plan;
 
-use std::ops::Range;
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
-use hexad_model::{Commit, GraphTarget, Order, Result};
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_model::{Commit, Order, Quad, Result, Side};
+use hexad_runtime::{File, Pool};
 
 pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
-pub(crate) use index_merge::{IndexMerge, for_each_entry, merge_next};
+pub(crate) use index_merge::{Garbage, IndexMerge, for_each_batch, for_each_entry, merge_next};
+use job::Job;
+pub(crate) use job::Progress;
+use plan::{Plan, Planner, is_overdue, lists, shortening};
 
-use crate::clears::ClearLog;
-use crate::durability::NewRun;
-use crate::file::Sink;
-use crate::run::{IndexRun, RunFile, RunFilter};
+use crate::entry::Key;
+use crate::piece::piece_bytes;
+use crate::run::Run;
 use crate::store::{Layers, ShardStore};
 
 /// A merge holds a block and an index page of each input.
 pub(crate) const MERGE_WIDTH_MAX: usize = 16;
 /// Covers the inputs' blocks, an index page of terms, the compressor's tables and the output buffer.
 pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
-/// A step takes some milliseconds.
-const STEP_ENTRIES: usize = 256 << 10;
 /// While a node has no memory for another unfinished merge, those of up to this size are made in one step.
 const SMALL_MERGE_BYTES: u64 = 1 << 20;
-/// Merging is behind once later runs have grown to this part of what made a merge due.
-const OVERDUE_PERCENT: u64 = 150;
-/// Runs are rewritten, whatever their sizes, once one in this many entries is cleared or a tombstone.
-const DEAD_SHARE: u64 = 4;
 /// Merges that keep up leave fewer runs than this in a list.
 const USUAL_RUNS_MAX: usize = 24;
 /// Bulk loads wait while a list is longer than this.
 const LOADED_RUNS_MAX: usize = 32;
 /// In PSO and POS, which are merged more eagerly, they leave no more than this.
 const USUAL_JOINED_RUNS_MAX: usize = 8;
-const CLEARS_ALLOWED: u64 = 1000;
-/// A larger run is allowed more clears, so that each pays for rewriting no more than this.
-const ENTRIES_PER_CLEAR: u64 = 10_000;
 /// A node's clears are crowded once they take one part in this many of the memory for memtables.
 const CROWDED_CLEARS_PARTS: usize = 16;
+/// Old runs are spared while files that have been merged away, and are still being read, have one part in this many of the store.
+const PINNED_PARTS: u64 = 16;
 
-/// Neighbours in one list that should be merged.
-pub(crate) struct Plan {
-    /// `None` is the dictionary.
-    order: Option<Order>,
-    range: Range<usize>,
-    inputs: Vec<u64>,
-    bytes: u64,
+/// Whether the upper half of a split gets a quad's entries of one side.
+pub type IsUpper = Arc<dyn Fn(Side, Quad) -> bool + Send + Sync>;
+
+/// What has come of a [step](ShardStore::separate_step) towards a split.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Separation {
+    Advanced,
+    /// Old snapshots hold the files that it has replaced so far, and it goes on when they have ended.
+    Waiting,
+    Done,
 }
 
-enum Merge {
-    Index(Box<IndexMerge>),
-    Dictionary(Box<DictionaryMerge>),
+/// What has come of some work on a piece.
+pub(crate) enum Step {
+    Unfinished,
+    /// The piece has all keys below `floor`, or with `None`, all that were left.
+    Ended {
+        floor: Option<Key>,
+    },
 }
 
-impl Merge {
-    /// True once it is done.
-    fn step(&mut self) -> Result<bool> {
-        match self {
-            Self::Index(merge) => merge.step(STEP_ENTRIES),
-            Self::Dictionary(merge) => merge.step(STEP_ENTRIES / 8),
-        }
+#[derive(Default)]
+pub(crate) struct Merges {
+    /// Those under way, largest first.
+    jobs: Vec<Job>,
+    /// The files that have been merged away and may still be open, with their sizes.
+    replaced: Vec<(Weak<File>, u64)>,
+    /// How many of the [`lists`] have been separated for a split.
+    separated_count: usize,
+}
+
+impl Merges {
+    /// The disk that only snapshots and checkpoints hold.
+    fn pinned_bytes(&mut self) -> u64 {
+        self.replaced.retain(|(file, _)| file.strong_count() > 0);
+        self.replaced.iter().map(|(_, bytes)| bytes).sum()
     }
-}
-
-pub(crate) struct Job {
-    pub inputs: Vec<u64>,
-    bytes: u64,
-    output: u64,
-    horizon: Commit,
-    merge: Merge,
-    _charge: Reservation,
-}
-
-/// The smallest merge that is due among the runs that are not `busy`.
-fn plan(layers: &Layers, horizon: Commit, busy: &[u64], memory: &Memory) -> Option<Plan> {
-    // A merge replaces runs of the manifest, and a flush is due that makes all of them such.
-    if !layers.unlisted.is_empty() {
-        return None;
-    }
-    let are_clears_crowded =
-        memory.overhead_bytes(Pool::Memtable) > memory.limit(Pool::Memtable) / CROWDED_CLEARS_PARTS;
-    let in_list = |(order, files): (Option<Order>, Vec<&RunFile>)| {
-        let free = files.iter().rposition(|file| busy.contains(&file.name.number)).map_or(0, |last| last + 1);
-        let range = geometric_tail(&files, free, size_percent(order)).or_else(|| {
-            let runs = layers.runs.index(order?);
-            let cleared =
-                (free..runs.len()).find(|index| is_much_cleared(&runs[*index], &layers.clears, horizon));
-            cleared.map(|index| index..index + 1).or_else(|| {
-                much_deleted(runs, horizon)
-                    .or_else(|| often_cleared(runs, &layers.clears, horizon, are_clears_crowded))
-                    .filter(|_| free == 0)
-            })
-        })?;
-        let inputs = files[range.clone()].iter().map(|file| file.name.number).collect();
-        Some(Plan { order, bytes: files[range.clone()].iter().map(|file| file.bytes).sum(), range, inputs })
-    };
-    lists(layers).filter_map(in_list).min_by_key(|plan| plan.bytes)
-}
-
-/// The files of each ordering, and those of the dictionary.
-fn lists(layers: &Layers) -> impl Iterator<Item = (Option<Order>, Vec<&RunFile>)> {
-    let files = |order| (Some(order), layers.runs.index(order).iter().map(|run| &run.file).collect());
-    let dictionaries = layers.runs.dictionaries.iter().map(|run| &run.file).collect();
-    Order::ALL.into_iter().map(files).chain([(None, dictionaries)])
-}
-
-/// A run is merged once it is at most this large, against all later ones. A higher figure rewrites more, for
-/// fewer runs. That pays in the orderings that joins use, since patterns mostly name their predicate.
-fn size_percent(order: Option<Order>) -> u64 {
-    if matches!(order, Some(Order::Pso | Order::Pos)) { 300 } else { 100 }
-}
-
-/// From the oldest run at or after `first` that the runs after it have caught up with. If those are too many for
-/// one merge, the smallest neighbours go first, so that a long list is merged as a tree and no run is rewritten often.
-fn geometric_tail(files: &[&RunFile], first: usize, percent: u64) -> Option<Range<usize>> {
-    let start = (first..files.len()).find(|&index| is_caught_up(&files[index..], percent))?;
-    let width = MERGE_WIDTH_MAX.min(files.len() - start);
-    let bytes = |range: &Range<usize>| files[range.clone()].iter().map(|file| file.bytes).sum::<u64>();
-    (start..=files.len() - width).map(|start| start..start + width).min_by_key(bytes)
-}
-
-/// Whether the first file is at most `percent` of the others together.
-fn is_caught_up(files: &[&RunFile], percent: u64) -> bool {
-    100 * files[0].bytes <= percent * files[1..].iter().map(|file| file.bytes).sum::<u64>()
-}
-
-/// The runs behind the horizon, if they hold many tombstones. Those go only in a merge with the oldest run.
-fn much_deleted(runs: &[Arc<IndexRun>], horizon: Commit) -> Option<Range<usize>> {
-    let settled = &runs[..runs.partition_point(|run| run.summary.last_commit <= horizon)];
-    let tombstones: u64 = settled.iter().map(|run| run.summary.tombstones).sum();
-    let entries: u64 = settled.iter().map(|run| run.summary.entries).sum();
-    (tombstones > 0 && tombstones * DEAD_SHARE >= entries).then_some(0..settled.len().min(MERGE_WIDTH_MAX))
-}
-
-/// The whole list, if its oldest run keeps many clears alive. They take memory, and every manifest lists them.
-fn often_cleared(
-    runs: &[Arc<IndexRun>],
-    clears: &ClearLog,
-    horizon: Commit,
-    are_crowded: bool,
-) -> Option<Range<usize>> {
-    let oldest = runs.first()?;
-    let settled =
-        clears.iter().filter(|(commit, _)| (oldest.summary.first_commit + 1..=horizon).contains(commit));
-    let allowed = CLEARS_ALLOWED.max(oldest.summary.entries / ENTRIES_PER_CLEAR);
-    // Further clears are refused once the node's memory for them is full, so none may then stay for good.
-    let allowed = if are_crowded { allowed.min(clears.len() as u64 / 2) } else { allowed };
-    (settled.count() as u64 > allowed).then_some(0..runs.len().min(MERGE_WIDTH_MAX))
-}
-
-fn is_much_cleared(run: &IndexRun, clears: &ClearLog, horizon: Commit) -> bool {
-    let settled =
-        clears.iter().filter(|(commit, target)| *commit <= horizon && run.is_touched_by(*commit, *target));
-    let cleared = settled.map(|(_, target)| match (run.summary.entries_in(target), target) {
-        (Some(entries), _) => entries,
-        (None, GraphTarget::One(_)) => 0,
-        (None, _) => run.summary.entries,
-    });
-    cleared.sum::<u64>() * DEAD_SHARE >= run.summary.entries
 }
 
 impl ShardStore {
+    pub(crate) fn piece_bytes(&self) -> u64 {
+        piece_bytes(self.disk_bytes(), &self.disk, &self.cache)
+    }
+
+    fn planner<'a>(&self, merges: &Merges, layers: &'a Layers, horizon: Commit) -> Planner<'a> {
+        let clears_bytes_max = self.memory.limit(Pool::Memtable) / CROWDED_CLEARS_PARTS;
+        Planner {
+            layers,
+            horizon,
+            busy: merges.jobs.iter().flat_map(|job| job.progress.inputs.iter().copied()).collect(),
+            are_clears_crowded: self.memory.overhead_bytes(Pool::Memtable) > clears_bytes_max,
+            spares_old_runs: self.shares_files.load(Relaxed),
+            piece_bytes: self.piece_bytes(),
+        }
+    }
+
+    /// Says whether another store has, or is about to get, links to this one's files, as from the start of a split until the
+    /// whole is deleted. Large merges wait meanwhile.
+    pub fn set_shares_files(&self, shares_files: bool) {
+        self.shares_files.store(shares_files, Relaxed);
+    }
+
     pub fn needs_compaction(&self) -> bool {
-        let Some(jobs) = self.jobs.try_lock() else { return true };
+        let Some(merges) = self.merges.try_lock() else { return true };
         let (layers, horizon) = self.layers_and_horizon();
-        !jobs.is_empty() || plan(&layers, horizon, &[], &self.memory).is_some()
+        !merges.jobs.is_empty() || self.planner(&merges, &layers, horizon).next().is_some()
     }
 
     /// Whether some merge has been due for long, as after several bulk loads or under very many writes.
     pub fn is_compaction_overdue(&self) -> bool {
-        let Some(jobs) = self.jobs.try_lock() else { return true };
-        // A merge that is under way is judged by its oldest run alone.
-        let is_judged = |file: &RunFile| jobs.iter().all(|job| !job.inputs[1..].contains(&file.name.number));
-        lists(&self.layers()).any(|(order, files)| {
-            let percent = size_percent(order) * 100 / OVERDUE_PERCENT;
-            (0..files.len()).any(|index| is_judged(files[index]) && is_caught_up(&files[index..], percent))
+        let Some(merges) = self.merges.try_lock() else { return true };
+        let (layers, horizon) = self.layers_and_horizon();
+        let planner = self.planner(&merges, &layers, horizon);
+        let is_later_input =
+            |run: &Run| merges.jobs.iter().any(|job| job.progress.inputs[1..].contains(&run.number()));
+        lists().any(|order| {
+            let runs = layers.runs.list(order);
+            is_overdue(order, &runs[planner.spared_count(&runs)..], is_later_input)
         })
     }
 
@@ -193,9 +136,9 @@ impl ShardStore {
         joined_runs > USUAL_JOINED_RUNS_MAX || runs.depth() > USUAL_RUNS_MAX * 2 / 3
     }
 
-    /// How many runs it has in all its lists.
+    /// How many files its runs have in all its lists.
     pub fn run_count(&self) -> usize {
-        self.layers().runs.iter().count()
+        self.layers().runs.pieces().count()
     }
 
     /// Whether a further bulk load should wait for merges. Each run is an open file.
@@ -207,11 +150,15 @@ impl ShardStore {
     /// Each load adds a run and forces a flush, and slowing the writers would not make those fewer.
     pub fn flush_backlog(&self) -> usize {
         let layers = self.layers();
-        let names = layers.runs.iter().map(|run| run.file().name.clone());
-        let last_loaded = names.filter(|name| name.adopted_at != 0).map(|name| name.number).max();
+        // Every write asks.
+        if layers.runs.depth() <= USUAL_RUNS_MAX {
+            return 0;
+        }
+        let loaded = layers.runs.iter().filter(|run| run.last_piece().file().name.adopted_at != 0);
+        let last_loaded = loaded.map(|run| run.number()).max();
         let later =
-            |files: Vec<&RunFile>| files.iter().filter(|file| Some(file.name.number) > last_loaded).count();
-        lists(&layers).map(|(_, files)| later(files)).max().unwrap_or(0).saturating_sub(USUAL_RUNS_MAX)
+            |order| layers.runs.list(order).iter().filter(|it| Some(it.number()) > last_loaded).count();
+        lists().map(later).max().unwrap_or(0).saturating_sub(USUAL_RUNS_MAX)
     }
 
     /// Whether the node has memory for one more unfinished merge, besides a flush. A merge keeps its buffers between
@@ -221,69 +168,83 @@ impl ShardStore {
         self.memory.used(Pool::Background) + 2 * MERGE_MEMORY_BYTES <= bytes_max
     }
 
-    /// Does some milliseconds of the most urgent merge. False if there was nothing to do, or no memory to begin it. An
-    /// error abandons that merge and loses nothing.
+    /// Does some milliseconds of the most urgent merge. False if there was nothing to do, if it has to wait for old snapshots to
+    /// end, or if there is no memory to begin it. An error interrupts that merge and loses nothing.
     pub fn compact_step(&self) -> Result<bool> {
-        let mut jobs = self.jobs.lock();
+        let merges = &mut *self.merges.lock();
+        let shares_files = self.shares_files.load(Relaxed);
+        if !shares_files {
+            merges.separated_count = 0;
+        }
         let (layers, horizon) = self.layers_and_horizon();
-        let busy: Vec<u64> = jobs.iter().flat_map(|job| job.inputs.iter().copied()).collect();
+        let spares_old_runs = merges.pinned_bytes() > layers.runs.bytes() / PINNED_PARTS || shares_files;
+        let planner = Planner { spares_old_runs, ..self.planner(merges, &layers, horizon) };
+        // It gives its memory back, and is found again by its floor.
+        merges.jobs.pop_if(|job| {
+            let runs = layers.runs.list(job.order);
+            job.is_between_pieces()
+                && job.is_upper.is_none()
+                && job.range_in(&runs).start < planner.spared_count(&runs)
+        });
         let (has_room, mut must_finish) = (self.has_room_to_merge(), false);
-        // Only a much smaller merge interrupts one, which bounds how many are under way.
-        if let Some(plan) = plan(&layers, horizon, &busy, &self.memory)
-            && jobs.last().is_none_or(|job| plan.bytes < job.bytes / 8)
+        // Only a much smaller merge interrupts one, which bounds how many are under way. A separation may have to wait, so any does.
+        if let Some(plan) = planner.next()
+            && merges.jobs.last().is_none_or(|job| plan.bytes < job.bytes / 8 || job.is_upper.is_some())
             && (has_room || plan.bytes <= SMALL_MERGE_BYTES)
         {
             must_finish = !has_room;
-            jobs.push(self.start_job(plan, &layers, horizon)?);
+            merges.jobs.push(Job::new(self, &layers.runs, plan, None));
         }
         drop(layers);
-        let Some(mut job) = jobs.pop() else { return Ok(false) };
-        while !job.merge.step()? {
-            if !must_finish {
-                jobs.push(job);
-                return Ok(true);
-            }
-        }
-        let filter = match job.merge {
-            Merge::Index(merge) => merge.finish()?,
-            Merge::Dictionary(merge) => merge.finish().map(|()| None)?,
-        };
-        self.publish_merge(&job.inputs, NewRun { number: job.output, filter }, job.horizon)?;
-        Ok(true)
+        self.step_last_job(merges, must_finish)
     }
 
-    fn start_job(&self, plan: Plan, layers: &Layers, horizon: Commit) -> Result<Job> {
-        self.check_room_to_merge(plan.bytes)?;
-        let (output, sink): (u64, Sink) = self.create_run()?;
-        let merge = match plan.order {
-            Some(order) => {
-                let runs = layers.runs.index(order);
-                let settled = runs
-                    .get(plan.range.end)
-                    .map_or(horizon, |next| horizon.min(next.summary.first_commit.saturating_sub(1)));
-                let runs = &runs[plan.range.clone()];
-                let clears = layers.clears.up_to(horizon);
-                // Most keys are in the oldest run, so a filter would only slow its scans.
-                let has_oldest_run = plan.range.start == 0;
-                let sizes = runs
-                    .iter()
-                    .map(|run| run.sizes())
-                    .fold([0; 3], |sum, sizes| [0, 1, 2].map(|i| sum[i] + sizes[i]));
-                let filter = if has_oldest_run { None } else { RunFilter::new(order, sizes, &self.cache) };
-                Merge::Index(Box::new(IndexMerge::new(runs, has_oldest_run, settled, clears, sink, filter)))
+    /// Does some milliseconds of rewriting the store in place, so that nearly every piece is of one half of the shard only.
+    /// [Deriving](Self::derive) the halves then takes hardly any disk. All snapshots read as before.
+    ///
+    /// The store must [share its files](Self::set_shares_files) from before the first step, or merges undo this.
+    pub fn separate_step(&self, is_upper: &IsUpper) -> Result<Separation> {
+        let merges = &mut *self.merges.lock();
+        let Some(order) = lists().nth(merges.separated_count) else { return Ok(Separation::Done) };
+        if merges.jobs.is_empty() {
+            let (layers, horizon) = self.layers_and_horizon();
+            if !layers.unlisted.is_empty() {
+                return self.flush().map(|()| Separation::Advanced);
             }
-            None => {
-                let runs = &layers.runs.dictionaries[plan.range];
-                Merge::Dictionary(Box::new(DictionaryMerge::new(runs, self.shard(), sink)?))
+            let (planner, runs) = (self.planner(merges, &layers, horizon), layers.runs.list(order));
+            if runs.iter().map(Run::bytes).sum::<u64>() <= planner.piece_bytes {
+                merges.separated_count += 1;
+                return Ok(Separation::Advanced);
             }
-        };
-        Ok(Job {
-            inputs: plan.inputs,
-            bytes: plan.bytes,
-            output,
-            horizon,
-            merge,
-            _charge: self.charge_merge(),
-        })
+            // One merge must take the whole list, so others may have to come first.
+            let first = planner.cut_short(&runs, 0).or_else(|| shortening(&runs));
+            let is_upper = first.is_none().then(|| is_upper.clone());
+            let plan = Plan::new(order, &runs, first.unwrap_or(0..runs.len()));
+            merges.jobs.push(Job::new(self, &layers.runs, plan, is_upper));
+        }
+        Ok(if self.step_last_job(merges, false)? { Separation::Advanced } else { Separation::Waiting })
+    }
+
+    /// False if there is none, or if it has to wait.
+    fn step_last_job(&self, merges: &mut Merges, must_finish: bool) -> Result<bool> {
+        let before = self.layers().runs.clone();
+        let is_much_pinned = merges.pinned_bytes() > self.piece_bytes().max(before.bytes() / PINNED_PARTS);
+        let must_wait = |job: &Job| is_much_pinned && job.is_upper.is_some() && job.is_between_pieces();
+        let Some(mut job) = merges.jobs.pop_if(|job| !must_wait(job)) else { return Ok(false) };
+        job.step(self)?;
+        while must_finish && !job.is_done() {
+            job.step(self)?;
+        }
+        if job.is_between_pieces() {
+            let listed = BTreeSet::from_iter(self.layers().runs.pieces().map(|piece| piece.number()));
+            let replaced = before.pieces().filter(|piece| !listed.contains(&piece.number()));
+            merges.replaced.extend(replaced.map(|it| (Arc::downgrade(&it.file().file), it.file().bytes)));
+        }
+        if !job.is_done() {
+            merges.jobs.push(job);
+        } else if job.is_upper.is_some() && lists().nth(merges.separated_count) == Some(job.order) {
+            merges.separated_count += 1;
+        }
+        Ok(true)
     }
 }

@@ -82,6 +82,11 @@ impl<W: Write> DictionaryWriter<W> {
         if self.hashes.is_block_full() { self.hashes.end_block(&mut self.output) } else { Ok(()) }
     }
 
+    /// About the size of the file so far. Text that is not yet compressed counts as half.
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.output.offset + self.index_page.text_bytes() as u64 / 2
+    }
+
     fn end_bucket(&mut self) -> Result<()> {
         let mut hashes = std::mem::take(&mut self.bucket_hashes);
         hashes.sort_unstable();

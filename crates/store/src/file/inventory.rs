@@ -5,11 +5,14 @@
 //!
 //! Their ids would not tell: a bulk load reserves its ids long before it brings their terms, or never does, so the ids of a run can
 //! have any pattern. But terms reach all replicas in the same order, and only neighbouring runs are merged. So every run holds
-//! one unbroken stretch of that order, and every copy of a term records its place in it.
+//! one unbroken stretch of that order, and every copy of a term records its place in it. A piece of a run holds what that
+//! stretch has in a range of buckets, which the manifest names.
 
-use hexad_model::Commit;
+use hexad_model::{Commit, ShardId};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
+
+use super::bucket_of_term_key;
 
 /// A term's place in the order in which terms reach a shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +64,12 @@ impl Inventory {
     /// Whether two runs of one shard have a term in common.
     pub fn overlaps(&self, other: &Self) -> bool {
         self.first <= other.last && other.first <= self.last
+    }
+
+    /// The buckets that its terms lie in, if they are all of one commit, as those of a bulk load's file are.
+    pub fn buckets(&self) -> Option<ShardId> {
+        let [start, last] = [self.first, self.last].map(|arrival| bucket_of_term_key(arrival.key));
+        (self.first.commit == self.last.commit).then_some(ShardId { start, end: last + 1 })
     }
 
     pub fn last_commit(&self) -> Commit {

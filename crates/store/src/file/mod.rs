@@ -19,6 +19,7 @@ mod sweep;
 mod table;
 mod table_writer;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -108,6 +109,24 @@ pub(crate) struct Summary {
 }
 
 impl Summary {
+    /// Of several files together, without their heavy objects.
+    pub fn of_all<'a>(parts: impl Iterator<Item = &'a Self>) -> Self {
+        let mut all = Self { first_commit: Commit::MAX, ..Self::default() };
+        let mut graphs = Some(BTreeMap::<Id, u64>::new());
+        for part in parts {
+            all.entries += part.entries;
+            all.tombstones += part.tombstones;
+            all.distinct_firsts += part.distinct_firsts;
+            all.first_commit = all.first_commit.min(part.first_commit);
+            all.last_commit = all.last_commit.max(part.last_commit);
+            graphs = graphs.zip(part.graphs.as_ref()).and_then(|(mut graphs, listed)| {
+                listed.iter().for_each(|&(graph, entries)| *graphs.entry(graph).or_default() += entries);
+                (graphs.len() <= run_writer::LISTED_GRAPHS_MAX).then_some(graphs)
+            });
+        }
+        Self { graphs: graphs.map(Vec::from_iter), ..all }
+    }
+
     /// `None` if the graphs are not listed.
     pub fn entries_in(&self, target: GraphTarget) -> Option<u64> {
         let graphs = self.graphs.as_ref()?;

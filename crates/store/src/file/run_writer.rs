@@ -9,7 +9,7 @@ use super::table_writer::{EntryWriter, Output};
 use super::{Root, Summary};
 use crate::entry::Entry;
 
-const LISTED_GRAPHS_MAX: usize = 1024;
+pub(super) const LISTED_GRAPHS_MAX: usize = 1024;
 const HEAVY_OBJECTS_MAX: usize = 1024;
 
 /// Streams a run file to `sink`. Its memory is a block and the root.
@@ -58,6 +58,12 @@ impl<W: Write> RunWriter<W> {
     pub(crate) fn push_entry(&mut self, entry: Entry) -> Result<()> {
         self.entries.pending.push(entry);
         if self.entries.is_block_full() { self.end_block() } else { Ok(()) }
+    }
+
+    /// About the size of the file so far. An entry that is not yet encoded counts as a byte.
+    #[inline]
+    pub fn size_bytes(&self) -> u64 {
+        self.output.offset + self.entries.pending.len() as u64
     }
 
     fn end_block(&mut self) -> Result<()> {

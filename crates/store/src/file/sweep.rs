@@ -73,11 +73,18 @@ pub(crate) struct Sweep<B: Block> {
     pages: SmallVec<[PageVisit<B>; 1]>,
     /// The first of `pages` that has keys left.
     current: usize,
+    /// The position of the first key that is looked for, and where to begin if that key is lower.
+    start: (usize, Key),
 }
 
 impl<B: Block> Sweep<B> {
     pub fn new() -> Self {
-        Self { cursor: None, pages: SmallVec::new(), current: 0 }
+        Self::starting_at(0, [0; 3])
+    }
+
+    /// Passes over the keys before the position `first_key`, and the blocks that end below `floor`. No later key is below that.
+    pub fn starting_at(first_key: usize, floor: Key) -> Self {
+        Self { cursor: None, pages: SmallVec::new(), current: 0, start: (first_key, floor) }
     }
 
     /// What the block of a visit in the current group shares with its neighbours.
@@ -98,7 +105,11 @@ impl<B: Block> Sweep<B> {
         visits: &mut Vec<Visit<B>>,
     ) -> Result<bool> {
         visits.clear();
-        let key_at = |index: usize| key_of(&keys[index]);
+        let (first_key, floor) = self.start;
+        let key_at = |index: usize| match key_of(&keys[index]) {
+            key if index == first_key && precedes(&key, &floor) => floor,
+            key => key,
+        };
         let count_through =
             |range: Range<usize>, last: &Key| gallop(&keys[range], |key| !precedes(last, &key_of(key)));
         let mut located = SmallVec::<[(usize, usize, Range<usize>); GROUP_BLOCKS]>::new();
@@ -148,7 +159,7 @@ impl<B: Block> Sweep<B> {
         prefix_len: Option<usize>,
     ) -> Result<bool> {
         let lasts = table.index_pages().lasts();
-        let cursor = self.cursor.get_or_insert(Cursor { keys: 0..key_count, next_page: 0 });
+        let cursor = self.cursor.get_or_insert(Cursor { keys: self.start.0..key_count, next_page: 0 });
         let mut located = SmallVec::<[(usize, Range<usize>); GROUP_BLOCKS]>::new();
         while !cursor.keys.is_empty() && located.len() < GROUP_BLOCKS {
             let key = key_at(cursor.keys.start);

@@ -1,7 +1,7 @@
 //! Finding blocks in a table.
 
 use std::io::IoSliceMut;
-use std::ops::RangeInclusive;
+use std::ops::{Add, RangeInclusive};
 use std::sync::Arc;
 
 use hexad_model::{Error, Result};
@@ -21,6 +21,14 @@ pub(crate) struct Rank {
     pub entries: u64,
     /// Distinct pairs of first and second column. One that spans two blocks counts twice.
     pub pairs: u64,
+}
+
+impl Add for Rank {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { entries: self.entries + other.entries, pairs: self.pairs + other.pairs }
+    }
 }
 
 /// A list of pages in key order: the index pages of a table, or the blocks of an index page.
@@ -44,7 +52,7 @@ impl Directory {
         &self.lasts
     }
 
-    pub(super) fn last(&self) -> Option<Key> {
+    pub fn last(&self) -> Option<Key> {
         self.lasts.last().copied()
     }
 
@@ -286,28 +294,33 @@ pub(crate) struct Stream<B: Block> {
     /// With the position of the current block in it. `None` before the first move and after the last block.
     index_page: Option<(IndexPage<B>, usize)>,
     block: Option<B>,
-    /// It passes over the pages that can hold none of these values in their first column.
-    wanted: RangeInclusive<u64>,
+    /// It passes over the pages that can hold none of these keys.
+    wanted: RangeInclusive<Key>,
 }
 
 impl<B: Block> Stream<B> {
     pub fn new() -> Self {
-        Self::within(0..=u64::MAX)
+        Self::starting_at([0; 3])
+    }
+
+    /// The first block may hold earlier keys too.
+    pub fn starting_at(first: Key) -> Self {
+        Self { next_index_page: 0, index_page: None, block: None, wanted: first..=[u64::MAX; 3] }
     }
 
     /// For a reader that wants only these values of the first column. The blocks at both ends may hold others too.
     pub fn within(wanted: RangeInclusive<u64>) -> Self {
-        Self { next_index_page: 0, index_page: None, block: None, wanted }
+        Self { wanted: [*wanted.start(), 0, 0]..=[*wanted.end(), u64::MAX, u64::MAX], ..Self::new() }
     }
 
     /// Moves to the first block or the next, without reading it. False after the last.
     pub fn advance(&mut self, table: &Table<B>) -> Result<bool> {
         self.block = None;
-        let first_wanted = |lasts: &[Key]| lasts.partition_point(|last| last[0] < *self.wanted.start());
+        let first_wanted = |lasts: &[Key]| lasts.partition_point(|last| last < self.wanted.start());
         if self.next_index_page == 0 {
             self.next_index_page = first_wanted(&table.index_pages.lasts);
         }
-        if self.last_key_and_len().is_some_and(|(last, _)| last[0] > *self.wanted.end()) {
+        if self.last_key_and_len().is_some_and(|(last, _)| last > self.wanted.end()) {
             (self.next_index_page, self.index_page) = (table.index_pages.len(), None);
         }
         match &mut self.index_page {

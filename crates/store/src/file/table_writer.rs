@@ -14,7 +14,7 @@ pub(super) const INDEX_PAGE_BLOCKS_MAX: usize = 128;
 /// The file that one or two tables are written to. Their pages may interleave.
 pub(super) struct Output<W> {
     sink: W,
-    offset: u64,
+    pub offset: u64,
     pub format: Format,
 }
 
@@ -51,8 +51,7 @@ impl TableWriter {
         last: Key,
         size: Rank,
     ) -> Result<()> {
-        let start = self.blocks.end;
-        let end = Rank { entries: start.entries + size.entries, pairs: start.pairs + size.pairs };
+        let end = self.blocks.end + size;
         self.blocks.push(last, output.write_page(bytes)?, end);
         Ok(())
     }

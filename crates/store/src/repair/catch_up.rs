@@ -6,7 +6,7 @@ use hexad_runtime::{Disk, File};
 use super::side::write_quads;
 use super::{DamagedStore, copy};
 use crate::file::Sink;
-use crate::run::Run;
+use crate::piece::Piece;
 use crate::{Cache, ShardStore, Snapshot};
 
 /// A scratch store, of which only one ordering is whole.
@@ -33,7 +33,7 @@ impl OrderingCopy {
     ) -> Result<()> {
         let mut paths = Vec::new();
         for file in files {
-            let run = Run::of_file(file?, 0, commit, None, &self.cache)?;
+            let run = Piece::of_file(file?, 0, commit, None, &self.cache)?;
             if run.file().name.order == Some(self.order) {
                 let path = format!("{}/{commit}-{}.staged", self.dir, paths.len());
                 copy(run.file(), Sink::create(&self.disk, &path)?)?;

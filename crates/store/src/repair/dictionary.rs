@@ -4,15 +4,14 @@
 //! of buckets, and terms are never removed. So a replica that has synced at least as much has all of a bucket's terms,
 //! if none of its pages for that bucket is damaged.
 
-use hexad_model::{BUCKETS, Bucket, Result, ShardId};
-use hexad_runtime::Disk;
+use hexad_model::{BUCKETS, Bucket, Commit, Result, ShardId};
 
 use super::{DamagedStore, Inspected};
-use crate::Cache;
 use crate::compaction::DictionaryMerge;
-use crate::file::{Sink, bucket_of_hash_key, bucket_of_term_key};
-use crate::manifest::Manifest;
-use crate::run::{Run, run_name};
+use crate::file::{bucket_of_hash_key, bucket_of_term_key};
+use crate::folder::NewFolder;
+use crate::piece::Piece;
+use crate::run::{Run, Runs};
 
 /// Ranges of buckets that cover the shard, each with a store in which it is intact. `None` if some bucket has none.
 pub(super) fn sources<'a>(
@@ -42,16 +41,22 @@ pub(super) fn sources<'a>(
 fn intact_buckets(store: &DamagedStore) -> Vec<bool> {
     let mut intact =
         Vec::from_iter((0..BUCKETS).map(|bucket| store.manifest.shard.contains(bucket as Bucket)));
-    for Inspected { run, .. } in store.runs.iter().filter(|it| it.name.order.is_none() && it.damage.is_some())
+    for Inspected { name, run, .. } in
+        store.runs.iter().filter(|it| it.name.order.is_none() && it.damage.is_some())
     {
-        let Some(Run::Dictionary(run)) = run else { return vec![false; BUCKETS] };
+        let ShardId { start, end } = name.buckets_in(store.manifest.shard);
+        let Some(Piece::Dictionary(run)) = run else {
+            intact[usize::from(start)..usize::from(end)].fill(false);
+            continue;
+        };
         let tables = [
             (run.terms.index_pages(), bucket_of_term_key as fn(u64) -> u16),
             (run.hashes.index_pages(), bucket_of_hash_key),
         ];
         for (directory, bucket_of) in tables {
             for keys in directory.lost_firsts(&run.file.file) {
-                intact[usize::from(bucket_of(*keys.start()))..=usize::from(bucket_of(*keys.end()))]
+                intact
+                    [usize::from(bucket_of(*keys.start()).max(start))..=usize::from(bucket_of(*keys.end()))]
                     .fill(false);
             }
         }
@@ -59,23 +64,32 @@ fn intact_buckets(store: &DamagedStore) -> Vec<bool> {
     intact
 }
 
-/// Writes one run into `dir`, and lists it in `manifest`. It leaves out the terms of commits that the manifest lacks.
+/// Writes one run into `folder`, of the terms up to the commit `through`.
 pub(super) fn write(
     sources: &[(ShardId, &DamagedStore)],
-    disk: &Disk,
-    cache: &Cache,
-    dir: &str,
-    manifest: &mut Manifest,
-) -> Result<()> {
-    let number = manifest.next_run_number;
-    let mut writer = Sink::create(disk, &format!("{dir}/{}", run_name(number)))?.into_dictionary();
-    for &(buckets, store) in sources {
-        writer =
-            DictionaryMerge::append(writer, &store.opened_runs().dictionaries, buckets, manifest.durable)?;
+    folder: &mut NewFolder<'_>,
+    through: Commit,
+    piece_bytes: u64,
+) -> Result<Runs> {
+    let mut pieces = Vec::new();
+    let mut merge: Option<DictionaryMerge> = None;
+    for &(mut buckets, store) in sources {
+        let runs = store.opened_runs().dictionaries;
+        while buckets.start < buckets.end {
+            let mut piece = match merge.take() {
+                Some(begun) => begun.go_on(&runs, buckets)?,
+                None => DictionaryMerge::new(&runs, buckets, through, folder.create()?, piece_bytes)?,
+            };
+            piece.step(usize::MAX)?;
+            let written = piece.buckets();
+            buckets.start = written.unwrap_or(buckets).end;
+            if buckets.start == buckets.end && sources.iter().any(|(next, _)| next.start == buckets.end) {
+                merge = Some(piece);
+            } else {
+                piece.finish()?;
+                pieces.push(folder.open_created(written)?);
+            }
+        }
     }
-    writer.finish()?.finish()?;
-    let run = Run::open(disk, dir, number, 0, None, cache)?;
-    manifest.runs.extend((!run.is_empty()).then(|| run.file().name.clone()));
-    manifest.next_run_number += 1;
-    Ok(())
+    Ok(Runs::from_iter(Run::new(pieces, None, None)))
 }

@@ -6,11 +6,11 @@ use hexad_model::{Commit, Hubs, Order, Quad, Result, Side};
 use hexad_runtime::Env;
 
 use super::side::write_quads;
-use super::sort::Sorter;
+use super::sort::sort;
 use crate::ShardStore;
-use crate::file::Sink;
+use crate::folder::NewFolder;
 use crate::manifest::Manifest;
-use crate::run::{Run, Runs, run_name};
+use crate::run::{Run, Runs};
 
 impl ShardStore {
     /// As [`Self::derive`] for the whole shard, but the new store is as if all `hubs` had spread by the commit `at`. This blocks.
@@ -20,15 +20,15 @@ impl ShardStore {
         self.derive(dir, shard, at, |side, quad| side == Side::Subject || !is_of_hub(quad))?;
         let mut manifest = Manifest::expect_of_shard(Manifest::read(disk, dir)?, dir, shard)?;
 
-        let (number, mut unsorted) = (manifest.next_run_number, Runs::default());
-        let path = format!("{dir}/{}", run_name(number));
-        write_quads(&self.snapshot(at)?, Order::Spo, |quad| Ok(is_of_hub(quad)), Sink::create(disk, &path)?)?;
-        unsorted.push(Run::open(disk, dir, number, at, None, &self.cache)?);
-        let mut sorter = Sorter::new(env, &self.cache, dir, number + 1);
+        let mut folder = NewFolder { disk, cache: &self.cache, dir, next_number: manifest.next_run_number };
+        let path = folder.path(folder.next_number);
+        write_quads(&self.snapshot(at)?, Order::Spo, |quad| Ok(is_of_hub(quad)), folder.create()?)?;
+        let unsorted = Runs::from_iter(Run::of(folder.adopt_created(at)?));
         for order in Side::Object.orders() {
-            manifest.runs.extend(sorter.sort(unsorted.index(Order::Spo), order)?);
+            let sorted = sort(env, &mut folder, unsorted.index(Order::Spo), order, self.piece_bytes())?;
+            manifest.runs.extend(sorted.names());
         }
-        manifest.next_run_number = sorter.next_run_number();
+        manifest.next_run_number = folder.next_number;
         disk.remove(path)?;
         manifest.write(disk, dir)
     }

@@ -1,7 +1,7 @@
 //! Making a sound store out of a damaged one.
 //!
 //! The three orderings of a side hold the same versions of the same quads. So one with a damaged run is built again
-//! by [sorting](sort) a sound one, and every snapshot from the horizon on reads as it did. The manifest holds two
+//! by [sorting](mod@sort) a sound one, and every snapshot from the horizon on reads as it did. The manifest holds two
 //! copies of itself.
 //!
 //! Only the dictionary has no second copy within the store. For that there are *donors*: other replicas of its buckets,
@@ -21,6 +21,7 @@ mod side;
 mod sort;
 
 use std::io::Write;
+use std::sync::Arc;
 
 use hexad_model::{Commit, Error, History, Id, Order, Result, ShardId, Side};
 use hexad_runtime::{Disk, Env};
@@ -30,12 +31,14 @@ use self::patch::Patch;
 pub use self::patch::{TermVisitor, for_each_term_in};
 pub use self::rebuild::LoggedTerms;
 use self::rebuild::Rebuild;
-use self::sort::Sorter;
+use self::sort::sort;
 use crate::Cache;
 use crate::copy::HighestIds;
 use crate::file::{Sink, id_of_term_key};
+use crate::folder::NewFolder;
 use crate::manifest::{Lineage, Manifest};
-use crate::run::{Run, RunFile, RunName, Runs, run_name};
+use crate::piece::{DictionaryPiece, Piece, PieceFile, PieceName, piece_bytes, piece_name};
+use crate::run::Runs;
 
 const COPY_BYTES: u64 = 1 << 20;
 
@@ -59,13 +62,35 @@ pub struct DamagedStore {
     reach: Commit,
 }
 
-/// A run that the manifest lists.
+/// Which pieces of a store are damaged.
+pub struct Damage {
+    shard: ShardId,
+    pieces: Vec<PieceName>,
+}
+
+impl Damage {
+    /// The files of a donor that a repair could use, going by its manifest in `dir`. It needs no others to be
+    /// [inspected](DamagedStore::inspect). This blocks.
+    pub fn files_wanted_from(&self, disk: &Disk, dir: &str) -> Result<Vec<String>> {
+        let donor = Manifest::expect_of_shard(Manifest::read_either_copy(disk, dir)?, dir, self.shard)?;
+        let is_wanted = |theirs: &&PieceName| {
+            self.pieces.iter().any(|own| {
+                let are_of_dictionary = own.order.is_none() && theirs.order.is_none();
+                own.checksum == theirs.checksum
+                    || are_of_dictionary && own.buckets_in(self.shard).overlaps(theirs.buckets_in(self.shard))
+            })
+        };
+        Ok(donor.runs.iter().filter(is_wanted).map(|name| piece_name(name.number)).collect())
+    }
+}
+
+/// A piece that the manifest lists.
 struct Inspected {
-    name: RunName,
+    name: PieceName,
     /// The file that holds it, which may be a donor's.
     path: String,
     /// `None` if not even its root can be read.
-    run: Option<Run>,
+    run: Option<Piece>,
     damage: Option<Error>,
     /// What a damaged run of the dictionary has lost, if all of that has been found.
     patch: Option<Patch>,
@@ -95,7 +120,7 @@ impl DamagedStore {
         let manifest = Manifest::expect_of_shard(manifest, dir, shard)?;
         let mut runs = Vec::new();
         for name in &manifest.runs {
-            let opened = Run::open_listed(&env.disk, dir, name, cache);
+            let opened = Piece::open_listed(&env.disk, dir, name, cache);
             let damage = match opened.clone().and_then(|run| run.verify()) {
                 Ok(()) => None,
                 Err(error @ Error::Corrupt(_)) => Some(error),
@@ -104,7 +129,7 @@ impl DamagedStore {
             };
             runs.push(Inspected {
                 name: name.clone(),
-                path: format!("{dir}/{}", run_name(name.number)),
+                path: format!("{dir}/{}", piece_name(name.number)),
                 run: opened.ok(),
                 damage,
                 patch: None,
@@ -147,7 +172,7 @@ impl DamagedStore {
     /// No lower than [`ShardStore::highest_ids`](crate::ShardStore::highest_ids) after a repair. This blocks.
     pub fn highest_ids(&self, donors: &[Self]) -> Vec<Id> {
         let mut highest = HighestIds::default();
-        for run in self.dictionary_sources(donors).into_iter().flat_map(|it| it.opened_runs().dictionaries) {
+        for run in self.dictionary_sources(donors).into_iter().flat_map(Self::dictionary_pieces) {
             for (block, _) in run.terms.readable_blocks() {
                 (0..block.len()).for_each(|index| highest.note(id_of_term_key(block.key(index))));
             }
@@ -175,7 +200,7 @@ impl DamagedStore {
     ) -> Result<()> {
         let history = self.history();
         let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
-        let lent = Vec::from_iter(donors.flat_map(|donor| donor.opened_runs().dictionaries));
+        let lent = Vec::from_iter(donors.flat_map(Self::dictionary_pieces));
         let offer_all = |visit: TermVisitor<'_>| {
             for run in &lent {
                 patch::for_each_readable_term(run, |commit, id, term| {
@@ -188,7 +213,7 @@ impl DamagedStore {
         let mut room_bytes = patch::BYTES_MAX;
         self.runs.iter_mut().for_each(|own| own.patch = None);
         for own in self.runs.iter_mut().filter(|own| own.damage.is_some()) {
-            if let Some(Run::Dictionary(run)) = &own.run {
+            if let Some(Piece::Dictionary(run)) = &own.run {
                 own.patch = Patch::find(run, &mut room_bytes, offer_all)?;
             }
         }
@@ -200,14 +225,23 @@ impl DamagedStore {
     pub fn rebuild_dictionary_runs(&mut self, donors: &[Self], logged: LoggedTerms) -> Result<()> {
         let history = self.history();
         let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
-        let sources =
-            Vec::from_iter([&*self].into_iter().chain(donors).flat_map(|it| it.opened_runs().dictionaries));
+        let sources = Vec::from_iter([&*self].into_iter().chain(donors).flat_map(Self::dictionary_pieces));
         for own in self.runs.iter_mut().filter(|own| own.loss().is_some()) {
             if let Some(inventory) = own.name.inventory {
-                own.rebuild = Rebuild::find(self.manifest.shard, inventory, &sources, logged.clone())?;
+                own.rebuild = Rebuild::find(
+                    own.name.buckets_in(self.manifest.shard),
+                    inventory,
+                    &sources,
+                    logged.clone(),
+                )?;
             }
         }
         Ok(())
+    }
+
+    pub fn damage(&self) -> Damage {
+        let damaged = self.runs.iter().filter(|own| own.damage.is_some());
+        Damage { shard: self.shard(), pieces: damaged.map(|own| own.name.clone()).collect() }
     }
 
     /// Uses the sound runs of `donor` in place of the damaged ones that had the same bytes. This blocks.
@@ -227,8 +261,14 @@ impl DamagedStore {
                 |theirs: &&Inspected| theirs.damage.is_none() && theirs.name.checksum == own.name.checksum;
             let Some(theirs) = donor.runs.iter().find(is_same) else { continue };
             let (dir, _) = theirs.path.rsplit_once('/').expect("a run is in a folder");
-            let run =
-                Run::open(&donor.env.disk, dir, theirs.name.number, own.name.adopted_at, None, &self.cache)?;
+            let run = Piece::open(
+                &donor.env.disk,
+                dir,
+                theirs.name.number,
+                own.name.adopted_at,
+                own.name.buckets,
+                &self.cache,
+            )?;
             own.is_borrowed = is_borrowed;
             (own.path, own.run, own.damage, own.patch) = (theirs.path.clone(), Some(run), None, None);
         }
@@ -245,11 +285,11 @@ impl DamagedStore {
             let [.., second, third] = &Vec::from_iter(donors.iter().filter_map(copy_in))[..] else {
                 continue;
             };
-            let path = format!("{scratch}/{}", run_name(own.name.number));
+            let path = format!("{scratch}/{}", piece_name(own.name.number));
             let voted = disk
                 .create_dir(scratch)
                 .and_then(|()| majority::write(disk, [&own.path, second, third], &path))
-                .and_then(|()| Run::open_listed(disk, scratch, &own.name, &self.cache));
+                .and_then(|()| Piece::open_listed(disk, scratch, &own.name, &self.cache));
             // After any failure, the run is as damaged as before.
             if let Ok(run) = voted.and_then(|run| run.verify().map(|()| run)) {
                 (own.path, own.run, own.damage, own.patch) = (path, Some(run), None, None);
@@ -293,52 +333,63 @@ impl DamagedStore {
                 manifest.next_run_number += 1;
                 continue;
             }
-            let path = format!("{dir}/{}", run_name(kept.name.number));
+            let path = format!("{dir}/{}", piece_name(kept.name.number));
             if let Some(run) = kept.run.as_ref().filter(|_| kept.is_borrowed) {
                 copy(run.file(), Sink::create(disk, &path)?)?;
-                Run::open_listed(disk, dir, &kept.name, &self.cache)?.verify()?;
+                Piece::open_listed(disk, dir, &kept.name, &self.cache)?.verify()?;
             } else {
                 disk.hard_link(&kept.path, &path)?;
             }
             manifest.runs.push(kept.name.clone());
         }
 
-        let (mut sorter, runs) =
-            (Sorter::new(&self.env, &self.cache, dir, manifest.next_run_number), self.opened_runs());
+        let mut folder = NewFolder { disk, cache: &self.cache, dir, next_number: manifest.next_run_number };
+        let (runs, piece_bytes) = (self.opened_runs(), self.piece_bytes());
         for order in Order::ALL.into_iter().filter(|&order| self.damage_to(Some(order)).is_some()) {
             if let Some(source) = self.sound_order_of(order.side()) {
-                manifest.runs.extend(sorter.sort(runs.index(source), order)?);
+                let sorted = sort(&self.env, &mut folder, runs.index(source), order, piece_bytes)?;
+                manifest.runs.extend(sorted.names());
             }
         }
-        manifest.next_run_number = sorter.next_run_number();
         if let Some(damage) = self.damage_to(None) {
             let sources = dictionary::sources(self, donors).ok_or_else(|| damage.clone())?;
-            dictionary::write(&sources, disk, &self.cache, dir, &mut manifest)?;
+            manifest
+                .runs
+                .extend(dictionary::write(&sources, &mut folder, self.durable(), piece_bytes)?.names());
         }
+        manifest.next_run_number = folder.next_number;
         manifest.write(disk, dir)
     }
 
     /// Writes a damaged run of the dictionary whose loss has been made up for.
-    fn write_again(&self, damaged: &Inspected, dir: &str, number: u64) -> Result<RunName> {
-        let sink = Sink::create(&self.env.disk, &format!("{dir}/{}", run_name(number)))?;
+    fn write_again(&self, damaged: &Inspected, dir: &str, number: u64) -> Result<PieceName> {
+        let sink = Sink::create(&self.env.disk, &format!("{dir}/{}", piece_name(number)))?;
         match (&damaged.rebuild, &damaged.patch, &damaged.run) {
             (Some(rebuild), ..) => rebuild.write(sink)?,
-            (None, Some(patch), Some(Run::Dictionary(run))) => patch.write(run, sink)?,
+            (None, Some(patch), Some(Piece::Dictionary(run))) => patch.write(run, sink)?,
             _ => unreachable!("a damaged run is kept only with a patch or a rebuild"),
         }
         // Its terms have their commits now, even if it was the file of a load.
-        let run = Run::open(&self.env.disk, dir, number, 0, None, &self.cache)?;
+        let run = Piece::open(&self.env.disk, dir, number, 0, None, &self.cache)?;
         if run.file().name.inventory != damaged.name.inventory {
             return Err(Error::Disk(format!("the terms of {} have changed during its repair", damaged.path)));
         }
-        Ok(run.file().name.clone())
+        Ok(PieceName { number, checksum: run.file().name.checksum, adopted_at: 0, ..damaged.name.clone() })
     }
 
     /// The runs whose roots can be read. A list of them is whole unless there is [damage to it](Self::damage_to).
     fn opened_runs(&self) -> Runs {
-        let mut runs = Runs::default();
-        self.runs.iter().filter_map(|it| it.run.clone()).for_each(|run| runs.push(run));
-        runs
+        Runs::of_listed(&Vec::from_iter(self.runs.iter().map(|it| (&it.name, it.run.clone()))))
+    }
+
+    /// Those whose roots can be read.
+    fn dictionary_pieces(&self) -> Vec<Arc<DictionaryPiece>> {
+        self.opened_runs().dictionary_pieces().cloned().collect()
+    }
+
+    /// The size of the pieces that a repair writes.
+    fn piece_bytes(&self) -> u64 {
+        piece_bytes(self.opened_runs().bytes(), &self.env.disk, &self.cache)
     }
 
     /// The first damage to the runs of an ordering, or with `None`, to those of the dictionary that has not been made up for.
@@ -352,7 +403,7 @@ impl DamagedStore {
     }
 }
 
-fn copy(run: &RunFile, mut sink: Sink) -> Result<()> {
+fn copy(run: &PieceFile, mut sink: Sink) -> Result<()> {
     for offset in (0..run.bytes).step_by(COPY_BYTES as usize) {
         let mut bytes = vec![0; COPY_BYTES.min(run.bytes - offset) as usize];
         run.file.read_at(offset, &mut bytes)?;

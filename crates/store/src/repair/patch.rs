@@ -14,7 +14,7 @@ use crate::Cache;
 use crate::codec::Text;
 use crate::entry::Key;
 use crate::file::{Arrival, Sink, hash_entry, hash_key, id_of_hash_entry, id_of_term_key, term_key};
-use crate::run::{DictionaryRun, Run};
+use crate::piece::{DictionaryPiece, Piece};
 
 /// The memory for the patches of one store. It is enough for some hundred pages.
 pub(super) const BYTES_MAX: usize = 4 << 20;
@@ -35,7 +35,7 @@ impl Patch {
     /// `None` if some entry cannot be made up for, or if that takes more than `room_bytes`, which is lowered by what
     /// it takes. If terms are lost, `offer_terms` is asked for those of the same history.
     pub fn find(
-        run: &DictionaryRun,
+        run: &DictionaryPiece,
         room_bytes: &mut usize,
         offer_terms: impl FnOnce(TermVisitor<'_>) -> Result<()>,
     ) -> Result<Option<Self>> {
@@ -92,7 +92,7 @@ impl Patch {
     }
 
     /// Writes a sound run with the same entries as `run` had.
-    pub fn write(&self, run: &DictionaryRun, sink: Sink) -> Result<()> {
+    pub fn write(&self, run: &DictionaryPiece, sink: Sink) -> Result<()> {
         let mut writer = sink.into_dictionary();
         self.for_each_term(run, |arrival, term| writer.push_term(arrival, term))?;
         let (mut lost, mut count) = (self.hashes.iter().peekable(), self.hashes.len() as u64);
@@ -110,7 +110,7 @@ impl Patch {
     /// In the order of their keys.
     fn for_each_term(
         &self,
-        run: &DictionaryRun,
+        run: &DictionaryPiece,
         mut visit: impl FnMut(Arrival, &str) -> Result<()>,
     ) -> Result<()> {
         let lost = self.terms.iter().map(|(&key, &(commit, ref text))| (Arrival { commit, key }, text));
@@ -128,7 +128,7 @@ impl Patch {
 }
 
 /// Fails if other pages can be read now than when the patch was made.
-fn check_count(run: &DictionaryRun, found: u64, listed: u64) -> Result<()> {
+fn check_count(run: &DictionaryPiece, found: u64, listed: u64) -> Result<()> {
     if found == listed {
         return Ok(());
     }
@@ -142,19 +142,19 @@ fn is_within(ranges: &[RangeInclusive<u64>], value: u64) -> bool {
 
 /// Visits the terms that can be read in a file of a bulk load, which the commit `adopted_at` has adopted. This blocks.
 pub fn for_each_term_in(file: File, adopted_at: Commit, cache: &Cache, visit: TermVisitor<'_>) -> Result<()> {
-    match Run::of_file(file, 0, adopted_at, None, cache) {
-        Ok(Run::Dictionary(run)) => for_each_readable_term(&run, |commit, id, term| {
+    match Piece::of_file(file, 0, adopted_at, None, cache) {
+        Ok(Piece::Dictionary(run)) => for_each_readable_term(&run, |commit, id, term| {
             visit(commit, id, term);
             Ok(())
         }),
-        Ok(Run::Index(_)) | Err(Error::Corrupt(_)) => Ok(()),
+        Ok(Piece::Index(_)) | Err(Error::Corrupt(_)) => Ok(()),
         Err(error) => Err(error),
     }
 }
 
 /// Visits the terms of the pages that can be read, in the order of their keys.
 pub(super) fn for_each_readable_term(
-    run: &DictionaryRun,
+    run: &DictionaryPiece,
     mut visit: impl FnMut(Commit, Id, TermRef<'_>) -> Result<()>,
 ) -> Result<()> {
     let mut text = Text::default();
@@ -169,7 +169,7 @@ pub(super) fn for_each_readable_term(
     Ok(())
 }
 
-pub(super) fn readable_hashes(run: &DictionaryRun) -> impl Iterator<Item = Key> {
+pub(super) fn readable_hashes(run: &DictionaryPiece) -> impl Iterator<Item = Key> {
     run.hashes.readable_blocks().flat_map(|(block, _)| {
         let mut entries = Vec::new();
         block.read_all(Some(0), &mut Default::default(), &mut entries);

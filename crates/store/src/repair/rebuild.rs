@@ -18,7 +18,7 @@ use crate::file::{
     Arrival, DictionaryWriter, Inventory, Sink, bucket_of_hash_key, bucket_of_term_key, hash_entry, hash_key,
     id_of_term_key, term_key,
 };
-use crate::run::DictionaryRun;
+use crate::piece::DictionaryPiece;
 
 /// The memory for logged terms, which come in no order. If there are more, they are asked for again, a range at a time.
 const WINDOW_BYTES: usize = 128 << 20;
@@ -35,10 +35,11 @@ type Source<'a> = Peekable<Box<dyn Iterator<Item = (u64, Found)> + 'a>>;
 
 /// Where the terms of a lost run are.
 pub(super) struct Rebuild {
+    /// The buckets that the inventory speaks of.
     shard: ShardId,
     inventory: Inventory,
     /// What is left of the runs that share terms with it, on all replicas.
-    runs: Vec<Arc<DictionaryRun>>,
+    runs: Vec<Arc<DictionaryPiece>>,
     logged: LoggedTerms,
     window_bytes: usize,
     /// The run's highest id of each kind and bucket.
@@ -50,7 +51,7 @@ impl Rebuild {
     pub fn find(
         shard: ShardId,
         inventory: Inventory,
-        runs: &[Arc<DictionaryRun>],
+        runs: &[Arc<DictionaryPiece>],
         logged: LoggedTerms,
     ) -> Result<Option<Self>> {
         let runs = runs.iter().filter(|run| run.inventory().overlaps(&inventory)).cloned().collect();
@@ -133,7 +134,7 @@ impl Rebuild {
     }
 
     /// What cannot be read is left out, which the digest shows.
-    fn wanted_terms_of<'a>(&'a self, run: &'a DictionaryRun) -> Source<'a> {
+    fn wanted_terms_of<'a>(&'a self, run: &'a DictionaryPiece) -> Source<'a> {
         source(run.terms.readable_blocks().flat_map(move |(block, symbols)| {
             let mut text = Text::default();
             (0..block.len()).filter_map(move |index| {

@@ -11,11 +11,12 @@ use std::collections::BTreeSet;
 
 use hexad_model::{BUCKETS, Commit, Id, Order, Quad, Result, ShardId, Side};
 
-use super::sort::Sorter;
+use super::sort::sort;
 use super::{DamagedStore, OrderingCopy};
 use crate::file::Sink;
+use crate::folder::NewFolder;
 use crate::manifest::Manifest;
-use crate::run::{Run, Runs, run_name};
+use crate::run::{Run, Runs};
 use crate::{Matches, ShardStore, Snapshot};
 
 const SCAN_ROWS: usize = 4096;
@@ -86,27 +87,20 @@ impl DamagedStore {
                 is_in_any(neighbours.as_ref().expect("this commit was chosen for them"), quad).map(|it| !it)
             }
         };
-        let mut found = Runs::default();
-        for (number, (holder, order)) in (0..).zip(holders) {
-            let sink = Sink::create(disk, &format!("{scratch}/{}", run_name(number)))?;
-            write_quads(&read(holder, order)?, order, belongs, sink)?;
-            found.push(Run::open(disk, scratch, number, at, None, &self.cache)?);
-        }
+        let mut folder = NewFolder { disk, cache: &self.cache, dir: scratch, next_number: 0 };
+        let (mut sorted, first_order, piece_bytes) = (Runs::default(), side.orders()[0], self.piece_bytes());
         // The holders' sound orderings may differ, so the quads are first brought into one.
-        let (mut sorter, mut sorted) =
-            (Sorter::new(&self.env, &self.cache, scratch, donors.len() as u64), Runs::default());
-        let first_order = side.orders()[0];
-        for run in found.indexes.iter().flatten() {
-            for name in sorter.sort(std::slice::from_ref(run), first_order)?.iter() {
-                sorted.push(Run::open_listed(disk, scratch, name, &self.cache)?);
-            }
+        for (holder, order) in holders {
+            write_quads(&read(holder, order)?, order, belongs, folder.create()?)?;
+            let found = Runs::from_iter(Run::of(folder.adopt_created(at)?));
+            sorted.extend(sort(&self.env, &mut folder, found.index(order), first_order, piece_bytes)?.iter());
         }
-        drop(sorter);
-        let mut sorter = Sorter::new(&self.env, &self.cache, dir, manifest.next_run_number);
+        let mut folder = NewFolder { dir, next_number: manifest.next_run_number, ..folder };
         for order in side.orders() {
-            manifest.runs.extend(sorter.sort(sorted.index(first_order), order)?);
+            let rebuilt = sort(&self.env, &mut folder, sorted.index(first_order), order, piece_bytes)?;
+            manifest.runs.extend(rebuilt.names());
         }
-        manifest.next_run_number = sorter.next_run_number();
+        manifest.next_run_number = folder.next_number;
         manifest.write(disk, dir)?;
         disk.remove_dir(scratch)
     }

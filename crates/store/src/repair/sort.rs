@@ -7,30 +7,27 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use hexad_model::{Error, Id, Order, Result};
-use hexad_runtime::{Env, Pool, Reservation};
+use hexad_runtime::{Env, Pool};
 use rustc_hash::FxBuildHasher;
 
-use crate::Cache;
-use crate::clears::Clears;
-use crate::compaction::{IndexMerge, MERGE_MEMORY_BYTES, MERGE_WIDTH_MAX, for_each_entry};
+use crate::compaction::{Garbage, IndexMerge, MERGE_MEMORY_BYTES, MERGE_WIDTH_MAX, Step, for_each_entry};
 use crate::entry::Entry;
-use crate::file::Sink;
-use crate::run::{IndexRun, Run, RunName, run_name};
+use crate::folder::NewFolder;
+use crate::run::{IndexRun, Run, Runs};
 
 /// The entries that are sorted in memory at a time: 2.5 MiB of them.
 const BATCH_ENTRIES: usize = 64 << 10;
-/// The room that a sort needs, as a multiple of its source. Orderings differ in size, and a merge doubles that.
-const ROOM_PER_SOURCE_BYTE: u64 = 3;
+/// The room for the result, against its source. Orderings differ in size.
+const RESULT_PERCENT: u64 = 150;
+/// Runs that will be merged again have pieces this many times smaller, since a merge holds back one of each.
+const SCRATCH_PIECE_PARTS: u64 = 8;
 
-/// Writes runs into a folder that no store uses yet.
-pub(super) struct Sorter<'a> {
-    env: &'a Env,
-    cache: &'a Cache,
-    dir: &'a str,
-    next_run_number: u64,
+struct Sorter<'a, 'b> {
+    folder: &'a mut NewFolder<'b>,
+    order: Order,
+    scratch_piece_bytes: u64,
     /// The sorted runs so far, each with the number of merges behind it. Those numbers never rise along the list.
-    runs: Vec<(u32, Arc<IndexRun>)>,
-    _charge: Reservation,
+    runs: Vec<(u32, Run)>,
 }
 
 /// The number of some entries and the sum of their hashes. It is the same in every ordering.
@@ -47,95 +44,90 @@ impl Digest {
     }
 }
 
-impl<'a> Sorter<'a> {
-    pub fn new(env: &'a Env, cache: &'a Cache, dir: &'a str, next_run_number: u64) -> Self {
-        // As with a merge, there are few at a time, and the shard is out of service until it is done.
-        let mut charge = env.memory.empty(Pool::Background);
-        charge.force_grow(MERGE_MEMORY_BYTES + BATCH_ENTRIES * size_of::<Entry>());
-        Self { env, cache, dir, next_run_number, runs: Vec::new(), _charge: charge }
+/// Writes the entries of `source`, which are all the runs of one ordering, into `folder` as at most one run of `order`.
+pub(super) fn sort(
+    env: &Env,
+    folder: &mut NewFolder<'_>,
+    source: &[Arc<IndexRun>],
+    order: Order,
+    piece_bytes: u64,
+) -> Result<Runs> {
+    let Some(source_order) = source.first().map(|run| run.order) else { return Ok(Runs::default()) };
+    let scratch_piece_bytes = piece_bytes.div_ceil(SCRATCH_PIECE_PARTS);
+    let result_bytes = source.iter().map(|run| run.bytes()).sum::<u64>() * RESULT_PERCENT / 100;
+    let needed_bytes =
+        result_bytes + result_bytes.min(scratch_piece_bytes.saturating_mul(MERGE_WIDTH_MAX as u64));
+    if env.disk.free_bytes()? < needed_bytes {
+        return Err(Error::Disk(format!("no room for the {needed_bytes} bytes that a repair needs")));
     }
+    // As with a merge, there are few at a time, and the shard is out of service until it is done.
+    let mut charge = env.memory.empty(Pool::Background);
+    charge.force_grow(MERGE_MEMORY_BYTES + BATCH_ENTRIES * size_of::<Entry>());
 
-    /// The first number that it has not used.
-    pub fn next_run_number(&self) -> u64 {
-        self.next_run_number
+    let mut sorter = Sorter { folder, order, scratch_piece_bytes, runs: Vec::new() };
+    let (mut batch, mut expected) = (Vec::with_capacity(BATCH_ENTRIES), Digest::default());
+    for_each_entry(source, |entry| {
+        expected.add(source_order, entry);
+        let columns = order.key(source_order.quad(entry.columns.map(Id))).map(|id| id.0);
+        batch.push(Entry { columns, ..entry });
+        if batch.len() == BATCH_ENTRIES { sorter.write_batch(&mut batch) } else { Ok(()) }
+    })?;
+    if !batch.is_empty() {
+        sorter.write_batch(&mut batch)?;
     }
-
-    /// Writes the entries of `source`, which are all the runs of one ordering, in `order`. `None` if there are none.
-    pub fn sort(&mut self, source: &[Arc<IndexRun>], order: Order) -> Result<Option<RunName>> {
-        let Some(source_order) = source.first().map(|run| run.order) else { return Ok(None) };
-        let needed_bytes = ROOM_PER_SOURCE_BYTE * source.iter().map(|run| run.file.bytes).sum::<u64>();
-        if self.env.disk.free_bytes()? < needed_bytes {
-            return Err(Error::Disk(format!("no room for the {needed_bytes} bytes that a repair needs")));
-        }
-
-        let (mut batch, mut expected) = (Vec::with_capacity(BATCH_ENTRIES), Digest::default());
-        for_each_entry(source, |entry| {
-            expected.add(source_order, entry);
-            let columns = order.key(source_order.quad(entry.columns.map(Id))).map(|id| id.0);
-            batch.push(Entry { columns, ..entry });
-            if batch.len() == BATCH_ENTRIES { self.write_batch(&mut batch, order) } else { Ok(()) }
+    while sorter.runs.len() > 1 {
+        sorter.merge_last(if sorter.runs.len() > MERGE_WIDTH_MAX {
+            scratch_piece_bytes
+        } else {
+            piece_bytes
         })?;
-        if !batch.is_empty() {
-            self.write_batch(&mut batch, order)?;
-        }
-        while self.runs.len() > 1 {
-            self.merge_last()?;
-        }
-
-        let (_, sorted) = self.runs.pop().expect("a listed run has entries");
-        let mut found = Digest::default();
-        for_each_entry(std::slice::from_ref(&sorted), |entry| {
-            found.add(order, entry);
-            Ok(())
-        })?;
-        if found != expected {
-            return Err(Error::Internal(format!(
-                "a rebuilt {order:?} ordering has {found:?}, not {expected:?}"
-            )));
-        }
-        Ok(Some(sorted.file.name.clone()))
     }
 
-    /// Empties `batch` into a run. Runs are merged as soon as there are enough of a size, so few are ever open.
-    fn write_batch(&mut self, batch: &mut Vec<Entry>, order: Order) -> Result<()> {
+    let sorted = Runs::from_iter(sorter.runs.pop().map(|(_, run)| run));
+    let mut found = Digest::default();
+    for_each_entry(sorted.index(order), |entry| {
+        found.add(order, entry);
+        Ok(())
+    })?;
+    if found != expected {
+        return Err(Error::Internal(format!("a rebuilt {order:?} ordering has {found:?}, not {expected:?}")));
+    }
+    Ok(sorted)
+}
+
+impl Sorter<'_, '_> {
+    /// Empties `batch` into a run. Runs are merged once there are enough of a size, so few are ever open.
+    fn write_batch(&mut self, batch: &mut Vec<Entry>) -> Result<()> {
+        // Before the new run is added, so that no scratch run can end up as the result.
+        while self.runs.last_chunk::<MERGE_WIDTH_MAX>().is_some_and(|[first, .., last]| first.0 == last.0) {
+            self.merge_last(self.scratch_piece_bytes)?;
+        }
         batch.sort_unstable_by(Entry::order);
-        let mut writer = self.create_run()?.into_run(order);
+        let mut writer = self.folder.create()?.into_run(self.order);
         batch.drain(..).try_for_each(|entry| writer.push_entry(entry))?;
         writer.finish()?.finish()?;
-        self.add_finished_run(0)?;
-        while self.runs.last_chunk::<MERGE_WIDTH_MAX>().is_some_and(|[first, .., last]| first.0 == last.0) {
-            self.merge_last()?;
-        }
+        self.runs.extend(Run::of(self.folder.open_created(None)?).map(|run| (0, run)));
         Ok(())
     }
 
     /// Merges the smallest runs, as many as one merge takes.
-    fn merge_last(&mut self) -> Result<()> {
+    fn merge_last(&mut self, piece_bytes: u64) -> Result<()> {
         let first = self.runs.len().saturating_sub(MERGE_WIDTH_MAX);
-        let (merges, inputs): (Vec<u32>, Vec<_>) = self.runs.drain(first..).unzip();
-        // With no horizon and no clears, a merge drops nothing.
-        let mut merge = IndexMerge::new(&inputs, false, 0, Clears::default(), self.create_run()?, None);
-        merge.step(usize::MAX)?;
-        merge.finish()?;
-        inputs.iter().try_for_each(|run| self.env.disk.remove(self.path(run.file.name.number)))?;
-        self.add_finished_run(merges[0] + 1)
-    }
-
-    fn create_run(&self) -> Result<Sink> {
-        Sink::create(&self.env.disk, &self.path(self.next_run_number))
-    }
-
-    fn add_finished_run(&mut self, merges: u32) -> Result<()> {
-        let Run::Index(run) = Run::open(&self.env.disk, self.dir, self.next_run_number, 0, None, self.cache)?
-        else {
-            unreachable!("it was written as an index");
-        };
-        self.runs.push((merges, run));
-        self.next_run_number += 1;
+        let (merges, mut inputs): (Vec<u32>, Runs) = self.runs.drain(first..).unzip();
+        let mut pieces = Vec::new();
+        while let runs @ [_, ..] = inputs.index(self.order) {
+            let mut merge = IndexMerge::new(runs, Garbage::default(), self.folder.create()?, piece_bytes);
+            let Step::Ended { floor } = merge.step(usize::MAX)? else {
+                unreachable!("the step has no limit")
+            };
+            merge.finish()?;
+            pieces.push(self.folder.open_created(None)?);
+            for used_up in inputs.pieces().filter(|piece| floor.is_none() || piece.last_key() < floor) {
+                self.folder.disk.remove(self.folder.path(used_up.number()))?;
+            }
+            inputs = inputs.iter().filter_map(|run| run.above(floor?)).collect();
+        }
+        self.runs.extend(Run::new(pieces, None, None).map(|run| (merges[0] + 1, run)));
         Ok(())
-    }
-
-    fn path(&self, number: u64) -> String {
-        format!("{}/{}", self.dir, run_name(number))
     }
 }

@@ -20,6 +20,13 @@ pub(super) enum Candidates {
     },
 }
 
+impl Candidates {
+    #[inline]
+    pub fn keys<'a>(&'a self, request: &'a Request) -> &'a [[Id; 3]] {
+        if let Self::Some { keys, .. } = self { keys } else { &request.keys }
+    }
+}
+
 /// A scan's keys, hashed once for all of its layers.
 pub(super) struct Probe<'a> {
     keys: &'a [[Id; 3]],

@@ -16,6 +16,7 @@ use crate::filter::Filter;
 /// A quad in the scan's ordering.
 type Columns = [u64; 4];
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost every seek an allocation")]
 enum Search {
     Run(RunSearch),
     Memtable(MemtableSearch),
@@ -39,10 +40,16 @@ impl Layer {
         let run_filters = runs.iter().filter_map(|run| run.filter());
         let filters = run_filters.chain(view.memtables().map(|memtable| &memtable.filters[*order as usize]));
         let (probe, mut layers) = (Probe::new(request, filters), Vec::new());
-        let mut open = |filter: Option<&Filter>, search: &dyn Fn() -> Search| -> Result<()> {
+        let mut open = |filter: Option<&Filter>, search: &dyn Fn(&Candidates) -> Search| -> Result<()> {
             let Some(candidates) = probe.candidates(filter) else { return Ok(()) };
-            let mut layer =
-                Self { key: 0, hits: Vec::new(), current: 0, search: search(), candidates, last_graph: None };
+            let mut layer = Self {
+                key: 0,
+                hits: Vec::new(),
+                current: 0,
+                search: search(&candidates),
+                candidates,
+                last_graph: None,
+            };
             layer.find_hits(request)?;
             if !layer.is_done() {
                 layers.push(layer);
@@ -52,12 +59,14 @@ impl Layer {
         for (index, run) in
             runs.iter().enumerate().filter(|(_, run)| run.summary.first_commit <= view.at && view.needs(run))
         {
-            open(run.filter(), &|| Search::Run(RunSearch::new(index, run)))?;
+            open(run.filter(), &|candidates| {
+                Search::Run(RunSearch::new(index, run, request.prefix_len, candidates.keys(request)))
+            })?;
         }
         for index in 0..view.memtable_count() {
             let (memtable, at) = view.memtable(index);
             if memtable.first_commit <= at {
-                open(Some(&memtable.filters[*order as usize]), &|| {
+                open(Some(&memtable.filters[*order as usize]), &|_| {
                     Search::Memtable(MemtableSearch::new(index))
                 })?;
             }
@@ -81,7 +90,7 @@ impl Layer {
     }
 
     fn find_hits(&mut self, request: &Request) -> Result<()> {
-        let keys = if let Candidates::Some { keys, .. } = &self.candidates { keys } else { &*request.keys };
+        let keys = self.candidates.keys(request);
         self.hits.clear();
         match &mut self.search {
             Search::Run(search) => search.find(request, keys, &mut self.hits)?,

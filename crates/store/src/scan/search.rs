@@ -6,8 +6,9 @@ use hexad_model::{Id, Result};
 
 use super::Request;
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
-use crate::entry::{Entry, gallop, key_of, precedes, share_prefix};
+use crate::entry::{Entry, Key, gallop, key_of, precedes, share_prefix};
 use crate::file::{GROUP_BLOCKS, Sweep, Visit};
+use crate::piece::IndexPiece;
 use crate::run::IndexRun;
 
 /// A memtable is searched until it has this many hits in hand.
@@ -52,20 +53,36 @@ pub(super) struct RunSearch {
     pub adopted_stamp: Option<u64>,
     pub visits: Vec<Visit<IndexBlock>>,
     pub visibility: [Visibility; GROUP_BLOCKS],
+    /// The position of the piece that `sweep` goes through. It is past the last once the search is over.
+    piece: usize,
     sweep: Sweep<IndexBlock>,
     is_past_bounds: bool,
 }
 
 impl RunSearch {
-    pub fn new(index: usize, run: &IndexRun) -> Self {
-        Self {
+    #[inline]
+    pub fn new(index: usize, run: &IndexRun, prefix_len: usize, keys: &[[Id; 3]]) -> Self {
+        let mut search = Self {
             index,
-            adopted_stamp: run.adopted_stamp(),
+            adopted_stamp: None,
             visits: Vec::new(),
             visibility: [Visibility::Partial; _],
+            piece: 0,
             sweep: Sweep::new(),
             is_past_bounds: false,
+        };
+        if run.pieces.len() > 1 || run.floor.is_some() {
+            search.seek(run, run.floor.unwrap_or_default(), prefix_len, keys);
         }
+        search
+    }
+
+    /// Moves on to the first piece, from the current one on, in which some key may have entries at or above `floor`.
+    fn seek(&mut self, run: &IndexRun, floor: Key, prefix_len: usize, keys: &[[Id; 3]]) {
+        let is_below = |key: Key| precedes(&key, &floor) && !share_prefix(&key, &floor, prefix_len);
+        let first_key = keys.partition_point(|key| is_below(key_of(key)));
+        let piece = keys.get(first_key).map_or(run.pieces.len(), |key| run.piece_at(&key_of(key)));
+        (self.piece, self.sweep) = (self.piece.max(piece), Sweep::starting_at(first_key, floor));
     }
 
     /// Fills the empty `hits` from the next group of blocks that has any. They stay empty at the end.
@@ -73,8 +90,16 @@ impl RunSearch {
         let (run, prefix_len) = (&request.view.runs().index(request.order)[self.index], request.prefix_len);
         while hits.is_empty()
             && !self.is_past_bounds
-            && self.sweep.next_group(&run.table, keys, key_of, Some(prefix_len), &mut self.visits)?
+            && let Some(piece) = run.pieces.get(self.piece)
         {
+            if !self.sweep.next_group(&piece.table, keys, key_of, Some(prefix_len), &mut self.visits)? {
+                self.piece += 1;
+                if self.piece < run.pieces.len() {
+                    self.seek(run, run.last_key_of(self.piece - 1), prefix_len, keys);
+                }
+                continue;
+            }
+            self.adopted_stamp = piece.adopted_stamp();
             for visit in &self.visits {
                 visit.block.prefetch_join(prefix_len, &keys[visit.keys.clone()]);
             }
@@ -85,7 +110,10 @@ impl RunSearch {
                     within = block.rank(&bounds.start).1..block.rank(&bounds.end).1;
                     self.is_past_bounds |= within.end < block.len();
                 }
-                let Some(visibility) = visibility(request, run, block) else { continue };
+                if let Some(floor) = run.floor.as_ref().filter(|_| self.piece == 0) {
+                    within.start = within.start.max(block.rank(floor).1);
+                }
+                let Some(visibility) = visibility(request, piece, block) else { continue };
                 self.visibility[index] = visibility;
                 if request.view.graph.is_some_and(|graph| !block.mentions(graph)) {
                     // It still gives its last entry. So a batch reads at most a block for each of its rows, as in a
@@ -112,11 +140,11 @@ impl RunSearch {
 
 /// `None` if the snapshot sees nothing of the block.
 #[inline]
-fn visibility(request: &Request, run: &IndexRun, block: &IndexBlock) -> Option<Visibility> {
+fn visibility(request: &Request, piece: &IndexPiece, block: &IndexBlock) -> Option<Visibility> {
     let (at, clears) = (request.view.at, &request.view.clears);
-    if run.summary.last_commit > at || clears.latest() > run.summary.first_commit {
+    if piece.summary.last_commit > at || clears.latest() > piece.summary.first_commit {
         let Some((graph, stamp)) = block.uniform() else { return Some(Visibility::Partial) };
-        let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
+        let sample = Entry { columns: [0, 0, 0, graph], stamp: piece.adopted_stamp().unwrap_or(stamp) };
         if sample.commit() > at || clears.hide(&sample, &mut None) {
             return None;
         }

@@ -3,16 +3,20 @@
 //! `HEXAD_STORE_SEEDS=5000 cargo test --release -p hexad-store histories` runs more of them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use hexad_model::{Commit, GraphTarget, Id, Order, Quad, ShardChanges, ShardId, Side, Term, TermParts};
+use hexad_model::{
+    Commit, Format, GraphTarget, Id, Order, Quad, ShardChanges, ShardId, Side, Term, TermParts,
+};
 use hexad_runtime::sim::{self, World};
 use hexad_runtime::{Env, Pool};
-use hexad_store::{Cache, DamagedStore, ShardStore, Snapshot, Unreadable};
+use hexad_store::{Cache, DamagedStore, IsUpper, Separation, ShardStore, Snapshot, Unreadable};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::model::{
     Quads, WHOLE, check_each_graph, check_graphs, check_order, check_page, check_terms, id_for, scan, stage,
+    tiny_pieces,
 };
 
 const STEPS: usize = 70;
@@ -37,7 +41,7 @@ struct History {
 
 fn open(world: &World, memory_bytes: usize) -> (Env, hexad_model::Result<ShardStore>) {
     let env = world.start_with_memory(1, memory_bytes);
-    let store = ShardStore::open(&env, "shard", WHOLE, &Cache::new(&env.memory));
+    let store = ShardStore::open(&env, "shard", WHOLE, &tiny_pieces(&env));
     (env, store)
 }
 
@@ -194,6 +198,7 @@ impl History {
             self.world.kill(1)
         }
         let (env, store) = open(&self.world, self.env.memory.budget());
+        env.disk.format().raise(self.env.disk.format().get());
         (self.env, self.store) = (env, store.unwrap());
         assert!(self.store.applied() >= durable);
         let applied = self.store.applied();
@@ -248,7 +253,7 @@ impl History {
     /// Damages two files, and if the rest still holds everything, goes on with the store that is made from it.
     fn damage_and_repair(&mut self) -> bool {
         self.restart();
-        let (disk, cache) = (self.world.disk(1), Cache::new(&self.env.memory));
+        let (disk, cache) = (self.world.disk(1), tiny_pieces(&self.env));
         let files = Vec::from_iter(disk.files().into_iter().filter(|file| file.starts_with("shard/")));
         let victims = [(); 2].map(|()| &files[self.random.random_range(0..files.len())]);
         victims.iter().for_each(|file| _ = disk.corrupt(file));
@@ -273,6 +278,32 @@ impl History {
             }
         }
         true
+    }
+
+    /// Leaves a merge or a separation half done, and reads everything.
+    fn work_on_pieces(&mut self) {
+        let is_upper: IsUpper =
+            Arc::new(|side, quad| (side == Side::Subject) == quad.object.0.is_multiple_of(2));
+        let separates = self.random.random_bool(0.3);
+        self.store.flush().unwrap();
+        self.store.set_shares_files(separates);
+        if self.random.random() {
+            self.held.clear();
+        }
+        for _ in 0..self.random.random_range(0..if separates { 80 } else { 25 }) {
+            if !separates || self.random.random_bool(0.1) {
+                self.store.compact_step().unwrap();
+            } else if self.store.separate_step(&is_upper).unwrap() == Separation::Done {
+                break;
+            }
+        }
+        let at = self.any_commit();
+        let (snapshot, quads) = (self.store.snapshot(at).unwrap(), self.state(at));
+        Order::ALL.into_iter().for_each(|order| check_order(&snapshot, &quads, order, &mut self.random));
+        check_terms(&snapshot, &self.terms(|_| true));
+        if self.random.random_bool(0.3) {
+            self.check_split();
+        }
     }
 
     fn step(&mut self) {
@@ -408,4 +439,27 @@ fn a_repaired_store_has_every_snapshot_that_the_damaged_one_had() {
         });
     }
     assert!(repairs > 60, "only a damaged dictionary stands in the way");
+}
+
+#[test]
+fn runs_of_many_pieces_are_exact_through_crashes_merges_splits_and_repairs() {
+    let mut files_max = 0;
+    for seed in sim::seeds(5000..5024) {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let (replaces_graphs, adopts_in_memory) = (seed % 3 == 0, seed % 4 == 0);
+            let mut history = History { replaces_graphs, adopts_in_memory, ..History::new(world, seed) };
+            (0..seed % 10).for_each(|_| history.step());
+            history.env.disk.format().raise(Format::V14);
+            for step in 1..=STEPS / 2 {
+                history.step();
+                history.work_on_pieces();
+                files_max = files_max.max(history.store.run_count() - history.store.stats().runs as usize);
+                if step % 12 == 0 {
+                    history.damage_and_repair();
+                }
+            }
+        });
+    }
+    assert!(files_max > 50, "the runs were hardly cut");
 }

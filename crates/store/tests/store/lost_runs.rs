@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hexad_model::{Commit, Id, ShardChanges, Term, TermList};
+use hexad_model::{Commit, Format, Id, ShardChanges, Term, TermList};
 use hexad_runtime::Env;
 use hexad_runtime::sim;
 use hexad_store::{
@@ -12,7 +12,7 @@ use hexad_store::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::model::{Quads, WHOLE, check_terms, id_for, stage};
+use crate::model::{Quads, WHOLE, check_terms, id_for, stage, tiny_pieces};
 
 type Terms = Vec<(Id, Term)>;
 type Logged = Vec<(Commit, Id, Term)>;
@@ -63,7 +63,7 @@ fn random_history(random: &mut StdRng, vocabulary: &[Term]) -> Vec<Added> {
 
 /// Applies `history`, and flushes and merges after each commit for which `chance` says so.
 fn replica(env: &Env, dir: &str, history: &[Added], mut chance: impl FnMut() -> bool) {
-    let store = ShardStore::open(env, dir, WHOLE, &Cache::new(&env.memory)).unwrap();
+    let store = ShardStore::open(env, dir, WHOLE, &tiny_pieces(env)).unwrap();
     for (commit, added) in (1..).zip(history) {
         match added {
             Added::Written(terms) => {
@@ -88,10 +88,13 @@ fn replica(env: &Env, dir: &str, history: &[Added], mut chance: impl FnMut() -> 
 fn stage_in_parts(env: &Env, terms: &Terms) -> Vec<String> {
     let stage_part = |part| {
         let terms = Vec::from_iter(terms.iter().filter(|(id, _)| id.bucket() / 1024 == part).cloned());
-        let (path, staged) = (format!("staged-terms{part}"), stage(env, &Quads::default(), &terms));
-        env.disk.rename(staged.last().unwrap(), &path).map(|()| path).unwrap()
+        let staged = stage(env, &Quads::default(), &terms).into_iter().filter(|name| name.contains("terms"));
+        Vec::from_iter(staged.map(|name| {
+            let path = format!("{name}{part}");
+            env.disk.rename(name, &path).map(|()| path).unwrap()
+        }))
     };
-    (0..4).map(stage_part).collect()
+    (0..4).flat_map(stage_part).collect()
 }
 
 /// Only the manifest is spared.
@@ -117,14 +120,17 @@ fn is_repaired(env: &Env, history: &[Added], donors: &[&str], logged: Logged) ->
     store.verify().unwrap();
     let (snapshot, terms) =
         (store.snapshot(history.len() as u64).unwrap(), history.iter().flat_map(Added::terms));
-    assert_eq!(store.stats().terms, terms.clone().count() as u64);
     for (id, term) in terms.clone() {
         let mut found = TermList::default();
         snapshot.terms_of(&[*id], &mut found).unwrap();
         assert_eq!(found.get(0), term.as_ref());
     }
     // The first id of a term counts.
-    check_terms(&snapshot, &BTreeMap::from_iter(terms.rev().map(|(id, term)| (term.clone(), *id))));
+    check_terms(&snapshot, &BTreeMap::from_iter(terms.clone().rev().map(|(id, term)| (term.clone(), *id))));
+    drop(snapshot);
+    // The terms of a merge that is half done are counted twice.
+    while env.disk.format().get() >= Format::V14 && store.compact_step().unwrap() {}
+    assert_eq!(store.stats().terms, terms.count() as u64);
     true
 }
 
@@ -159,6 +165,32 @@ fn lost_runs_are_written_again_from_a_replica_that_is_ahead_whatever_loads_have_
             env.disk.rename("repaired", "own").unwrap();
         }
     });
+}
+
+/// Either replica may be in the middle of a merge.
+#[test]
+fn lost_pieces_are_written_again_one_by_one_or_taken_by_buckets() {
+    let terms = (0..).map(|number| Term::iri(&format!("urn:{number}")));
+    let vocabulary = Vec::from_iter(terms.filter(|term| term.as_ref().bucket() % 512 == 0).take(120));
+    for seed in sim::seeds(0..200) {
+        sim::run(seed, async |world| {
+            let (env, random) = (&world.start(1), &mut StdRng::seed_from_u64(seed));
+            env.disk.format().raise(Format::V14);
+            let history = random_history(random, &vocabulary);
+            replica(env, "own", &history[..12], || random.random_bool(0.7));
+            replica(env, "ahead", &history, || random.random_bool(0.7));
+            lose_runs(env, "own", || random.random_bool(0.3));
+            let inspect =
+                |dir| DamagedStore::inspect(env, dir, WHOLE, &tiny_pieces(env), Unreadable::Fails).unwrap();
+            inspect("own").repair("by-buckets", &[inspect("ahead")]).unwrap();
+            assert!(is_repaired(env, &history[..12], &["ahead"], Logged::new()), "seed {seed}");
+
+            env.disk.remove_dir("own").unwrap();
+            env.disk.rename("by-buckets", "own").unwrap();
+            lose_runs(env, "own", || random.random_bool(0.3));
+            assert!(is_repaired(env, &history[..12], &["ahead"], Logged::new()), "seed {seed}");
+        });
+    }
 }
 
 #[test]

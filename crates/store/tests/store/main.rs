@@ -4,5 +4,6 @@ mod faults;
 mod histories;
 mod lost_runs;
 mod model;
+mod pieces;
 mod repair;
 mod sizes;

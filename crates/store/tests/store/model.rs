@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_model::{BUCKETS, Bucket, Id, Order, Quad, Result, ShardChanges, ShardId, Side, Term, TermList};
 use hexad_runtime::Env;
-use hexad_store::{DictionaryWriter, Matches, RunWriter, Snapshot};
+use hexad_store::{Cache, DictionaryWriter, Matches, PIECES_SINCE, RunWriter, Snapshot};
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -175,19 +175,34 @@ pub fn check_terms(snapshot: &Snapshot, terms: &BTreeMap<Term, Id>) {
 
 /// Writes the files of a bulk load, and returns their paths.
 pub fn stage(env: &Env, quads: &Quads, terms: &[(Id, Term)]) -> Vec<String> {
+    // Where runs are made of pieces, a loader may cut its own. These cuts also fall where the store cannot join them.
+    let parts = if env.disk.format().get() >= PIECES_SINCE { 3 } else { 1 };
+    let part_of = |len: usize, part: usize| len * part / parts..len * (part + 1) / parts;
     let mut files = Vec::new();
     for order in Order::ALL {
-        let mut writer = RunWriter::new(Vec::new(), order);
-        quads.sorted(order).into_iter().for_each(|row| writer.push(row).unwrap());
-        files.push((format!("staged-{order:?}"), writer.finish().unwrap()));
+        let rows = quads.sorted(order);
+        for part in 0..parts {
+            let mut writer = RunWriter::new(Vec::new(), order);
+            rows[part_of(rows.len(), part)].iter().for_each(|row| writer.push(*row).unwrap());
+            files.push((format!("staged-{order:?}{}", "+".repeat(part)), writer.finish().unwrap()));
+        }
     }
     let mut terms = terms.to_vec();
     terms.sort_by_key(|(id, _)| (id.bucket(), *id));
-    let mut writer = DictionaryWriter::new(Vec::new());
-    terms.iter().for_each(|(id, term)| writer.push(*id, term.as_ref()).unwrap());
-    files.push(("staged-terms".into(), writer.finish().unwrap()));
+    for part in 0..parts {
+        let mut writer = DictionaryWriter::new(Vec::new());
+        terms[part_of(terms.len(), part)]
+            .iter()
+            .for_each(|(id, term)| writer.push(*id, term.as_ref()).unwrap());
+        files.push((format!("staged-terms{}", "+".repeat(part)), writer.finish().unwrap()));
+    }
     files.iter().for_each(|(path, bytes)| env.disk.write_atomically(path, bytes).unwrap());
     files.into_iter().map(|(path, _)| path).collect()
+}
+
+/// For stores that cut their runs however small they are, once their disk is in a format that allows it.
+pub fn tiny_pieces(env: &Env) -> Cache {
+    Cache::with_piece_bytes_min(&env.memory, 1)
 }
 
 pub fn id_for(term: &Term, counter: u64) -> Id {

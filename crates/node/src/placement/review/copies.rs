@@ -55,7 +55,7 @@ impl Review<'_> {
     }
 
     /// Makes a further copy of the idle nodes for which their own has no shard to spare. They wait until there are so
-    /// many that none has to hold more than the largest shard that is allowed.
+    /// many that none has to hold more than the largest shard that is allowed, or than it has room to build.
     fn start_a_copy(&self, draft: &Draft, copies: &mut Vec<Vec<NodeId>>, is_idle: impl Fn(NodeId) -> bool) {
         let shards = draft.shards.len();
         let spare = copies.iter().flat_map(|nodes| {
@@ -64,7 +64,10 @@ impl Review<'_> {
         });
         let spare: Vec<NodeId> = spare.take(shards).collect();
         let graph_bytes: Option<u64> = draft.shards.keys().map(|&shard| self.size_bytes(draft, shard)).sum();
-        let fits = |bytes: u64| bytes.div_ceil(spare.len() as u64) <= self.shard_bytes_max;
+        let fits = |bytes: u64| {
+            let each = bytes.div_ceil(spare.len() as u64);
+            each <= self.shard_bytes_max && spare.iter().all(|&node| self.room(node) / 2 >= each)
+        };
         if !spare.is_empty() && (spare.len() == shards || graph_bytes.is_some_and(fits)) {
             copies.iter_mut().for_each(|nodes| nodes.retain(|node| !spare.contains(node)));
             copies.push(spare);

@@ -16,6 +16,7 @@ struct Model {
     dead: BTreeSet<NodeId>,
     full: BTreeSet<NodeId>,
     bytes_per_bucket: u64,
+    shard_bytes_max: u64,
     voters_max: usize,
     has_had_copies: bool,
     /// Whether the zones' stores have synced all that a drained node held.
@@ -40,6 +41,7 @@ impl Model {
             dead: BTreeSet::new(),
             full: BTreeSet::new(),
             bytes_per_bucket: 1,
+            shard_bytes_max: SHARD_BYTES_MAX,
             voters_max,
             has_had_copies: false,
             has_synced: true,
@@ -106,7 +108,8 @@ impl Model {
             free_to_leave: &Vec::from_iter(free_to_leave),
             founders: &self.founders,
             voters_max: self.voters_max,
-            shard_bytes_max: SHARD_BYTES_MAX,
+            shard_bytes_max: self.shard_bytes_max,
+            format: Format::NEWEST,
             splits_from: Some(0),
         };
         // As in the controller, both steps are taken on the same observations.

@@ -21,6 +21,7 @@ fn repair(dead: &[NodeId], free_mib: [u64; 3]) -> (Vec<NodeId>, Vec<String>) {
         free_to_leave: &[],
         voters_max: model.voters_max,
         shard_bytes_max: u64::MAX,
+        format: Format::NEWEST,
         splits_from: Some(0),
     };
     let next = review.next_replicas(&model.placement).unwrap_or(model.placement.clone());
@@ -40,7 +41,8 @@ fn a_lost_shard_goes_to_the_node_with_the_most_room_if_none_has_twice_its_size()
 fn the_leader_says_why_a_lost_shard_is_not_rebuilt() {
     assert_eq!(repair(&[], [1, 1, 1]), (vec![], vec![]));
     for (dead, free_mib, builders, reason) in [
-        (&[0][..], [0, 1249, 900], &[][..], "a node with 1250 MiB free, and none has over 1249 MiB"),
+        (&[0][..], [0, 1249, 100], &[][..], "a node with 1250 MiB free, and none has over 1249 MiB"),
+        (&[0], [0, 1249, 900], &[], "yet: another copy or a split"),
         (&[0, 1], [0, 0, 1380], &[2], "yet: another copy"),
         (&[0, 1, 2], [0; 3], &[], "and 2 more: none of its nodes is ready"),
         (&[0, 3, 4, 5, 6, 7, 8], [9000; 3], &[], "no replica is sound"),
@@ -52,4 +54,39 @@ fn the_leader_says_why_a_lost_shard_is_not_rebuilt() {
             "{said:?}"
         );
     }
+}
+
+/// Reviews until nothing changes, where node 0 is dead, each shard has 1,000 MiB, and the disks of nodes 1 and 2, and of those in
+/// other zones, have these sizes. Gives the number of shards, and whether zone z0 has them all without node 0.
+fn repair_in_parts([first_mib, second_mib, others_mib]: [u64; 3]) -> (usize, bool) {
+    let mut model = Model {
+        bytes_per_bucket: 3000 * MIB / 4096,
+        shard_bytes_max: u64::MAX,
+        ..Model::new(&[3, 3, 3], None)
+    };
+    model.dead.insert(0);
+    for _ in 0..100 {
+        let (mut observations, holdings) = (model.observe(), Draft::of(&model.placement).holdings());
+        for observation in observations.values_mut() {
+            let Observation::Answered(status) = observation else { continue };
+            let disk_mib = [0, first_mib, second_mib].get(status.id as usize).copied().unwrap_or(others_mib);
+            status.free_bytes =
+                disk_mib * MIB - buckets(&holdings[&status.id]) as u64 * model.bytes_per_bucket;
+        }
+        let Some(next) = model.review(&observations) else {
+            let is_whole = holdings[&0].is_empty() && Draft::of(&model.placement).serves_every_shard("z0");
+            return (model.placement.shards().len(), is_whole);
+        };
+        model.placement = next;
+    }
+    panic!("the reviews never come to rest");
+}
+
+#[test]
+fn a_lost_shard_is_cut_into_as_few_parts_as_its_zone_has_room_for_and_not_in_vain() {
+    assert_eq!(repair_in_parts([2300, 1100, 1300]), (3, true));
+    assert_eq!(repair_in_parts([1700, 1700, 1300]), (4, true));
+    assert_eq!(repair_in_parts([1950, 1350, 3000]), (5, true));
+    assert_eq!(repair_in_parts([1500, 1500, 3000]), (3, false));
+    assert_eq!(repair_in_parts([1700, 1700, 1200]), (3, false), "the others have no room to split");
 }
