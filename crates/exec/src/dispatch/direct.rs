@@ -13,7 +13,7 @@ use hexad_model::Result;
 use super::relayed::HELD_BYTES_MAX;
 use super::{Dispatcher, Tally, Work};
 use crate::physical::{self, ShardIndex};
-use crate::protocol::{Call, Output, Task};
+use crate::protocol::{Call, Output};
 use crate::worker::{Context, hand_out};
 
 /// The most that the tasks may take along, and that they may be expected to give.
@@ -26,7 +26,7 @@ const COPIED_BYTES_MAX: usize = 1 << 20;
 
 /// `passing_bytes` are the rows that would come to the entry node only to be sent on.
 pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool {
-    let Work { pipelines, tasks, inputs } = work;
+    let Work { pipelines, tasks, inputs, .. } = work;
     if tasks.len() > TASKS_MAX
         || context.header.takes_turns
         || !inputs.iter().all(|input| input.suits_direct_calls())
@@ -34,7 +34,11 @@ pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool 
         return false;
     }
     let carried_bytes = inputs.iter().map(|input| input.carried_bytes).sum::<usize>() * pipelines.len()
-        + tasks.iter().map(|task| task.source.size_bytes()).sum::<usize>();
+        + tasks
+            .iter()
+            .filter(|task| !context.is_here(task.shard))
+            .map(|task| task.source.size_bytes())
+            .sum::<usize>();
     let ops_bytes: usize = pipelines.iter().map(|pipeline| physical::size_bytes(&pipeline.ops)).sum();
     passing_bytes.max(carried_bytes as f64) <= context.worker.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX)
         && (ops_bytes + context.header.text_bytes()) * tasks.len() <= COPIED_BYTES_MAX
@@ -45,13 +49,22 @@ impl Dispatcher {
     pub(super) async fn run_direct(
         &mut self,
         context: &Context,
-        mut work: Work,
+        work: Work,
         output: Output,
     ) -> Result<(Arc<Output>, Tally)> {
         let (header, worker, mut grant) = (&context.header, &context.worker, context.grant());
-        grant
-            .reserve_required(self.give_tasks_their_rows(context, &mut work), "handing rows to the shards")?;
-        let Work { pipelines, mut tasks, .. } = work;
+        let (Work { pipelines, mut tasks, inputs, .. }, mut handed_bytes) = (work, 0);
+        for input in inputs.iter().filter(|input| !input.returned.is_empty()) {
+            handed_bytes += hand_out(
+                context,
+                &self.layout.hubs,
+                input.id,
+                &input.route,
+                input.returned.clone(),
+                &mut tasks,
+            );
+        }
+        grant.reserve_required(handed_bytes, "handing rows to the shards")?;
         let equal_part = |bytes: f64| worker.tuned(bytes).min(bytes) / tasks.len() as f64;
         let head_bytes_max = equal_part(RETURNED_BYTES_MAX).min(ROWS_BYTES_MAX) as usize;
         let output = Arc::new(Output {
@@ -86,20 +99,5 @@ impl Dispatcher {
             tally.add(report, &output, &mut self.ending);
         }
         Ok((output, tally))
-    }
-
-    /// Does for each cell what its head would. Gives the size of the rows.
-    fn give_tasks_their_rows(&self, context: &Context, work: &mut Work) -> usize {
-        let (cell_of, mut bytes) = (|task: &Task| context.header.cells.shuffle_relay(task.shard), 0);
-        work.tasks.sort_by_key(cell_of);
-        for tasks in work.tasks.chunk_by_mut(|a, b| cell_of(a) == cell_of(b)) {
-            for input in &work.inputs {
-                if let Some(rows) = input.returned.get(&cell_of(&tasks[0])) {
-                    bytes +=
-                        hand_out(context, &self.layout.hubs, input.id, &input.route, rows.clone(), tasks);
-                }
-            }
-        }
-        bytes
     }
 }

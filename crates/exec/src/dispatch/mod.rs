@@ -8,7 +8,8 @@
 //! | [`relayed`] | anything | the head of its cell | at the shards and shuffle relays, unless they are few |
 //!
 //! Either way reads what the other has made, so the choice is made anew for each stage. A query that turns out to be
-//! large goes on from where it is, and one that has dwindled goes back to direct calls.
+//! large goes on from where it is, and one that has dwindled goes back to direct calls. A stage that reads no index,
+//! and whose rows are all at the entry node, is *gathered* into one task on that node's own shard.
 
 mod direct;
 mod ending;
@@ -24,7 +25,7 @@ use hexad_plan::Var;
 pub(crate) use self::ending::Ending;
 pub(crate) use self::relation::{Branch, Relation, Start};
 use crate::physical::{Pipeline, RelationId, Route, ShardIndex};
-use crate::protocol::{Due, Output, OverlaySlice, Report, Sent, Source, Task, Usage};
+use crate::protocol::{Due, Input, Output, OverlaySlice, Report, Sent, Source, Task, Usage};
 use crate::rows::Batch;
 use crate::worker::{Addressed, Context};
 
@@ -47,6 +48,8 @@ pub(crate) struct Dispatcher {
 pub(crate) struct Stage<'a> {
     pub branches: Vec<Branch>,
     pub route: &'a Route,
+    /// Whether each branch is one task on the near shard. All must [allow](Branch::can_be_gathered) that.
+    pub is_gathered: bool,
     /// An estimate of the rows that it will give.
     pub expected_bytes: f64,
     /// The columns whose text the entry node is going to need, for all of those rows.
@@ -74,6 +77,8 @@ struct Work {
     tasks: Vec<Task>,
     /// What the tasks read, each once.
     inputs: Vec<Arc<Relation>>,
+    /// The size of the rows that the tasks have been given in place of such inputs.
+    gathered_bytes: usize,
 }
 
 /// What the reports of a stage add up to. See [`Relation`].
@@ -131,9 +136,12 @@ impl Dispatcher {
 
     pub async fn run(&mut self, context: &Context, stage: Stage<'_>) -> Result<Outcome> {
         self.ending.free_unneeded();
-        let work = self.divide(stage.branches);
+        let work = if stage.is_gathered { self.gather(stage.branches) } else { self.divide(stage.branches) };
         let (tasks, mut grant) = (work.tasks.len(), context.grant());
-        grant.reserve_required(tasks * TASK_LISTED_BYTES, "the list of a stage's tasks")?;
+        grant.reserve_required(
+            tasks * TASK_LISTED_BYTES + work.gathered_bytes,
+            "the list of a stage's tasks",
+        )?;
         self.ending.note_start(&work.tasks);
 
         let output = Output {
@@ -165,10 +173,8 @@ impl Dispatcher {
         }
         let kept_bytes: usize = tally.kept.values().map(Batch::size_bytes).sum();
         let carried_bytes = returned.delivered_bytes() + kept_bytes;
-        let returned: BTreeMap<_, _> =
-            returned.cut(|shard| context.header.cells.shuffle_relay(shard)).collect();
-        let returned_bytes: usize = returned.values().map(Batch::size_bytes).sum();
-        grant.reserve_required(returned_bytes + kept_bytes, "keeping rows between stages")?;
+        let (has_copies, returned) = (returned.copy_to.len() > 1, returned.into_rows());
+        grant.reserve_required(returned.size_bytes() + kept_bytes, "keeping rows between stages")?;
         let Tally { parts, held, kept, rows, hub_rows, senders, usage, .. } = tally;
         let relation = (!parts.is_empty()).then(|| {
             Arc::new(Relation {
@@ -179,6 +185,7 @@ impl Dispatcher {
                 held,
                 held_id: output.held,
                 returned,
+                has_copies,
                 kept: kept.into_iter().map(|(shard, rows)| (shard, Arc::new(rows))).collect(),
                 carried_bytes,
                 dropped: self.ending.dropped.clone(),
@@ -186,6 +193,32 @@ impl Dispatcher {
             })
         });
         Ok(Outcome { relation, tasks, was_direct, rows, hub_rows, senders, usage })
+    }
+
+    fn gather(&mut self, branches: Vec<Branch>) -> Work {
+        let mut work = Work::default();
+        for Branch { start, ops, builds, width, .. } in branches {
+            let source = match start {
+                Start::Unplaced(batch) => Source::Rows(batch),
+                Start::Given(mut sources) => sources.swap_remove(0).1,
+                Start::Stored(relation) => Source::Rows(relation.rows_at_hand()),
+            };
+            // Both sides of a join are cut by its keys, so the parts joined together give what they would apart.
+            let whole = |build: &Arc<Relation>| Input {
+                relation: build.id,
+                due: Vec::new(),
+                rows: Some(Arc::new(build.rows_at_hand())),
+                last_use: true,
+            };
+            let (number, branch, inputs) =
+                (self.fresh_number(), work.pipelines.len(), builds.iter().map(whole).collect());
+            let task = Task { shard: self.near_shard, number, branch, overlay: None, source, inputs };
+            work.gathered_bytes +=
+                task.source.size_bytes() + task.carried().map(Batch::size_bytes).sum::<usize>();
+            work.tasks.push(task);
+            work.pipelines.push(Arc::new(Pipeline { ops, width }));
+        }
+        work
     }
 
     fn divide(&mut self, branches: Vec<Branch>) -> Work {

@@ -24,6 +24,32 @@ pub(crate) struct Branch {
     pub handled_rows: f64,
 }
 
+impl Branch {
+    /// The most rows that its cross products make, which no estimate allows for.
+    pub fn pairs_without_keys(&self) -> f64 {
+        let is_crossed = |build: &&Arc<Relation>| {
+            self.ops
+                .iter()
+                .any(|op| matches!(op, Op::Join(join) if join.build == build.id && join.keys.is_empty()))
+        };
+        let rows = if let Start::Stored(relation) = &self.start { relation.rows } else { 1 };
+        self.builds.iter().filter(is_crossed).fold(rows as f64, |pairs, build| pairs * build.rows as f64)
+    }
+
+    /// Whether one task on any shard could do the work of all its tasks, since it needs nothing that the shards hold.
+    pub fn can_be_gathered(&self) -> bool {
+        let is_at_hand = || match &self.start {
+            Start::Unplaced(_) => true,
+            // Rows that were given to several shards may be copies.
+            Start::Given(sources) => matches!(sources[..], [(_, Source::Rows(_))]),
+            Start::Stored(relation) => relation.is_at_hand() && !relation.has_copies,
+        };
+        self.ops.iter().all(Op::runs_anywhere)
+            && is_at_hand()
+            && self.builds.iter().all(|build| build.is_at_hand())
+    }
+}
+
 #[derive(Clone)]
 pub(crate) enum Start {
     /// Rows from the query's text, which can be sent wherever they are needed without a stage.
@@ -42,8 +68,10 @@ pub(crate) struct Relation {
     /// The batches that wait at each shuffle relay, as the relation `held_id`.
     pub(super) held: BTreeMap<ShardIndex, Vec<Due>>,
     pub(super) held_id: RelationId,
-    /// The few rows that came here and are still to be cut by `route`, by the shuffle relay of their cell.
-    pub(super) returned: BTreeMap<ShardIndex, Batch>,
+    /// The few rows that came here and are still to be cut by `route`.
+    pub(super) returned: Batch,
+    /// Whether that gives any of them to several shards.
+    pub(super) has_copies: bool,
     /// The few that came here with their place known. A relation has these or `returned`, never both.
     pub(super) kept: BTreeMap<ShardIndex, Arc<Batch>>,
     /// The size of the rows that are here, once each shard has been given its own.
@@ -65,16 +93,33 @@ impl Relation {
         Input { relation: self.id, due, rows, last_use: Arc::strong_count(self) == 1 }
     }
 
-    pub(super) fn delivery(self: &Arc<Self>, shuffle_relay: ShardIndex) -> Option<Delivery> {
-        let (rows, last_use) = (self.returned.get(&shuffle_relay), Arc::strong_count(self) == 1);
-        let held = self.held.get(&shuffle_relay);
+    /// `rows` are the cell's part of those that were returned.
+    pub(super) fn delivery(
+        self: &Arc<Self>,
+        shuffle_relay: ShardIndex,
+        rows: Option<Batch>,
+    ) -> Option<Delivery> {
+        let (held, last_use) = (self.held.get(&shuffle_relay), Arc::strong_count(self) == 1);
         let held = held.map(|due| Input { relation: self.held_id, due: due.clone(), rows: None, last_use });
         (rows.is_some() || held.is_some()).then(|| Delivery {
             relation: self.id,
             route: self.route.clone(),
-            rows: rows.cloned().unwrap_or_default(),
+            rows: rows.unwrap_or_default(),
             held,
         })
+    }
+
+    /// Whether all its rows have come to the entry node, whichever shards they are for.
+    fn is_at_hand(&self) -> bool {
+        self.held.is_empty() && self.parts.values().all(Vec::is_empty)
+    }
+
+    /// Each row once.
+    pub(super) fn rows_at_hand(&self) -> Batch {
+        assert!(self.is_at_hand(), "rows that wait on a shard would be left out");
+        let mut rows = self.returned.clone();
+        self.kept.values().for_each(|kept| rows.append(Batch::clone(kept)));
+        rows
     }
 
     /// Whether its readers need no head to give them their rows, and have few besides.

@@ -1,16 +1,17 @@
 //! Runs a stage through the heads of its [cells](crate::cells), so that the entry node sends few messages and sees few rows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::Result;
 
-use super::{Dispatcher, Tally, Work};
+use super::{Dispatcher, Relation, Tally, Work};
 use crate::budget::Growth;
 use crate::physical::{ENTRY, ShardIndex};
 use crate::protocol::{Due, Output, Push, RunCell, Task};
-use crate::worker::Context;
+use crate::worker::{Addressed, Context};
 
 /// The most of one stage's rows that pass through the entry node, and through one shuffle relay.
 const RETURNED_BYTES_MAX: f64 = 65_536.0;
@@ -24,12 +25,15 @@ impl Dispatcher {
         output: Output,
     ) -> Result<(Arc<Output>, Tally)> {
         let (output, calls) = self.calls_to_heads(context, work, output);
+        let (mut grant, mut delivered_bytes) = (context.grant(), 0);
         for (head, cell) in &calls {
             for delivery in &cell.deliveries {
                 delivery.held.iter().for_each(|held| self.ending.note_read(held, *head));
                 context.count_shipped(*head, delivery.rows.len);
+                delivered_bytes += delivery.rows.size_bytes();
             }
         }
+        grant.reserve_required(delivered_bytes, "handing rows to the shards")?;
         let at_once = context.tasks_at_once(&calls, &self.layout.placement)?;
         let (mut waiting, mut tally) = (context.calls(calls), Tally::default());
         let mut running: FuturesUnordered<_> = waiting.by_ref().take(at_once).collect();
@@ -55,7 +59,7 @@ impl Dispatcher {
     fn calls_to_heads(
         &mut self,
         context: &Context,
-        Work { pipelines, tasks, inputs }: Work,
+        Work { pipelines, tasks, inputs, .. }: Work,
         output: Output,
     ) -> (Arc<Output>, Vec<(ShardIndex, RunCell)>) {
         let (header, worker) = (&context.header, &context.worker);
@@ -65,10 +69,18 @@ impl Dispatcher {
             shuffle_relay_bytes_max: (worker.tuned(HELD_BYTES_MAX) / cells.len() as f64) as usize,
             ..output
         });
+        let by_cell = |input: &Arc<Relation>| {
+            let rows = Addressed::new(context, &self.layout.hubs, &input.route, input.returned.clone());
+            BTreeMap::from_iter(rows.cut(|shard| header.cells.shuffle_relay(shard)))
+        };
+        let mut returned: Vec<_> = inputs.iter().map(by_cell).collect();
         let call = |(head, tasks): (ShardIndex, Vec<Task>)| {
             let shuffle_relay = header.cells.shuffle_relay(head);
-            let deliveries: Vec<_> =
-                inputs.iter().filter_map(|input| input.delivery(shuffle_relay)).collect();
+            let deliveries: Vec<_> = inputs
+                .iter()
+                .zip(&mut returned)
+                .filter_map(|(input, rows)| input.delivery(shuffle_relay, rows.remove(&shuffle_relay)))
+                .collect();
             let is_relay_needed = deliveries.iter().any(|delivery| delivery.held.is_some())
                 || tasks.iter().any(|task| task.shard == shuffle_relay);
             let cell = RunCell {

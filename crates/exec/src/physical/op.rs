@@ -175,6 +175,17 @@ impl Op {
         }
     }
 
+    /// Whether it would give the same rows on any shard.
+    pub fn runs_anywhere(&self) -> bool {
+        match self {
+            // Which rows share a request to an endpoint is planned by tasks.
+            Self::Match(_) | Self::Graph(_) | Self::Call(_) => false,
+            Self::Nested { ops, .. } => ops.iter().all(Self::runs_anywhere),
+            Self::Union(arms) => arms.iter().flatten().all(Self::runs_anywhere),
+            _ => true,
+        }
+    }
+
     /// Whether it seeks, or may send a message, for each batch.
     pub fn likes_large_batches(&self) -> bool {
         !matches!(

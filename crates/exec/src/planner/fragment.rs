@@ -6,7 +6,7 @@ use hexad_plan::{Var, VarSet};
 use hexad_sparql::Expr;
 
 use crate::dispatch::{Branch, Start};
-use crate::physical::{Fold, Op, Operand, Place, Reduce, ShardIndex};
+use crate::physical::{Fold, Op, Operand, Place, Reduce, Route, ShardIndex};
 use crate::protocol::Source;
 use crate::rows::Batch;
 
@@ -320,6 +320,35 @@ impl Fragment {
     pub fn ends_with_scan_of_object(&self, var: Var) -> bool {
         self.branches.iter().all(|branch| {
             matches!(branch.ops.last(), Some(Op::Match(scan)) if scan.order == Order::Pos && scan.places[1] == Place::Free(var))
+        })
+    }
+
+    /// Whether it reads the text of the variable that its rows are placed by, which each shard has for itself.
+    pub fn reads_text_at_home(&self) -> bool {
+        let Location::Home { var, .. } = self.location else { return false };
+        self.branches.iter().flat_map(|branch| &branch.ops).any(|op| match op {
+            Op::Filter(expr) | Op::Extend { expr, .. } => expr.reads_text() && expr.columns().contains(&var),
+            Op::SortKeys { keys, .. } => keys.first().is_some_and(|(key, _)| key.columns().contains(&var)),
+            _ => false,
+        })
+    }
+
+    /// The route that takes rows with its keys to where its own are, if their values say where that is.
+    pub fn route_by_keys(&self) -> Option<Route> {
+        match &self.location {
+            Location::Home { var, hub_free } => Some(Route::Home { var: *var, count_hubs: *hub_free }),
+            Location::Hashed { vars, shards } => {
+                Some(Route::Hash { vars: vars.clone(), shards: shards.clone() })
+            }
+            _ => None,
+        }
+    }
+
+    /// The route after which all that is known of the rows' location holds again, wherever they have been.
+    pub fn route_back(&self, near: ShardIndex) -> Route {
+        self.route_by_keys().unwrap_or_else(|| match self.shards(near) {
+            only if only.len() == 1 => Route::To(only),
+            _ => Route::Stay,
         })
     }
 

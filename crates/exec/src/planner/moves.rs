@@ -1,10 +1,12 @@
 //! How rows get to where the next operator needs them, in as few messages as will do.
 
+use std::sync::Arc;
+
 use hexad_model::Result;
 use hexad_plan::{Var, VarSet};
 
 use super::{Fragment, Location, Planner, RequiredProperties};
-use crate::dispatch::Start;
+use crate::dispatch::{Branch, Start};
 use crate::physical::{Fold, Join, JoinKind, Op, Operand, Reduce, Route, ShardIndex, truth};
 use crate::protocol::Source;
 use crate::rows::Batch;
@@ -288,17 +290,10 @@ impl Planner<'_> {
             JoinKind::Mark(_) | JoinKind::Minus { .. } => RequiredProperties::set_of(shared),
         };
         let mut right = right.trim(&right_want);
-        let follow = |fragment: &Fragment| match &fragment.location {
-            _ if !fragment.is_grouped_by(keys) => None,
-            Location::Home { var, .. } => Some(Route::Home { var: *var, count_hubs: false }),
-            Location::Hashed { vars, shards } => {
-                Some(Route::Hash { vars: vars.clone(), shards: shards.clone() })
-            }
-            _ => None,
-        };
+        let follow = |fragment: &Fragment| fragment.route_by_keys().filter(|_| fragment.is_grouped_by(keys));
         // If the keys say where each row of `left` is, every row of `right` is needed on one shard only.
         if let Some(route) = follow(&left) {
-            let right = self.run(right, route).await?;
+            let right = self.store(right, route).await?;
             return Ok(self.probe(left, right, keys, kind));
         }
         let targets = left.shards(self.near_shard);
@@ -319,8 +314,25 @@ impl Planner<'_> {
             left = self.run(left.trim(&left_want), route.clone()).await?;
             route
         };
-        let right = self.run(right, route).await?;
+        let right = self.store(right, route).await?;
         Ok(self.probe(left, right, keys, kind))
+    }
+
+    /// As [`Planner::run`], without a stage for rows that are stored there already.
+    async fn store(&mut self, fragment: Fragment, route: Route) -> Result<Fragment> {
+        let is_there = match (&route, &fragment.location) {
+            (Route::Home { var, .. }, Location::Home { var: home, .. }) => var == home,
+            _ => fragment.route_by_keys().as_ref() == Some(&route),
+        };
+        // A task takes each of its inputs once, so the join's other side must not start from the same rows.
+        if let [Branch { start: Start::Stored(rows), ops, .. }] = &fragment.branches[..]
+            && is_there
+            && ops.is_empty()
+            && Arc::strong_count(rows) == 1
+        {
+            return Ok(fragment);
+        }
+        self.run(fragment, route).await
     }
 
     /// `right` is stored where `left` will look for it.

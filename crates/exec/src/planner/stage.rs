@@ -7,11 +7,16 @@ use hexad_plan::Var;
 use tokio::time::Instant;
 
 use super::{Fragment, Location, Planner, explain};
-use crate::dispatch::{Outcome, Stage, Start};
+use crate::dispatch::{Branch, Outcome, Stage, Start};
 use crate::operator::Site;
 use crate::physical::{ENTRY, Op, Route};
 use crate::protocol::Usage;
 use crate::rows::Buffer;
+
+/// Each branch of a gathered stage has its own copy of its rows.
+const GATHERED_BRANCHES_MAX: f64 = 8.0;
+/// A stage that gives more rows than this is worth the cores of many nodes.
+const GATHERED_ROWS_MAX: f64 = 50_000.0;
 
 impl Planner<'_> {
     /// The fragment that comes back has one branch and no work left, or is empty.
@@ -23,13 +28,17 @@ impl Planner<'_> {
     pub(super) async fn run_with_text(
         &mut self,
         mut fragment: Fragment,
-        route: Route,
+        mut route: Route,
         text_columns: &[Var],
     ) -> Result<Fragment> {
         if fragment.is_empty() {
             return Ok(fragment);
         }
         fragment.check_fits_in_messages()?;
+        let is_gathered = self.is_better_gathered(&fragment);
+        if is_gathered && route == Route::Stay {
+            route = fragment.route_back(self.near_shard);
+        }
         let steps =
             self.context.header.analyze.then(|| (Instant::now(), self.steps_to_list(&fragment, &route)));
         let was_combined =
@@ -37,6 +46,7 @@ impl Planner<'_> {
         let stage = Stage {
             branches: std::mem::take(&mut fragment.branches),
             route: &route,
+            is_gathered,
             expected_bytes: fragment.rows * (fragment.vars.iter().count() * size_of::<Id>()) as f64,
             text_columns,
         };
@@ -71,6 +81,16 @@ impl Planner<'_> {
         };
         fragment.vars.iter().for_each(|var| stored.limit_values(var, rows as f64));
         Ok(stored)
+    }
+
+    /// Whether this node had better do all of the fragment's work, in place of sending its rows out and back.
+    fn is_better_gathered(&self, fragment: &Fragment) -> bool {
+        fragment.branches.iter().all(Branch::can_be_gathered)
+            && fragment.branches.len() as f64 <= self.tuned(GATHERED_BRANCHES_MAX).min(GATHERED_BRANCHES_MAX)
+            && self.shards() > 1
+            && fragment.rows <= GATHERED_ROWS_MAX
+            && fragment.branches.iter().all(|branch| branch.pairs_without_keys() <= GATHERED_ROWS_MAX)
+            && !fragment.reads_text_at_home()
     }
 
     /// Brings a fragment's rows here.
