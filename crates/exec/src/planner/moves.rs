@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hexad_model::Result;
+use hexad_plan::order::BLIND_BROADCAST_ROWS_MAX;
 use hexad_plan::{Var, VarSet};
 
 use super::{Fragment, Location, Planner, RequiredProperties};
@@ -13,8 +14,6 @@ use crate::rows::Batch;
 
 /// An exchange that is free to choose its receivers uses one for this many rows.
 const ROWS_PER_RECEIVER: f64 = 20_000.0;
-/// A broadcast that makes about this many extra copies of rows is made on an estimate. A larger one waits for the real count.
-const BLIND_BROADCAST_ROWS_MAX: f64 = 50_000.0;
 /// Leaving the larger side where it is saves a stage, which is worth shipping this many more rows.
 const STAGE_ROWS: f64 = 4_000.0;
 /// So many seeks cost about as much as a stage.

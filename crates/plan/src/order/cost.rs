@@ -17,7 +17,10 @@ const HASH_ROW_NS: f64 = 8.0;
 /// Fetching a term from the dictionary, and testing it.
 const TEXT_NS: f64 = 300.0;
 const STAGE_NS: f64 = 50_000.0;
-const TASK_NS: f64 = 20_000.0;
+/// Two messages, and waking a node.
+const TASK_NS: f64 = 100_000.0;
+/// More rows than this are not sent to one shard to be tested there, however many tasks that would save.
+const ONE_SHARD_ROWS_MAX: f64 = 4_096.0;
 /// What a filter is expected to let through.
 const FILTER_SELECTIVITY: f64 = 0.5;
 /// Keeps products finite.
@@ -58,6 +61,13 @@ pub(super) fn each(atoms: Atoms) -> impl Iterator<Item = usize> {
     rests.take_while(|rest| *rest != 0).map(|rest| rest.trailing_zeros() as usize)
 }
 
+/// How many of the `shards` are expected to own any of so many different `values`.
+pub fn shards_reached(values: f64, shards: f64) -> f64 {
+    // Within a tenth of `shards * (1 - exp(-values / shards))`, which would take much of a search's time.
+    let load = values / shards;
+    shards * (1.0 - 1.0 / (1.0 + load + 0.7 * load * load))
+}
+
 impl<'a> Model<'a> {
     pub fn new(atoms: Vec<&'a Atom>, shards: usize) -> Self {
         let mut columns: FxHashMap<Var, SmallVec<[(Atoms, Column); 4]>> = FxHashMap::default();
@@ -91,8 +101,9 @@ impl<'a> Model<'a> {
         binding.map(|(_, column)| *column).reduce(Column::meet)
     }
 
-    fn stage_ns(&self, tasks: f64) -> f64 {
-        STAGE_NS + TASK_NS * tasks.clamp(1.0, self.shards)
+    /// For a stage that starts from so many `rows`, each on the shard of its own value.
+    fn stage_ns(&self, rows: f64) -> f64 {
+        STAGE_NS + TASK_NS * shards_reached(rows, self.shards).max(1.0)
     }
 
     /// The share of the atom's matches that passes the filters on the variables that it adds to `atoms`.
@@ -133,13 +144,25 @@ impl<'a> Model<'a> {
                 start(Side::Object, site, self.stage_ns(1.0))
             }
             Access::Index { subject, object: Site::Scattered } => {
-                start(Side::Object, subject, self.stage_ns(self.shards))
+                start(Side::Object, subject, self.stage_ns(ROWS_MAX))
             }
-            Access::Index { subject, .. } => start(Side::Subject, subject, self.stage_ns(self.shards)),
+            Access::Index { subject, .. } => start(Side::Subject, subject, self.stage_ns(ROWS_MAX)),
         }
     }
 
-    pub fn extend(&self, from: &Outcome, index: usize) -> Option<Outcome> {
+    /// The ways to seek the rows of `from` in an atom.
+    pub fn extensions(&self, from: &Outcome, index: usize) -> impl Iterator<Item = Outcome> {
+        // In `?x a :Rare`, one shard has the entries for all rows, where their subjects' are on many.
+        let has_one_shard = matches!(
+            self.atoms[index].access,
+            Access::Index { subject: subject @ Site::Home(var), object: Site::Shard(_) }
+                if from.site != subject && from.rows <= ONE_SHARD_ROWS_MAX && self.column(from.atoms, var).is_some()
+        );
+        let at_object = has_one_shard.then(|| self.extend(from, index, true)).flatten();
+        self.extend(from, index, false).into_iter().chain(at_object)
+    }
+
+    fn extend(&self, from: &Outcome, index: usize, prefers_object: bool) -> Option<Outcome> {
         let atom = self.atoms[index];
         let matches = self.matches(from, index);
         let (atoms, rows) = (from.atoms | 1 << index, matches * self.passing(from.atoms, index));
@@ -164,7 +187,9 @@ impl<'a> Model<'a> {
             Site::Home(var) => self.column(from.atoms, var).is_some(),
             _ => matches!(site, Site::Shard(_)),
         };
-        let by_object = from.site != subject && known(object) && (from.site == object || !known(subject));
+        let by_object = from.site != subject
+            && known(object)
+            && (prefers_object || from.site == object || !known(subject));
         let (side, site) = if by_object { (Side::Object, object) } else { (Side::Subject, subject) };
         if !is_connected && !known(site) {
             return None;
@@ -200,8 +225,12 @@ impl<'a> Model<'a> {
         } else {
             (Site::Scattered, small.rows)
         };
+        // A side that is too large to be broadcast unseen is first counted where it is, which takes a stage.
+        let counting_ns =
+            if broadcast_rows > BLIND_BROADCAST_ROWS_MAX { self.stage_ns(small.rows) } else { 0.0 };
         let cost_ns = a.cost_ns
             + b.cost_ns
+            + counting_ns
             + STAGE_NS
             + broadcast_rows.min(exchange_rows) * SHIP_ROW_NS
             + (3.0 * built_rows + large.rows) * HASH_ROW_NS

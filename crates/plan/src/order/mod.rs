@@ -14,9 +14,12 @@ mod search;
 use hexad_model::Side;
 use smallvec::SmallVec;
 
+pub use self::cost::shards_reached;
 pub use self::search::{ATOMS_MAX, greedy_order, steps};
 use crate::Var;
 
+/// A broadcast that makes about this many extra copies of rows is made on an estimate. A larger one waits for the real count.
+pub const BLIND_BROADCAST_ROWS_MAX: f64 = 50_000.0;
 const SAME_POPULATION_RATIO: f64 = 1.25;
 
 #[derive(Debug, Clone)]

@@ -119,10 +119,7 @@ fn search(model: &Model<'_>, width: usize, bound_ns: f64) -> Vec<Way> {
         for way in levels.last().cloned().unwrap_or(0..0) {
             let from = &ways[way].outcome;
             for atom in each(if arounds[way] == 0 { all } else { arounds[way] | loners } & !from.atoms) {
-                model
-                    .extend(from, atom)
-                    .into_iter()
-                    .for_each(|outcome| offer(outcome, Made::Extend { way, atom }));
+                model.extensions(from, atom).for_each(|outcome| offer(outcome, Made::Extend { way, atom }));
             }
         }
         for smaller in 1..=size / 2 {
