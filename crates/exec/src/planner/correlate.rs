@@ -9,7 +9,6 @@ use hexad_model::{Inline, Result};
 use hexad_plan::{Formula, Kind, Plan, Var, VarSet, order};
 use hexad_sparql::{Arithmetic, Expr, Function};
 
-use super::star::Star;
 use super::{Fragment, Planner, RequiredProperties};
 use crate::physical::{JoinKind, Op, Operand};
 
@@ -39,7 +38,7 @@ impl Planner<'_> {
             read.insert(tag);
         }
         let (read, before) = (&read, required.and(&read));
-        if let Some(star) = Star::around(&left, right)
+        if let Some(star) = self.star(&left, right).await?
             && condition.is_none_or(|formula| formula.tests.is_empty())
         {
             left = self.visit_star(left, &star, &before).await?;
@@ -89,7 +88,7 @@ impl Planner<'_> {
         if fragment.is_empty() {
             return Ok(fragment);
         }
-        let star = Star::around(&fragment, pattern);
+        let star = self.star(&fragment, pattern).await?;
         let shared = fragment.vars.intersection(&pattern.mentions);
         if !star.as_ref().is_some_and(|star| self.is_at_centre(&fragment, star))
             && shared.is_subset(&fragment.certain)

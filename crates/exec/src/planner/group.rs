@@ -1,7 +1,7 @@
 //! Solves a group: takes the planner's steps, and asks it again when the rows are not what it expected.
 
 use hexad_model::{Result, Side};
-use hexad_plan::order::{self, Action, Atom, Site, Step};
+use hexad_plan::order::{self, Action, Atom, FILTER_SELECTIVITY, Site, Step};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
@@ -22,8 +22,6 @@ const SURPRISE_FACTOR: f64 = 3.0;
 const SURPRISE_ROWS_MIN: f64 = 100.0;
 /// A filter that reads text waits for any step that is expected to leave no more than this share of the rows.
 const POSTPONING_SELECTIVITY: f64 = 0.7;
-/// Taking rows to their text and back costs about as much as this many calls to the dictionary for each shard.
-const CALLS_PER_SHARD_MAX: f64 = 5.0;
 /// Trying an `OPTIONAL` for this many rows costs about as much as a stage.
 const WASTED_ROWS_MAX: f64 = 500.0;
 
@@ -169,7 +167,7 @@ impl Planner<'_> {
         while progress.refill() {
             let steps = order::steps(&progress.atoms, self.shards());
             for (position, &step) in steps.iter().enumerate() {
-                if !self.filter_before(&mut progress, &steps[position..], pushdown, &later).await? {
+                if !self.filter_before(group, &mut progress, &steps[position..], pushdown, &later).await? {
                     break;
                 }
                 // Under a `LIMIT`, each task must give enough rows to outlast the steps and filters that follow.
@@ -189,8 +187,19 @@ impl Planner<'_> {
 
         let mut fragment = progress.take_fragment(0);
         if !progress.filters.is_empty() {
+            if self.is_filtered_text_far(&fragment, 1.0) {
+                // The rows may be about to leave, and should not have to come back.
+                let (kept, reach) = (
+                    later.union(&progress.filtered),
+                    Reach {
+                        optionals: fragment.rows < self.tuned(WASTED_ROWS_MAX) * self.shards() as f64,
+                        exchanges: false,
+                    },
+                );
+                fragment = Box::pin(self.apply_in_place(fragment, pushdown, &kept, reach)).await?;
+            }
             let required = pushdown.required().and(&later);
-            fragment = Box::pin(self.filter_on_text(&mut progress, fragment, &required)).await?;
+            fragment = Box::pin(self.filter_on_text(group, &mut progress, fragment, &required, 1.0)).await?;
         }
         let required = pushdown.required();
         for (position, member) in correlated.iter().enumerate() {
@@ -222,26 +231,28 @@ impl Planner<'_> {
         Ok(has_hubs)
     }
 
-    /// Applies the filters on text that the fragment can answer. If each task would have to ask many shards for the text,
-    /// the rows go to the text instead. They keep what is `required`.
+    /// Applies the filters on text that the fragment can answer. The rows go to the text if that takes fewer messages,
+    /// though it costs so many `stages`. They keep what is `required`.
     async fn filter_on_text(
         &mut self,
+        group: &Group,
         progress: &mut Progress<'_>,
         mut fragment: Fragment,
         required: &RequiredProperties,
+        stages: f64,
     ) -> Result<Fragment> {
         let due = progress.filters.iter().find(|(_, read)| read.is_subset(&fragment.certain));
         if let Some((_, read)) = due
             && let [var] = read.to_vec()[..]
+            && !fragment.ends_with_scan_of_object(var)
+            && self.is_filtered_text_far(&fragment, stages)
+            && self.has_text(&group.triples, var).await?
         {
-            let tasks = fragment.shards(self.near_shard).len();
-            let calls = fragment.rows.min((tasks * (self.shards() - 1)) as f64);
-            if calls > self.tuned(CALLS_PER_SHARD_MAX) * self.shards() as f64
-                && !fragment.ends_with_scan_of_object(var)
-            {
-                let required = required.and(&progress.filtered).with_cap_times(FILTER_CAP_FACTOR);
-                fragment = self.move_home(fragment, var, false, &required).await?;
-            }
+            let required = required.and(&progress.filtered).with_cap_times(FILTER_CAP_FACTOR);
+            let rows = fragment.rows;
+            fragment = self.move_home(fragment, var, false, &required).await?;
+            // The estimate allowed for the filter, which the count does not.
+            fragment.rows = rows.clamp(fragment.rows * FILTER_SELECTIVITY, fragment.rows);
         }
         Ok(progress.apply_filters(fragment, |_| true))
     }
@@ -250,6 +261,7 @@ impl Planner<'_> {
     /// after it. The rows keep the variables in `later`. Returns false if the steps should be thought over.
     async fn filter_before(
         &mut self,
+        group: &Group,
         progress: &mut Progress<'_>,
         steps: &[Step],
         pushdown: &mut Pushdown<'_>,
@@ -270,11 +282,22 @@ impl Planner<'_> {
             fragment = Box::pin(self.apply_in_place(fragment, pushdown, &kept, reach)).await?;
         }
         let mut own_steps = steps.iter().filter(|other| other.fragment == step.fragment);
+        // Rows that go to their text first do what is cheap here, so that they need not come back for it.
         if !progress.filters.is_empty()
+            && (is_leaving
+                || step.rows > EXPANSION_MIN * step.rows_before
+                || !self.is_filtered_text_far(&fragment, 1.0))
             && own_steps.all(|other| other.rows > step.rows_before * self.tuned(POSTPONING_SELECTIVITY))
         {
             let required = pushdown.required().and(&kept);
-            fragment = Box::pin(self.filter_on_text(progress, fragment, &required)).await?;
+            fragment = Box::pin(self.filter_on_text(
+                group,
+                progress,
+                fragment,
+                &required,
+                if is_leaving { 1.0 } else { 2.0 },
+            ))
+            .await?;
         }
 
         // If the step will take the rows to a key's shard and multiply them there, they are filtered in between.

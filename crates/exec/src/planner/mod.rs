@@ -31,6 +31,7 @@ mod stage;
 mod star;
 mod statistics;
 mod summary;
+mod text;
 mod triple;
 
 use std::sync::Arc;

@@ -49,13 +49,7 @@ impl Planner<'_> {
             Some((triple, atom, self.constants[predicate], var, ranges))
         });
         for (triple, atom, predicate, var, ranges) in ranged.take(COUNTS_MAX).collect::<Vec<_>>() {
-            let request = Estimate {
-                target: self.context.target(self.near_shard),
-                prefixes: vec![(Order::Pos, vec![predicate])],
-                within: Some(ranges.clone()),
-            };
-            let counts = self.context.call_alone(self.near_shard, request).await?;
-            let entries: u64 = counts.iter().map(|(entries, _)| entries).sum();
+            let entries = self.sample_objects(predicate, ranges.clone()).await?;
             let rows = (entries as f64 / self.context.header.routes[usize::from(self.near_shard)].0.share())
                 .max(1.0);
             if rows <= atom.rows * self.tuned(SOUGHT_SHARE_MAX) {
@@ -68,5 +62,12 @@ impl Planner<'_> {
             }
         }
         Ok(seeks)
+    }
+
+    /// About how many entries of the `predicate` the near shard has for some ranges of `objects`.
+    pub(super) async fn sample_objects(&self, predicate: Id, objects: Vec<Range<Id>>) -> Result<u64> {
+        let (target, prefixes) = (self.context.target(self.near_shard), vec![(Order::Pos, vec![predicate])]);
+        let request = Estimate { target, prefixes, within: Some(objects) };
+        Ok(self.context.call_alone(self.near_shard, request).await?.iter().map(|(entries, _)| entries).sum())
     }
 }

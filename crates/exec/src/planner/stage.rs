@@ -17,6 +17,8 @@ use crate::rows::Buffer;
 const GATHERED_BRANCHES_MAX: f64 = 8.0;
 /// A stage that gives more rows than this is worth the cores of many nodes.
 const GATHERED_ROWS_MAX: f64 = 50_000.0;
+/// The text of more rows than this is better read where it is than fetched.
+const FETCHED_TERMS_MAX: f64 = 256.0;
 
 impl Planner<'_> {
     /// The fragment that comes back has one branch and no work left, or is empty.
@@ -90,7 +92,7 @@ impl Planner<'_> {
             && self.shards() > 1
             && fragment.rows <= GATHERED_ROWS_MAX
             && fragment.branches.iter().all(|branch| branch.pairs_without_keys() <= GATHERED_ROWS_MAX)
-            && !fragment.reads_text_at_home()
+            && (fragment.rows <= FETCHED_TERMS_MAX || !fragment.reads_text_at_home())
     }
 
     /// Brings a fragment's rows here.

@@ -60,6 +60,12 @@ pub(super) fn centres_of_union(plan: &Plan) -> Option<[Var; 2]> {
 }
 
 impl Planner<'_> {
+    /// The pattern, if it is a star for the rows of `fragment`, and is best tried as one.
+    pub(super) async fn star<'p>(&self, fragment: &Fragment, pattern: &'p Plan) -> Result<Option<Star<'p>>> {
+        let Some(star) = Star::around(fragment, pattern) else { return Ok(None) };
+        Ok((!self.is_text_far_from_star(star.group, star.centre, fragment.rows).await?).then_some(star))
+    }
+
     /// Whether each row is on a shard that has all the entries that the star could match for it.
     pub(super) fn is_at_centre(&self, fragment: &Fragment, star: &Star<'_>) -> bool {
         if self.shards() == 1 {
@@ -116,9 +122,11 @@ impl Planner<'_> {
         arms: &[Plan],
         required: &RequiredProperties,
     ) -> Result<Result<Fragment, Fragment>> {
-        let stars = arms.iter().map(|arm| Star::around(&rows, arm).filter(|_| arms.len() <= ARMS_MAX));
-        let Some(stars) = stars.collect::<Option<Vec<_>>>() else { return Ok(Err(rows)) };
-        if stars.iter().any(|star| star.centre != stars[0].centre) {
+        let mut stars = Vec::new();
+        for arm in arms.iter().take(ARMS_MAX) {
+            stars.extend(self.star(&rows, arm).await?);
+        }
+        if stars.len() < arms.len() || stars.iter().any(|star| star.centre != stars[0].centre) {
             return Ok(Err(rows));
         }
         // Wherever an object's edges are, so are those that leave it.

@@ -254,6 +254,9 @@ impl Planner<'_> {
             outer: outer.clone(),
         };
         let mut fragment = self.join(seed, &select.input, &required).await?;
+        if !select.order.is_empty() {
+            fragment = Box::pin(self.approach_sort_keys(fragment, select, &required)).await?;
+        }
         // Many rows that are spread over the shards would have their text fetched once for each copy.
         let distinct_in_top = top.is_some()
             && is_distinct_top(select)

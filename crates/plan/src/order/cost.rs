@@ -4,7 +4,7 @@ use hexad_model::Side;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Access, Atom, Column, Site};
+use super::{Access, Atom, BLIND_BROADCAST_ROWS_MAX, Column, FILTER_SELECTIVITY, Site};
 use crate::Var;
 
 // Costs, in nanoseconds of CPU time. Only their ratios matter.
@@ -21,8 +21,6 @@ const STAGE_NS: f64 = 50_000.0;
 const TASK_NS: f64 = 100_000.0;
 /// More rows than this are not sent to one shard to be tested there, however many tasks that would save.
 const ONE_SHARD_ROWS_MAX: f64 = 4_096.0;
-/// What a filter is expected to let through.
-const FILTER_SELECTIVITY: f64 = 0.5;
 /// Keeps products finite.
 const ROWS_MAX: f64 = 1e30;
 

@@ -20,6 +20,8 @@ use crate::Var;
 
 /// A broadcast that makes about this many extra copies of rows is made on an estimate. A larger one waits for the real count.
 pub const BLIND_BROADCAST_ROWS_MAX: f64 = 50_000.0;
+/// What a filter is expected to let through.
+pub const FILTER_SELECTIVITY: f64 = 0.5;
 const SAME_POPULATION_RATIO: f64 = 1.25;
 
 #[derive(Debug, Clone)]

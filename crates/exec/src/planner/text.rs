@@ -1,0 +1,90 @@
+//! Decides whether tasks fetch the text that they need, or the rows go to the shards that have it.
+//!
+//! A label lives on the shard of its own hash. So if each of n tasks tests a few hundred labels, they make n² calls, where
+//! a stage that takes the rows to their labels makes n.
+
+use hexad_model::{Id, Result, TermKind};
+use hexad_plan::order::{FILTER_SELECTIVITY, Site, shards_reached};
+use hexad_plan::{Group, Kind, Plan, Select, Slot, Triple, Var};
+use hexad_sparql::Expr;
+
+use super::{Fragment, Planner, RequiredProperties};
+
+/// A further stage is a further wait, which is worth this many calls.
+const STAGE_CALLS: f64 = 8.0;
+/// The stages that a star saves: one keeps its rows, one takes them to the text, and one joins the outcome with them.
+const STAR_STAGES: f64 = 3.0;
+/// Up to this many rows are sorted on the entry node, if any of this many first keys needs text from other shards.
+const SORTED_HERE_ROWS_MAX: f64 = 1_000.0;
+const SORT_KEYS_MAX: usize = 3;
+
+impl Planner<'_> {
+    /// Whether so many `tasks` would make more calls for so many `terms` than so many further `stages` would.
+    pub(super) fn is_text_far(&self, tasks: f64, terms: f64, stages: f64) -> bool {
+        let shards = self.shards() as f64;
+        let calls = tasks * shards_reached(terms / tasks.max(1.0), shards) * (shards - 1.0) / shards;
+        calls > self.tuned(stages * shards_reached(terms, shards) + stages.ceil() * STAGE_CALLS)
+    }
+
+    /// As [`Planner::is_text_far`], for a filter that the fragment's estimate already allows for.
+    pub(super) fn is_filtered_text_far(&self, fragment: &Fragment, stages: f64) -> bool {
+        let tasks = fragment.shards(self.near_shard).len();
+        self.is_text_far(tasks as f64, fragment.rows / FILTER_SELECTIVITY, stages)
+    }
+
+    /// Whether a star that is tried for so many `rows`, each on its own shard, would make too many calls for text.
+    pub(super) async fn is_text_far_from_star(&self, star: &Group, centre: Slot, rows: f64) -> Result<bool> {
+        let mut read =
+            star.filters.iter().filter(|filter| filter.reads_text()).flat_map(|filter| filter.columns());
+        let (Slot::Var(_), Some(var)) = (centre, read.find(|&var| Slot::Var(var) != centre)) else {
+            return Ok(false);
+        };
+        drop(read);
+        Ok(self.is_text_far(shards_reached(rows, self.shards() as f64), rows, STAR_STAGES)
+            && self.has_text(&star.triples, var).await?)
+    }
+
+    /// Moves rows that are about to get their sort keys to where those take the fewest calls.
+    pub(super) async fn approach_sort_keys(
+        &mut self,
+        rows: Fragment,
+        select: &Select,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        let lowest = std::iter::successors(Some(&select.input), |plan| plan.row_input()).last();
+        let Some(Plan { kind: Kind::Group(Group { triples, .. }), .. }) = lowest else { return Ok(rows) };
+        let (tasks, are_few) =
+            (rows.shards(self.near_shard).len() as f64, rows.rows <= self.tuned(SORTED_HERE_ROWS_MAX));
+        // A few rows come back here if they are only kept, and the text that sorts them then serves the answer too.
+        let (keys, stages) = if are_few { (SORT_KEYS_MAX, 0.1) } else { (1, 1.0) };
+        if tasks > 1.0 && self.is_text_far(tasks, rows.rows, stages) {
+            for key in select.order.iter().take(keys) {
+                if let Expr::Column(var) = key.formula.expr
+                    && rows.site() != Site::Home(var)
+                    && triples.iter().flat_map(Triple::vars).any(|bound| bound == var)
+                    && self.has_text(triples, var).await?
+                {
+                    return if are_few {
+                        self.share(rows, required).await
+                    } else {
+                        self.move_home(rows, var, false, required).await
+                    };
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// False if a sample shows that most values of `var` are numbers or dates, which their ids hold.
+    pub(super) async fn has_text(&self, triples: &[Triple], var: Var) -> Result<bool> {
+        let binding = triples.iter().find(|triple| triple.object == Slot::Var(var));
+        let Some(&Triple { predicate: Slot::Const(predicate), .. }) = binding else { return Ok(true) };
+        let first_unstored = Id::temporary(TermKind::Iri, 0, 0);
+        let mut entries = [0; 2];
+        for (entries, objects) in entries.iter_mut().zip([Id(0)..first_unstored, first_unstored..Id::MAX]) {
+            *entries = Box::pin(self.sample_objects(self.constants[predicate], vec![objects])).await?;
+        }
+        // Few different numbers may all be on other shards, whereas texts that are worth going to are on every one.
+        Ok(entries[0] > entries[1])
+    }
+}
