@@ -120,6 +120,10 @@ mod tests {
             unreachable!("no task runs")
         }
 
+        fn unchanged(&self, _: Id) -> BoxFuture<'_, Option<std::ops::RangeInclusive<Commit>>> {
+            Box::pin(async { None })
+        }
+
         fn report_corrupt(&self, _: ShardId, error: &Error) {
             panic!("{error}");
         }

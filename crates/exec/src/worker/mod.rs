@@ -6,6 +6,7 @@ mod calls;
 mod context;
 mod dictionary;
 mod direct;
+mod edge_copies;
 mod exchange;
 mod head;
 mod inbox;
@@ -17,12 +18,13 @@ mod temporary;
 mod terms;
 mod texts;
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
-use hexad_model::{Cause, Commit, Error, Layout, Result, ShardId};
+use hexad_model::{Cause, Commit, Error, Id, Layout, Result, ShardId};
 use hexad_runtime::{Env, Message};
 use hexad_scheduler::{Job, Peers, Priority, Scheduler};
 use hexad_store::Snapshot;
@@ -33,6 +35,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::address::Addressed;
 use self::attempts::{Attempts, Tidy};
 pub(crate) use self::context::Context;
+pub(crate) use self::edge_copies::{EdgeCopy, EdgeSet, FetchEdges, OfferEdges, SHARED_EDGES_MAX};
 pub(crate) use self::head::hand_out;
 pub(crate) use self::inbox::AttemptState;
 use self::overlay::Offer;
@@ -52,6 +55,8 @@ pub trait Host: Send + Sync + 'static {
     fn snapshot(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>>;
     /// A layout at least as new as `version`.
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>>;
+    /// The latest stretch of snapshots that have the same quads with this predicate, if the commit log can say.
+    fn unchanged(&self, predicate: Id) -> BoxFuture<'_, Option<RangeInclusive<Commit>>>;
     fn report_corrupt(&self, shard: ShardId, error: &Error);
 }
 
@@ -64,7 +69,7 @@ pub(crate) struct Worker {
     pub(crate) peers: Peers,
     /// Set by whoever speaks HTTP.
     pub federation: OnceLock<Box<dyn Federation>>,
-    host: Box<dyn Host>,
+    pub(crate) host: Box<dyn Host>,
     attempts: Mutex<Attempts>,
     /// The overlays of the updates that entered here.
     overlays: Mutex<FxHashMap<AttemptId, Offer>>,
@@ -153,6 +158,7 @@ impl Worker {
             worker.free(&message);
             Ok(())
         });
+        edge_copies::serve(env);
         env.tasks.spawn(worker.clone().sweep()).detach();
         Ok(worker)
     }
@@ -292,6 +298,10 @@ mod tests {
         }
 
         fn layout(&self, _: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
+            Box::pin(pending())
+        }
+
+        fn unchanged(&self, _: Id) -> BoxFuture<'_, Option<RangeInclusive<Commit>>> {
             Box::pin(pending())
         }
 

@@ -11,12 +11,13 @@ mod sharing;
 pub(crate) mod standing;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hexad_model::{Cause, Commit, Error, Layout, NodeId, Result, ShardId};
-use hexad_runtime::{Env, Task, ThreadPool};
+use hexad_model::{Cause, Commit, Error, Id, Layout, NodeId, Result, ShardId};
+use hexad_runtime::{Env, Message, Task, ThreadPool};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -34,7 +35,7 @@ use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays, TickRoom};
 use crate::incarnation::Incarnations;
 use crate::record::{IdempotencyKey, KeyState, Outcome, ReadPoint, Record};
-use crate::voter::messages::{News, Pin, ReportDurable};
+use crate::voter::messages::{News, Pin, ReportDurable, Unchanged};
 use crate::voter::{self, Handle};
 
 /// A node that is fed nothing asks for news this often.
@@ -172,6 +173,14 @@ impl Log {
     /// cost of the messages.
     pub async fn read_commit_for_query(&self, slack: Duration) -> Result<ReadPoint> {
         self.0.read_commit_in(Lane::Queries, slack).await
+    }
+
+    /// The latest stretch of snapshots that are sure to have the same quads with this `predicate`. It may be empty.
+    /// `None` if no leader can say. It waits for as long as the leader takes.
+    pub async fn unchanged(&self, predicate: Id) -> Option<RangeInclusive<Commit>> {
+        let net = &self.0.env.net;
+        let leader = self.leader().filter(|_| net.format().get() >= Unchanged::SINCE)?;
+        net.call(leader, Unchanged(predicate)).await.ok()?
     }
 
     /// Commits `record` at most once. After [`Error::Timeout`] the outcome is unknown; after any other error,

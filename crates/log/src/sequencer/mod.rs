@@ -99,6 +99,11 @@ impl Sequencer {
         &self.state
     }
 
+    /// See [`Window::last_change`].
+    pub fn last_change(&self, predicate: hexad_model::Id) -> Commit {
+        self.window.last_change(predicate)
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.terms.size_bytes() + self.window.size_bytes() + self.growth.size_bytes()
     }

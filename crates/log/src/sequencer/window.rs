@@ -27,6 +27,9 @@ pub(super) struct Window {
     /// The last commit that is no longer kept exactly, and the last of those that deleted a quad.
     forgotten_write: Commit,
     forgotten_delete: Commit,
+    /// The last commit that cleared a graph, and for each hash of a predicate the last that wrote it, kept or not.
+    last_clear: Commit,
+    last_predicates: Vec<Commit>,
     /// For each hash of a predicate, the last forgotten commit that wrote it.
     forgotten_predicates: Vec<Commit>,
     /// For each hash of a graph's name, the last forgotten commit that inserted into it, and the last that removed from it.
@@ -62,6 +65,8 @@ impl Window {
             forgotten_wide_clear: 0,
             forgotten_write: 0,
             forgotten_delete: 0,
+            last_clear: 0,
+            last_predicates: vec![0; 1 << SLOT_BITS],
             forgotten_predicates: vec![0; 1 << SLOT_BITS],
             forgotten_graph_inserts: vec![0; 1 << SLOT_BITS],
             forgotten_graph_removals: vec![0; 1 << SLOT_BITS],
@@ -98,6 +103,10 @@ impl Window {
         if clears.is_empty() && deletes.is_empty() && inserts.is_empty() {
             return;
         }
+        if !clears.is_empty() {
+            self.last_clear = commit;
+        }
+        deletes.iter().chain(&inserts).for_each(|quad| self.last_predicates[slot(quad.predicate)] = commit);
         let written = Written { commit, clears, deletes, inserts };
         self.bytes += written.size_bytes();
         self.commits.push_back(written);
@@ -134,6 +143,14 @@ impl Window {
 
     fn since(&self, snapshot: Commit) -> impl DoubleEndedIterator<Item = &Written> {
         self.commits.range(self.commits.partition_point(|written| written.commit <= snapshot)..)
+    }
+
+    /// No later commit has inserted or removed a quad with this predicate.
+    pub fn last_change(&self, predicate: Id) -> Commit {
+        self.last_predicates[slot(predicate)]
+            .max(self.last_clear)
+            .max(self.last_load)
+            .max(self.unknown_through)
     }
 
     /// Whether a quad that matches one of `patterns` may have been inserted or removed after `snapshot`.

@@ -22,6 +22,7 @@ use super::leader::Request;
 use super::messages::{
     Append, AppendReply, Canvass, DiskProblem, Folder, HoldRoom, Pin, Probe, ProbeReply, QueryProbe,
     RaftData, RaftSignal, ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
+    Unchanged,
 };
 use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, mending, scrub, survey};
 use crate::client::Shared;
@@ -277,6 +278,15 @@ fn serve(shared: &Arc<Shared>) {
         async move {
             passed?;
             Ok(standing.await.unwrap_or(None))
+        }
+    });
+    let node = shared.clone();
+    net.handle(move |_, question: Unchanged| {
+        let (reply, stretch) = oneshot::channel();
+        let passed = pass(&node, Input::Unchanged(question, reply));
+        async move {
+            passed?;
+            Ok(stretch.await.unwrap_or(None))
         }
     });
     let node = shared.clone();

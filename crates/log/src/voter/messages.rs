@@ -1,9 +1,10 @@
 //! What is said to a voter.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hexad_model::{Commit, History, NodeId, ShardId};
+use hexad_model::{Commit, Format, History, Id, NodeId, ShardId};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +150,17 @@ impl Message for QueryProbe {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Snapshot;
     const IS_BRIEF: bool = true;
     type Reply = Result<ProbeReply, Surveying>;
+}
+
+/// Asks the leader for the latest stretch of snapshots that all have the same quads with this predicate.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unchanged(pub Id);
+
+impl Message for Unchanged {
+    const NAME: &'static str = "log.unchanged";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Snapshot;
+    const SINCE: Format = Format::V14;
+    type Reply = Option<RangeInclusive<Commit>>;
 }
 
 /// The answer of a voter that has restarted, and does not yet know its term.

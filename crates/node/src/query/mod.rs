@@ -7,6 +7,7 @@ mod attempts;
 mod routing;
 mod scope;
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Either, select};
 use hexad_exec::{AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay};
 use hexad_log::{Log, ReadPoint};
-use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result, Shard, ShardId};
+use hexad_model::{Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId};
 use hexad_plan::Program;
 use hexad_runtime::Env;
 use hexad_scheduler::tuning::STEERING_MARGIN;
@@ -88,6 +89,10 @@ impl Host for NodeHost {
 
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
         Box::pin(self.log.layout_at_least(version))
+    }
+
+    fn unchanged(&self, predicate: Id) -> BoxFuture<'_, Option<RangeInclusive<Commit>>> {
+        Box::pin(self.log.unchanged(predicate))
     }
 
     fn report_corrupt(&self, shard: ShardId, error: &Error) {

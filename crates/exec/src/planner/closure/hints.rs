@@ -1,6 +1,6 @@
 //! Copies of small hierarchies, from which a walk guesses where it will go.
 //!
-//! A copy may be out of date, and nothing checks that. It only chooses which nodes' edges are read from the shards
+//! Unless a copy is known to be [exact](super::exact), it only chooses which nodes' edges are read from the shards
 //! together, and the answer comes from those edges alone. So a wrong guess costs another round, and never a wrong row.
 
 use std::hash::{Hash, Hasher};
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Id, Result};
-use hexad_plan::{Graph, Kind, Plan, Slot};
+use hexad_plan::{Graph, Kind, Plan, Slot, Var};
 use hexad_runtime::{Env, Pool, Reservation};
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -17,9 +17,12 @@ use rustc_hash::{FxBuildHasher, FxHasher};
 use tokio::time::Instant;
 
 use super::Path;
+use super::exact::Validity;
 use crate::graph::{Adjacency, EdgeLists, Meter, Node, Numbering};
 use crate::physical::GraphSet;
 use crate::planner::{Fragment, Planner};
+use crate::rows::Batch;
+use crate::worker::{EdgeCopy, FetchEdges, OfferEdges, SHARED_EDGES_MAX};
 
 /// The copies may take one part in so many of the memory for caches.
 const HINTS_SHARE: usize = 16;
@@ -28,6 +31,9 @@ const EDGE_BYTES: usize = 48;
 const ENTRY_BYTES: usize = 256;
 /// A copy is made once the rounds that it could have saved are worth its edges, at this many for each round.
 const ROUND_EDGES: f64 = 16_384.0;
+/// What a walk wastes, in rounds, if its copy guesses well and is no longer exact. It is little, since a new copy of
+/// a predicate that is written all the time would be no better.
+const INEXACT_ROUNDS: f64 = 1.0 / 32.0;
 /// However fast a hierarchy changes, it is copied no more often than this.
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -35,10 +41,17 @@ const COPY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Hierarchy {
     numbering: Numbering,
     adjacency: Adjacency,
+    /// `None` unless the step is one predicate.
+    pub validity: Option<Validity>,
     reservation: Reservation,
 }
 
 impl Hierarchy {
+    pub fn neighbours(&self, id: Id) -> impl Iterator<Item = Id> {
+        let nodes = self.numbering.get(id).map_or(&[][..], |node| self.adjacency.of(node));
+        nodes.iter().map(|&node| self.numbering.ids[node as usize])
+    }
+
     /// The nodes that `origins` lead to, other than those themselves. `None` if that takes more than `edges_max` edges.
     pub fn reached_from(&self, origins: &[Id], edges_max: usize) -> Option<impl Iterator<Item = Id>> {
         let mut is_queued = vec![0u64; self.numbering.len().div_ceil(64)];
@@ -111,21 +124,29 @@ impl Planner<'_> {
         was_wrong: bool,
     ) -> Result<Option<Arc<Hierarchy>>> {
         let (key, cache) = (self.key_of(path), &self.caches.hints.cache);
-        let entry = match cache.get(&key) {
-            Some(entry) if !was_wrong => return Ok(entry.hierarchy),
-            Some(entry) => entry,
+        let has_ended =
+            |hierarchy: &Arc<Hierarchy>| hierarchy.validity.as_ref().is_some_and(Validity::has_ended);
+        let (entry, wasted_rounds) = match cache.get(&key) {
+            Some(entry) if was_wrong => (entry, 1.0),
+            Some(entry) if entry.hierarchy.as_ref().is_some_and(has_ended) => {
+                (entry, self.tuned(INEXACT_ROUNDS))
+            }
+            Some(entry) => return Ok(entry.hierarchy),
             None => {
                 let entry = Entry::default();
                 cache.insert(key, entry.clone());
-                entry
+                (entry, 1.0)
             }
         };
         let (edges, edges_max) = (self.estimate_edges(path).await?, cache.capacity() as usize / EDGE_BYTES);
         {
             let (mut account, now) = (entry.account.lock(), Instant::now());
-            account.wasted_rounds += 1.0;
+            account.wasted_rounds += wasted_rounds;
             let is_recent = account.tried_at.is_some_and(|tried_at| now < tried_at + COPY_INTERVAL);
-            if is_recent || edges > edges_max as f64 || edges > account.wasted_rounds * ROUND_EDGES {
+            if is_recent
+                || edges > edges_max as f64
+                || edges.max(ROUND_EDGES) > account.wasted_rounds * ROUND_EDGES
+            {
                 return Ok(entry.hierarchy);
             }
             *account = Account { wasted_rounds: 0.0, tried_at: Some(now) };
@@ -139,19 +160,53 @@ impl Planner<'_> {
         Ok(Some(hierarchy))
     }
 
-    /// Reads all the step's edges, unless they are more than `edges_max` or memory is short.
+    /// Gets all the step's edges, unless they are more than `edges_max` or memory is short.
     async fn copy_hierarchy(&mut self, path: &Path<'_>, edges_max: usize) -> Result<Option<Hierarchy>> {
+        let (set, read_at) = (self.edge_set(path), self.context.header.commit);
+        let shared = set.map(|set| (set, self.context.router.home(set.predicate)));
+        if let Some((set, keeper)) = shared
+            && let Some(copy) = self.context.call(keeper, FetchEdges(set)).await?
+            && let validity = Validity::new(set, copy.read_at)
+            && self.is_exact(&validity, path).await
+        {
+            return self
+                .lay_out(copy.edges.len, [Ok(copy.edges.clone())].into_iter(), [0, 1], Some(validity))
+                .await;
+        }
+
         let edges = self.step(Fragment::unit(), path, path.edge()).await?;
         let Some(rows) = self.collect_if_few(edges, &path.edge(), edges_max).await? else { return Ok(None) };
+        if let Some((set, keeper)) = shared.filter(|_| rows.rows <= SHARED_EDGES_MAX) {
+            let mut edges = Batch::default();
+            for batch in rows.clone().read() {
+                let batch = batch?;
+                let ends = [path.from, path.to].map(|var| batch.column(var).into_owned());
+                edges.append(Batch::blank(batch.len).bind(ends.into_iter().enumerate()));
+            }
+            let offer = OfferEdges(set, Arc::new(EdgeCopy { read_at, edges }));
+            self.context.worker.env.net.send(self.context.header.node(keeper), offer);
+        }
+        let validity = set.map(|set| Validity::new(set, read_at));
+        self.lay_out(rows.rows, rows.read(), [path.from, path.to], validity).await
+    }
+
+    /// The `batches` have so many `rows`, each an edge. `None` if memory is short.
+    async fn lay_out(
+        &self,
+        rows: usize,
+        batches: impl Iterator<Item = Result<Batch>>,
+        [from, to]: [Var; 2],
+        validity: Option<Validity>,
+    ) -> Result<Option<Hierarchy>> {
         let mut grant = self.context.grant();
-        if !grant.try_reserve_spillable(rows.rows * (2 * Numbering::NODE_BYTES_MAX + EDGE_BYTES / 2)) {
+        if !grant.try_reserve_spillable(rows * (2 * Numbering::NODE_BYTES_MAX + EDGE_BYTES / 2)) {
             return Ok(None);
         }
         let (mut numbering, mut edges, mut meter) =
             (Numbering::default(), EdgeLists::default(), Meter::new(&self.context));
-        for batch in rows.read() {
+        for batch in batches {
             let batch = batch?;
-            for (&from, &to) in batch.column(path.from).iter().zip(&*batch.column(path.to)) {
+            for (&from, &to) in batch.column(from).iter().zip(&*batch.column(to)) {
                 edges.push(numbering.insert_edge(from, to));
             }
             meter.charge(8 * batch.len).await?;
@@ -160,7 +215,7 @@ impl Planner<'_> {
         // The block cache evicts to make up for it.
         let mut reservation = self.context.worker.env.memory.empty(Pool::Cache);
         reservation.force_grow(numbering.size_bytes() + adjacency.size_bytes());
-        Ok(Some(Hierarchy { numbering, adjacency, reservation }))
+        Ok(Some(Hierarchy { numbering, adjacency, validity, reservation }))
     }
 
     /// Is the same for the same step in any query. If two steps share a key, they only guess badly.

@@ -4,11 +4,12 @@
 //!
 //! | module | suits | costs |
 //! | --- | --- | --- |
-//! | `walk` | a few origins that reach little, as in a class hierarchy | usually one stage |
+//! | `walk` | a few origins that reach little, as in a class hierarchy | no stage, or usually one |
 //! | `search` | any graph, and it can spill | a stage or two for each level, and a row for each pair |
 //! | `condense` | many origins or long paths, if the edges fit in a node's memory | reading all the edges |
 
 mod condense;
+mod exact;
 mod hints;
 mod search;
 mod walk;
@@ -56,6 +57,13 @@ impl Path<'_> {
     /// not in the graph to that term.
     fn has_fixed_edges(&self) -> bool {
         self.closure.step.zero_step_ends().is_empty()
+    }
+
+    /// The step, if it is one triple pattern.
+    fn only_triple(&self) -> Option<&Triple> {
+        let Kind::Group(group) = &self.closure.step.kind else { return None };
+        (group.triples.len() == 1 && group.members.is_empty() && group.filters.is_empty())
+            .then(|| &group.triples[0])
     }
 
     /// Both ends of a step.
@@ -168,14 +176,10 @@ impl Planner<'_> {
         required: RequiredProperties,
     ) -> Result<Fragment> {
         let step = &path.closure.step;
-        match &step.kind {
-            Kind::Group(group)
-                if group.triples.len() == 1 && group.members.is_empty() && group.filters.is_empty() =>
-            {
-                self.match_triple(rows, &group.triples[0], Side::Subject, &required).await
-            }
+        match path.only_triple() {
+            Some(triple) => self.match_triple(rows, triple, Side::Subject, &required).await,
             // A search must remember its frontier even if the step finds that it need not read it.
-            _ => {
+            None => {
                 let outer = (!rows.is_unit()).then_some(path.from).into_iter().collect();
                 let rows = self
                     .share(rows, &RequiredProperties { cap: required.cap, ..path.pair(path.from) })

@@ -3,7 +3,7 @@
 //! The coordinator guesses from its [hints](super::hints) which nodes the walk will reach, and reads the edges of all
 //! of them in one stage, at the query's snapshot. It then walks over what it has read. If that leads to a node whose
 //! edges it did not ask for, it goes round again. Everything here is bounded, and a walk that turns out to be long is
-//! left to the shards.
+//! left to the shards. If the copy is known to be [exact](super::exact), the walk needs no stage at all.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -53,7 +53,7 @@ impl Explored {
     }
 
     /// `frontier`, and the unexplored nodes that `hierarchy` says it leads to. `None` if they are too many.
-    fn guess(&mut self, mut frontier: Vec<Id>, hierarchy: Option<Arc<Hierarchy>>) -> Option<Vec<Id>> {
+    fn guess(&mut self, mut frontier: Vec<Id>, hierarchy: Option<&Hierarchy>) -> Option<Vec<Id>> {
         if let Some(hierarchy) = hierarchy {
             let reached = hierarchy.reached_from(&frontier, self.limit)?;
             let unexplored: Vec<Id> = reached.filter(|node| !self.nodes.contains_key(node)).collect();
@@ -170,9 +170,23 @@ impl Planner<'_> {
                 return Ok(Some(explored));
             }
             let hierarchy = if path.many_steps { self.hierarchy(path, round > 0).await? } else { None };
-            let Some(nodes) = explored.guess(frontier, hierarchy) else { break };
+            let Some(nodes) = explored.guess(frontier, hierarchy.as_deref()) else { break };
             self.context.pace(nodes.len()).await?;
 
+            if let Some(hierarchy @ Hierarchy { validity: Some(validity), .. }) = hierarchy.as_deref()
+                && self.is_exact(validity, path).await
+            {
+                let edges = nodes.iter().map(|&node| hierarchy.neighbours(node).count()).sum();
+                if !explored.make_room(edges) {
+                    break;
+                }
+                for node in nodes {
+                    let start = explored.targets.len();
+                    explored.targets.extend(hierarchy.neighbours(node));
+                    explored.nodes.insert(node, start..explored.targets.len());
+                }
+                return Ok(Some(explored));
+            }
             let asked = Fragment::of(Batch::blank(nodes.len()).bind([(path.from, nodes.clone())]));
             let edges = self.step(asked, path, path.edge()).await?;
             let room = explored.limit.saturating_sub(explored.targets.len());
