@@ -91,11 +91,9 @@ impl Dispatcher {
         }
         let (mut running, mut tally) = (FuturesUnordered::from_iter(context.calls(calls)), Tally::default());
         while let Some(finished) = running.next().await {
-            let (shard, report) = finished?;
+            let (shard, mut report) = finished?;
             context.count_shipped(shard, report.carried_rows());
-            for (ids, terms) in report.texts.iter().filter(|(ids, terms)| ids.len() == terms.len()) {
-                worker.texts.remember(ids, terms, ids.len());
-            }
+            report.texts.drain(..).for_each(|(ids, terms)| context.brought_text.lock().add(ids, terms));
             tally.add(report, &output, &mut self.ending);
         }
         Ok((output, tally))

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use smallvec::SmallVec;
 
+use super::brought::BroughtText;
 use super::{AttemptState, Worker};
 use crate::operator::{Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{RelationId, ShardIndex};
@@ -67,6 +68,7 @@ pub(crate) struct Context {
     pub usage: Mutex<Usage>,
     /// The mean over the last fetch of text. A fetch that expects too little has to be made again.
     pub(super) last_term_bytes: Mutex<usize>,
+    pub brought_text: Mutex<BroughtText>,
     inputs: Mutex<Inputs>,
     workspace: Workspace,
 }
@@ -168,6 +170,7 @@ impl Context {
             router: Router::new(&header.routes),
             snapshot: None,
             last_term_bytes: Mutex::default(),
+            brought_text: Mutex::new(BroughtText::new(state.share.grant())),
             inputs: Mutex::default(),
             workspace: Workspace::new(state.share.clone(), ids_per_row)?,
             worker,

@@ -2,6 +2,7 @@
 
 mod address;
 mod attempts;
+mod brought;
 mod calls;
 mod context;
 mod dictionary;

@@ -138,11 +138,14 @@ impl Context {
             let (mut cache, first) = (self.worker.texts.search(ids.len(), shards), places.len() as u32);
             cells.iter_mut().for_each(|cell| *cell += first);
             columns.push((var, cells));
+            let brought = self.brought_text.lock();
             places.extend(ids.into_iter().map(|id| {
                 if !Terms::has_text(id) {
                     return (id, Terms::NONE);
                 }
-                if list.size_bytes() < max_bytes && cache.append(id, &mut list) {
+                if list.size_bytes() < max_bytes
+                    && (brought.get(id).map(|term| list.push(term)).is_some() || cache.append(id, &mut list))
+                {
                     return (id, list.len() as u32 - 1);
                 }
                 wanted.resize_with(turns * shards, Vec::new);
