@@ -167,3 +167,93 @@ fn one_call_serves_all_the_shards_of_a_node_and_brings_their_text() {
     assert_eq!(dispatch(&cluster, 1, query).1["messages"], 2);
     assert_eq!(sorted(numbers(&cluster, query)), Vec::from_iter(0..200));
 }
+
+#[test]
+fn a_walk_needs_no_stage_while_its_predicate_is_unchanged_and_sees_every_kind_of_change() {
+    let cluster = Cluster::builder().nodes(3).flag("--zones=1").flag("--shards=6").start();
+    let update = |text: &str| drop(cluster.update(2, &[PROLOGUE, text].concat()).ok());
+    let up = |link: &str| format!("SELECT ?up {{ :n1 :{link}+ ?up }}");
+    let reads_edges = |node, link| {
+        let request = cluster.query_request(node, &[PROLOGUE, &up(link)].concat());
+        request.parameter("explain", "analyze").send().ok().json()["stages"].to_string().contains(link)
+    };
+    // Each case has a predicate of its own, so that it begins with a copy that is exact.
+    type Case<'a> = (&'a str, &'a dyn Fn(), &'a [usize]);
+    let cases: [Case<'_>; 5] = [
+        ("inserted", &|| update("INSERT DATA { :n3 :inserted :n4 }"), &[2, 3, 4]),
+        ("deleted", &|| update("DELETE DATA { :n2 :deleted :n3 }"), &[2]),
+        ("cleared", &|| update("CLEAR DEFAULT"), &[]),
+        (
+            "loaded",
+            &|| {
+                load(
+                    &cluster,
+                    (0..30_000).map(|item| format!(":n3 :loaded :n5 . :i{item} :value 1 .\n")).collect(),
+                )
+            },
+            &[2, 3, 5],
+        ),
+        (
+            "overlaid",
+            &|| {
+                update(
+                    "INSERT DATA { :n3 :overlaid :n6 }; INSERT { :n6 :overlaid :n7 } WHERE { :n1 :overlaid+ :n6 }",
+                )
+            },
+            &[2, 3, 6, 7],
+        ),
+    ];
+    for (link, change, expected) in cases {
+        update(&format!(
+            "INSERT DATA {{ :n1 :{link} :n2 . :n2 :{link} :n3 GRAPH :g {{ :n1 :{link} :n9 }} }}"
+        ));
+        assert!(reads_edges(1, link));
+        // It gets the first node's copy, unless the leader is too slow to vouch for that.
+        hexad_tests::wait_until("another node has a copy", || !reads_edges(3, link));
+        update(&format!("INSERT DATA {{ :{link} :unrelated 1 }}"));
+        hexad_tests::wait_until("the leader has vouched for the copy", || !reads_edges(1, link));
+        assert_eq!(sorted(numbers(&cluster, &up(link))), [2, 3]);
+        assert_eq!(numbers(&cluster, &format!("SELECT ?up {{ GRAPH :g {{ :n1 :{link}+ ?up }} }}")), [9]);
+        assert_eq!(sorted(numbers(&cluster, &format!("SELECT ?down {{ ?down :{link}+ :n3 }}"))), [1, 2]);
+        change();
+        assert_eq!(sorted(numbers(&cluster, &up(link))), expected, "{link}");
+    }
+}
+
+#[test]
+fn no_task_asks_every_shard_for_text() {
+    const ITEMS: usize = 3_000;
+    const NODES: u64 = 10;
+    let cluster = Cluster::builder().nodes(NODES as usize).flag("--zones=1").start();
+    let name = |item: usize| format!("n{:04}", item * 7 % ITEMS);
+    let triples = |item| format!(":i{item} :name '{}'; :value {item} .\n", name(item));
+    load(&cluster, (0..ITEMS).map(triples).collect());
+
+    let mut by_name = Vec::from_iter(0..ITEMS);
+    by_name.sort_by_key(|&item| name(item));
+    let test = "?i :name ?name FILTER(STRSTARTS(?name, 'n000'))";
+    for query in [
+        "SELECT ?i { ?i :value ?v; :name ?name } ORDER BY ?name LIMIT 10".to_owned(),
+        format!("SELECT ?i {{ ?i :value ?v FILTER EXISTS {{ {test} }} }}"),
+        format!("SELECT ?i {{ ?i :value ?v {{ {test} }} UNION {{ ?i :value -1 }} }}"),
+    ] {
+        assert_eq!(sorted(numbers(&cluster, &query)), sorted(by_name[..10].to_vec()));
+        let messages = dispatch(&cluster, 1, &query).1["messages"].as_u64().unwrap();
+        assert!(messages < 2 * NODES * (NODES - 1), "{messages} for {query}");
+    }
+}
+
+#[test]
+fn a_few_rows_are_joined_on_the_entry_node() {
+    let cluster = Cluster::builder().nodes(3).flag("--zones=1").flag("--shards=12").start();
+    let triples =
+        |item| format!(":all :has :i{item} . :i{item} :next :j{item} . :j{item} :value {} .\n", item % 2);
+    load(&cluster, (0..40).map(triples).collect());
+    let query = "SELECT ?i { :all :has ?i FILTER NOT EXISTS { ?i :next/:value 1 } }";
+    assert_eq!(sorted(numbers(&cluster, query)), Vec::from_iter((0..40).step_by(2)));
+    let request = cluster.query_request(1, &[PROLOGUE, query].concat()).parameter("explain", "analyze");
+    let explanation = request.send().ok().json();
+    let last = explanation["stages"].as_array().unwrap().last().unwrap();
+    assert!(last["steps"][0].as_str().unwrap().starts_with("exists join"), "{last}");
+    assert_eq!((&last["tasks"], &last["messages"]), (&1.into(), &0.into()));
+}
