@@ -79,7 +79,10 @@ pub(crate) trait Copied {
 impl Copied for RunCell {
     fn copy_bytes(&self) -> usize {
         let pipelines = self.pipelines.iter().map(|pipeline| physical::size_bytes(&pipeline.ops));
-        let sources = self.tasks.iter().map(|task| task.source.size_bytes());
+        let sources = self
+            .tasks
+            .iter()
+            .flat_map(|task| task.carried().map(Batch::size_bytes).chain([task.source.size_bytes()]));
         self.header.text_bytes() + pipelines.chain(sources).sum::<usize>()
     }
 }

@@ -21,7 +21,7 @@ const ROWS_BYTES_MAX: f64 = 65_536.0;
 /// Each task may return its equal part of this, so that some skew or a low estimate still needs no exchange.
 const RETURNED_BYTES_MAX: f64 = 4.0 * ROWS_BYTES_MAX;
 /// All tasks start at once, and may meet on the smallest node. These bound them, and all their copies of the query's text.
-const TASKS_MAX: usize = 256;
+pub(super) const TASKS_MAX: usize = 256;
 const COPIED_BYTES_MAX: usize = 1 << 20;
 
 /// `passing_bytes` are the rows that would come to the entry node only to be sent on.
@@ -91,10 +91,9 @@ impl Dispatcher {
         }
         let (mut running, mut tally) = (FuturesUnordered::from_iter(context.calls(calls)), Tally::default());
         while let Some(finished) = running.next().await {
-            let (shard, mut report) = finished?;
+            let (shard, report) = finished?;
             context.count_shipped(shard, report.carried_rows());
-            report.texts.drain(..).for_each(|(ids, terms)| context.brought_text.lock().add(ids, terms));
-            tally.add(report, &output, &mut self.ending);
+            tally.add(report, context, &output, &mut self.ending);
         }
         Ok((output, tally))
     }

@@ -95,7 +95,8 @@ struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, report: Report, output: &Output, ending: &mut Ending) {
+    fn add(&mut self, report: Report, context: &Context, output: &Output, ending: &mut Ending) {
+        report.texts.into_iter().for_each(|(ids, terms)| context.brought_text.lock().add(ids, terms));
         for Sent { relation, to, due } in report.sent {
             ending.unread.insert((relation, to));
             let parts = if relation == output.held { &mut self.held } else { &mut self.parts };
@@ -152,14 +153,14 @@ impl Dispatcher {
                 as usize,
             head_bytes_max: 0,
             shuffle_relay_bytes_max: 0,
-            text_columns: Vec::new(),
+            // Heads pass the text on without a reservation.
+            text_columns: if tasks <= direct::TASKS_MAX { stage.text_columns.to_vec() } else { Vec::new() },
         };
         // The last rows come here by any way, so their size is no reason to take a longer one.
         let passing_bytes = if output.is_for_entry() { 0.0 } else { stage.expected_bytes };
         let was_direct = direct::suits(context, &work, passing_bytes);
         let (output, mut tally) = if was_direct {
-            self.run_direct(context, work, Output { text_columns: stage.text_columns.to_vec(), ..output })
-                .await?
+            self.run_direct(context, work, output).await?
         } else {
             Box::pin(self.run_relayed(context, work, output)).await?
         };

@@ -42,7 +42,7 @@ impl Dispatcher {
             running.extend(waiting.next());
             context.count_shipped(head, report.carried_rows());
             let last_rows = report.returned.take_if(|_| output.is_for_entry());
-            tally.add(report, &output, &mut self.ending);
+            tally.add(report, context, &output, &mut self.ending);
             // They may be many, so they go where they can spill.
             if let Some(batch) = last_rows {
                 let (attempt, relation, task) = (context.header.id, output.relation, self.fresh_number());

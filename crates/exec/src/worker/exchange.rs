@@ -20,12 +20,15 @@ use std::collections::BTreeMap;
 use hexad_model::{Hubs, Result};
 use rustc_hash::FxHashSet;
 
-use super::{Addressed, Context, direct};
+use super::{Addressed, Context, brought};
 use crate::physical::{ENTRY, RelationId, Route, ShardIndex};
 use crate::protocol::{Due, Output, Push, Report, Sent};
 use crate::rows::Batch;
 
 const PENDING_BYTES_MAX: usize = 2 << 20;
+/// Rows that are to stay on their shard go to the entry node if they are as few as this. It may need no task to use them,
+/// and the shard needs no word of the query's end.
+const KEPT_BYTES_MAX: usize = 1 << 10;
 /// What a pending row may take on average, notes included, before the batch counts as full.
 const PENDING_ROW_BYTES: usize = 256;
 
@@ -66,8 +69,17 @@ impl<'a> Exchange<'a> {
 
     /// Ends a task. What is left rides to its head, unless it is much or the task `is_head` itself.
     pub async fn finish_task(mut self, is_head: bool) -> Result<Report> {
-        if self.output.route == Route::Stay || self.pending.size_bytes() > self.output.task_bytes_max {
+        let (bytes, stays) = (self.pending.size_bytes(), self.output.route == Route::Stay);
+        if stays && !self.pending.is_empty() && bytes <= self.output.head_bytes_max.min(KEPT_BYTES_MAX) {
+            self.report.kept.push((self.context.shard, std::mem::take(&mut self.pending)));
+        } else if stays || bytes > self.output.task_bytes_max {
             self.send_directly().await?;
+        } else {
+            self.report.texts.extend(brought::text_to_bring(
+                self.context,
+                &self.pending,
+                &self.output.text_columns,
+            )?);
         }
         if is_head { self.finish_head().await } else { self.finish().await }
     }
@@ -79,7 +91,7 @@ impl<'a> Exchange<'a> {
         }
         if !self.pending.is_empty() && (self.output.is_for_entry() || self.output.route == Route::Stay) {
             let place = if self.output.is_for_entry() { ENTRY } else { self.context.shard };
-            self.report.texts.extend(direct::own_text(
+            self.report.texts.extend(brought::text_to_bring(
                 self.context,
                 &self.pending,
                 &self.output.text_columns,
