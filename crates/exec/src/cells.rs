@@ -103,9 +103,10 @@ impl<'de> Deserialize<'de> for Cells {
         {
             return Err(D::Error::custom("the cells name shards that cannot exist"));
         }
-        let shuffle_relays =
-            runs.into_iter().flat_map(|(shuffle_relay, len)| std::iter::repeat_n(shuffle_relay, len.into()));
-        Ok(Self { columns, shuffle_relays: shuffle_relays.collect() })
+        let mut shuffle_relays = Vec::with_capacity(shards);
+        runs.into_iter()
+            .for_each(|(relay, len)| shuffle_relays.extend(std::iter::repeat_n(relay, len.into())));
+        Ok(Self { columns, shuffle_relays })
     }
 }
 

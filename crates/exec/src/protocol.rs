@@ -113,7 +113,7 @@ pub(crate) trait Scattered: Message {
 }
 
 /// Seeking this many rows or terms costs a few times as much as waking a thread.
-const BRIEF_ROWS_MAX: usize = 128;
+pub(crate) const BRIEF_ROWS_MAX: usize = 128;
 
 impl Scattered for RunCell {}
 impl Scattered for Push {}

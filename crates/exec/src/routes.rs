@@ -16,8 +16,14 @@ struct Packed {
     steps: Vec<(i32, u16)>,
 }
 
+/// Those between the bounds `index * BUCKETS / shards`. Every task computes them, so it is done without dividing for each.
 fn equal_widths(shards: usize) -> impl Iterator<Item = Bucket> {
-    (0..shards).map(move |index| ((index + 1) * BUCKETS / shards - index * BUCKETS / shards) as Bucket)
+    let (width, spare, mut owed) = (BUCKETS / shards.max(1), BUCKETS % shards.max(1), 0);
+    (0..shards).map(move |_| {
+        let is_wider = owed + spare >= shards;
+        owed = owed + spare - if is_wider { shards } else { 0 };
+        (width + usize::from(is_wider)) as Bucket
+    })
 }
 
 /// Whether the shards share the buckets equally.
@@ -46,17 +52,26 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
 ) -> Result<Vec<(ShardId, NodeId)>, D::Error> {
     let Packed { widths, steps } = Packed::deserialize(deserializer)?;
     let count: usize = steps.iter().map(|&(_, times)| usize::from(times)).sum();
-    let widths = widths.unwrap_or_else(|| equal_widths(count.min(BUCKETS)).collect());
-    if widths.len() != count || widths.iter().map(|&width| usize::from(width)).sum::<usize>() != BUCKETS {
+    let (mut routes, mut covered) = (Vec::with_capacity(count.min(BUCKETS)), 0);
+    let mut add = |width: Bucket| {
+        let start = covered as Bucket;
+        covered += usize::from(width);
+        routes.push((ShardId { start, end: covered as Bucket }, 0));
+    };
+    match widths {
+        Some(widths) => widths.into_iter().for_each(add),
+        None => equal_widths(count.min(BUCKETS)).for_each(&mut add),
+    }
+    if routes.len() != count || covered != BUCKETS {
         return Err(D::Error::custom("the routes do not cover every bucket once"));
     }
     let steps = steps.into_iter().flat_map(|(step, times)| std::iter::repeat_n(step, times.into()));
-    let routes =
-        widths.into_iter().zip(steps).scan((0, 0), |(end, node): &mut (Bucket, NodeId), (width, step)| {
-            (*end, *node) = (*end + width, node.wrapping_add_signed(step));
-            Some((ShardId { start: *end - width, end: *end }, *node))
-        });
-    Ok(routes.collect())
+    let mut node: NodeId = 0;
+    for (route, step) in routes.iter_mut().zip(steps) {
+        node = node.wrapping_add_signed(step);
+        route.1 = node;
+    }
+    Ok(routes)
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use hexad_model::Result;
 use super::relayed::HELD_BYTES_MAX;
 use super::{Dispatcher, Tally, Work};
 use crate::physical::{self, ShardIndex};
-use crate::protocol::{Call, Output};
+use crate::protocol::{Call, Output, Report};
 use crate::worker::{Context, hand_out};
 
 /// The most that the tasks may take along, and that they may be expected to give.
@@ -89,11 +89,18 @@ impl Dispatcher {
                 }
             }
         }
-        let (mut running, mut tally) = (FuturesUnordered::from_iter(context.calls(calls)), Tally::default());
-        while let Some(finished) = running.next().await {
-            let (shard, report) = finished?;
+        let (is_alone, mut tally) = (calls.len() == 1, Tally::default());
+        let mut add = |(shard, report): (ShardIndex, Report)| {
             context.count_shipped(shard, report.carried_rows());
             tally.add(report, context, &output, &mut self.ending);
+        };
+        if let Some((shard, call)) = calls.pop_if(|_| is_alone) {
+            add((shard, context.call_alone(shard, call).await?));
+        } else {
+            let mut running = FuturesUnordered::from_iter(context.calls(calls));
+            while let Some(finished) = running.next().await {
+                add(finished?);
+            }
         }
         Ok((output, tally))
     }

@@ -87,7 +87,7 @@ struct Tally {
     parts: BTreeMap<ShardIndex, Vec<Due>>,
     held: BTreeMap<ShardIndex, Vec<Due>>,
     returned: Batch,
-    kept: BTreeMap<ShardIndex, Batch>,
+    kept: BTreeMap<ShardIndex, Arc<Batch>>,
     rows: u64,
     hub_rows: u64,
     senders: u32,
@@ -107,7 +107,7 @@ impl Tally {
         }
         for (shard, rows) in report.kept {
             self.parts.entry(shard).or_default();
-            self.kept.entry(shard).or_default().append(rows);
+            Arc::make_mut(self.kept.entry(shard).or_default()).append(rows);
         }
         report.returned.into_iter().for_each(|rows| self.returned.append(rows));
         self.rows += report.rows;
@@ -172,7 +172,7 @@ impl Dispatcher {
             tally.hub_rows += returned.hub_rows;
             returned.receivers().for_each(|shard| _ = tally.parts.entry(shard).or_default());
         }
-        let kept_bytes: usize = tally.kept.values().map(Batch::size_bytes).sum();
+        let kept_bytes: usize = tally.kept.values().map(|rows| rows.size_bytes()).sum();
         let carried_bytes = returned.delivered_bytes() + kept_bytes;
         let (has_copies, returned) = (returned.copy_to.len() > 1, returned.into_rows());
         grant.reserve_required(returned.size_bytes() + kept_bytes, "keeping rows between stages")?;
@@ -187,7 +187,7 @@ impl Dispatcher {
                 held_id: output.held,
                 returned,
                 has_copies,
-                kept: kept.into_iter().map(|(shard, rows)| (shard, Arc::new(rows))).collect(),
+                kept,
                 carried_bytes,
                 dropped: self.ending.dropped.clone(),
                 _grant: grant,

@@ -4,6 +4,7 @@ use hexad_model::{Error, Order, Result};
 use hexad_plan::order::Site;
 use hexad_plan::{Var, VarSet};
 use hexad_sparql::Expr;
+use smallvec::SmallVec;
 
 use crate::dispatch::{Branch, Start};
 use crate::physical::{Fold, Op, Operand, Place, Reduce, Route, ShardIndex};
@@ -347,7 +348,7 @@ impl Fragment {
     /// The route after which all that is known of the rows' location holds again, wherever they have been.
     pub fn route_back(&self, near: ShardIndex) -> Route {
         self.route_by_keys().unwrap_or_else(|| match self.shards(near) {
-            only if only.len() == 1 => Route::To(only),
+            only if only.len() == 1 => Route::To(only.to_vec()),
             _ => Route::Stay,
         })
     }
@@ -371,8 +372,8 @@ impl Fragment {
     }
 
     /// The shards that would run it. Unplaced rows count as being on `near`.
-    pub fn shards(&self, near: ShardIndex) -> Vec<ShardIndex> {
-        let mut shards = Vec::new();
+    pub fn shards(&self, near: ShardIndex) -> SmallVec<[ShardIndex; 8]> {
+        let mut shards = SmallVec::new();
         for branch in &self.branches {
             match &branch.start {
                 Start::Unplaced(_) => shards.push(near),

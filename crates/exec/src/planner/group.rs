@@ -137,7 +137,7 @@ impl Planner<'_> {
         }
 
         let mut atoms = self.atoms(group, &members, required.ranked_by, !input.is_unit()).await?;
-        let seeks = if input.is_unit() {
+        let seeks = if input.is_unit() && !group.filters.is_empty() {
             Box::pin(self.count_ranges(group, &mut atoms)).await?
         } else {
             Seeks::default()
@@ -278,7 +278,7 @@ impl Planner<'_> {
         // An `OPTIONAL` removes no row, so it goes early only to save a stage, and not for many rows that will go.
         let optionals = is_leaving && step.rows_before - last_rows < self.tuned(WASTED_ROWS_MAX);
         let reach = Reach { optionals, exchanges: step.rows_before <= self.tuned(2.0 * last_rows) };
-        if is_leaving || is_growing {
+        if (is_leaving || is_growing) && !pushdown.is_empty() {
             fragment = Box::pin(self.apply_in_place(fragment, pushdown, &kept, reach)).await?;
         }
         let mut own_steps = steps.iter().filter(|other| other.fragment == step.fragment);

@@ -114,7 +114,7 @@ impl Planner<'_> {
         shard: ShardIndex,
         required: &RequiredProperties,
     ) -> Result<Fragment> {
-        if fragment.location == Location::Unplaced || fragment.shards(self.near_shard) == [shard] {
+        if fragment.location == Location::Unplaced || fragment.shards(self.near_shard)[..] == [shard] {
             return Ok(Self::place(fragment, Location::Shard(shard), |batch| vec![(shard.into(), batch)]));
         }
         self.run(fragment.trim(required), Route::To(vec![shard])).await
@@ -306,7 +306,7 @@ impl Planner<'_> {
             if left.location == Location::Unplaced {
                 left = self.move_to_shard(left, self.near_shard, required).await?;
             }
-            Route::To(targets)
+            Route::To(targets.to_vec())
         } else {
             let shards = self.receivers(left.rows + right.rows);
             let route = follow(&right).unwrap_or(Route::Hash { vars: keys.to_vec(), shards });

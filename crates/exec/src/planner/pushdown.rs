@@ -71,6 +71,10 @@ impl<'a> Pushdown<'a> {
         Self { waiting: waiting.collect(), above }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// Whether some operator could remove rows once they are on the shard of `var`.
     pub fn filters_by(&self, var: Var) -> bool {
         self.waiting.iter().any(|waiting| waiting.filters_by(var))

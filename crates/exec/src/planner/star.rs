@@ -80,7 +80,7 @@ impl Planner<'_> {
             (Slot::Var(_), _) | (_, Location::Unplaced) => false,
             (Slot::Const(constant), _) => {
                 let centre = self.constants[constant];
-                fragment.shards(self.near_shard) == [self.context.router.home(centre)]
+                fragment.shards(self.near_shard)[..] == [self.context.router.home(centre)]
                     && (star.side == Side::Subject || !self.is_hub(centre))
             }
         }

@@ -104,7 +104,7 @@ impl Statistics<'_> {
         let first = anchors.next();
         let has_choice = has_rivals || anchors.any(|anchor| Some(anchor) != first);
 
-        let mut wanted = Vec::new();
+        let mut wanted = Vec::with_capacity(3 * ranges.len());
         for ranges in &ranges {
             wanted.extend([(ranges.by_subject, None), (ranges.by_object, None)]);
             wanted.extend(ranges.own.filter(|(_, home)| home.is_none() || has_choice));
@@ -182,6 +182,7 @@ impl Statistics<'_> {
         let (cache, now) = (&self.cache.0, Instant::now());
         let (mut counts, mut asked) =
             (FxHashMap::default(), BTreeMap::<ShardIndex, Vec<(Range, f64)>>::new());
+        counts.reserve(wanted.len());
         let sample_scale = 1.0 / self.context.header.routes[usize::from(self.near_shard)].0.share();
         for (range, home) in wanted {
             match cache.lock().get(&range).filter(|(_, read_at)| now < *read_at + KEEP) {
@@ -207,7 +208,12 @@ impl Statistics<'_> {
                 },
             )
         });
-        for (shard, estimates) in self.context.call_each(calls.collect()).await? {
+        let calls: Vec<_> = calls.collect();
+        if calls.is_empty() {
+            return Ok(counts);
+        }
+        // Boxed, because it is large, and would make every future above it so.
+        for (shard, estimates) in Box::pin(self.context.call_each(calls)).await? {
             let mut cache = cache.lock();
             for (&(range, scale), (entries, distinct)) in asked[&shard].iter().zip(estimates) {
                 let count = Count {

@@ -17,13 +17,17 @@ pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, call: Call) -> Resul
     if tasks.iter().any(|task| task.branch >= pipelines.len()) {
         return Err(Error::Internal("a call for a branch that is not in its stage".into()));
     }
-    let (mut tasks, mut total) = (tasks.into_iter(), Report::default());
+    let (mut tasks, mut total) = (tasks.into_iter(), None::<Report>);
+    let mut add = |report| match &mut total {
+        Some(total) => total.add(report),
+        None => total = Some(report),
+    };
     while let Some(task) = tasks.next() {
         let pipeline = pipelines[task.branch].clone();
         let task = RunTask { header: header.clone(), priority, pipeline, output: output.clone(), task };
         let mut running = pin!(task::run(worker.clone(), job.clone(), task, Role::Called));
         if let Poll::Ready(report) = futures::poll!(running.as_mut()) {
-            total.add(report?);
+            add(report?);
             continue;
         }
         // The morsel is used up, or the task waits for something. The others get jobs of their own, so that they can
@@ -36,7 +40,7 @@ pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, call: Call) -> Resul
                 .call(worker.env.node, Call { header, priority, pipelines, output, tasks: vec![task] })
         });
         let (others, report) = try_join(try_join_all(others), running).await?;
-        std::iter::once(report).chain(others).for_each(|report| total.add(report));
+        std::iter::once(report).chain(others).for_each(&mut add);
     }
-    Ok(total)
+    Ok(total.unwrap_or_default())
 }

@@ -60,7 +60,7 @@ impl<'a> Exchange<'a> {
             // One after another, so that they arrive in their order.
             for piece in std::mem::take(&mut self.pending).pieces_within(Batch::ENCODED_BYTES_MAX) {
                 self.pending = piece;
-                self.send_directly().await?;
+                Box::pin(self.send_directly()).await?;
                 self.flush().await?;
             }
         }
@@ -73,7 +73,7 @@ impl<'a> Exchange<'a> {
         if stays && !self.pending.is_empty() && bytes <= self.output.head_bytes_max.min(KEPT_BYTES_MAX) {
             self.report.kept.push((self.context.shard, std::mem::take(&mut self.pending)));
         } else if stays || bytes > self.output.task_bytes_max {
-            self.send_directly().await?;
+            Box::pin(self.send_directly()).await?;
         } else {
             self.report.texts.extend(brought::text_to_bring(
                 self.context,
@@ -81,13 +81,13 @@ impl<'a> Exchange<'a> {
                 &self.output.text_columns,
             )?);
         }
-        if is_head { self.finish_head().await } else { self.finish().await }
+        if is_head { Box::pin(self.finish_head()).await } else { self.finish().await }
     }
 
     /// Ends a task of a direct call. What is left goes back unaddressed if it is little, and otherwise as from a head.
     pub async fn finish_called(mut self) -> Result<Report> {
         if self.pending.size_bytes() > self.output.head_bytes_max {
-            return self.finish_task(true).await;
+            return Box::pin(self.finish_task(true)).await;
         }
         if !self.pending.is_empty() && (self.output.is_for_entry() || self.output.route == Route::Stay) {
             let place = if self.output.is_for_entry() { ENTRY } else { self.context.shard };

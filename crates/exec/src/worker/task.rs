@@ -83,7 +83,8 @@ async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Ro
     });
     if let Role::AlsoHead { deliveries } = role {
         for delivery in deliveries {
-            head::deliver(&context, &layout.hubs, delivery, std::slice::from_mut(&mut task)).await?;
+            Box::pin(head::deliver(&context, &layout.hubs, delivery, std::slice::from_mut(&mut task)))
+                .await?;
         }
     }
     for input in task.inputs {

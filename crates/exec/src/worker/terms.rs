@@ -11,9 +11,9 @@ use smallvec::SmallVec;
 
 use super::Context;
 use crate::budget::Grant;
-use crate::operator::Terms;
+use crate::operator::{Site, Terms};
 use crate::physical::ShardIndex;
-use crate::protocol::{Intern, TermsOf};
+use crate::protocol::{BRIEF_ROWS_MAX, Intern, TermsOf};
 use crate::rows::{Batch, distinct};
 
 /// The least room that a term is given before the rows are fetched in smaller groups.
@@ -155,9 +155,18 @@ impl Context {
             }));
         }
         if !wanted.is_empty() {
-            // Boxed, because it is large and is not needed if the cache has all.
-            let requests = Box::pin(self.request_terms(&wanted, max_bytes, slack_bytes, &mut list));
-            let Some(offsets) = requests.await? else { return Ok(None) };
+            let mut offsets = SmallVec::<[u32; 16]>::from_elem(0, wanted.len());
+            if let Some(own) = wanted.get_mut(usize::from(self.shard)).filter(|_| self.snapshot.is_some()) {
+                offsets[usize::from(self.shard)] = list.len() as u32;
+                self.read_own_terms(own, max_bytes, &mut list);
+            }
+            // Boxed, because it is large and is often not needed.
+            if wanted.iter().any(|ids| !ids.is_empty())
+                && !Box::pin(self.request_terms(&wanted, max_bytes, slack_bytes, &mut list, &mut offsets))
+                    .await?
+            {
+                return Ok(None);
+            }
             for (id, place) in places.iter_mut().filter(|(_, place)| (REQUESTED..Terms::NONE).contains(place))
             {
                 *place = *place - REQUESTED + offsets[request_of(*id)];
@@ -170,15 +179,29 @@ impl Context {
         Ok(Some((list, columns)))
     }
 
-    /// Appends to `list` the terms of the `wanted` ids, which are listed by turn and shard, and gives where those of each
-    /// request begin. `None` as for [`Context::fetch`].
+    /// Appends to `list` the terms of a few `ids` of the task's own shard, and takes those away. Whatever is unusual, a failure
+    /// too, it leaves to a request.
+    fn read_own_terms(&self, ids: &mut Vec<Id>, max_bytes: usize, list: &mut TermList) {
+        let (room_bytes, mut terms) = (max_bytes.saturating_sub(list.size_bytes()), TermList::default());
+        if ids.len() <= BRIEF_ROWS_MAX
+            && ids.iter().all(|id| id.is_stored())
+            && self.worker.texts.read_through(self.snapshot(), ids, room_bytes, &mut terms) == Ok(true)
+        {
+            list.append(terms);
+            ids.clear();
+        }
+    }
+
+    /// Appends to `list` the terms of the `wanted` ids, which are listed by turn and shard, and notes in `offsets` where those
+    /// of each request begin. False where [`Context::fetch`] gives `None`.
     async fn request_terms(
         &self,
         wanted: &[Vec<Id>],
         max_bytes: usize,
         slack_bytes: usize,
         list: &mut TermList,
-    ) -> Result<Option<Vec<u32>>> {
+        offsets: &mut [u32],
+    ) -> Result<bool> {
         let (shards, max_bytes) = (self.shards(), max_bytes.saturating_sub(list.size_bytes()));
         let total: usize = wanted.iter().map(Vec::len).sum();
         // The entry node fetches the text of an answer batch after batch, and so would wait its turn again for each.
@@ -200,11 +223,10 @@ impl Context {
                 self.call_each((0..).zip(of_turn).filter(|(_, ids)| !ids.is_empty()).map(ask).collect()),
             );
         }
-        let mut offsets = vec![0; wanted.len()];
         for (turn, replies) in try_join_all(calls).await?.into_iter().enumerate() {
             for (shard, (terms, epoch)) in replies {
                 self.note_epoch(shard, epoch);
-                let Some(terms) = terms else { return Ok(None) };
+                let Some(terms) = terms else { return Ok(false) };
                 let request = turn * shards + usize::from(shard);
                 if terms.len() != wanted[request].len() {
                     return Err(Error::Internal("a shard sent the wrong number of terms".into()));
@@ -217,7 +239,7 @@ impl Context {
                 list.append(terms);
             }
         }
-        Ok(Some(offsets))
+        Ok(true)
     }
 
     /// An id for each term, with a commit by which every replica knows it if it is a stored one.

@@ -124,8 +124,16 @@ impl<'a> Router<'a> {
                 tie_break: self.tie_break(zone.unwrap_or_default(), copy),
             }
         };
-        let best =
-            |shard: &Shard, copy: (&str, CopyNumber)| shard.serving().min_by_key(|&node| rank(node, copy));
+        let best = |shard: &Shard, copy: (&str, CopyNumber)| {
+            // Ranking hundreds of replicas would be a good part of a short query.
+            let is_plainly_best = |&node: &NodeId| {
+                self.failures.is_empty() && troubled.is_empty() && placement.copy_of(node) == Some(copy)
+            };
+            shard
+                .serving()
+                .find(is_plainly_best)
+                .or_else(|| shard.serving().min_by_key(|&node| rank(node, copy)))
+        };
 
         let own_copy = (self.own_zone, placement.copies.number_of(self.me));
         let least_busy =

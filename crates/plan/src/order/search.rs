@@ -46,8 +46,11 @@ pub fn steps(atoms: &[Atom], shards: usize) -> Vec<Step> {
     let model = Model::new(chosen.iter().map(|&atom| &atoms[atom]).collect(), shards);
     let mut ways = search(&model, 1, f64::INFINITY);
     let Some(bound_ns) = ways.last().map(Way::score) else { return Vec::new() };
-    let better = search(&model, WAYS_TIMES_ATOMS / chosen.len(), bound_ns);
-    if !better.is_empty() {
+    // Of two atoms, the first pass has tried every way.
+    if chosen.len() > 2
+        && let better = search(&model, WAYS_TIMES_ATOMS / chosen.len(), bound_ns)
+        && !better.is_empty()
+    {
         ways = better;
     }
     let mut steps = Vec::new();
@@ -101,8 +104,8 @@ fn search(model: &Model<'_>, width: usize, bound_ns: f64) -> Vec<Way> {
     // An atom that shares no variable may be added at any time. Any other cross product waits until one side
     // has nothing left to join with, or two growing ends would be tied together and multiply.
     let loners = each(all).filter(|atom| model.around(1 << atom) == 0).fold(0, |set, atom| set | 1 << atom);
-    let mut ways: Vec<Way> = Vec::new();
-    let mut arounds: Vec<Atoms> = Vec::new();
+    let mut ways: Vec<Way> = Vec::with_capacity(4 * count);
+    let mut arounds: Vec<Atoms> = Vec::with_capacity(4 * count);
     let mut levels = Vec::with_capacity(count);
     let mut found: FxHashMap<(Atoms, Site), Way> = FxHashMap::default();
     for size in 1..=count {
