@@ -126,14 +126,6 @@ impl Scattered for Call {
     }
 }
 
-impl Scattered for RunTask {
-    fn is_brief(&self) -> bool {
-        matches!(self.task.source, Source::Relation(_))
-            && self.task.inputs.iter().all(|input| input.due.is_empty())
-            && self.task.carried().all(|rows| rows.len <= BRIEF_ROWS_MAX)
-    }
-}
-
 impl Scattered for TermsOf {
     fn is_brief(&self) -> bool {
         self.ids.len <= BRIEF_ROWS_MAX
@@ -146,7 +138,7 @@ impl Scattered for Estimate {
     }
 }
 
-/// One node's part of a small stage, straight from the entry node.
+/// Some tasks of one node, from the entry node or from a head.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub header: Arc<Header>,
@@ -183,6 +175,7 @@ pub(crate) struct Delivery {
     pub held: Option<Input>,
 }
 
+/// One task with all that it needs. As a message it comes only from heads of builds that end at format 13.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunTask {
     pub header: Arc<Header>,
@@ -241,7 +234,7 @@ pub(crate) struct FetchSlice {
 }
 
 /// What becomes of a stage's rows.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Output {
     pub route: Route,
     pub relation: RelationId,

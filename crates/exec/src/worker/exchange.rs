@@ -28,7 +28,7 @@ use crate::rows::Batch;
 const PENDING_BYTES_MAX: usize = 2 << 20;
 /// Rows that are to stay on their shard go to the entry node if they are as few as this. It may need no task to use them,
 /// and the shard needs no word of the query's end.
-const KEPT_BYTES_MAX: usize = 1 << 10;
+pub(super) const KEPT_BYTES_MAX: usize = 1 << 10;
 /// What a pending row may take on average, notes included, before the batch counts as full.
 const PENDING_ROW_BYTES: usize = 256;
 

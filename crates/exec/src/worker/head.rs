@@ -7,17 +7,21 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::{Error, Hubs, Placement, Result};
-use hexad_scheduler::Job;
 use hexad_scheduler::tuning::STEERING_MARGIN;
+use hexad_scheduler::{Job, Priority};
 use rustc_hash::FxHashSet;
 
-use super::exchange::Exchange;
+use super::exchange::{Exchange, KEPT_BYTES_MAX};
 use super::task::{self, Role};
 use super::{Addressed, Context, Tidy, Worker};
+use crate::budget::SMALL_BYTES;
 use crate::operator::Site;
-use crate::physical::{RelationId, Route, ShardIndex};
-use crate::protocol::{Delivery, Report, RunCell, RunTask, Task};
+use crate::physical::{self, Pipeline, RelationId, Route, ShardIndex};
+use crate::protocol::{Call, Copied, Delivery, Output, Report, RunCell, RunTask, Task};
 use crate::rows::{Batch, Buffer};
+
+/// A reply has the rows of all its tasks, and must stay well within a message.
+const CALL_TASKS_MAX: usize = 4;
 
 pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, cell: RunCell) -> Result<Report> {
     let RunCell { header, priority, head, number, pipelines, output, deliveries, mut tasks } = cell;
@@ -48,11 +52,8 @@ async fn run_members(worker: Arc<Worker>, job: Arc<Job>, cell: RunCell) -> Resul
         delivered_bytes += deliver(&context, &layout.hubs, delivery, &mut tasks).await?;
         grant.reserve_required(delivered_bytes, "handing rows to the shards nearby")?;
     }
-    let calls = tasks.into_iter().map(|task| {
-        let (header, pipeline) = (context.header.clone(), pipelines[task.branch].clone());
-        (task.shard, RunTask { header, priority, pipeline, output: output.clone(), task })
-    });
-    let (report, returned) = run_tasks(&context, calls.collect(), &layout.placement).await?;
+    let calls = calls_to_members(&context, priority, &pipelines, &output, tasks);
+    let (report, returned) = run_calls(&context, calls, &layout.placement).await?;
     drop(grant);
 
     let mut exchange = Exchange::new(&context, &output, &layout.hubs, report);
@@ -62,6 +63,44 @@ async fn run_members(worker: Arc<Worker>, job: Arc<Job>, cell: RunCell) -> Resul
     let mut report = exchange.finish_head().await?;
     report.usage.add(context.take_usage());
     Ok(report)
+}
+
+/// One call for every few tasks of a node.
+fn calls_to_members(
+    context: &Context,
+    priority: Priority,
+    pipelines: &[Arc<Pipeline>],
+    output: &Output,
+    mut tasks: Vec<Task>,
+) -> Vec<(ShardIndex, Call)> {
+    // What a member keeps goes on to the entry node. What it returns is the head's to send on.
+    let is_kept = output.is_for_entry() || output.route == Route::Stay;
+    let head_bytes_max =
+        if is_kept { output.head_bytes_max.min(KEPT_BYTES_MAX) } else { output.task_bytes_max };
+    let (header, output) = (&context.header, Arc::new(Output { head_bytes_max, ..output.clone() }));
+    tasks.sort_by_key(|task| (header.node(task.shard), task.branch));
+    let mut calls = Vec::<(ShardIndex, Call)>::with_capacity(tasks.len());
+    for task in tasks {
+        let pipeline = &pipelines[task.branch];
+        let takes_it = |(first, call): &(ShardIndex, Call)| {
+            header.node(*first) == header.node(task.shard)
+                && call.tasks.len() < CALL_TASKS_MAX
+                && call.copy_bytes() + physical::size_bytes(&pipeline.ops) <= SMALL_BYTES
+        };
+        if !calls.last().is_some_and(takes_it) {
+            let (header, output) = (header.clone(), output.clone());
+            calls.push((
+                task.shard,
+                Call { header, priority, pipelines: Vec::new(), output, tasks: Vec::new() },
+            ));
+        }
+        let (_, call) = calls.last_mut().expect("there is one now");
+        if !call.pipelines.last().is_some_and(|last| Arc::ptr_eq(last, pipeline)) {
+            call.pipelines.push(pipeline.clone());
+        }
+        call.tasks.push(Task { branch: call.pipelines.len() - 1, ..task });
+    }
+    calls
 }
 
 /// Cuts the cell's rows of one relation among the tasks that read it, and gives their size.
@@ -112,13 +151,14 @@ pub(crate) fn hand_out(
 }
 
 /// Adds up the reports. Their rows are stored as they come, so that they count against the budget.
-async fn run_tasks(
+async fn run_calls(
     context: &Context,
-    calls: Vec<(ShardIndex, RunTask)>,
+    calls: Vec<(ShardIndex, Call)>,
     placement: &Placement,
 ) -> Result<(Report, Buffer)> {
     let (mut total, mut returned) = (Report::default(), context.buffer());
-    let at_once = context.tasks_at_once(&calls, placement)?;
+    let tasks_per_call = calls.iter().map(|(_, call)| call.tasks.len()).max().unwrap_or(1);
+    let at_once = context.tasks_at_once(&calls, placement)?.div_ceil(tasks_per_call);
     let mut waiting = context.calls(calls);
     let mut running: FuturesUnordered<_> = waiting.by_ref().take(at_once).collect();
     while let Some(finished) = running.next().await {

@@ -26,7 +26,7 @@ const CACHED_BATCH_ROWS: usize = 4 << 10;
 /// Whether a task has a head above it.
 pub(super) enum Role {
     Member,
-    /// The entry node has called it directly.
+    /// It is part of a [`Call`](crate::protocol::Call).
     Called,
     /// It is alone in its cell. So it takes the cell's rows in, and sends its own on, as a head would.
     AlsoHead {
