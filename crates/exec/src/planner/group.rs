@@ -136,7 +136,7 @@ impl Planner<'_> {
             later.extend(filters.iter().flat_map(|(_, read)| read.iter()));
         }
 
-        let mut atoms = self.atoms(group, &members, required.ranked_by, !input.is_unit()).await?;
+        let mut atoms = self.atoms(group, &members, required.ranked_by, !input.vars.is_empty()).await?;
         let seeks = if input.is_unit() && !group.filters.is_empty() {
             Box::pin(self.count_ranges(group, &mut atoms)).await?
         } else {

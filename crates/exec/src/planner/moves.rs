@@ -16,8 +16,10 @@ use crate::rows::Batch;
 const ROWS_PER_RECEIVER: f64 = 20_000.0;
 /// Leaving the larger side where it is saves a stage, which is worth shipping this many more rows.
 const STAGE_ROWS: f64 = 4_000.0;
-/// So many seeks cost about as much as a stage.
+/// So many seeks cost about as much as a stage of two tasks.
 const REPEATED_SEEKS_MAX: f64 = 500.0;
+/// With no more rows than this on average, every task is likely to return its own.
+const KEPT_ROWS_PER_TASK: f64 = 8.0;
 /// Up to this many rows are tested for hubs whenever they are sent home, in case their incoming edges are wanted later.
 const HUB_TESTED_ROWS_MAX: f64 = 20_000.0;
 /// Up to this many rows are sent to their key's shard whole, which costs less than a stage that sends only the keys.
@@ -54,7 +56,13 @@ impl Planner<'_> {
         {
             fragment = self.move_home(fragment, key, true, required).await?;
         }
-        if fragment.cost_to_repeat() * (readers as f64 - 1.0) <= self.tuned(REPEATED_SEEKS_MAX) {
+        // Storing many rows takes a task on each of their shards. A few come here, and so save a task later.
+        let tasks = fragment.shards(self.near_shard).len() as f64;
+        let pairs_of_tasks =
+            if fragment.rows > KEPT_ROWS_PER_TASK * tasks { (tasks / 2.0).max(1.0) } else { 1.0 };
+        if fragment.cost_to_repeat() * (readers as f64 - 1.0)
+            <= self.tuned(REPEATED_SEEKS_MAX * pairs_of_tasks)
+        {
             return Ok(fragment);
         }
         if let Location::Home { var, hub_free: false } = fragment.location

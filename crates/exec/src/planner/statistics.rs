@@ -107,7 +107,12 @@ impl Statistics<'_> {
         let mut wanted = Vec::with_capacity(3 * ranges.len());
         for ranges in &ranges {
             wanted.extend([(ranges.by_subject, None), (ranges.by_object, None)]);
-            wanted.extend(ranges.own.filter(|(_, home)| home.is_none() || has_choice));
+            // A triple of constants is there or is not, which no plan depends on.
+            wanted.extend(
+                ranges
+                    .own
+                    .filter(|((_, prefix), home)| home.is_none() || has_choice && !prefix[2].is_bound()),
+            );
         }
         let counts = self.counts(wanted).await?;
         let atom = |(triple, ranges): (&Triple, Ranges)| {
@@ -127,6 +132,9 @@ impl Statistics<'_> {
             }
             if matches!(triple.object, Slot::Const(object) if self.is_hub(self.constants[object])) {
                 object_site = Site::Scattered;
+            }
+            if triple.vars().next().is_none() {
+                rows = 1.0;
             }
             let rows =
                 ranges.own.and_then(|(range, _)| counts.get(&range)).map_or(rows, |own| own.entries).max(1.0);
