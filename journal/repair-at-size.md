@@ -7,7 +7,7 @@
 A replica that is spread over nodes would have been a new thing for routing, the feed and recovery. A split is an old one. So the zones that still have the shard split it without the dead node, and each half is
 an ordinary lost shard. That became affordable when [a split stopped needing twice the disk](pieces.md#splits), since the survivors' disks are as full as the zone's that lost it.
 
-Shards are never joined, so the review splits only if at most eight parts would all fit, every node of the zone is ready or given up, and nothing is being copied there. It remembers nothing:
+Shards are never joined, so the review splits only if at most eight parts would all fit, two other zones have it, every node of the zone is ready or given up, and nothing is being copied there. It remembers nothing:
 if room turns up, the dead replica counts again and the split is called off.
 
 A copy used to need a quarter more than its size. On 24 GB with 10.8 used, that is 13.5 GB of 13.2, so every loss would have cost a split. The margin now ends at 1 GiB.

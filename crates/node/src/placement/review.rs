@@ -263,8 +263,8 @@ impl Review<'_> {
             !self.is_dead(it.node) || !self.fits_only_in_parts(draft, shard, draft.zone_of(it.node))
         };
         let splitters = Vec::from_iter(all.iter().filter(takes_part).filter(is_awaited).copied());
-        // If all of them are on full disks, nobody can split it.
-        if splitters.is_empty() { all.clone() } else { splitters }
+        // The dead node may yet return with the only second copy, so it is not struck off for one zone's sake.
+        if draft.zones_of(&splitters).len() < 2 { all.clone() } else { splitters }
     }
 
     /// No split ends while a load is open, and a dump keeps one open for as long as its reader likes.

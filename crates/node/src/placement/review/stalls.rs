@@ -112,7 +112,7 @@ impl fmt::Display for StalledRepair {
             Cause::NeedsSplit => write!(
                 f,
                 ": that takes a node with {needed_mib} MiB free, and none has over {free_mib} MiB. It would fit in parts, but a split waits for \
-                 open loads and other copies, and needs the zone's nodes ready and the other replicas sound and with room. \
+                 open loads and other copies, and needs the zone's nodes ready and sound replicas with room in two other zones. \
                  Make room, or add a node to the zone",
             ),
             Cause::Queued => write!(f, " yet: another copy or a split must end first"),

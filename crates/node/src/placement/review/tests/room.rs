@@ -43,6 +43,7 @@ fn the_leader_says_why_a_lost_shard_is_not_rebuilt() {
     for (dead, free_mib, builders, reason) in [
         (&[0][..], [0, 1249, 100], &[][..], "a node with 1250 MiB free, and none has over 1249 MiB"),
         (&[0], [0, 1249, 900], &[], "yet: another copy or a split"),
+        (&[0, 3, 4, 5], [0, 1249, 900], &[], "in two other zones"),
         (&[0, 1], [0, 0, 1380], &[2], "yet: another copy"),
         (&[0, 1, 2], [0; 3], &[], "and 2 more: none of its nodes is ready"),
         (&[0, 3, 4, 5, 6, 7, 8], [9000; 3], &[], "no replica is sound"),
