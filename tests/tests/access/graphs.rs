@@ -292,6 +292,14 @@ fn a_prefix_finds_its_graphs_among_100_000_on_the_smallest_nodes() {
     for node in [1, 2, 3, 1] {
         assert_eq!([site.select(&all, node, count), site.select(&one, node, count)], ["100000 4", "25000 1"]);
     }
+    // So many rows are tested against a bitmap, which is filled by a scan of its own. This token's graphs are not yet judged.
+    let donors = String::from_iter((0..20_000).map(|n| format!("<urn:d{n}> ")));
+    let query = format!("SELECT (COUNT(*) AS ?n) {{ VALUES ?s {{ {donors} }} ?s <urn:site> '2' }}");
+    let token = site.token("some", "--role=read --read-graph=http://example.org/site/2/donor/1*");
+    let request = || with(&token, site.cluster.query_request(1, &query)).parameter("format", "tsv");
+    let reply = Request::send_until_admitted(|| request().parameter("union-default-graph", "true"));
+    let visible = (0..20_000).filter(|n| n % 4 == 2 && n.to_string().starts_with('1')).count();
+    assert_eq!(reply.ok().rows(), [[visible.to_string()]]);
     site.update(&one, "INSERT DATA { GRAPH <http://example.org/site/2/new> { [] <urn:site> '2' } }").ok();
     assert_eq!(site.select(&one, 1, count), "25001 1");
     site.update(

@@ -78,6 +78,32 @@ fn opens_whole_and_takes_writes(name: &str) {
     old.check();
 }
 
+#[test]
+fn limits_and_providers_are_refused_until_the_upgrade() {
+    let old = OldFolder::at_a_free_port("format-13/hubs_tokens_keys");
+    let (cluster, create) = (&old.cluster, |limit| ["token", "create", "limited", "--role=read", limit]);
+    cluster.up();
+    for limit in ["--read-graph=default", "--expires=1d"] {
+        let output = cluster.hexad(&create(limit));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("hexad cluster upgrade"), "{output:?}");
+    }
+
+    let file = cluster.dir().join("cluster.toml");
+    let settings = fs::read(&file).unwrap();
+    cluster.down();
+    let (dir, owner) = (cluster.dir().to_str().unwrap(), format!("--owner={}", std::process::id()));
+    let provider = format!("--set=http.oidc={{issuer='{}',audience='a'}}", cluster.url(1));
+    let output =
+        cluster.hexad(&["cluster", "up", "--dir", dir, &owner, &provider, "--set=http.access_version=9"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("http.oidc needs format 14"), "{output:?}");
+    cluster.down();
+    fs::write(file, settings).unwrap();
+    cluster.up();
+
+    run(cluster, &["cluster", "upgrade"]);
+    run(cluster, &create("--read-graph=default"));
+}
+
 fn format_of(cluster: &Cluster) -> Format {
     let description = cluster.request(1, "GET", "/admin/cluster").send().ok().json();
     serde_json::from_value(description["format"].clone()).unwrap()
