@@ -211,6 +211,11 @@ async fn checked(response: Response, text: &str) -> Result<Response> {
         Ok(Problem { detail, line: Some(line), column: Some(column) }) => {
             bail!("{detail}\n{}", text::point_at(text, line, column))
         }
+        Ok(Problem { detail, .. }) if status == StatusCode::NOT_FOUND => {
+            bail!(
+                "{detail} ({status}). If that node runs an earlier version of hexad, upgrade the cluster first"
+            )
+        }
         Ok(Problem { detail, .. }) => bail!("{detail} ({status})"),
         Err(_) if status.is_redirection() => {
             bail!("the endpoint answered {status}; give the URL that it leads to")

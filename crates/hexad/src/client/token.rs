@@ -81,7 +81,7 @@ fn row(token: &Value) -> [String; 5] {
         text("name", ""),
         text("role", ""),
         graphs("read_graphs"),
-        graphs("write_graphs"),
+        if token["role"] == "read" { "none".into() } else { graphs("write_graphs") },
         text("expires", "never"),
     ]
 }
