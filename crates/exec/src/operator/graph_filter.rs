@@ -7,7 +7,7 @@
 use hexad_model::{AllowedGraphs, Id, Result};
 use hexad_runtime::{Memory, Pool, Reservation};
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Site;
 use crate::physical::{GraphSet, Graphs};
@@ -61,6 +61,8 @@ impl Verdicts {
 #[derive(Default)]
 pub(super) struct GraphFilter {
     allowed: Vec<Id>,
+    /// Made only for a column in which some graph is hidden.
+    allowed_set: FxHashSet<Id>,
     unjudged: Vec<Id>,
     hides_any: bool,
     is_blocked: bool,
@@ -98,9 +100,9 @@ impl GraphFilter {
         if !self.hides_any {
             return Some(GraphSet::All);
         }
-        self.allowed.sort_unstable();
-        self.allowed.dedup();
-        Some(GraphSet::Among(&self.allowed))
+        self.allowed_set.clear();
+        self.allowed_set.extend(&self.allowed);
+        Some(GraphSet::Hashed(&self.allowed_set))
     }
 
     fn recall(&mut self, verdicts: &Verdicts, allowed: &AllowedGraphs, column: &[Id]) {

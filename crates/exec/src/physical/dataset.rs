@@ -4,6 +4,7 @@
 //! attempt's header, and a pattern only names one.
 
 use hexad_model::{AllowedGraphs, GraphRule, Id};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 /// The graphs of a query's `FROM` and `FROM NAMED`. Each list is sorted.
@@ -78,6 +79,7 @@ pub(crate) enum GraphSet<'a> {
     Named,
     /// Sorted.
     Among(&'a [Id]),
+    Hashed(&'a FxHashSet<Id>),
 }
 
 impl GraphSet<'_> {
@@ -87,6 +89,7 @@ impl GraphSet<'_> {
             Self::All => true,
             Self::Named => graph != Id::DEFAULT_GRAPH,
             Self::Among(graphs) => graphs.binary_search(&graph).is_ok(),
+            Self::Hashed(graphs) => graphs.contains(&graph),
         }
     }
 
