@@ -22,6 +22,26 @@ A graph that the query names is judged by its text on the entry node, and so is 
 The rules ride in each pattern that needs them, and not in the attempt's header as `FROM` does. The header has no field names, so a field there would have meant a second form of three messages.
 A variant at the end of an enum costs a client without limits no byte.
 
+## Cost
+
+Six nodes and the client on four cores of an overloaded machine, with the profile `quick`. The figures are the nodes' CPU for one query, in ms. The two tokens took turns on one cluster.
+
+| | no limits | limited |
+| --- | --- | --- |
+| the main job on 3 million triples: 100 queries and 5,000 written triples a second; mean and range of 7 runs of 10 s | 10.56 (9.8 to 11.9) | 10.47 (9.8 to 11.5) |
+| short queries of the varied mix, 1,000 a second; likewise | 1.48 (1.24 to 1.65) | 1.46 (1.22 to 1.73) |
+| counting a million quads in 100,000 graphs, all under the prefix | 10 | 14 |
+| the same, with a quarter under the prefix | 10 | 19 |
+
+The last was 32 ms while each column's allowed graphs were sorted and searched, as those of `FROM` are. A hash set alone made it 19.
+The top rate was not measured, and nor was this build against the one before it.
+
+## Tests
+
+11,203 random queries and 3,793 random updates, with random rules, agreed with the reference on a store without the hidden graphs. The simulation of tokens passed 44 seeds.
+The checker, with `--faults revoke,short --also tokens`, found no violation in 496 requests with a limited token and 400 with an expired one.
+Three faults were put in on purpose, in one build: a named graph that was not judged, a bitmap that was not filtered, and no check of expiry. The tests that aim at each failed.
+
 ## What would have leaked
 
 - **The loader's ids.** The first guess was that only `IdsOf` leaks, by saying whether a term exists. It is worse: ids are dense, and a confined load may use any id that has a term.
