@@ -65,6 +65,7 @@ use self::survey::Finding;
 use crate::client::Shared;
 use crate::client::standing::{Report, Standing};
 use crate::incarnation::Incarnation;
+use crate::record::Record;
 use crate::state::{State, voters};
 use crate::storage::{
     HardState, Job, Opened, Position, READ_BYTES, RaftStorage, Room, Store, conf_state, node_id, raft_id,
@@ -301,6 +302,10 @@ impl Voter {
     fn take(&mut self, input: Input, held: &mut Vec<Request>) -> Result<(), Stop> {
         match input {
             Input::Raft { message, sender } => self.step(*message, sender),
+            // It commits nothing. If it waited for a round, its write would then wait a whole gap for the next.
+            Input::Append(request) if matches!(*request.append.record, Record::LookUpKey { .. }) => {
+                self.append(request, Instant::now())
+            }
             Input::Append(request) => held.push(request),
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),

@@ -231,6 +231,22 @@ fn a_jump_of_the_leaders_clock_expires_no_key() {
 }
 
 #[test]
+fn a_write_and_the_look_up_of_its_key_take_one_round_between_them() {
+    /// That of a large cluster whose reads wait for cores.
+    const ROUND_GAP: Duration = Duration::from_millis(60);
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 45, 3).await;
+        (0..3).for_each(|node| cluster.log(node).give_way_to_reads(|| SECOND));
+        let (log, started) = (cluster.log(0), Instant::now());
+        for number in 0..20 {
+            log.look_up_key(&number.to_string(), log.known_commit(), started + 10 * SECOND).await.unwrap();
+            cluster.write(0, keyed(number)).await;
+        }
+        assert!((19 * ROUND_GAP..25 * ROUND_GAP).contains(&started.elapsed()), "{:?}", started.elapsed());
+    });
+}
+
+#[test]
 fn a_request_that_outlives_the_key_of_its_first_sending_is_refused() {
     sim::run(1, async |world| {
         let cluster = Cluster::start(world, 3, 3).await;
