@@ -257,3 +257,19 @@ fn a_few_rows_are_joined_on_the_entry_node() {
     assert!(last["steps"][0].as_str().unwrap().starts_with("exists join"), "{last}");
     assert_eq!((&last["tasks"], &last["messages"]), (&1.into(), &0.into()));
 }
+
+#[test]
+fn a_look_up_takes_its_constant_along_and_so_is_one_call() {
+    const ITEMS: usize = 200;
+    let cluster = Cluster::builder().nodes(2).flag("--zones=1").set("hub_entries_min", "8").start();
+    load(&cluster, (0..ITEMS).map(|item| format!(":i{item} :value {item}; :kind :common .\n")).collect());
+    assert_eq!(numbers(&cluster, "SELECT (COUNT(*) AS ?n) { ?i :value ?v; :kind ?k }"), [ITEMS]);
+    assert_eq!(numbers(&cluster, "SELECT ?i { ?i :kind :common }").len(), ITEMS);
+    for item in 0..20 {
+        assert_eq!(numbers(&cluster, &format!("SELECT ?v {{ :i{item} :value ?v }}")), [item]);
+        // An id that is fetched by itself is asked for again by the attempt, if there is none.
+        let absent = dispatch(&cluster, 1, &format!("SELECT ?v {{ :absent{item} :value ?v }}")).1;
+        assert!(absent["messages"].as_u64().unwrap() <= 2, "{absent}");
+    }
+    assert_eq!(numbers(&cluster, "SELECT ?i { :i77 :value ?v . ?i :value ?v FILTER(?i = :i77) }"), [77]);
+}

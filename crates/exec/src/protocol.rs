@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AllowedGraphs, Commit, Id, NodeId, Order, ShardChanges, ShardId, TermList};
+use hexad_model::{AllowedGraphs, Commit, Format, Id, NodeId, Order, ShardChanges, ShardId, TermList};
 use hexad_plan::Var;
 use hexad_runtime::{Message, TrafficClass};
 use hexad_scheduler::{Expense, Priority};
@@ -149,6 +149,29 @@ pub(crate) struct Call {
     pub tasks: Vec<Task>,
 }
 
+/// A [`Call`] whose patterns have a `placeholder` for one `term`, which a shard of the called node owns.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct CallWithTerm {
+    pub call: Call,
+    pub placeholder: Id,
+    pub term: TermList,
+}
+
+impl Message for CallWithTerm {
+    const NAME: &'static str = "query.CallWithTerm";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    const CANCELLABLE: bool = true;
+    const SINCE: Format = Format::V14;
+    /// With the term's id, or else the placeholder, and a commit as in [`Interned`].
+    type Reply = (Report, (Id, Commit));
+}
+
+impl Copied for CallWithTerm {
+    fn copy_bytes(&self) -> usize {
+        self.call.copy_bytes() + self.term.size_bytes()
+    }
+}
+
 /// One cell's part of a stage.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunCell {
@@ -249,6 +272,21 @@ pub(crate) struct Output {
 }
 
 impl Output {
+    /// For a call without tasks.
+    pub fn none() -> Self {
+        let (relation, held, task_bytes_max, head_bytes_max, shuffle_relay_bytes_max, text_columns) =
+            Default::default();
+        Self {
+            route: Route::Stay,
+            relation,
+            held,
+            task_bytes_max,
+            head_bytes_max,
+            shuffle_relay_bytes_max,
+            text_columns,
+        }
+    }
+
     pub fn is_for_entry(&self) -> bool {
         matches!(&self.route, Route::To(shards) if shards[..] == [ENTRY])
     }

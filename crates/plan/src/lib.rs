@@ -5,6 +5,7 @@
 //! left open. [`order`] then picks one join at a time *while the query runs*, so each choice sees the real
 //! sizes of all that came before it.
 
+mod anchors;
 mod cycle;
 mod describe;
 mod identity;

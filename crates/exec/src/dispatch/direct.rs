@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use hexad_model::Result;
 
 use super::relayed::HELD_BYTES_MAX;
-use super::{Dispatcher, Tally, Work};
+use super::{Anchor, Dispatcher, Tally, Work};
 use crate::physical::{self, ShardIndex};
 use crate::protocol::{Call, Output, Report};
 use crate::worker::{Context, hand_out};
@@ -46,11 +46,13 @@ pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool 
 }
 
 impl Dispatcher {
+    /// With an `anchor`, all tasks are on the node of its shard.
     pub(super) async fn run_direct(
         &mut self,
         context: &Context,
         work: Work,
         output: Output,
+        anchor: Option<&Anchor>,
     ) -> Result<(Arc<Output>, Tally)> {
         let (header, worker, mut grant) = (&context.header, &context.worker, context.grant());
         let (Work { pipelines, mut tasks, inputs, .. }, mut handed_bytes) = (work, 0);
@@ -95,7 +97,11 @@ impl Dispatcher {
             tally.add(report, context, &output, &mut self.ending);
         };
         if let Some((shard, call)) = calls.pop_if(|_| is_alone) {
-            add((shard, context.call_alone(shard, call).await?));
+            let report = match anchor {
+                Some(anchor) => anchor.go_with(context, call).await?,
+                None => context.call_alone(shard, call).await?,
+            };
+            add((shard, report));
         } else {
             let mut running = FuturesUnordered::from_iter(context.calls(calls));
             while let Some(finished) = running.next().await {

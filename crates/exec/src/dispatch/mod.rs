@@ -11,6 +11,7 @@
 //! large goes on from where it is, and one that has dwindled goes back to direct calls. A stage that reads no index,
 //! and whose rows are all at the entry node, is *gathered* into one task on that node's own shard.
 
+mod anchor;
 mod direct;
 mod ending;
 mod relation;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use hexad_model::{Layout, Result};
 use hexad_plan::Var;
 
+pub(crate) use self::anchor::Anchor;
 pub(crate) use self::ending::Ending;
 pub(crate) use self::relation::{Branch, Relation, Start};
 use crate::physical::{Pipeline, RelationId, Route, ShardIndex};
@@ -42,6 +44,7 @@ pub(crate) struct Dispatcher {
     pub near_shard: ShardIndex,
     last_number: u32,
     pub ending: Ending,
+    pub anchor: Option<Arc<Anchor>>,
 }
 
 /// What the planner asks for.
@@ -122,7 +125,7 @@ impl Dispatcher {
         let own = context.header.routes.iter().position(|(_, node)| *node == context.worker.env.node);
         let near_shard =
             own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize) as ShardIndex;
-        Self { layout, overlay, near_shard, last_number: 0, ending }
+        Self { layout, overlay, near_shard, last_number: 0, ending, anchor: None }
     }
 
     /// A number for a relation or a task.
@@ -137,7 +140,8 @@ impl Dispatcher {
 
     pub async fn run(&mut self, context: &Context, stage: Stage<'_>) -> Result<Outcome> {
         self.ending.free_unneeded();
-        let work = if stage.is_gathered { self.gather(stage.branches) } else { self.divide(stage.branches) };
+        let mut work =
+            if stage.is_gathered { self.gather(stage.branches) } else { self.divide(stage.branches) };
         let (tasks, mut grant) = (work.tasks.len(), context.grant());
         grant.reserve_required(
             tasks * TASK_LISTED_BYTES + work.gathered_bytes,
@@ -159,8 +163,12 @@ impl Dispatcher {
         // The last rows come here by any way, so their size is no reason to take a longer one.
         let passing_bytes = if output.is_for_entry() { 0.0 } else { stage.expected_bytes };
         let was_direct = direct::suits(context, &work, passing_bytes);
+        let anchor = match &self.anchor {
+            Some(anchor) if anchor.prepare(context, &mut work, was_direct).await? => Some(anchor.clone()),
+            _ => None,
+        };
         let (output, mut tally) = if was_direct {
-            self.run_direct(context, work, output).await?
+            self.run_direct(context, work, output, anchor.as_deref()).await?
         } else {
             Box::pin(self.run_relayed(context, work, output)).await?
         };

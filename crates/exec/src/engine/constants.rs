@@ -1,25 +1,32 @@
 //! Turns the constants of a query into ids.
 //!
 //! A stored term keeps its id for good, so ids are cached, and can be fetched before the query has its snapshot.
-//! That saves a short query one of its few round trips.
+//! That saves a short query one of its few round trips. If only the constant that it starts from is missing, that is not
+//! fetched at all, but goes along with the first call as its [`Anchor`].
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::join_all;
-use hexad_model::{Commit, Id, Inline, NodeId, Placement, Result, Shard, Term};
-use hexad_runtime::{Env, Pool, Reservation};
+use hexad_model::{Commit, Id, Inline, Layout, NodeId, Result, Shard, Term};
+use hexad_plan::Program;
+use hexad_runtime::{Env, Message, Pool, Reservation};
 use hexad_scheduler::Priority;
 use quick_cache::Weighter;
+use smallvec::SmallVec;
 
 use super::Engine;
-use crate::protocol::FindTerms;
-use crate::worker::Context;
+use crate::dispatch::{Anchor, Dispatcher};
+use crate::protocol::{CallWithTerm, FindTerms};
+use crate::worker::{Context, Worker};
 
 /// The part of the query memory that the cache takes.
 const MEMORY_PARTS: usize = 64;
 const ENTRY_OVERHEAD_BYTES: usize = 96;
 /// Fetching ahead comes before admission, so it must be little work even for a query that is then refused.
 const FETCHED_AHEAD_MAX: usize = 16;
+/// A longer query is not searched for the uses of a constant. It has little to gain from one call less.
+const ANCHORED_QUERY_BYTES_MAX: usize = 16 << 10;
 
 /// The ids of stored terms, each with a commit by which every replica knows it.
 pub(super) struct Cache {
@@ -48,7 +55,13 @@ impl Cache {
     }
 
     /// A constant that the store has never seen gets a temporary id, which matches nothing.
-    pub async fn resolve(&self, context: &Context, terms: &[Term]) -> Result<Vec<Id>> {
+    pub async fn resolve(
+        &self,
+        context: &Context,
+        program: &Program,
+        dispatcher: &mut Dispatcher,
+    ) -> Result<Vec<Id>> {
+        let terms = &program.constants;
         // A cached id that is newer than the snapshot may be unknown to a replica, which would make up another.
         let cached =
             |term: &Term| self.ids.get(term).filter(|(_, known_by)| *known_by <= context.header.commit);
@@ -56,6 +69,13 @@ impl Cache {
         let mut ids: Vec<Id> = terms.iter().map(|term| known(term).unwrap_or_default()).collect();
         let unknown: Vec<usize> = (0..terms.len()).filter(|&index| !ids[index].is_bound()).collect();
         if unknown.is_empty() {
+            return Ok(ids);
+        }
+        if let [only] = unknown[..]
+            && context.header.id.overlay.is_none()
+            && can_go_with_call(program, only, &dispatcher.layout, &context.worker)
+        {
+            ids[only] = dispatcher.anchor.insert(Arc::new(Anchor::new(terms[only].as_ref()))).placeholder;
             return Ok(ids);
         }
         let asked: Vec<_> = unknown.iter().map(|&index| terms[index].as_ref()).collect();
@@ -66,6 +86,12 @@ impl Cache {
         Ok(ids)
     }
 
+    pub fn remember_anchor(&self, anchor: &Anchor) {
+        if let Some(&(id, known_by)) = anchor.found.get() {
+            self.remember(&anchor.term.get(0).to_owned(), id, known_by);
+        }
+    }
+
     fn remember(&self, term: &Term, id: Id, known_by: Commit) {
         // An entry that is there already has the earlier commit, which suits more snapshots.
         if id.is_stored() && !self.ids.contains_key(term) {
@@ -74,30 +100,43 @@ impl Cache {
     }
 }
 
+fn can_go_with_call(program: &Program, constant: usize, layout: &Layout, worker: &Worker) -> bool {
+    let term = program.constants[constant].as_ref();
+    let (kind, bucket) = (Some(term.kind()), term.bucket());
+    // A hub's edges are on every shard, and only its id would tell it from the other terms of its bucket.
+    worker.env.net.format().get() >= CallWithTerm::SINCE
+        && program.text_bytes <= ANCHORED_QUERY_BYTES_MAX
+        && program.is_anchor(constant)
+        && !layout.hubs.iter().any(|(hub, _)| hub.bucket() == bucket && hub.kind() == kind)
+}
+
 impl Engine {
-    /// Brings the ids of `terms` into the cache, from replicas that have applied `commit`. This only saves time:
+    /// Brings the ids of the program's constants into the cache, from replicas that have applied `commit`. This only saves time:
     /// an attempt looks up whatever is missing, and reports any failure.
     pub async fn fetch_constants_ahead(
         &self,
-        terms: &[Term],
-        placement: &Placement,
+        program: &Program,
+        layout: &Layout,
         commit: Commit,
         priority: Priority,
         replica_of: impl Fn(&Shard) -> Option<NodeId>,
     ) {
-        let cache = &self.constants;
+        let (cache, terms, placement) = (&self.constants, &program.constants, &layout.placement);
         if terms.len() > FETCHED_AHEAD_MAX {
             return;
         }
+        let is_missing = |(_, term): &(usize, &Term)| {
+            !cache.ids.contains_key(*term) && Inline::id_of(term.as_ref()).is_none()
+        };
+        let unknown: SmallVec<[_; FETCHED_AHEAD_MAX]> = terms.iter().enumerate().filter(is_missing).collect();
+        if unknown.is_empty()
+            || matches!(unknown[..], [(only, _)] if can_go_with_call(program, only, layout, &self.worker))
+        {
+            return;
+        }
         let mut missing = BTreeMap::<usize, Vec<&Term>>::new();
-        for term in terms {
-            if !cache.ids.contains_key(term) && Inline::id_of(term.as_ref()).is_none() {
-                let bucket = term.as_ref().bucket();
-                missing
-                    .entry(placement.shards().partition_point(|shard| shard.id.end <= bucket))
-                    .or_default()
-                    .push(term);
-            }
+        for (_, term) in unknown {
+            missing.entry(placement.index_of(term.as_ref().bucket())).or_default().push(term);
         }
         let fetch = async |(shard, terms): (usize, Vec<&Term>)| {
             let shard = &placement.shards()[shard];

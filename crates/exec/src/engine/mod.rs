@@ -80,8 +80,9 @@ impl Engine {
             context.state.share.add_request_bytes(attempt.request_bytes);
         }
         let overlay = overlay.map_or_else(Vec::new, |overlay| overlay.slices(&layout, commit));
-        let dispatcher = Dispatcher::new(&context, layout, overlay, ending);
-        let constants = self.constants.resolve(&context, &program.constants).await?;
+        let mut dispatcher = Dispatcher::new(&context, layout, overlay, ending);
+        let constants = self.constants.resolve(&context, program, &mut dispatcher).await?;
+        let anchor = dispatcher.anchor.clone();
 
         let mut planner = Planner::new(
             context,
@@ -103,6 +104,7 @@ impl Engine {
             }
         };
         planner.finish()?;
+        anchor.inspect(|anchor| self.constants.remember_anchor(anchor));
         Ok(explanation)
     }
 

@@ -10,6 +10,9 @@ mod pattern;
 mod reduce;
 mod shape;
 
+use std::sync::Arc;
+
+use hexad_model::Id;
 use hexad_plan::Var;
 use serde::{Deserialize, Serialize};
 
@@ -31,11 +34,31 @@ pub(crate) const ENTRY: ShardIndex = ShardIndex::MAX;
 /// Names a set of rows that is spread over the shards.
 pub(crate) type RelationId = u32;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Pipeline {
     pub ops: Vec<Op>,
     /// The most columns that a row has on its way.
     pub width: usize,
+}
+
+/// Replaces a constant in all triple patterns, and says whether any had it.
+pub(crate) fn replace_constant(pipelines: &mut [Arc<Pipeline>], old: Id, new: Id) -> bool {
+    fn within(ops: &mut [Op], old: Id, new: Id) -> usize {
+        let replace = |op: &mut Op| match op {
+            Op::Match(pattern) => {
+                let places = pattern.places.iter_mut().filter(|place| **place == Place::Const(old));
+                places.fold(0, |count, place| {
+                    *place = Place::Const(new);
+                    count + 1
+                })
+            }
+            Op::Nested { ops, .. } => within(ops, old, new),
+            Op::Union(arms) => arms.iter_mut().map(|ops| within(ops, old, new)).sum(),
+            _ => 0,
+        };
+        ops.iter_mut().map(replace).sum()
+    }
+    pipelines.iter_mut().map(|pipeline| within(&mut Arc::make_mut(pipeline).ops, old, new)).sum::<usize>() > 0
 }
 
 /// Where a task's rows go.

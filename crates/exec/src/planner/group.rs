@@ -126,7 +126,8 @@ impl Planner<'_> {
             return Ok(input);
         }
         let filters = group.filters_by_id(|iri| {
-            self.program.constant_numbers.get(iri).map(|&constant| self.constants[constant])
+            let id = self.constants[*self.program.constant_numbers.get(iri)?];
+            self.dispatcher.anchor.as_ref().is_none_or(|anchor| anchor.placeholder != id).then_some(id)
         });
         let filters: Vec<(&Expr, VarSet)> =
             filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();

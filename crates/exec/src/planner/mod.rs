@@ -150,6 +150,7 @@ impl<'a> Planner<'a> {
             cache: &caches.statistics,
             hubs: &layout.hubs,
             constants,
+            anchor: self.dispatcher.anchor.as_deref(),
             near_shard: *near_shard,
         }
     }

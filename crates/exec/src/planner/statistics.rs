@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::star::centres_of_union;
+use crate::dispatch::Anchor;
 use crate::physical::ShardIndex;
 use crate::protocol::Estimate;
 use crate::worker::Context;
@@ -61,6 +62,7 @@ pub(super) struct Statistics<'a> {
     pub hubs: &'a Hubs,
     /// The ids of the query's constants.
     pub constants: &'a [Id],
+    pub anchor: Option<&'a Anchor>,
     /// The one that is sampled.
     pub near_shard: ShardIndex,
 }
@@ -96,7 +98,7 @@ impl Statistics<'_> {
         has_rivals: bool,
     ) -> Result<Vec<Atom>> {
         self.context.checkpoint().await?;
-        let ranges: Vec<Ranges> = triples.iter().map(|triple| self.ranges(triple)).collect();
+        let mut ranges: Vec<Ranges> = triples.iter().map(|triple| self.ranges(triple)).collect();
         let anchored =
             triples.iter().zip(&ranges).filter(|(_, ranges)| matches!(ranges.own, Some((_, Some(_)))));
         let mut anchors = anchored
@@ -104,6 +106,17 @@ impl Statistics<'_> {
         let first = anchors.next();
         let has_choice = has_rivals || anchors.any(|anchor| Some(anchor) != first);
 
+        if let Some(anchor) = self.anchor.filter(|_| has_choice) {
+            for ranges in &mut ranges {
+                if let Some(((_, prefix), _)) = &mut ranges.own
+                    && prefix.contains(&anchor.placeholder)
+                    && !prefix[2].is_bound()
+                {
+                    let found = anchor.id(self.context).await?;
+                    *prefix = prefix.map(|id| if id == anchor.placeholder { found } else { id });
+                }
+            }
+        }
         let mut wanted = Vec::with_capacity(3 * ranges.len());
         for ranges in &ranges {
             wanted.extend([(ranges.by_subject, None), (ranges.by_object, None)]);

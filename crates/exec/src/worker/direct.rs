@@ -1,16 +1,18 @@
 //! A node's side of a direct [`Call`]: all its tasks of a small stage, as one job on the thread that took the call.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
 use futures::future::{try_join, try_join_all};
-use hexad_model::{Error, Result};
+use hexad_model::{Commit, Error, Id, Result};
 use hexad_scheduler::Job;
+use hexad_store::Snapshot;
 
 use super::Worker;
 use super::task::{self, Role};
-use crate::protocol::{Call, Report, RunTask};
+use crate::physical::{self, ShardIndex};
+use crate::protocol::{Call, CallWithTerm, Report, RunTask};
 
 pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, call: Call) -> Result<Report> {
     let Call { header, priority, pipelines, output, tasks } = call;
@@ -43,4 +45,21 @@ pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, call: Call) -> Resul
         std::iter::once(report).chain(others).for_each(&mut add);
     }
     Ok(total.unwrap_or_default())
+}
+
+pub(super) async fn run_with_term(
+    worker: Arc<Worker>,
+    job: Arc<Job>,
+    message: CallWithTerm,
+    found: Arc<OnceLock<(Id, Commit)>>,
+) -> Result<Report> {
+    let CallWithTerm { mut call, placeholder, term } = message;
+    let shard = call.header.routes.partition_point(|(shard, _)| shard.end <= placeholder.bucket());
+    let find = |snapshot: &Snapshot| {
+        Ok((snapshot.ids_of(&term)?.pop().flatten().unwrap_or(placeholder), snapshot.applied()))
+    };
+    let (id, known_by) = worker.read(call.header.target(shard as ShardIndex, call.priority), find).await?;
+    found.get_or_init(|| (id, known_by));
+    physical::replace_constant(&mut call.pipelines, placeholder, id);
+    run(worker, job, call).await
 }

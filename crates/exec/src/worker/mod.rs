@@ -46,8 +46,8 @@ use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
 use crate::operator::{Federation, Verdicts};
 use crate::protocol::{
-    AttemptId, Call, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning, Push, Report,
-    ReportStall, RunCell, RunTask, Target, TermsOf,
+    AttemptId, Call, CallWithTerm, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning,
+    Push, Report, ReportStall, RunCell, RunTask, Target, TermsOf,
 };
 
 /// What the worker needs from the node around it.
@@ -105,6 +105,14 @@ impl Worker {
             worker.run_reporting(call.header.id, call.priority, bytes, |worker, job| {
                 direct::run(worker, job, call)
             })
+        });
+        worker.serve_copied(|worker, message: CallWithTerm, copy_bytes| {
+            let (Call { header, priority, .. }, found) = (&message.call, Arc::new(OnceLock::new()));
+            let (bytes, finding) = (copy_bytes + size_of_val(&header.routes[..]), found.clone());
+            let report = worker.run_reporting(header.id, *priority, bytes, |worker, job| {
+                direct::run_with_term(worker, job, message, finding)
+            });
+            async move { Ok((report.await?, *found.get().expect("it is found before any task runs"))) }
         });
         worker.serve_copied(|worker, cell: RunCell, copy_bytes| {
             let bytes = copy_bytes + size_of_val(&cell.header.routes[..]);

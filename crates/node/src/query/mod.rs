@@ -265,8 +265,8 @@ impl Node {
             replicas.first().copied().filter(|&node| !self.peers().is_down(node))
         };
         let constants = pin!(self.queries.engine.fetch_constants_ahead(
-            &program.constants,
-            &layout.placement,
+            program,
+            &layout,
             self.log().known_commit(),
             Job::for_query(class, began, deadline, 1).priority(),
             replica_of,
