@@ -120,7 +120,7 @@ impl Planner<'_> {
             return Ok(false);
         }
         let atoms = self.atoms(group, &[], None, true).await?;
-        let handled: f64 = order::steps(&atoms, self.shards()).iter().map(|step| step.rows).sum();
+        let handled: f64 = order::steps(&atoms, self.context.spread()).iter().map(|step| step.rows).sum();
         Ok(handled * self.tuned(ALONE_ADVANTAGE) < rows)
     }
 

@@ -154,7 +154,7 @@ impl Planner<'_> {
             };
             json!({ "step": action, "fragment": step.fragment, "with": with, "estimated_rows": step.rows.round() })
         };
-        steps.extend(order::steps(&atoms, self.shards()).into_iter().map(describe));
+        steps.extend(order::steps(&atoms, self.context.spread()).into_iter().map(describe));
         Ok(steps.into())
     }
 

@@ -166,7 +166,7 @@ impl Planner<'_> {
         }
         progress.defer_if_large();
         while progress.refill() {
-            let steps = order::steps(&progress.atoms, self.shards());
+            let steps = order::steps(&progress.atoms, self.context.spread());
             for (position, &step) in steps.iter().enumerate() {
                 if !self.filter_before(group, &mut progress, &steps[position..], pushdown, &later).await? {
                     break;

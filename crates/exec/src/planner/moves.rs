@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use hexad_model::Result;
-use hexad_plan::order::BLIND_BROADCAST_ROWS_MAX;
 use hexad_plan::{Var, VarSet};
 
 use super::{Fragment, Location, Planner, RequiredProperties};
@@ -14,6 +13,10 @@ use crate::rows::Batch;
 
 /// An exchange that is free to choose its receivers uses one for this many rows.
 const ROWS_PER_RECEIVER: f64 = 20_000.0;
+/// A broadcast that makes about this many extra copies of rows is made on an estimate. A larger one waits for the real count.
+const BLIND_BROADCAST_ROWS_MAX: f64 = 50_000.0;
+/// Among so few shards, a stage that only moves rows costs less than shipping them before they are known to be many.
+const COUNTED_IN_PLACE_SHARDS_MAX: f64 = 8.0;
 /// Leaving the larger side where it is saves a stage, which is worth shipping this many more rows.
 const STAGE_ROWS: f64 = 4_000.0;
 /// So many seeks cost about as much as a stage of two tasks.
@@ -305,7 +308,16 @@ impl Planner<'_> {
         }
         let targets = left.shards(self.near_shard);
         if right.rows * (targets.len() - 1) as f64 > self.tuned(BLIND_BROADCAST_ROWS_MAX) {
-            right = self.share(right, &right_want).await?;
+            right = if keys.is_empty()
+                || follow(&right).is_some()
+                || targets.len() as f64 <= self.tuned(COUNTED_IN_PLACE_SHARDS_MAX)
+            {
+                self.share(right, &right_want).await?
+            } else {
+                // The stage that counts it takes it to where it would be joined, so that none is needed just to move it.
+                let shards = self.receivers(left.rows + right.rows);
+                self.run(right, Route::Hash { vars: keys.to_vec(), shards }).await?
+            };
         }
 
         let route = if keys.is_empty()
@@ -317,7 +329,15 @@ impl Planner<'_> {
             Route::To(targets.to_vec())
         } else {
             let shards = self.receivers(left.rows + right.rows);
-            let route = follow(&right).unwrap_or(Route::Hash { vars: keys.to_vec(), shards });
+            let route = match (follow(&right), &right.location) {
+                // The count has shown that it needs far more shards.
+                (Some(Route::Hash { shards: few, .. }), _) if 2 * few.len() < shards.len() => {
+                    Route::Hash { vars: keys.to_vec(), shards }
+                }
+                (Some(route), _) => route,
+                (None, &Location::Shard(shard)) if shards.len() <= 2 => Route::To(vec![shard]),
+                (None, _) => Route::Hash { vars: keys.to_vec(), shards },
+            };
             left = self.run(left.trim(&left_want), route.clone()).await?;
             route
         };
@@ -329,6 +349,7 @@ impl Planner<'_> {
     async fn store(&mut self, fragment: Fragment, route: Route) -> Result<Fragment> {
         let is_there = match (&route, &fragment.location) {
             (Route::Home { var, .. }, Location::Home { var: home, .. }) => var == home,
+            (Route::To(shards), Location::Shard(shard)) => shards[..] == [*shard],
             _ => fragment.route_by_keys().as_ref() == Some(&route),
         };
         // A task takes each of its inputs once, so the join's other side must not start from the same rows.

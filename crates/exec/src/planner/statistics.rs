@@ -293,7 +293,7 @@ impl Statistics<'_> {
                     atoms.push(self.estimate(member).await?);
                 }
                 let mut all = only_rows(
-                    order::steps(&atoms, self.context.shards()).last().map_or(1.0, |step| step.rows),
+                    order::steps(&atoms, self.context.spread()).last().map_or(1.0, |step| step.rows),
                 );
                 atoms.iter().for_each(|atom| all.absorb(atom));
                 all

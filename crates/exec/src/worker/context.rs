@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::BoxFuture;
 use hexad_model::{BUCKETS, Bucket, Commit, Error, Id, Layout, NodeId, Result, ShardId, TermRef};
 use hexad_plan::Var;
+use hexad_plan::order::Spread;
 use hexad_runtime::{Message, stack};
 use hexad_scheduler::Job;
 use hexad_store::Snapshot;
@@ -192,6 +193,15 @@ impl Context {
 
     pub fn shards(&self) -> usize {
         self.header.routes.len()
+    }
+
+    /// Nodes have about equally many shards, so it is enough to count those of one.
+    pub fn spread(&self) -> Spread {
+        let (routes, shards) = (&self.header.routes, self.shards());
+        Spread {
+            shards,
+            nodes: shards.div_ceil(routes.iter().filter(|(_, node)| *node == routes[0].1).count()),
+        }
     }
 
     /// Call it as work gets done: see [`Site::charge`] and [`Site::give_way`].

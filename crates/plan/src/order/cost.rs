@@ -4,7 +4,7 @@ use hexad_model::Side;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Access, Atom, BLIND_BROADCAST_ROWS_MAX, Column, FILTER_SELECTIVITY, Site};
+use super::{Access, Atom, Column, FILTER_SELECTIVITY, Site, Spread};
 use crate::Var;
 
 // Costs, in nanoseconds of CPU time. Only their ratios matter.
@@ -13,12 +13,16 @@ const DENSE_SEEK_NS: f64 = 25.0;
 const SKIP_ENTRY_NS: f64 = 2.0;
 const ROW_NS: f64 = 10.0;
 const SHIP_ROW_NS: f64 = 20.0;
+/// Among more nodes than this, a row is shipped so many times on its way, through the heads of cells.
+const UNRELAYED_NODES_MAX: f64 = 12.0;
+const RELAYED_TIMES: f64 = 4.0;
 const HASH_ROW_NS: f64 = 8.0;
 /// Fetching a term from the dictionary, and testing it.
 const TEXT_NS: f64 = 300.0;
 const STAGE_NS: f64 = 50_000.0;
-/// Two messages, and waking a node.
-const TASK_NS: f64 = 100_000.0;
+const TASK_NS: f64 = 20_000.0;
+/// Two messages, and waking another node.
+const CALL_NS: f64 = 80_000.0;
 /// More rows than this are not sent to one shard to be tested there, however many tasks that would save.
 const ONE_SHARD_ROWS_MAX: f64 = 4_096.0;
 /// Keeps products finite.
@@ -46,6 +50,7 @@ pub(super) struct Outcome {
 pub(super) struct Model<'a> {
     pub atoms: Vec<&'a Atom>,
     shards: f64,
+    nodes: f64,
     /// For each atom, those that share a variable with it.
     neighbours: Vec<Atoms>,
     /// For each variable, the atoms that have it.
@@ -67,7 +72,7 @@ pub fn shards_reached(values: f64, shards: f64) -> f64 {
 }
 
 impl<'a> Model<'a> {
-    pub fn new(atoms: Vec<&'a Atom>, shards: usize) -> Self {
+    pub fn new(atoms: Vec<&'a Atom>, Spread { shards, nodes }: Spread) -> Self {
         let mut columns: FxHashMap<Var, SmallVec<[(Atoms, Column); 4]>> = FxHashMap::default();
         for (index, atom) in atoms.iter().enumerate() {
             atom.columns
@@ -85,7 +90,7 @@ impl<'a> Model<'a> {
         };
         let (neighbours, telling) =
             (atoms.iter().map(around).collect(), atoms.iter().map(telling_of).collect());
-        Self { neighbours, telling, atoms, shards: shards as f64, columns }
+        Self { neighbours, telling, atoms, shards: shards as f64, nodes: nodes as f64, columns }
     }
 
     /// The other atoms that share a variable with one of these.
@@ -99,9 +104,14 @@ impl<'a> Model<'a> {
         binding.map(|(_, column)| *column).reduce(Column::meet)
     }
 
+    fn ship_row_ns(&self) -> f64 {
+        SHIP_ROW_NS * if self.nodes > UNRELAYED_NODES_MAX { RELAYED_TIMES } else { 1.0 }
+    }
+
     /// For a stage that starts from so many `rows`, each on the shard of its own value.
     fn stage_ns(&self, rows: f64) -> f64 {
-        STAGE_NS + TASK_NS * shards_reached(rows, self.shards).max(1.0)
+        let calls = shards_reached(rows, self.nodes).max(1.0) * (self.nodes - 1.0) / self.nodes;
+        STAGE_NS + TASK_NS * shards_reached(rows, self.shards).max(1.0) + CALL_NS * calls
     }
 
     /// The share of the atom's matches that passes the filters on the variables that it adds to `atoms`.
@@ -198,7 +208,7 @@ impl<'a> Model<'a> {
             from.cost_ns + sought * seek_ns + matches * ROW_NS + self.text_ns(from.atoms, index, matches);
         if from.site != site && self.shards > 1.0 {
             cost_ns += self.stage_ns(if matches!(site, Site::Shard(_)) { 1.0 } else { sought })
-                + sought * SHIP_ROW_NS;
+                + sought * self.ship_row_ns();
         }
         Some(Outcome { atoms, rows, site, cost_ns, side })
     }
@@ -223,14 +233,11 @@ impl<'a> Model<'a> {
         } else {
             (Site::Scattered, small.rows)
         };
-        // A side that is too large to be broadcast unseen is first counted where it is, which takes a stage.
-        let counting_ns =
-            if broadcast_rows > BLIND_BROADCAST_ROWS_MAX { self.stage_ns(small.rows) } else { 0.0 };
+        // About every other join costs a further stage: to count its smaller side, or to take its rows home again.
         let cost_ns = a.cost_ns
             + b.cost_ns
-            + counting_ns
-            + STAGE_NS
-            + broadcast_rows.min(exchange_rows) * SHIP_ROW_NS
+            + self.stage_ns(small.rows) / 2.0
+            + broadcast_rows.min(exchange_rows) * self.ship_row_ns()
             + (3.0 * built_rows + large.rows) * HASH_ROW_NS
             + rows * ROW_NS;
         Outcome { atoms: a.atoms | b.atoms, rows, site, cost_ns, side: Side::Subject }

@@ -18,11 +18,16 @@ pub use self::cost::shards_reached;
 pub use self::search::{ATOMS_MAX, greedy_order, steps};
 use crate::Var;
 
-/// A broadcast that makes about this many extra copies of rows is made on an estimate. A larger one waits for the real count.
-pub const BLIND_BROADCAST_ROWS_MAX: f64 = 50_000.0;
 /// What a filter is expected to let through.
 pub const FILTER_SELECTIVITY: f64 = 0.5;
 const SAME_POPULATION_RATIO: f64 = 1.25;
+
+/// How many shards a query reads, and how many nodes those are on.
+#[derive(Debug, Clone, Copy)]
+pub struct Spread {
+    pub shards: usize,
+    pub nodes: usize,
+}
 
 #[derive(Debug, Clone)]
 pub struct Atom {
@@ -174,23 +179,24 @@ mod tests {
     #[test]
     fn a_chain_starts_from_its_selective_end_however_it_is_written() {
         let mut atoms = vec![anchor(0, 500_000.0), edge(0, 1), edge(1, 2), anchor(2, 3.0)];
-        assert_eq!(steps(&atoms, 8)[0].fragment, 3);
+        assert_eq!(steps(&atoms, Spread { shards: 8, nodes: 8 })[0].fragment, 3);
         atoms.reverse();
-        assert_eq!(steps(&atoms, 8)[0].fragment, 0);
+        assert_eq!(steps(&atoms, Spread { shards: 8, nodes: 8 })[0].fragment, 0);
     }
 
     #[test]
     fn a_chain_with_two_selective_ends_meets_in_the_middle() {
         let mut atoms: Vec<_> = (0..6).map(|var| edge(var, var + 1)).collect();
         atoms.extend([anchor(0, 10.0), anchor(6, 10.0)]);
-        let steps = steps(&atoms, 8);
+        let steps = steps(&atoms, Spread { shards: 8, nodes: 8 });
         assert!(matches!(steps[steps.len() - 1].action, Action::Join { .. }), "{steps:?}");
         assert!(steps.iter().all(|step| step.rows <= 10_000.0), "{steps:?}");
     }
 
     #[test]
     fn unconnected_patterns_are_multiplied_last() {
-        let steps = steps(&[anchor(0, 1_000.0), anchor(1, 1_000.0), edge(0, 2)], 8);
+        let steps =
+            steps(&[anchor(0, 1_000.0), anchor(1, 1_000.0), edge(0, 2)], Spread { shards: 8, nodes: 8 });
         assert!(steps[..steps.len() - 1].iter().all(|step| step.rows <= 10_000.0), "{steps:?}");
     }
 
@@ -198,7 +204,7 @@ mod tests {
     fn a_label_is_fetched_only_for_the_rows_that_survive() {
         let mut atoms = vec![Atom { rows: NODES, ..edge(3, 4) }, anchor(0, 100.0), anchor(3, 20_000.0)];
         atoms.extend((0..3).map(|var| edge(var, var + 1)));
-        let steps = steps(&atoms, 2);
+        let steps = steps(&atoms, Spread { shards: 2, nodes: 2 });
         assert_eq!(steps[steps.len() - 1].action, Action::Extend { atom: 0 }, "{steps:?}");
     }
 
@@ -209,7 +215,7 @@ mod tests {
         (labels.columns[1].filtered, labels.columns[1].is_text_read) = (true, true);
         let mut atoms = vec![labels, anchor(0, 300.0)];
         atoms.extend((0..3).map(|var| edge(var, var + 1)));
-        let steps = steps(&atoms, 2);
+        let steps = steps(&atoms, Spread { shards: 2, nodes: 2 });
         assert_eq!(steps[steps.len() - 1].action, Action::Extend { atom: 0 }, "{steps:?}");
     }
 
@@ -230,14 +236,17 @@ mod tests {
             edge(280_000.0, review, product, 28_000.0),
             edge(280_000.0, review, person, 15_000.0),
         ];
-        let steps = steps(&atoms, 6);
+        let steps = steps(&atoms, Spread { shards: 6, nodes: 6 });
         let first = steps.iter().find(|step| step.fragment == 0);
         assert_ne!(first.map(|step| step.action), Some(Action::Extend { atom: 1 }), "{steps:?}");
     }
 
     #[test]
     fn two_lists_of_values_are_expected_to_have_something_in_common() {
-        let steps = steps(&[Atom::given(1_000.0, &[0, 1]), Atom::given(50.0, &[0, 1])], 6);
+        let steps = steps(
+            &[Atom::given(1_000.0, &[0, 1]), Atom::given(50.0, &[0, 1])],
+            Spread { shards: 6, nodes: 6 },
+        );
         assert_eq!(steps[steps.len() - 1].rows, 50.0);
     }
 
@@ -246,7 +255,7 @@ mod tests {
         let mut atoms: Vec<_> =
             (0..500).map(|i| Atom { rows: NODES, ..edge(i * 7 % 500, i * 7 % 500 + 1) }).collect();
         atoms.push(anchor(250, 1.0));
-        let steps = steps(&atoms, 8);
+        let steps = steps(&atoms, Spread { shards: 8, nodes: 8 });
         assert!(steps.len() > 10 && steps.iter().all(|step| step.rows <= 1.0), "{steps:?}");
     }
 }

@@ -10,7 +10,7 @@ use std::collections::BinaryHeap;
 use rustc_hash::FxHashMap;
 
 use super::cost::{Atoms, Model, Outcome, each};
-use super::{Access, Action, Atom, Site, Step};
+use super::{Access, Action, Atom, Site, Spread, Step};
 use crate::Var;
 
 /// A larger group is planned a part at a time.
@@ -41,9 +41,9 @@ impl Way {
 }
 
 /// The steps that join all the atoms or, if there are very many, some of them.
-pub fn steps(atoms: &[Atom], shards: usize) -> Vec<Step> {
+pub fn steps(atoms: &[Atom], spread: Spread) -> Vec<Step> {
     let chosen = first_part(atoms);
-    let model = Model::new(chosen.iter().map(|&atom| &atoms[atom]).collect(), shards);
+    let model = Model::new(chosen.iter().map(|&atom| &atoms[atom]).collect(), spread);
     let mut ways = search(&model, 1, f64::INFINITY);
     let Some(bound_ns) = ways.last().map(Way::score) else { return Vec::new() };
     // Of two atoms, the first pass has tried every way.

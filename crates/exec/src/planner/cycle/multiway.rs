@@ -77,7 +77,7 @@ impl Planner<'_> {
         if worker.budget.limits.scramble_plans && worker.env.random.chance(SCRAMBLED_CHANCE) {
             return Ok(Some(cycles));
         }
-        let steps = order::steps(atoms, self.shards());
+        let steps = order::steps(atoms, self.context.spread());
         let (binary_rows, load_rows) =
             (rows_made(&steps), self.tuned(EDGE_ROWS * cycles.rows + NODE_ROWS * cycles.nodes));
         if binary_rows < self.tuned(BINARY_ROWS_MIN)
@@ -86,7 +86,9 @@ impl Planner<'_> {
             return Ok(None);
         }
         let own_atoms: Vec<Atom> = cycles.patterns().map(|position| atoms[position].clone()).collect();
-        if binary_rows * self.tuned(NARROWING_MAX) < rows_made(&order::steps(&own_atoms, self.shards())) {
+        if binary_rows * self.tuned(NARROWING_MAX)
+            < rows_made(&order::steps(&own_atoms, self.context.spread()))
+        {
             return Ok(None);
         }
         if binary_rows >= load_rows {
