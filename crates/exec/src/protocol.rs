@@ -528,6 +528,10 @@ pub struct Stall {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ReportStall(pub AttemptId, pub Stall);
 
+/// The bits of an epoch that name an attempt's state on a node. The others name the node's process. These are zero in a
+/// reply that relies on the process alone.
+pub(crate) const STATE_EPOCH_BITS: u64 = u32::MAX as u64;
+
 /// A reply, with the epoch of the attempt's state if it was used.
 pub(crate) type WithEpoch<T> = (T, Option<u64>);
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::physical::{ENTRY, ShardIndex};
-use crate::protocol::{Free, Header, Input, Part, Task};
+use crate::protocol::{Free, Header, Input, Part, STATE_EPOCH_BITS, Task};
 use crate::worker::Worker;
 
 /// Nodes are told to free what is no longer needed once this many stages have left some. Most queries end sooner, and
@@ -23,7 +23,7 @@ pub(crate) struct Ending {
     worker: Arc<Worker>,
     header: Arc<Header>,
     pub is_complete: bool,
-    /// Of the nodes with state that outlives a task.
+    /// Of the nodes with state that outlives a task, or that have given out ids.
     epochs: FxHashMap<NodeId, u64>,
     /// The parts of relations that shards still hold.
     pub(super) unread: FxHashSet<Part>,
@@ -96,13 +96,20 @@ impl Ending {
     /// Fails if a node has lost state that the attempt relied on.
     pub fn note_epochs(&mut self, epochs: &[(NodeId, u64)]) -> Result<()> {
         for &(node, epoch) in epochs {
-            if *self.epochs.entry(node).or_insert(epoch) != epoch {
+            if !merge_epoch(self.epochs.entry(node).or_insert(epoch), epoch) {
                 let cause = Cause::Failed("it lost its part of the query".into());
                 return Err(Error::Unreachable { node, cause });
             }
         }
         Ok(())
     }
+}
+
+/// Whether `epoch` can be of the same process and the same state as the `known` one, which then says all that both do.
+fn merge_epoch(known: &mut u64, epoch: u64) -> bool {
+    let (less, more) = (epoch.min(*known), epoch.max(*known));
+    *known = more;
+    less == more || less == more & !STATE_EPOCH_BITS
 }
 
 impl Drop for Ending {
@@ -115,7 +122,7 @@ impl Drop for Ending {
         if is_abandoned || !self.epochs.is_empty() {
             // Rows from a stage that broke off have not been reported, but most of them are at shuffle relays.
             holders.extend((0..header.routes.len() as ShardIndex).filter(|&shard| {
-                self.epochs.contains_key(&header.node(shard))
+                self.epochs.get(&header.node(shard)).is_some_and(|epoch| epoch & STATE_EPOCH_BITS != 0)
                     || (is_abandoned && header.cells.shuffle_relay(shard) == shard)
             }));
         }
@@ -129,4 +136,17 @@ impl Drop for Ending {
             is_abandoned,
         );
     }
+}
+
+#[test]
+fn another_process_or_another_state_is_noticed() {
+    let agree = |epochs: &[(u64, u64)]| {
+        let mut epochs = epochs.iter().map(|(process, state)| process << 32 | state);
+        let mut known = epochs.next().unwrap();
+        epochs.all(|epoch| merge_epoch(&mut known, epoch))
+    };
+    assert!(agree(&[(7, 0), (7, 3), (7, 0), (7, 3)]));
+    assert!(!agree(&[(7, 0), (8, 0)]));
+    assert!(!agree(&[(7, 0), (6, 3)]));
+    assert!(!agree(&[(7, 3), (7, 0), (7, 4)]));
 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{AttemptState, OnStall, SharedOverlay, Worker};
 use crate::budget::{Budget, Share};
-use crate::protocol::{AttemptId, Finish, Free, IsRunning};
+use crate::protocol::{AttemptId, Finish, Free, IsRunning, STATE_EPOCH_BITS};
 
 /// Attempts that ended well have little left to free, so their ends are announced in batches.
 const FINISH_DELAY: Duration = Duration::from_millis(20);
@@ -49,7 +49,10 @@ impl Worker {
         if attempts.abandoned.contains(&id) {
             return Err(self.cannot("the attempt was abandoned"));
         }
-        let state = Arc::new(AttemptState::new(self.env.random.u64(), attempts.share(id, &self.budget)));
+        let state = Arc::new(AttemptState::new(
+            self.process_epoch | (self.env.random.u64() & STATE_EPOCH_BITS).max(1),
+            attempts.share(id, &self.budget),
+        ));
         attempts.states.insert(id, state.clone());
         Ok(state)
     }

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Error, Id, Result, TermList};
+use hexad_model::{Commit, Error, Format, Id, Result, TermList};
 use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 
-use super::Worker;
+use super::{Tidy, Worker};
 use crate::protocol::{FindTerms, Intern, Interned, TermsOf, WithEpoch};
 
 /// Computed terms stay in memory up to this size, however short it is.
@@ -18,10 +18,14 @@ const TERMS_PER_CHECKPOINT: usize = 128;
 
 pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithEpoch<Interned>> {
     let read = |snapshot: &Snapshot| Ok((snapshot.ids_of(&request.terms)?, snapshot.applied()));
+    let _tidy = Tidy { worker: worker.clone(), attempt: request.target.attempt };
     let state = worker.state(request.target.attempt)?;
-    state.make_lasting();
     let _alone = state.interning.lock().await;
     let (stored, known_by) = worker.read(request.target, read).await?;
+    // Stored terms leave nothing behind, so this node needs no word of the end. Before format 14, an entry node may not know that.
+    if stored.contains(&None) || worker.env.net.format().get() < Format::V14 {
+        state.make_lasting();
+    }
     let (spill_bytes_min, mut ids) =
         (worker.tuned(SPILL_BYTES_MIN) as usize, Vec::with_capacity(stored.len()));
     for (term, stored) in request.terms.iter().zip(stored) {
@@ -31,7 +35,9 @@ pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithE
             worker.scheduler.checkpoint(&Job::for_call(request.target.priority), 0).await?;
         }
     }
-    Ok((Interned { ids, known_by }, Some(state.epoch)))
+    // After a restart the dictionary may lack a term that is newer than the snapshot, which would then get a second id.
+    let epoch = if state.is_lasting() { state.epoch } else { worker.process_epoch };
+    Ok((Interned { ids, known_by }, Some(epoch)))
 }
 
 pub(super) async fn find_terms(worker: Arc<Worker>, request: FindTerms) -> Result<(Vec<Option<Id>>, Commit)> {

@@ -47,7 +47,7 @@ use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
 use crate::operator::{Federation, Verdicts};
 use crate::protocol::{
     AttemptId, Call, CallWithTerm, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning,
-    Push, Report, ReportStall, RunCell, RunTask, Target, TermsOf,
+    Push, Report, ReportStall, RunCell, RunTask, STATE_EPOCH_BITS, Target, TermsOf,
 };
 
 /// What the worker needs from the node around it.
@@ -74,6 +74,8 @@ pub(crate) struct Worker {
     attempts: Mutex<Attempts>,
     /// The overlays of the updates that entered here.
     overlays: Mutex<FxHashMap<AttemptId, Offer>>,
+    /// See [`STATE_EPOCH_BITS`].
+    process_epoch: u64,
     tasks_running: AtomicUsize,
     call_allowance: Semaphore,
 }
@@ -97,6 +99,7 @@ impl Worker {
             host: Box::new(host),
             attempts: Mutex::default(),
             overlays: Mutex::default(),
+            process_epoch: env.random.u64() & !STATE_EPOCH_BITS,
             tasks_running: AtomicUsize::new(0),
             call_allowance: calls::allowance(&env.memory),
         });
