@@ -147,6 +147,34 @@ fn queries_that_all_enter_at_one_node_overflow_to_the_other_zones() {
     });
 }
 
+#[test]
+fn so_they_do_if_each_comes_from_another_client() {
+    sim::run(1, async |world| {
+        let zones = ThreeZones::start(&world).await;
+        let gap = zones.query_time / 2;
+        let queries = (0..(6 * SECOND).div_duration_f64(gap) as u32).map(async |number| {
+            sleep(gap * number).await;
+            zones.ask(&number.to_string()).await
+        });
+        assert!(longest_wait(join_all(queries).await) < QUEUE_DELAY_MAX);
+    });
+}
+
+#[test]
+fn a_refusal_does_not_wait_for_the_commit_log() {
+    sim::run(1, async |world| {
+        let zones = ThreeZones::start(&world).await;
+        let probes = async {
+            sleep(2 * SECOND).await;
+            let began = Instant::now();
+            let probe = async |_| zones.ask("own").await.err().map(|_| began.elapsed());
+            Vec::from_iter(join_all((0..10).map(probe)).await.into_iter().flatten())
+        };
+        let waits = tokio::join!(zones.offer("own", 9.0, 3 * SECOND), probes).1;
+        assert!(!waits.is_empty() && waits.iter().all(Duration::is_zero), "{waits:?}");
+    });
+}
+
 /// With nine nodes, node 7 and node 4 are in one zone, and nodes 4 to 6 hold the same shard.
 const ENTRY: NodeId = 7;
 

@@ -27,12 +27,14 @@ use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::in_flight::{Counted, InFlight};
+use crate::door::Door;
+use crate::floods::Floods;
+use crate::in_flight::InFlight;
 use crate::tuning::{
-    FORECAST_DELAY_MIN, FORECAST_MAX, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN, QUEUE_DELAY_MAX,
-    SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX,
+    FLOOD_HARM_MAX, FORECAST_DELAY_MIN, FORECAST_MAX, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN,
+    QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX, UPDATE_TURNS_PER_CORE,
 };
-use crate::{Class, ClientKey};
+use crate::{Class, ClientKey, Scheduler};
 
 /// Bounds the memory, at about forty bytes for each.
 const SHAPES_REMEMBERED: usize = 2_048;
@@ -48,7 +50,10 @@ pub struct Admission {
     floors: Mutex<Vec<Floor>>,
     /// One permit for each core, for the queries that have waited out an outage.
     turns: Semaphore,
+    update_turns: Semaphore,
     in_flight: InFlight,
+    floods: Floods,
+    door: Door,
     memory: Memory,
     random: Random,
 }
@@ -65,17 +70,27 @@ struct Floor {
 #[must_use]
 pub struct AdmissionPermit {
     _floor: Option<Arc<()>>,
-    _counted: Counted,
 }
 
 /// What a query is expected to cost, and what follows from that.
 #[derive(Debug, Clone, Copy)]
 pub struct Estimate {
+    /// Its own key. The classes have another while it floods.
+    client: ClientKey,
     /// The class in which it starts. That is never a long query's, where a wrong guess would be very costly.
     pub first_class: Class,
     /// The class in which it is expected to do most of its waiting.
     pub main_class: Class,
     delay_max: Duration,
+    /// How many times the waits of its class count. A long query waits for the others' turns for as long as it runs.
+    waits: u32,
+}
+
+impl Estimate {
+    /// The class for its client's smallest calls.
+    pub fn lightest_class(&self) -> Class {
+        Class::of(self.first_class.client, Duration::ZERO)
+    }
 }
 
 impl Admission {
@@ -86,25 +101,38 @@ impl Admission {
             long_queues: Mutex::default(),
             floors: Mutex::default(),
             turns: Semaphore::new(env.cpu.cores()),
+            update_turns: Semaphore::new(env.cpu.cores() * UPDATE_TURNS_PER_CORE),
             in_flight: InFlight::default(),
+            floods: Floods::default(),
+            door: Door::default(),
             memory: env.memory.clone(),
             random: env.random.clone(),
         }
     }
 
-    /// The estimate for a query of this `shape`, in a cluster of so many `shards`.
+    /// The estimate for a query of this `shape`, in a cluster of so many `shards`. The query counts as one that `client` has
+    /// sent, whether or not it is then admitted.
     pub fn estimate(&self, client: ClientKey, shape: u64, shards: usize, deadline: Instant) -> Estimate {
+        let key = self.floods.count(client);
         let log_cost = self.log_costs.get(&Some(shape)).or_else(|| self.log_costs.get(&None));
         let cost = log_cost.map_or(Duration::ZERO, |log_cost| Duration::from_secs_f64(log_cost.exp()));
         let long_cost = LONG_QUERY * shards as u32;
         if cost < long_cost {
-            let class = Class::of(client, cost);
-            return Estimate { first_class: class, main_class: class, delay_max: QUEUE_DELAY_MAX };
+            let class = Class::of(key, cost);
+            return Estimate {
+                client,
+                first_class: class,
+                main_class: class,
+                delay_max: QUEUE_DELAY_MAX,
+                waits: 1,
+            };
         }
         Estimate {
-            first_class: Class::of(client, long_cost / LEVEL_FACTOR),
-            main_class: Class::background(client),
+            client,
+            first_class: Class::of(key, long_cost / LEVEL_FACTOR),
+            main_class: Class::background(key),
             delay_max: QUEUE_DELAY_MAX.max((deadline - Instant::now()) / TOLERATED_LOSS_PARTS / 2),
+            waits: (cost.div_duration_f64(long_cost) as u32).div_ceil(TOLERATED_LOSS_PARTS),
         }
     }
 
@@ -133,22 +161,72 @@ impl Admission {
         timeout(TURN_WAIT_MAX.min(time_max - backoff), self.turns.acquire()).await.ok()?.ok()
     }
 
-    /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
-    pub fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<AdmissionPermit> {
+    /// Fails if the query should be refused, given the longest `queue_delay` among the nodes that it would use, and the
+    /// waits that this node's `scheduler` has seen.
+    pub fn decide(
+        &self,
+        estimate: &Estimate,
+        queue_delay: Duration,
+        scheduler: &Scheduler,
+    ) -> Result<AdmissionPermit> {
+        let class = estimate.main_class;
+        // Other clients pass a flood in our own queues, but not in the kernel's or on the connections.
+        if class.client.is_flood()
+            && scheduler.delay_beside_floods() > self.random.duration(FLOOD_HARM_MAX, 2 * FLOOD_HARM_MAX)
+        {
+            self.door.shut_to(estimate.client);
+            return Err(Error::Overloaded(
+                "this client sends far more queries than others, who are waiting".into(),
+            ));
+        }
+        let verdict = self.admit(estimate, queue_delay.max(scheduler.total_delay(class) * estimate.waits));
+        // Unless the very lightest queries wait too, the next one might well be served.
+        if verdict.is_err()
+            && class.is_cheap()
+            && scheduler.total_delay(Class::of(class.client, MORSEL / 2)) > FORECAST_DELAY_MIN
+        {
+            self.door.shut_to(estimate.client);
+        }
+        verdict
+    }
+
+    /// Fails if a query of `client` is not even worth parsing. See [`crate::door`].
+    pub fn check_door(&self, client: ClientKey) -> Result<()> {
+        if !self.door.turns_away(client) {
+            return Ok(());
+        }
+        self.floods.count(client);
+        Err(Error::Overloaded("this client's last query found no core a moment ago".into()))
+    }
+
+    /// An update's query waits here if any other query would be refused, and keeps the result while it runs. Writers are
+    /// slowed and not dropped, but thousands at once would only take each other's memory.
+    pub async fn wait_as_update(&self, deadline: Instant) -> Option<SemaphorePermit<'_>> {
+        timeout((deadline - Instant::now()) / 2, self.update_turns.acquire()).await.ok()?.ok()
+    }
+
+    fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<AdmissionPermit> {
         let (limit, class) = (self.limit(estimate.delay_max, backlog), estimate.main_class);
         let is_too_late = backlog > FORECAST_DELAY_MIN
             && class != Class::background(class.client)
-            && self.in_flight.forecast(class) > FORECAST_MAX;
+            && self.in_flight.forecast(class)
+                > if class.is_cheap() { FORECAST_MAX / 2 } else { FORECAST_MAX };
         // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
         // queue had emptied, and then all admitted until it had overshot again.
         if !is_too_late && (backlog <= limit || backlog <= self.random.duration(limit, 2 * limit)) {
             self.floors.lock().retain(|floor| floor.class != class || floor.permit.strong_count() > 0);
-            return Ok(AdmissionPermit { _floor: None, _counted: self.in_flight.count(class) });
+            return Ok(AdmissionPermit { _floor: None });
         }
         self.admit_by_floor(class).ok_or_else(|| {
             let waited_ms = backlog.as_millis();
             Error::Overloaded(format!("queries like this one have waited {waited_ms} ms for a core"))
         })
+    }
+
+    /// Counts a query towards the forecasts until the result is dropped. Its wait for the commit log is left out, since
+    /// that says nothing of the cores.
+    pub fn count_in_flight(&self, estimate: &Estimate) -> impl Sized + use<> {
+        self.in_flight.count(estimate.main_class)
     }
 
     /// Notes that a query of `class` is to be refused, and lets it through if the class has been shut out for a while.
@@ -170,7 +248,7 @@ impl Admission {
         }
         let permit = Arc::new(());
         (floor.refusals.0, floor.permit) = (now, Arc::downgrade(&permit));
-        Some(AdmissionPermit { _floor: Some(permit), _counted: self.in_flight.count(class) })
+        Some(AdmissionPermit { _floor: Some(permit) })
     }
 
     /// The backlog at which refusals begin, where `usual` is that of the query's class. It also notes `backlog`.
@@ -278,5 +356,30 @@ fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
         assert_eq!(starts(OUTAGE_MIN / 2, 100).await, [0, 0, 0], "an election is no outage");
         assert_eq!(starts(OUTAGE_MIN, 100).await, [0, 100, 200]);
         assert_eq!(starts(OUTAGE_MIN, 9_000).await, [0, 1_500, 1_500]);
+    });
+}
+
+#[test]
+fn a_refused_look_up_shuts_the_door_to_its_client_alone_and_briefly() {
+    hexad_runtime::sim::run(0, async |world| {
+        let env = world.start(1);
+        world.set_slowness(1, 1_000);
+        let (admission, scheduler) = (Admission::new(&env), Scheduler::new(&env));
+        let (client, now) = (ClientKey::of("eager"), Instant::now());
+        let estimate = admission.estimate(client, 0, 1, now);
+        let refuse = || assert!(admission.decide(&estimate, 3 * QUEUE_DELAY_MAX, &scheduler).is_err());
+        let turned_away = |client| (0..100).filter(|_| admission.check_door(client).is_err()).count();
+        refuse();
+        assert_eq!(turned_away(client), 0, "no look-up has waited");
+
+        let look_up = async |_| {
+            scheduler.run(&crate::Job::for_query(estimate.first_class, now, now, 1), async {}).await
+        };
+        futures::future::join_all((0..40).map(look_up)).await;
+        refuse();
+        assert_eq!([ClientKey::of("other"), client].map(turned_away), [0, 7]);
+        refuse();
+        sleep(QUEUE_DELAY_MAX).await;
+        assert_eq!(turned_away(client), 0);
     });
 }

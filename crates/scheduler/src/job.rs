@@ -9,16 +9,28 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::tuning::{LEVEL_FACTOR, LONG_QUERY, MORSEL, SHORT_QUERY};
+use crate::tuning::{CHEAP_QUERY, LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SHORT_QUERY};
 
 /// Names a client in few bytes. Two clients whose names hash alike merely share their turns.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientKey(u16);
 
 impl ClientKey {
+    /// The keys from here on are those of [floods](crate::floods).
+    const FIRST_FLOOD: u16 = 0xFF00;
+
     /// The key of the client with this name.
     pub fn of(name: &str) -> Self {
-        Self(xxh3_64(name.as_bytes()) as u16)
+        Self((xxh3_64(name.as_bytes()) % u64::from(Self::FIRST_FLOOD)) as u16)
+    }
+
+    /// The key that this client has while it floods.
+    pub(crate) fn as_flood(self) -> Self {
+        Self(self.0 | Self::FIRST_FLOOD)
+    }
+
+    pub(crate) fn is_flood(self) -> bool {
+        self.0 >= Self::FIRST_FLOOD
     }
 }
 
@@ -39,6 +51,11 @@ impl Class {
     /// Whether its queries cost less than [`SHORT_QUERY`].
     pub(crate) fn is_short(self) -> bool {
         self.level < level_of(SHORT_QUERY)
+    }
+
+    /// Whether its queries cost less than [`CHEAP_QUERY`].
+    pub(crate) fn is_cheap(self) -> bool {
+        self.level < level_of(CHEAP_QUERY)
     }
 
     /// Stands for all of a client's classes on the background threads, when their delay is reported.
@@ -181,6 +198,12 @@ impl Job {
     /// How long the query has waited for cores so far, on all nodes. Waits that overlapped count once at most.
     pub(crate) fn waited(&self) -> Duration {
         (self.waited_before + Duration::from_nanos(self.waited_ns.load(Relaxed))).min(self.arrived.elapsed())
+    }
+
+    /// Whether it has waited for longer than admission meant it to. A long query is meant to wait.
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.waited_before + Duration::from_nanos(self.waited_ns.load(Relaxed)) > QUEUE_DELAY_MAX
+            && !self.is_long()
     }
 
     /// Adds what some calls of this job have reported.

@@ -7,7 +7,9 @@
 //! waits       how long each class of query has lately waited, over all the queues that it passed
 //! peers       the failure detector; its pings also bring back each peer's queueing delay
 //! in_flight   the queries that a node has admitted, and how long one more would take
+//! floods      tells a client that floods from the others
 //! admission   refuses a query that would wait too long in those queues
+//! door        then refuses that client's next few queries without parsing them
 //! hedge       asks another replica as well when one is late
 //! tuning      every constant of the above
 //! ```
@@ -19,6 +21,8 @@
 //! Memory is not shared out here. That is done by reservations, in `hexad-exec`.
 
 mod admission;
+mod door;
+mod floods;
 mod hedge;
 mod in_flight;
 mod job;

@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::queue::delay_of_crowd;
 use crate::tuning::{
     LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, QUEUE_DELAY_MAX,
     ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
@@ -187,10 +188,12 @@ impl Peer {
     fn condition(&self, class: Class, timeout: Duration) -> Condition {
         let delays = self.pong.iter().flat_map(|pong| &pong.delays).filter(|(other, _)| *other == class);
         let delay = delays.map(|(_, delay)| *delay).max().unwrap_or_default();
+        let crowd_delay =
+            self.pong.as_ref().map(|pong| delay_of_crowd(&pong.delays, class.level)).unwrap_or_default();
         let age = self.ping_ended_at.filter(|_| !delay.is_zero()).map_or(Duration::ZERO, |at| at.elapsed());
         Condition {
             is_down: self.blamed_at.is_some() || self.fails_pings(timeout),
-            latency: self.round_trip.max(self.silence()) + delay + self.lag(),
+            latency: self.round_trip.max(self.silence()) + delay.max(crowd_delay) + self.lag(),
             backlog: delay.saturating_sub(age),
         }
     }
@@ -378,9 +381,10 @@ impl Peers {
                 .collect()
         };
         let delay = self.0.scheduler.delay(class);
-        if delay > STEERING_MARGIN {
+        let latency = delay.max(self.0.scheduler.crowd_delay(class));
+        if latency > STEERING_MARGIN {
             let own = troubled.entry(self.0.env.node).or_default();
-            (own.latency, own.backlog) = (delay, delay);
+            (own.latency, own.backlog) = (latency, delay);
         }
         if self.is_own_disk_down() {
             troubled.entry(self.0.env.node).or_default().is_down = true;

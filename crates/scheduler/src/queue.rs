@@ -5,6 +5,10 @@
 //! times while a lighter level is waiting, and sixteen times while two or more are. So short queries pass long ones,
 //! one client's flood delays only that client, and however costly a query is, it keeps a fair part of the cores.
 //!
+//! That part does not dwindle with the number of clients: a level as a whole gets at least its quarter or sixteenth
+//! of what a lighter one does, and as much as that one for a query that is overdue. Only a [flood](crate::floods) counts
+//! sixteen times more again, while anybody else is waiting.
+//!
 //! Within a class the oldest query goes first. Under a backlog queries then finish one after another, and free
 //! their memory, where taking turns would make all of them late. It also means that a query waits only once:
 //! by its second stage it is older than those that are still waiting for their first.
@@ -18,7 +22,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::tuning::{LEVEL_FACTOR, MORSEL};
+use crate::tuning::{CROWD_MIN, LEVEL_FACTOR, MORSEL};
 use crate::{Class, ClientKey};
 
 /// A job that waits for the disk keeps its thread, and each thread takes a megabyte or two that no pool accounts for.
@@ -34,14 +38,28 @@ struct State {
     /// Those with waiters, and the others, in order. There may be thousands, so no morsel looks through them.
     waiting: BTreeSet<Turn>,
     resting: BTreeSet<Turn>,
-    /// For each level that has waiters, how many classes they are in.
-    levels: BTreeMap<u8, usize>,
-    /// The weighted service of the class that was served last. A class that wakes up starts from here, so that
-    /// being idle earns no credit.
+    /// For each rank that has waiters, how many classes they are in.
+    ranks: BTreeMap<Rank, u32>,
+    /// A class that wakes up starts from here, so that being idle earns no credit. It is at least the weighted service of
+    /// the class that was served last. It also rises by each class's share of all service, or a stream of new clients would
+    /// keep it still, and so starve everybody who has had one morsel.
     virtual_time: u128,
     last_number: u64,
     /// How many more jobs may hand their core on while they wait for the disk.
     disk_waits_left: usize,
+}
+
+/// What the weight of a class goes by. The lightest comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_flood: bool,
+    level: u8,
+}
+
+impl Rank {
+    fn of(class: Class) -> Self {
+        Self { is_flood: class.client.is_flood(), level: class.level }
+    }
 }
 
 /// A class's place in the order. The least goes first.
@@ -76,6 +94,8 @@ pub(crate) struct Permit {
     pub is_waiting_for_disk: bool,
     /// The CPU time to charge to the class when the permit is dropped.
     pub cost: Duration,
+    /// See [`Job::is_overdue`](crate::Job::is_overdue).
+    pub is_overdue: bool,
 }
 
 impl RunQueue {
@@ -86,7 +106,7 @@ impl RunQueue {
             classes: FxHashMap::default(),
             waiting: BTreeSet::new(),
             resting: BTreeSet::new(),
-            levels: BTreeMap::new(),
+            ranks: BTreeMap::new(),
             virtual_time: 0,
             last_number: 0,
             disk_waits_left: cores * DISK_WAITS_PER_CORE,
@@ -101,6 +121,7 @@ impl RunQueue {
             waiting: None,
             is_waiting_for_disk: false,
             cost: Duration::ZERO,
+            is_overdue: false,
         };
         let mut state = self.0.lock();
         if state.idle_cores > 0 {
@@ -130,10 +151,29 @@ impl RunQueue {
         classes.filter_map(|class| Some((class, state.classes[&class].delay()?))).collect()
     }
 
+    /// How long the clients that are waiting at `level` have done so. See [`delay_of_crowd`].
+    pub fn crowd_delay(&self, level: u8) -> Duration {
+        let classes = self.0.lock().ranks.get(&Rank { is_flood: false, level }).copied().unwrap_or(0);
+        if (classes as usize) < CROWD_MIN { Duration::ZERO } else { delay_of_crowd(&self.delays(), level) }
+    }
+
     /// How many classes have waiters.
     pub fn classes_waiting(&self) -> usize {
         self.0.lock().waiting.len()
     }
+}
+
+/// The delay that [`CROWD_MIN`] clients have at `level`, which any other client can expect too.
+pub(crate) fn delay_of_crowd(delays: &[(Class, Duration)], level: u8) -> Duration {
+    // In ascending order.
+    let mut longest = [Duration::ZERO; CROWD_MIN];
+    for &(class, delay) in delays {
+        if delay > longest[0] && Rank::of(class) == (Rank { is_flood: false, level }) {
+            longest[0] = delay;
+            longest.sort_unstable();
+        }
+    }
+    longest[0]
 }
 
 impl Turn {
@@ -165,10 +205,10 @@ impl State {
         let index = if is_waiting { &mut self.waiting } else { &mut self.resting };
         index.insert(queue.turn);
 
-        let level = self.levels.entry(class.level).or_default();
-        *level = *level + usize::from(is_waiting) - usize::from(was_waiting);
-        if *level == 0 {
-            self.levels.remove(&class.level);
+        let classes = self.ranks.entry(Rank::of(class)).or_default();
+        *classes = *classes + u32::from(is_waiting) - u32::from(was_waiting);
+        if *classes == 0 {
+            self.ranks.remove(&Rank::of(class));
         }
         output
     }
@@ -182,16 +222,30 @@ impl State {
             })
     }
 
-    fn release(&mut self, class: Class, cost: Duration) {
+    /// What service of this `cost` counts for, given who is waiting.
+    fn weighted(&self, class: Class, cost: Duration, is_overdue: bool) -> Duration {
+        let rank = Rank::of(class);
+        let lighter = || self.ranks.range(Rank { level: 0, ..rank }..rank).map(|(_, &classes)| classes);
+        // A query that waits behind others of its own class is late by its client's doing.
+        let is_starved = is_overdue && self.classes.get(&class).is_none_or(|queue| queue.waiters.len() <= 1);
+        let weight = if is_starved { 1 } else { LEVEL_FACTOR.pow(lighter().take(2).count() as u32) };
+        let own_classes = self.ranks.get(&rank).copied().unwrap_or(1);
+        let gives_way =
+            rank.is_flood && self.ranks.first_key_value().is_some_and(|(first, _)| !first.is_flood);
+        let weight = if gives_way { weight * LEVEL_FACTOR.pow(2) } else { weight };
+        cost * weight * own_classes / lighter().fold(own_classes, u32::max)
+    }
+
+    fn release(&mut self, class: Class, cost: Duration, is_overdue: bool) {
         if self.waiting.is_empty() {
             self.idle_cores += 1;
             self.resting.clear();
             return self.classes.clear();
         }
-        let lighter_levels_waiting = self.levels.range(..class.level).take(2).count();
-        let weight = LEVEL_FACTOR.pow(lighter_levels_waiting as u32);
-        self.change(class, |queue| queue.turn.weighted_service += cost.as_nanos() * u128::from(weight));
+        let service = self.weighted(class, cost, is_overdue);
+        self.change(class, |queue| queue.turn.weighted_service += service.as_nanos());
 
+        let equal_share = service.min(cost).as_nanos() / (self.waiting.len() as u128 + 1);
         let next = *self.waiting.first().expect("a charge takes no waiter away");
         let waiter = self.change(next.class(), |queue| {
             let (key, waiter) = queue.waiters.pop_first().expect("the queue has a waiter");
@@ -200,7 +254,7 @@ impl State {
         });
         // If the waiter is being dropped just now, its permit finds that it was granted, and releases the core.
         let _ = waiter.send(());
-        self.virtual_time = next.weighted_service;
+        self.virtual_time = next.weighted_service.max(self.virtual_time + equal_share);
         while let Some(turn) = self.resting.first().filter(|turn| turn.weighted_service <= self.virtual_time)
         {
             self.classes.remove(&turn.class());
@@ -230,7 +284,7 @@ impl Permit {
         let mut state = self.queue.0.lock();
         let Some(left) = state.disk_waits_left.checked_sub(1) else { return false };
         (state.disk_waits_left, self.is_waiting_for_disk) = (left, true);
-        state.release(self.class, MORSEL);
+        state.release(self.class, MORSEL, self.is_overdue);
         true
     }
 }
@@ -242,7 +296,7 @@ impl Drop for Permit {
         if self.is_waiting_for_disk {
             state.disk_waits_left += 1;
         } else if !was_waiting {
-            state.release(self.class, self.cost);
+            state.release(self.class, self.cost, self.is_overdue);
         }
     }
 }

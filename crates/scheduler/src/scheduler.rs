@@ -19,7 +19,7 @@ use hexad_runtime::{Cpu, Env, Tasks, ThreadPool};
 use tokio::time::Instant;
 
 use crate::queue::{Permit, RunQueue};
-use crate::tuning::{LONG_QUERY, MORSEL};
+use crate::tuning::{FORECAST_DELAY_MIN, LONG_QUERY, MORSEL};
 use crate::waits::RecentWaits;
 use crate::{Class, Job};
 
@@ -164,6 +164,11 @@ impl Scheduler {
         delays.map(|(_, delay)| delay).max().unwrap_or_default()
     }
 
+    /// How long other clients' jobs of the same level have been waiting for a core, if there are many.
+    pub(crate) fn crowd_delay(&self, class: Class) -> Duration {
+        self.0.foreground.crowd_delay(class.level)
+    }
+
     /// How long queries of this class have lately waited for cores, from start to end and on all nodes together.
     pub fn total_delay(&self, class: Class) -> Duration {
         if class == Class::background(class.client) {
@@ -177,6 +182,11 @@ impl Scheduler {
     /// As [`Scheduler::total_delay`], for the short queries of all clients together.
     pub fn short_query_delay(&self) -> Duration {
         self.0.recent_waits.of_short_queries()
+    }
+
+    /// As [`Scheduler::short_query_delay`], for the clients that do not flood.
+    pub(crate) fn delay_beside_floods(&self) -> Duration {
+        self.0.recent_waits.beside_floods()
     }
 
     /// The delay of every class that has waiters. A class may be listed more than once.
@@ -203,6 +213,7 @@ impl Scheduler {
         let mut permit = queue.request(job.class(), job.arrived);
         while !must_stop() {
             job.add_wait(permit.granted().await);
+            permit.is_overdue = job.is_overdue();
             let poll;
             (poll, permit) = self.run_morsel(permit, work.as_mut(), &readiness, &waker);
             job.charge_morsel(permit.cost);
@@ -214,6 +225,9 @@ impl Scheduler {
                 return Some(output);
             }
             if readiness.is_ready.load(SeqCst) {
+                if !job.is_long() && job.waited() > FORECAST_DELAY_MIN {
+                    self.0.recent_waits.record_unfinished(job.class(), job.waited(), job.arrived);
+                }
                 // It joins the queue before its core is handed on, or it could never follow itself, and the
                 // oldest query would not go first. The thread then looks at its sockets and timers.
                 permit = queue.request(job.class(), job.arrived);
@@ -376,6 +390,55 @@ mod tests {
         });
     }
 
+    /// How long a query of `cost` takes beside so many `clients` who keep sending queries of each of `rival_costs`.
+    fn time_beside_crowd(cost: Duration, clients: u32, rival_costs: &[Duration]) -> Duration {
+        sim::run(0, async |world| {
+            let scheduler = scheduler(&world);
+            let endless = async |(client, cost): (u32, Duration)| {
+                while compute(&scheduler, &job(&client.to_string(), cost), cost.max(MILLISECOND))
+                    .await
+                    .is_ok()
+                {}
+            };
+            let rivals = (0..clients).flat_map(|client| rival_costs.iter().map(move |&cost| (client, cost)));
+            let own = job("own", cost);
+            tokio::select! {
+                _ = join_all(rivals.map(endless)) => unreachable!(),
+                took = compute(&scheduler, &own, cost) => took.unwrap(),
+            }
+        })
+    }
+
+    #[test]
+    fn a_costly_querys_share_does_not_dwindle_with_the_number_of_other_clients() {
+        let took = time_beside_crowd(30 * MILLISECOND, 50, &[Duration::ZERO]);
+        assert!(took < 250 * MILLISECOND, "{took:?}");
+    }
+
+    #[test]
+    fn a_stream_of_new_clients_does_not_starve_a_query_that_has_begun() {
+        sim::run(0, async |world| {
+            let (scheduler, cost) = (scheduler(&world), 10 * MILLISECOND);
+            let newcomers = async |first: u32| {
+                for client in (first..).step_by(4) {
+                    let job = job(&client.to_string(), cost);
+                    scheduler.run(&job, scheduler.checkpoint(&job, 30_000)).await.unwrap();
+                }
+            };
+            let own = job("own", cost);
+            tokio::select! {
+                _ = join_all((0..4).map(newcomers)) => unreachable!(),
+                took = tokio::time::timeout(10 * cost, compute(&scheduler, &own, cost)) => assert!(took.is_ok()),
+            }
+        });
+    }
+
+    #[test]
+    fn a_query_that_is_overdue_gets_more_than_its_sixteenth() {
+        let took = time_beside_crowd(200 * MILLISECOND, 50, &[Duration::ZERO, 2 * MILLISECOND]);
+        assert!(took < 1_200 * MILLISECOND, "{took:?}");
+    }
+
     #[test]
     fn a_job_moves_to_the_background_once_it_is_long_or_is_expected_to_be() {
         sim::run(0, async |world| {
@@ -424,6 +487,48 @@ mod tests {
             let (_, took) = tokio::join!(run(long_job(), LONG_QUERY), call);
             assert!(took < 10 * MILLISECOND, "{took:?}");
         });
+    }
+
+    /// Queries of `cost` come three times as fast as one core serves them, each from another client, with a minute to
+    /// run. Gives the times of those that are admitted.
+    fn times_under_overload(cost: Duration) -> Vec<Duration> {
+        sim::run(0, async |world| {
+            let env = world.start(1);
+            world.set_slowness(1, 1);
+            let (scheduler, admission) = (Scheduler::new(&env), crate::Admission::new(&env));
+            admission.record(0, cost);
+            let query = async |client: u32| {
+                sleep(cost * client / 3).await;
+                let (now, deadline) = (Instant::now(), Instant::now() + Duration::from_secs(60));
+                let estimate = admission.estimate(ClientKey::of(&client.to_string()), 0, 1, deadline);
+                let _permit = admission.decide(&estimate, Duration::ZERO, &scheduler).ok()?;
+                let _in_flight = admission.count_in_flight(&estimate);
+                let (own, job) =
+                    (scheduler.clone(), Arc::new(Job::for_query(estimate.first_class, now, deadline, 1)));
+                let work = |job: Arc<Job>| async move {
+                    while job.service() < cost {
+                        own.checkpoint(&job, 10_000).await.expect("a query that was admitted ends in time");
+                    }
+                };
+                scheduler.run_movable(job.clone(), Box::pin(work(job))).await;
+                Some(now.elapsed())
+            };
+            join_all((0..150).map(query)).await.into_iter().flatten().collect()
+        })
+    }
+
+    #[test]
+    fn many_clients_costly_queries_are_refused_before_any_of_them_has_ended() {
+        let times = times_under_overload(200 * MILLISECOND);
+        assert!(times.len() >= 35 && times.iter().all(|&time| time < 3_000 * MILLISECOND), "{times:?}");
+    }
+
+    #[test]
+    fn many_clients_long_queries_are_refused_before_they_would_run_out_of_time() {
+        for cost in [2 * LONG_QUERY, 10 * LONG_QUERY] {
+            let times = times_under_overload(cost);
+            assert!(times.len() >= 45, "{times:?}");
+        }
     }
 
     #[test]

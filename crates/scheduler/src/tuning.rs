@@ -30,6 +30,7 @@ pub const SHORT_WAIT_MAX: Duration = Duration::from_millis(100);
 pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);
 
 /// A query that is forecast to take longer than this is refused. It would miss the second that any query is allowed.
+/// A cheap query is allowed half of this, since hundreds of them at once make each other dearer.
 pub const FORECAST_MAX: Duration = Duration::from_secs(1);
 
 /// The forecast counts only once queries wait this long for cores. Otherwise they may be waiting for a frozen peer, a
@@ -45,8 +46,27 @@ pub const CLIENTS_SAMPLED: usize = 24;
 /// A wait that this many of them have had is expected of any client. Fewer may be floods, or merely unlucky.
 pub const CROWD_MIN: usize = 8;
 
-/// How much a client asks for is forgotten at this pace. It spans several of the slowest queries that are admitted.
-pub const SHARE_HALF_LIFE: Duration = Duration::from_secs(2);
+/// How much a client asks for is forgotten at this pace. With a longer memory, a flood would take longer to outweigh it.
+pub const SHARE_HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// A flood has lately sent a node more than this many queries, which is more than one web page does, and this many times
+/// as many as the other clients on average, which no chance explains.
+pub const FLOOD_QUERIES_MIN: f64 = 16.0;
+pub const FLOOD_TIMES_OTHERS: f64 = 8.0;
+
+/// Floods begin to be refused once other clients' short queries wait this long on average, and all of them are at twice
+/// this. The slowest of those queries wait ten times as long as the average, and are allowed 100 ms.
+pub const FLOOD_HARM_MAX: Duration = Duration::from_millis(3);
+
+/// While floods are refused that wait is forgotten at this pace, even if no other client asks.
+pub const FLOOD_HARM_HALF_LIFE: Duration = Duration::from_millis(250);
+
+/// A query that costs less than this is hardly dearer to answer than to parse and refuse. It is where a level ends.
+pub const CHEAP_QUERY: Duration = Duration::from_millis(4);
+
+/// After refusing such a query, a node refuses up to this many of that client's next ones unparsed. With more, a client that
+/// has a few too many would lose most of them.
+pub const UNPARSED_REFUSALS_MAX: u32 = 7;
 
 /// A query that has waited this long for the commit log has met more than an election, whose backlog is small.
 pub const OUTAGE_MIN: Duration = Duration::from_millis(1_300);
@@ -54,6 +74,10 @@ pub const OUTAGE_MIN: Duration = Duration::from_millis(1_300);
 /// After an outage, a query waits at most this long for those before it. By then the delays show whether the cores
 /// have room, and a long query must not keep the others waiting.
 pub const TURN_WAIT_MAX: Duration = Duration::from_millis(1_500);
+
+/// So many updates' queries that admission would refuse may run for each core. A query spends most of its time waiting for
+/// other nodes, so fewer would leave cores idle.
+pub const UPDATE_TURNS_PER_CORE: usize = 8;
 
 /// A query leaves its own zone only to save more than this. Below it, delays are mostly noise, and are not worth
 /// the traffic between zones.

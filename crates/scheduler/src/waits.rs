@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::peers::faded;
 use crate::tuning::{
-    CLIENTS_SAMPLED, CROWD_MIN, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, SHARE_HALF_LIFE,
+    CLIENTS_SAMPLED, CROWD_MIN, FLOOD_HARM_HALF_LIFE, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED,
     SHORT_WAIT_HALF_LIFE, SHORT_WAIT_MAX, TIMEOUT_MIN,
 };
 use crate::{Class, ClientKey};
@@ -35,78 +35,70 @@ pub(crate) struct RecentWaits {
     morsels: Mutex<(Duration, Duration)>,
     /// The average for all clients' short queries together, and when it was last updated.
     short_queries: Mutex<Option<(Duration, Instant)>>,
+    /// The same without the queries of floods, and with a shorter memory.
+    beside_floods: Mutex<Option<(Duration, Instant)>>,
 }
 
 #[derive(Default)]
 struct Classes {
-    /// Only those that have had a job in the last few seconds.
-    uses: FxHashMap<Class, Use>,
-    /// When the counts of queries were last halved.
-    halved_at: Option<Instant>,
-    /// For each level, the latest job of each of the last [`CLIENTS_SAMPLED`] clients, oldest first.
-    latest: FxHashMap<u8, Vec<(ClientKey, Use)>>,
+    /// Only those that have been waiting lately.
+    averages: FxHashMap<Class, Wait>,
+    /// For each level, the latest job of each of the last [`CLIENTS_SAMPLED`] clients, oldest first. Floods are left out.
+    latest: FxHashMap<u8, Vec<(ClientKey, Wait)>>,
 }
 
-/// How long some class has waited, and how much it has asked for.
 #[derive(Clone, Copy)]
-struct Use {
-    wait: Duration,
-    updated_at: Instant,
-    queries: u32,
-    /// When the newest of them was admitted.
-    newest: Instant,
+struct Wait {
+    length: Duration,
+    noted_at: Instant,
 }
 
-impl Use {
+impl Wait {
     /// If all of a class is refused there are no more samples, and its backlog drains as time passes.
-    fn wait_at(&self, now: Instant) -> Duration {
-        self.wait.saturating_sub(now - self.updated_at)
+    fn left_at(&self, now: Instant) -> Duration {
+        self.length.saturating_sub(now - self.noted_at)
     }
 }
 
-impl Classes {
-    fn record(&mut self, class: Class, sample: Duration, arrived: Instant, now: Instant) {
-        let halvings = (now - *self.halved_at.get_or_insert(now)).div_duration_f64(SHARE_HALF_LIFE) as u32;
-        if halvings > 0 {
-            self.halved_at = Some(now);
-            self.uses.retain(|_, it| {
-                it.queries = it.queries.unbounded_shr(halvings);
-                it.queries > 0 || !it.wait_at(now).is_zero()
-            });
-        }
-        let own = self.uses.entry(class).or_insert(Use {
-            wait: Duration::ZERO,
-            updated_at: now,
-            queries: 1,
-            newest: arrived,
-        });
-        let average = (own.wait_at(now) * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED;
-        let wait = if average > MORSEL { average } else { Duration::ZERO };
-        (own.wait, own.updated_at) = (wait, now);
-        // A query may have dozens of jobs here. They bring no name, only its age in whole milliseconds.
-        if arrived > own.newest + Duration::from_millis(2) {
-            (own.queries, own.newest) = (own.queries + 1, arrived);
-        }
+fn averaged(before: Duration, sample: Duration) -> Duration {
+    (before * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED
+}
 
+impl Classes {
+    fn record(&mut self, class: Class, sample: Duration, now: Instant) {
+        // Classes that have stopped waiting are forgotten before the table grows.
+        if self.averages.len() == self.averages.capacity() {
+            self.averages.retain(|_, wait| !wait.left_at(now).is_zero());
+        }
+        match averaged(self.average(class, now), sample) {
+            length if length > MORSEL => self.averages.insert(class, Wait { length, noted_at: now }),
+            _ => self.averages.remove(&class),
+        };
+        self.record_for_crowd(class, sample, now);
+    }
+
+    fn record_for_crowd(&mut self, class: Class, sample: Duration, now: Instant) {
+        if class.client.is_flood() {
+            return;
+        }
         let latest = self.latest.entry(class.level).or_default();
         latest.retain(|(client, _)| *client != class.client);
         if latest.len() == CLIENTS_SAMPLED {
             latest.remove(0);
         }
-        latest.push((class.client, Use { wait: sample, ..*own }));
+        latest.push((class.client, Wait { length: sample, noted_at: now }));
+    }
+
+    fn average(&self, class: Class, now: Instant) -> Duration {
+        self.averages.get(&class).map(|wait| wait.left_at(now)).unwrap_or_default()
     }
 
     /// The longer of the class's own average, and of what [`CROWD_MIN`] clients have just waited at its level.
     fn wait(&self, class: Class, now: Instant) -> Duration {
-        let (own_wait, own_queries) =
-            self.uses.get(&class).map(|it| (it.wait_at(now), it.queries)).unwrap_or_default();
         let mut waits = [Duration::ZERO; CLIENTS_SAMPLED];
         let latest = self.latest.get(&class.level).into_iter().flatten();
-        // Clients get equal shares of the cores, so one that asks for far more waits longer for that reason alone.
-        // A difference of a few queries is chance.
-        let comparable = latest.filter(|(_, other)| other.queries <= 2 * own_queries + SAMPLES_AVERAGED);
-        waits.iter_mut().zip(comparable).for_each(|(wait, (_, other))| *wait = other.wait_at(now));
-        own_wait.max(*waits.select_nth_unstable(CLIENTS_SAMPLED - CROWD_MIN).1)
+        waits.iter_mut().zip(latest).for_each(|(wait, (_, other))| *wait = other.left_at(now));
+        self.average(class, now).max(*waits.select_nth_unstable(CLIENTS_SAMPLED - CROWD_MIN).1)
     }
 }
 
@@ -122,25 +114,46 @@ impl RecentWaits {
         }
     }
 
-    /// Notes a job that has ended, whose query `arrived` then and has `waited` this long.
-    pub fn record(&self, class: Class, waited: Duration, arrived: Instant) {
-        let now = Instant::now();
+    /// How long a query that `arrived` then has really waited, if it has `waited` this long in our own queues.
+    fn sample(&self, waited: Duration, arrived: Instant, now: Instant) -> Duration {
         let (elapsed, cpu_time) = *self.morsels.lock();
         let crowding = elapsed.div_duration_f64(cpu_time.max(MORSEL)).max(1.0);
         // A query cannot have waited for longer than it has existed, and no sample may keep a class out for long.
-        let sample = waited.mul_f64(crowding).min(now - arrived).min(4 * QUEUE_DELAY_MAX);
+        waited.mul_f64(crowding).min(now - arrived).min(4 * QUEUE_DELAY_MAX)
+    }
+
+    /// As [`RecentWaits::record`], for a job that goes on. Many clients' costly jobs take turns, so none may end for long.
+    pub fn record_unfinished(&self, class: Class, waited: Duration, arrived: Instant) {
+        let now = Instant::now();
+        let sample = self.sample(waited, arrived, now);
+        self.classes.lock().record_for_crowd(class, sample, now);
+    }
+
+    /// Notes a job that has ended, whose query `arrived` then and has `waited` this long.
+    pub fn record(&self, class: Class, waited: Duration, arrived: Instant) {
+        let now = Instant::now();
+        let sample = self.sample(waited, arrived, now);
+        let add_to = |average: &Mutex<Option<(Duration, Instant)>>, half_life| {
+            let average = &mut *average.lock();
+            *average = Some((averaged(faded(*average, half_life), sample).min(SHORT_WAIT_MAX), now));
+        };
         if class.is_short() {
-            let mut average = self.short_queries.lock();
-            let before = faded(*average, SHORT_WAIT_HALF_LIFE);
-            let wait = (before * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED;
-            *average = Some((wait.min(SHORT_WAIT_MAX), now));
+            add_to(&self.short_queries, SHORT_WAIT_HALF_LIFE);
         }
-        self.classes.lock().record(class, sample, arrived, now);
+        if class.is_short() && !class.client.is_flood() {
+            add_to(&self.beside_floods, FLOOD_HARM_HALF_LIFE);
+        }
+        self.classes.lock().record(class, sample, now);
     }
 
     /// Unlike [`RecentWaits::get`], it shows waits that are far too short to refuse a query for.
     pub fn of_short_queries(&self) -> Duration {
         faded(*self.short_queries.lock(), SHORT_WAIT_HALF_LIFE)
+    }
+
+    /// As [`RecentWaits::of_short_queries`], for the clients that do not flood.
+    pub fn beside_floods(&self) -> Duration {
+        faded(*self.beside_floods.lock(), FLOOD_HARM_HALF_LIFE)
     }
 
     /// The waits at lighter levels also count, at twice their length. So heavier queries are the first to be refused.

@@ -52,6 +52,7 @@ async fn handle(
 
     match (parameters.take("query")?, parameters.take("update")?) {
         (Some(text), None) => {
+            server.node.check_door(&client.name)?;
             let job = job(Kind::Query, &text);
             let dataset = take_dataset(&mut parameters, "default-graph-uri", "named-graph-uri")?;
             let shared = server.clone();

@@ -1,7 +1,7 @@
 //! Takes a query from its algebra to its answer, whatever fails on the way.
 //!
-//! A query gets a snapshot from the log. `routing` picks one replica of each shard, and the query is refused if the
-//! queues of those replicas are too long. Otherwise it runs as a job of the scheduler, in one or more `attempts`.
+//! `routing` picks one replica of each shard, and the query is refused if the queues of those replicas are too long.
+//! Otherwise it gets a snapshot from the log, and runs as a job of the scheduler, in one or more `attempts`.
 
 mod attempts;
 mod routing;
@@ -21,12 +21,12 @@ use hexad_model::{Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, S
 use hexad_plan::Program;
 use hexad_runtime::Env;
 use hexad_scheduler::tuning::STEERING_MARGIN;
-use hexad_scheduler::{Admission, Class, ClientKey, Job, Peers, RetryBudget, Scheduler};
+use hexad_scheduler::{Admission, ClientKey, Estimate, Job, Peers, RetryBudget, Scheduler};
 use hexad_store::Snapshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::attempts::{Plan, Query};
-use self::routing::Router;
+use self::routing::{Route, Router};
 pub use self::scope::{ReadScope, SnapshotChoice};
 use crate::{Node, Replicas, Settings, Statement};
 
@@ -181,6 +181,11 @@ impl Node {
             .unwrap_or_else(|_| Err(Error::Timeout("the query ran out of time".into())))
     }
 
+    /// Fails if a query of `client` would be refused whatever it is, so that it need not be parsed.
+    pub fn check_door(&self, client: &str) -> Result<()> {
+        self.queries.admission.check_door(ClientKey::of(client))
+    }
+
     async fn admit_and_run<S: AnswerSink>(
         &self,
         confirmed: Option<ReadPoint>,
@@ -190,27 +195,28 @@ impl Node {
     ) -> Result<Answer<S>> {
         let Queries { scheduler, admission, retry_budget, .. } = &self.queries;
         let program = &crate::lowering::lower(&self.env().tasks, &request.query).await?;
-        let asked_at = Instant::now();
-        let _under_way = UnderWay::count(&self.queries.under_way);
-        let point = self.read_point_and_constants(confirmed, request, program, deadline).await?;
-        let _turn = admission.wait_for_turn(request.held_up + asked_at.elapsed(), deadline).await;
-        let layout = self.log().layout_at_least(point.layout_version).await?;
-
-        let (shape, shards) = (program.shape(), layout.placement.shards().len());
+        let (shape, known_layout) = (program.shape(), self.log().layout());
+        let shards = known_layout.placement.shards().len();
         let estimate = admission.estimate(ClientKey::of(&request.client), shape, shards, deadline);
         let (me, zone) = (self.env().node, &self.config().me.zone);
         let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
-        let route = router.choose(&layout.placement)?;
-        let backlog = route.backlog.max(scheduler.total_delay(estimate.main_class));
-        // Writers are slowed, not dropped: an update's query waits in the queues, within the update's own timeout.
-        let verdict = (!request.is_part_of_update()).then(|| admission.admit(&estimate, backlog));
-        let _permit = match verdict.transpose() {
-            Ok(permit) => permit,
-            Err(refusal) => {
-                let time_max = (deadline - Instant::now()) * 3 / 4;
-                return Err(Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await);
-            }
-        };
+        let (mut route, routed_at) = (router.choose(&known_layout.placement)?, Instant::now());
+        let mut _permit = self.admit(request, &estimate, &router, &route, &known_layout, deadline).await?;
+
+        let asked_at = Instant::now();
+        let _under_way = UnderWay::count(&self.queries.under_way);
+        let point = self.read_point_and_constants(confirmed, request, program, &estimate, deadline).await?;
+        let held_up = request.held_up + asked_at.elapsed();
+        let _turn = admission.wait_for_turn(held_up, deadline).await;
+        let layout = self.log().layout_at_least(point.layout_version).await?;
+        if !Arc::ptr_eq(&layout, &known_layout) || routed_at.elapsed() > STEERING_MARGIN {
+            route = router.choose(&layout.placement)?;
+        }
+        // All that piled up during an outage has seen empty queues.
+        if !Admission::backoff(held_up).is_zero() && !request.is_part_of_update() {
+            _permit = self.admit(request, &estimate, &router, &route, &layout, deadline).await?;
+        }
+        let _in_flight = admission.count_in_flight(&estimate);
         retry_budget.deposit();
 
         let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
@@ -218,6 +224,29 @@ impl Node {
         let query = Query { node: self, request, program, job: job.clone() };
         let first = Plan { point, layout, replicas: route.replicas };
         scheduler.run(&job, Box::pin(query.attempts(router, first, new_sink))).await
+    }
+
+    /// Fails if the query is to be refused. That takes no message, so a refusal is cheap and prompt.
+    async fn admit<'a>(
+        &'a self,
+        request: &QueryRequest,
+        estimate: &Estimate,
+        router: &Router<'_>,
+        route: &Route,
+        layout: &Layout,
+        deadline: Instant,
+    ) -> Result<impl Sized + use<'a>> {
+        let Queries { scheduler, admission, .. } = &self.queries;
+        match admission.decide(estimate, route.backlog, scheduler) {
+            Ok(permit) => Ok(Either::Left(permit)),
+            Err(_) if request.is_part_of_update() => {
+                Ok(Either::Right(admission.wait_as_update(deadline).await))
+            }
+            Err(refusal) => {
+                let time_max = (deadline - Instant::now()) * 3 / 4;
+                Err(Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await)
+            }
+        }
     }
 
     /// Lets queries read the uncommitted `changes` of an update that holds `request_bytes` of the query memory.
@@ -256,10 +285,10 @@ impl Node {
         confirmed: Option<ReadPoint>,
         request: &QueryRequest,
         program: &Program,
+        estimate: &Estimate,
         deadline: Instant,
     ) -> Result<ReadPoint> {
         let (began, layout) = (Instant::now(), self.log().layout());
-        let class = Class::of(ClientKey::of(&request.client), Duration::ZERO);
         let replica_of = |shard: &Shard| {
             let replicas = self.peers().preferred_replicas(&layout.placement, shard, &self.config().me.zone);
             replicas.first().copied().filter(|&node| !self.peers().is_down(node))
@@ -268,7 +297,7 @@ impl Node {
             program,
             &layout,
             self.log().known_commit(),
-            Job::for_query(class, began, deadline, 1).priority(),
+            Job::for_query(estimate.lightest_class(), began, deadline, 1).priority(),
             replica_of,
         ));
         let point = async {

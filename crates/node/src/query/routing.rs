@@ -154,7 +154,7 @@ impl<'a> Router<'a> {
         placement: &'p Placement,
         troubled: &FxHashMap<NodeId, Condition>,
     ) -> Option<&'p Shard> {
-        troubled.get(&self.me).filter(|own| !own.backlog.is_zero())?;
+        troubled.get(&self.me).filter(|own| !own.latency.is_zero())?;
         let shard = placement.shards_of(self.me).next()?;
         shard.serving().filter(|&node| node != self.me).for_each(|node| self.peers.check(node));
         Some(shard)
