@@ -50,6 +50,10 @@ impl Node {
         Endpoint { node: self.id, url: self.http.clone() }
     }
 
+    pub fn http_address(&self) -> Result<std::net::SocketAddr> {
+        Ok(self.http.trim_start_matches("http://").trim_end_matches('/').parse()?)
+    }
+
     pub fn http_host(&self) -> &str {
         self.http.trim_start_matches("http://").split(':').next().unwrap_or_default()
     }

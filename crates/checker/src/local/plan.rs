@@ -62,6 +62,10 @@ pub enum Kind {
     StormyMove,
     /// Many queries at once that each want more than the memory budget.
     Hogs,
+    /// The same, with a low limit on open files.
+    ScarceFiles,
+    /// Hundreds of clients overload the cluster, and then one floods it.
+    Crowd,
     /// Two zones are lost for good.
     Recover,
     /// Two zones return with empty disks, before the one that holds the data.

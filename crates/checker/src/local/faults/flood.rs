@@ -1,7 +1,7 @@
 //! A client that opens more connections than a node can hold, and never finishes a request on any of them.
 
 use std::io::Write as _;
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -14,13 +14,17 @@ use crate::question::Question;
 const CONNECTIONS: usize = 3072;
 const QUERIES: usize = 8;
 
+pub(super) fn raise_open_files_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
 impl Nemesis<'_> {
     /// Once for each place at which a client can fall silent. The node must still answer, within its budget.
     pub(super) fn flood(&self, blow: &Blow) -> Result<()> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        raise_open_files_limit()?;
         let node = blow.struck[0].endpoint();
-        let address: SocketAddr = node.url.trim_start_matches("http://").trim_end_matches('/').parse()?;
+        let address = blow.struck[0].http_address()?;
         let token = self.clients.options.token().map(|token| format!("Authorization: Bearer {token}\r\n"));
         let head = format!("POST /sparql HTTP/1.1\r\nHost: {address}\r\n{}", token.unwrap_or_default());
         let unfinished_body = format!(

@@ -5,6 +5,7 @@
 
 mod absence;
 mod access;
+mod crowd;
 mod damage;
 mod disks;
 mod flood;
@@ -191,6 +192,8 @@ impl Nemesis<'_> {
             Kind::Grow => self.cluster.grow(1, &[]),
             Kind::Split | Kind::StormySplit => self.split_shard(blow),
             Kind::Hogs => self.hogs(blow),
+            Kind::ScarceFiles => self.scarce_files(blow),
+            Kind::Crowd => self.crowd(blow),
             Kind::Recover | Kind::EmptyMajority => self.lose_two_zones(blow),
             Kind::ColdStart => self.cold_start(blow),
             Kind::RestartInOutage => self.restart_in_outage(blow),
