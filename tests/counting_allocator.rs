@@ -6,6 +6,8 @@ use std::cell::Cell;
 thread_local! {
     /// This thread's allocated bytes now, and at their peak.
     pub static ALLOCATED: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
+    /// How often this thread has allocated or reallocated.
+    pub static ALLOCATIONS: Cell<u64> = const { Cell::new(0) };
 }
 
 struct Counting;
@@ -19,12 +21,14 @@ pub fn count(change: isize) {
 // SAFETY: every call is passed on to the system's allocator unchanged.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
         count(layout.size() as isize);
         // SAFETY: the caller keeps the same contract.
         unsafe { System.alloc(layout) }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
         count(size as isize - layout.size() as isize);
         // SAFETY: the caller keeps the same contract.
         unsafe { System.realloc(pointer, layout, size) }

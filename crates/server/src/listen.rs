@@ -254,6 +254,9 @@ trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 #[cfg(test)]
+mod costs;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
