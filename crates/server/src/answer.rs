@@ -20,7 +20,6 @@ use crate::connections::Connection;
 use crate::gzip::Gzip;
 use crate::idempotency::Written;
 use crate::parameters::{Parameters, header_list};
-use crate::patience::HangUp;
 use crate::plans::Parsed;
 use crate::results::{Format, Shape, invalid_line};
 use crate::room::Room;
@@ -42,7 +41,6 @@ pub struct Question {
     format: Format,
     may_gzip: bool,
     wants_digest: bool,
-    hang_up: HangUp,
     connection: Connection,
     _room: Option<Room>,
 }
@@ -99,7 +97,7 @@ impl Question {
             held_bytes: room.as_ref().map_or(0, Room::query_pool_bytes),
             held_up: Client::of(head).held_up,
         };
-        let (may_gzip, hang_up) = (Gzip::is_accepted(&head.headers), head.extensions.get().cloned());
+        let may_gzip = Gzip::is_accepted(&head.headers);
         Ok(Self {
             job,
             request,
@@ -108,7 +106,6 @@ impl Question {
             format,
             may_gzip,
             wants_digest: false,
-            hang_up: hang_up.unwrap_or_default(),
             connection: Connection::of(head),
             _room: room,
         })
@@ -175,7 +172,7 @@ impl Question {
     /// The status line waits for the first chunk, so a query that fails early still gets its proper status.
     async fn streamed(mut self, server: &Arc<Server>) -> Result<Response, Problem> {
         let read_point = self.snapshot(server).await?;
-        let (format, commit, hang_up) = (self.format, read_point.commit, self.hang_up.clone());
+        let (format, commit, connection) = (self.format, read_point.commit, self.connection.clone());
         let mut gzip = self.may_gzip.then(Gzip::new);
         self.request.scope.snapshot = SnapshotChoice::Fixed(read_point);
 
@@ -197,8 +194,8 @@ impl Question {
                 Streamed::Failed(problem) => (invalid_line(&problem.detail).into_bytes(), false, true),
             };
             let chunk = if let Some(gzip) = &mut gzip { gzip.compress(&chunk, last) } else { chunk };
-            let broken = stream::iter(failed.then(|| hang_up.clone())).then(async |hang_up| {
-                hang_up.after_flushing();
+            let broken = stream::iter(failed.then(|| connection.clone())).then(async |connection| {
+                connection.hang_up().after_flushing();
                 std::future::pending().await
             });
             stream::iter([Ok::<_, Infallible>(chunk)]).chain(broken)

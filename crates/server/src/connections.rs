@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::pace_clock::PaceClock;
+use crate::patience::HangUp;
 
 /// A client that sends or reads this fast does not fall behind.
 pub const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
@@ -106,6 +107,8 @@ struct Shared {
     all: Arc<Connections>,
     state: Mutex<State>,
     closing: CancellationToken,
+    address: IpAddr,
+    hang_up: HangUp,
 }
 
 struct State {
@@ -174,8 +177,13 @@ impl Connections {
             body_began_at: None,
             is_closed: false,
         };
-        let shared =
-            Shared { all: self.clone(), state: Mutex::new(state), closing: CancellationToken::new() };
+        let shared = Shared {
+            all: self.clone(),
+            state: Mutex::new(state),
+            closing: CancellationToken::new(),
+            address,
+            hang_up: HangUp::default(),
+        };
         let connection = Connection(Arc::new(shared));
         // Before it is listed, so that it does not make way for itself.
         let _socket = connection.hold(Resource::Sockets, 1);
@@ -286,6 +294,15 @@ impl Connection {
     /// The connection that a request came by.
     pub fn of(head: &Parts) -> Self {
         head.extensions.get::<Self>().expect("the listener gives one to every request").clone()
+    }
+
+    /// Its client's.
+    pub fn address(&self) -> IpAddr {
+        self.0.address
+    }
+
+    pub fn hang_up(&self) -> &HangUp {
+        &self.0.hang_up
     }
 
     /// Completes when the connection must make way.

@@ -3,8 +3,6 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
-use axum::extract::State;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
@@ -64,11 +62,7 @@ pub fn service(server: &Server, headers: &HeaderMap, formats: &[String]) -> Resu
 }
 
 /// Exact counts of the default graph, from an ordinary query with an ordinary query's limits.
-pub async fn void(
-    State(server): State<Arc<Server>>,
-    Extension(client): Extension<Client>,
-    head: Parts,
-) -> Result<Response, Problem> {
+pub async fn void(server: &Arc<Server>, head: &Parts) -> Result<Response, Problem> {
     const QUERY: &str = "
         PREFIX void: <http://rdfs.org/ns/void#>
         CONSTRUCT {
@@ -86,10 +80,10 @@ pub async fn void(
                 BIND(IRI(CONCAT('#class-', MD5(STR(?class)))) AS ?byClass)
             }
         }";
-    let (arrived, mut parameters) = (Instant::now(), Parameters::of_url(&head)?);
+    let (arrived, mut parameters) = (Instant::now(), Parameters::of_url(head)?);
     let deadline = server.deadline(arrived, parameters.take_timeout()?);
-    let base = own_url(&server, &head.headers, head.uri.path())?;
+    let base = own_url(server, &head.headers, head.uri.path())?;
     let query = hexad_sparql::parse_query(QUERY, Some(base.as_str()))?;
-    let job = Job::new(&server, Kind::Query, &client.name, QUERY, arrived, deadline);
-    Ok(Question::new(&server, job, query.into(), None, &head, &mut parameters)?.answer(&server).await.0)
+    let job = Job::new(server, Kind::Query, &Client::of(head).name, QUERY, arrived, deadline);
+    Ok(Question::new(server, job, query.into(), None, head, &mut parameters)?.answer(server).await.0)
 }

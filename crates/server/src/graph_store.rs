@@ -10,12 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::any;
-use axum::{Extension, Router};
 use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Error, GraphRights};
 use hexad_node::load::UNGUARDED_TRIPLES_MAX;
@@ -37,10 +34,6 @@ use crate::room::Room;
 use crate::running::{Job, Kind};
 use crate::{Problem, Role, Server, body, conditions, documents, routes};
 
-pub fn routes() -> Router<Arc<Server>> {
-    Router::new().route("/store", any(handle)).route("/store/{*graph}", any(handle))
-}
-
 struct Operation<'a> {
     server: &'a Arc<Server>,
     head: &'a Parts,
@@ -48,15 +41,11 @@ struct Operation<'a> {
     graph: GraphName,
 }
 
-async fn handle(
-    State(server): State<Arc<Server>>,
-    Extension(client): Extension<Client>,
-    request: Request,
-) -> Result<Response, Problem> {
-    let (head, body) = request.into_parts();
+pub async fn handle(server: &Arc<Server>, head: Parts, body: Body) -> Result<Response, Problem> {
+    let client = Client::of(&head).clone();
     match head.method {
-        Method::GET | Method::HEAD => read(&server, &client, &head).await,
-        Method::PUT | Method::POST | Method::DELETE => write(&server, &client, head, body).await,
+        Method::GET | Method::HEAD => read(server, &client, &head).await,
+        Method::PUT | Method::POST | Method::DELETE => write(server, &client, head, body).await,
         _ => Err(routes::method_not_allowed(&head.method)),
     }
 }

@@ -1,64 +1,50 @@
 //! What happens around every handler: the client is identified, its role and limits are checked, and a panic
 //! becomes a 500.
 
-use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
+use axum::Router;
+use axum::extract::Request;
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Router};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tokio::time::Instant;
-use tower_service::Service;
 
 use crate::access::Client;
+use crate::connections::Connection;
 use crate::idempotency::ClientKey;
-use crate::{Problem, Role, Server, body, hosts, origins};
+use crate::limits::Admitted;
+use crate::{Problem, Role, Server, body, hosts, origins, routes};
 
 /// How long a request that is over its client's limits waits to hear whether it repeats a write. No limit counts it.
 const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
 /// A preflight's list of headers is sent back to anybody, and a connection keeps a buffer as long as its longest head.
 const PREFLIGHT_LIST_BYTES_MAX: usize = 4 << 10;
 
-/// Leaves the [`Client`] among the request's extensions.
-pub async fn admit(
-    State((server, role)): State<(Arc<Server>, Role)>,
-    Extension(address): Extension<SocketAddr>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let (mut head, unread) = request.into_parts();
-    let admitted = Client::identify(&server, &head, address.ip()).await.and_then(|client| {
-        client.require(role)?;
-        // Waiting clients pile up during an outage, which is when an operator must get through.
-        if role < Role::Admin {
-            server.connections.refuse_if_saturated()?;
+/// Leaves the [`Client`] among the request's extensions. The request keeps the result until it is answered.
+pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Result<Admitted<'a>, Problem> {
+    let client = Client::identify(server, head, Connection::of(head).address()).await?;
+    client.require(role)?;
+    // Waiting clients pile up during an outage, which is when an operator must get through.
+    if role < Role::Admin {
+        server.connections.refuse_if_saturated()?;
+    }
+    let under_way = server.limits.admit(&client.name, &server.settings);
+    head.extensions.insert(client);
+    match under_way {
+        Ok(under_way) => Ok(under_way),
+        Err(error) => {
+            let key = ClientKey::look_up(server, head, Instant::now() + LOOK_UP_TIME_MAX);
+            Err(key.refuse_unread(error.into()).await)
         }
-        Ok(client)
-    });
-    let problem = match admitted {
-        Ok(client) => {
-            let under_way = server.limits.admit(&client.name, &server.settings);
-            head.extensions.insert(client);
-            match under_way {
-                Ok(_under_way) => return next.run(Request::from_parts(head, unread)).await,
-                Err(error) => {
-                    let key = ClientKey::look_up(&server, &head, Instant::now() + LOOK_UP_TIME_MAX);
-                    key.refuse_unread(error.into()).await
-                }
-            }
-        }
-        Err(problem) => problem,
-    };
-    problem.into_response()
+    }
 }
 
 /// Stands before every route. It is a plain function, because each layer of a router is copied for every request.
-pub async fn handle(server: &Server, router: &Router, request: Request) -> Response {
+pub async fn handle(server: &Arc<Server>, router: &Router, request: Request) -> Response {
     let list = request.headers().get(header::ACCESS_CONTROL_REQUEST_HEADERS);
     let mut response = if list.is_some_and(|list| list.len() > PREFLIGHT_LIST_BYTES_MAX) {
         let detail = format!("Access-Control-Request-Headers may have {PREFLIGHT_LIST_BYTES_MAX} bytes");
@@ -66,9 +52,8 @@ pub async fn handle(server: &Server, router: &Router, request: Request) -> Respo
     } else if server.hosts.lets_in(request.headers()) {
         let (head, mut body) = request.into_parts();
         let unread = body::Lent::replace(&head.headers, &mut body);
-        let Ok(response) = or_problem(async { router.clone().call(Request::from_parts(head, body)).await })
-            .await
-            .unwrap_or_else(|problem| Ok(problem.into_response()));
+        let handling = routes::dispatch(server, router, Request::from_parts(head, body));
+        let response = or_problem(handling).await.into_response();
         if let Some(Ok(unread)) = unread.map(|mut unread| unread.try_recv()) {
             body::discard_meanwhile(server, &HeaderMap::new(), unread);
         }
@@ -84,8 +69,8 @@ pub async fn handle(server: &Server, router: &Router, request: Request) -> Respo
 }
 
 /// Runs `work`, and turns its panic into a problem. What it held is released as it unwinds.
-pub async fn or_problem<T>(work: impl Future<Output = T>) -> Result<T, Problem> {
-    AssertUnwindSafe(work).catch_unwind().await.map_err(|_| Problem::panicked())
+pub fn or_problem<T>(work: impl Future<Output = T>) -> impl Future<Output = Result<T, Problem>> {
+    AssertUnwindSafe(work).catch_unwind().map_err(|_| Problem::panicked())
 }
 
 #[cfg(test)]

@@ -175,7 +175,6 @@ mod tests {
             .method(method)
             .uri(uri)
             .header("authorization", format!("Bearer {token}"))
-            .extension(CLIENT)
             .extension(arrival::SentAfter(0))
             .extension(connection.clone())
     }

@@ -25,7 +25,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::arrival::Arrival;
 use crate::connections::{Capacity, Connection, Hold, Resource};
-use crate::patience::{BUFFER_BYTES_MAX, HangUp, Patient, WatchedBody};
+use crate::patience::{BUFFER_BYTES_MAX, Patient, WatchedBody};
 use crate::unparsed::Exchanges;
 use crate::{Server, Settings, guard};
 
@@ -122,8 +122,7 @@ impl Listener {
                     Ok((socket, address)) => {
                         let (registration, tls) = (connections.register(address.ip()), self.tls.clone());
                         let connection = registration.connection.clone();
-                        let session =
-                            Session { server: server.clone(), router: router.clone(), address, connection };
+                        let session = Session { server: server.clone(), router: router.clone(), connection };
                         let serve = async move {
                             tokio::select! {
                                 biased;
@@ -181,7 +180,6 @@ pub(crate) async fn accept_tls<S: AsyncRead + AsyncWrite + Unpin>(
 struct Session {
     server: Arc<Server>,
     router: Router,
-    address: SocketAddr,
     connection: Connection,
 }
 
@@ -206,26 +204,17 @@ impl Session {
 
     /// When the client hangs up, hyper drops the handler's future, and that cancels the query on every node.
     async fn serve(self, stream: Box<dyn Stream + '_>, arrival: Arrival) -> hyper::Result<()> {
-        let hang_up = HangUp::default();
         let sent_bytes = self.server.metrics.sent_bytes.clone();
-        let stream = Patient::new(
-            stream,
-            self.connection.clone(),
-            self.server.settings.patience,
-            hang_up.clone(),
-            sent_bytes,
-        );
+        let stream = Patient::new(stream, self.connection.clone(), self.server.settings.patience, sent_bytes);
         let exchanges = Exchanges::default();
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
-            request.extensions_mut().insert(self.address);
             request.extensions_mut().insert(arrival.sent_after());
-            request.extensions_mut().insert(hang_up.clone());
             request.extensions_mut().insert(self.connection.clone());
             let url_bytes = request.uri().query().map_or(0, str::len) * BYTES_PER_URL_BYTE;
             let held =
                 (self.connection.busy(), self.connection.hold(Resource::BufferBytes, url_bytes as u64));
             let request = request.map(|body| Body::new(WatchedBody::new(body, self.connection.clone())));
-            let (server, router) = (&*self.server, &self.router);
+            let (server, router) = (&self.server, &self.router);
             exchanges.track(async move {
                 let _held = held;
                 Ok::<_, Infallible>(guard::handle(server, router, request).await)

@@ -8,7 +8,6 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -39,14 +38,13 @@ pub struct Patient<S> {
     request_bytes: usize,
     request_bytes_max: usize,
     read_buffer: Hold,
-    hang_up: HangUp,
     sent_bytes: IntCounter,
 }
 
 /// Breaks the connection once all that was written has been sent. If a response's body merely failed, hyper
 /// would throw away its last lines, which say that it is incomplete.
-#[derive(Clone, Default)]
-pub struct HangUp(Arc<AtomicBool>);
+#[derive(Default)]
+pub struct HangUp(AtomicBool);
 
 impl HangUp {
     pub fn after_flushing(&self) {
@@ -55,13 +53,7 @@ impl HangUp {
 }
 
 impl<S> Patient<S> {
-    pub fn new(
-        stream: S,
-        connection: Connection,
-        patience: Duration,
-        hang_up: HangUp,
-        sent_bytes: IntCounter,
-    ) -> Self {
+    pub fn new(stream: S, connection: Connection, patience: Duration, sent_bytes: IntCounter) -> Self {
         let read_buffer = connection.hold(Resource::BufferBytes, 0);
         Self {
             stream,
@@ -72,7 +64,6 @@ impl<S> Patient<S> {
             request_bytes: 0,
             request_bytes_max: USUAL_BUFFER_BYTES,
             read_buffer,
-            hang_up,
             sent_bytes,
         }
     }
@@ -128,7 +119,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Patient<S> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let flush = Pin::new(&mut self.stream).poll_flush(context).map_ok(|()| 0);
         ready!(self.watch(context, flush))?;
-        if self.hang_up.0.load(Ordering::SeqCst) {
+        if self.connection.hang_up().0.load(Ordering::SeqCst) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         Poll::Ready(Ok(()))
@@ -209,8 +200,7 @@ mod tests {
     async fn send_to_reader_of(bytes: usize) -> io::Result<()> {
         let (ours, mut theirs) = tokio::io::duplex(bytes);
         let sent_bytes = IntCounter::new("sent", "bytes").unwrap();
-        let mut ours =
-            Patient::new(ours, lone_connection(), Duration::from_secs(30), HangUp::default(), sent_bytes);
+        let mut ours = Patient::new(ours, lone_connection(), Duration::from_secs(30), sent_bytes);
         let answer = vec![0; 4 << 20];
         let read = async {
             while theirs.read_exact(&mut vec![0; bytes]).await.is_ok() {

@@ -3,12 +3,9 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
-use axum::{Extension, Router};
 use hexad_node::{UpdateRequest, check_rights};
 use hexad_sparql::{Operation, Update, parse_update_within};
 use spargebra::algebra::QueryDataset;
@@ -22,22 +19,14 @@ use crate::room::Room;
 use crate::running::{Job, Kind};
 use crate::{Problem, Role, Server, body, conditions, description, outbound};
 
-pub fn routes() -> Router<Arc<Server>> {
-    Router::new().route("/sparql", get(handle).post(handle)).route("/sparql/", get(handle).post(handle))
-}
-
-async fn handle(
-    State(server): State<Arc<Server>>,
-    Extension(client): Extension<Client>,
-    request: Request,
-) -> Result<Response, Problem> {
+pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Response, Problem> {
+    let client = Client::of(head);
     let arrived = client.arrived;
-    let (head, body) = request.into_parts();
-    let mut parameters = Parameters::of_url(&head)?;
+    let mut parameters = Parameters::of_url(head)?;
     let timeout = parameters.take_timeout()?;
     let deadline = server.deadline(arrived, timeout);
-    let key = ClientKey::look_up(&server, &head, deadline);
-    let mut room = match read_body(&server, &head, body, &mut parameters, deadline).await {
+    let key = ClientKey::look_up(server, head, deadline);
+    let mut room = match read_body(server, head, body, &mut parameters, deadline).await {
         Ok(room) => room,
         Err(problem) => return Err(key.refuse_unread(problem).await),
     };
@@ -47,8 +36,8 @@ async fn handle(
     };
     let deadline = server.deadline(arrived, timeout);
     room.deadline = deadline;
-    let base = parameters::stable_iri(&server, "/sparql")?;
-    let job = |kind, text: &str| Job::new(&server, kind, &client.name, text, arrived, deadline);
+    let base = parameters::stable_iri(server, "/sparql")?;
+    let job = |kind, text: &str| Job::new(server, kind, &client.name, text, arrived, deadline);
 
     match (parameters.take("query")?, parameters.take("update")?) {
         (Some(text), None) => {
@@ -61,9 +50,9 @@ async fn handle(
                     .plans
                     .parse(&text, base.as_str(), dataset, &mut |bytes| room.cover(text.len() + bytes))?)
             };
-            let (query, room) = body::parse(&server, room, parse).await?;
-            let question = Question::new(&server, job, query, Some(room), &head, &mut parameters)?;
-            let (response, _digest) = question.answer(&server).await;
+            let (query, room) = body::parse(server, room, parse).await?;
+            let question = Question::new(server, job, query, Some(room), head, &mut parameters)?;
+            let (response, _digest) = question.answer(server).await;
             Ok(response)
         }
         (None, Some(text)) if head.method == Method::POST => {
@@ -82,9 +71,9 @@ async fn handle(
             conditions::refuse_unsupported(&head.headers)?;
             conditions::refuse_conditional(&head.headers, "an update")?;
             let job = job(Kind::Update, &text);
-            let for_work = (server.clone(), job.clone());
+            let for_work = (server.clone(), job.clone(), client.clone());
             let work = async move {
-                let (server, job) = for_work;
+                let (server, job, client) = for_work;
                 let graphs = dataset.as_ref().map(ToString::to_string).unwrap_or_default();
                 let key = key.for_request(&["update", &graphs, &text].map(str::as_bytes)).await?;
                 let write = async {
@@ -112,14 +101,14 @@ async fn handle(
                 };
                 Ok(write_once(&server, key.as_ref(), deadline, write).await?.into_response())
             };
-            Ok(answer::write(&server, &job, work).await)
+            Ok(Box::pin(answer::write(server, &job, work)).await)
         }
         (None, Some(_)) => Err(Problem::bad_request("an update must be sent by POST")),
         (Some(_), Some(_)) => Err(Problem::bad_request("a request holds a query or an update, not both")),
         (None, None) if head.method == Method::POST => {
             Err(Problem::bad_request("there is no query or update"))
         }
-        (None, None) => description::service(&server, &head.headers, &parameters.take_formats()),
+        (None, None) => description::service(server, &head.headers, &parameters.take_formats()),
     }
 }
 

@@ -1,12 +1,21 @@
 //! Every path, and the role that it needs.
+//!
+//! The paths that serve data are told apart by a `match`. A router copies its layers and boxes their futures for every
+//! request, which costs a short query more than its look-ups do.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::from_fn_with_state;
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
 use crate::{
@@ -15,32 +24,93 @@ use crate::{
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
 
-pub fn router(server: &Arc<Server>) -> Router {
-    let needing = |role, routes: Router<Arc<Server>>| {
-        routes.route_layer(from_fn_with_state((server.clone(), role), guard::admit))
+/// A path that serves data.
+#[derive(Clone, Copy)]
+enum Endpoint {
+    Sparql,
+    GraphStore,
+    Void,
+}
+
+/// `router` has the paths that serve no data.
+pub async fn dispatch(server: &Arc<Server>, router: &Router, request: Request) -> Response {
+    let endpoint = match request.uri().path() {
+        "/sparql" | "/sparql/" => Endpoint::Sparql,
+        "/.well-known/void" => Endpoint::Void,
+        "/store" => Endpoint::GraphStore,
+        path if path.strip_prefix("/store/").is_some_and(|graph| !graph.is_empty()) => Endpoint::GraphStore,
+        _ => return router.clone().oneshot(request).await.into_response(),
     };
+    if request.method() == Method::OPTIONS || request.headers().contains_key(header::ORIGIN) {
+        return serve_page(server.clone(), endpoint, request).await;
+    }
+    let mut response = serve(server, endpoint, request).await;
+    response.headers_mut().append(header::VARY, HeaderValue::from_static("origin"));
+    response
+}
+
+/// As [`serve`], with what [CORS](https://fetch.spec.whatwg.org/#http-cors-protocol) asks for.
+fn serve_page(server: Arc<Server>, endpoint: Endpoint, request: Request) -> BoxFuture<'static, Response> {
     let cors = CorsLayer::new()
         .allow_origin(pages_that_see_answers(server.clone()))
         .allow_methods(Any)
         .allow_headers(AllowHeaders::mirror_request())
         .expose_headers(Any)
         .max_age(PREFLIGHT_KEPT);
-    // These take updates too, and ask for the write role once they know that a request is one.
-    let protocols =
-        protocol::routes().merge(graph_store::routes()).route("/.well-known/void", get(description::void));
-    // Set before the CORS layer too, or it would take the place of that layer's answer to a preflight.
-    let wrong_method = async |method: Method| method_not_allowed(&method);
+    let service = service_fn(move |request| {
+        let server = server.clone();
+        async move { Ok::<_, Infallible>(serve(&server, endpoint, request).await) }
+    });
+    cors.layer(service).oneshot(request).map(IntoResponse::into_response).boxed()
+}
+
+/// The handlers take updates too, and ask for the write role once they know that a request is one.
+async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Response {
+    let (mut head, body) = request.into_parts();
+    let _under_way = match guard::admit(server, Role::Read, &mut head).await {
+        Ok(under_way) => under_way,
+        Err(problem) => return problem.into_response(),
+    };
+    // Every connection keeps room for this future, so all but a query's is boxed.
+    match (endpoint, &head.method) {
+        (Endpoint::Sparql, &(Method::GET | Method::HEAD | Method::POST)) => {
+            protocol::handle(server, &head, body).await
+        }
+        (Endpoint::Sparql, method) => {
+            return ([(header::ALLOW, "GET,HEAD,POST")], method_not_allowed(method)).into_response();
+        }
+        (Endpoint::GraphStore, _) => Box::pin(graph_store::handle(server, head, body)).await,
+        (Endpoint::Void, &(Method::GET | Method::HEAD)) => Box::pin(description::void(server, &head)).await,
+        (Endpoint::Void, method) => {
+            return ([(header::ALLOW, "GET,HEAD")], method_not_allowed(method)).into_response();
+        }
+    }
+    .into_response()
+}
+
+pub fn router(server: &Arc<Server>) -> Router {
+    async fn guarded(
+        State((server, role)): State<(Arc<Server>, Role)>,
+        request: Request,
+        next: Next,
+    ) -> Result<Response, Problem> {
+        let (mut head, body) = request.into_parts();
+        let _under_way = guard::admit(&server, role, &mut head).await?;
+        Ok(next.run(Request::from_parts(head, body)).await)
+    }
+    let needing = |role, routes: Router<Arc<Server>>| {
+        routes.route_layer(from_fn_with_state((server.clone(), role), guarded))
+    };
     Router::new()
         .merge(probes::routes())
         .merge(workbench::routes())
-        .merge(needing(Role::Read, protocols).method_not_allowed_fallback(wrong_method).layer(cors))
         .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
         .merge(needing(Role::Write, admin::confined_routes()))
         .merge(needing(Role::Admin, admin::routes()))
         .fallback(async |uri: Uri| {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
         })
-        .method_not_allowed_fallback(wrong_method)
+        .method_not_allowed_fallback(async |method: Method| method_not_allowed(&method))
         .with_state(server.clone())
 }
 

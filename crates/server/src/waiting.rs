@@ -17,7 +17,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
-use tower_service::Service;
+use tower::Service;
 
 use crate::connections::{Capacity, Connection, Connections};
 use crate::hosts::{self, Hosts};

@@ -58,7 +58,6 @@ impl Run<'_> {
             .header("authorization", format!("Bearer {token}"))
             .header("content-type", "application/x-www-form-urlencoded")
             .header("accept", "text/csv")
-            .extension(address)
             .extension(SentAfter(0))
             .extension(registration.connection.clone())
             .body(Body::from(form.to_owned()));

@@ -45,10 +45,9 @@ async fn allocations_of_engine(server: &Server) -> u64 {
 
 /// On a connection that is kept open. The whole reply must come in one piece, and hold `wanted`.
 async fn allocations_of_request(server: &Arc<Server>, headers: &str, wanted: &str) -> u64 {
-    let address = SocketAddr::from(([127, 0, 0, 1], 1));
-    let registration = server.connections.register(address.ip());
+    let registration = server.connections.register([127, 0, 0, 1].into());
     let (router, connection) = (routes::router(server), registration.connection.clone());
-    let session = Session { server: server.clone(), router, address, connection };
+    let session = Session { server: server.clone(), router, connection };
     let (mut client, socket) = duplex(1 << 16);
     let _serving = server.node.env().tasks.spawn(session.serve(Box::new(socket), Arrival::default()));
     let request = format!(
