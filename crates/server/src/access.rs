@@ -7,7 +7,7 @@
 //! endpoint has been made public. Its token must come as `Bearer`: a browser adds any `Basic` password that it
 //! remembers, even to the request for a `<script>`.
 
-use std::net::IpAddr;
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ const BRIEF_CONFIRMATION: Duration = Duration::from_millis(300);
 #[derive(Debug, Clone)]
 pub struct Client {
     /// Its token's name, or else its address.
-    pub name: String,
+    pub name: Arc<str>,
     /// Of its request.
     pub arrived: Instant,
     /// How long the request waited for the commit log to say who may do what.
@@ -72,7 +72,7 @@ impl Client {
         head.extensions.get().expect("the guard identifies the client of every request that it lets in")
     }
 
-    pub async fn identify(server: &Server, head: &Parts, address: IpAddr) -> Result<Self, Problem> {
+    pub async fn identify(server: &Server, head: &Parts) -> Result<Self, Problem> {
         let (headers, arrived) = (&head.headers, Instant::now());
         let layout = recent_layout(server, head, arrived).await?;
         let policy = server.node.access_policy(&layout);
@@ -93,7 +93,7 @@ impl Client {
             }
             let is_foreign_page = is_foreign || (may_be_rebound && headers.contains_key(header::ORIGIN));
             Ok(Self {
-                name: address.to_string(),
+                name: Connection::of(head).address().clone(),
                 arrived,
                 held_up: arrived.elapsed(),
                 role,
@@ -135,7 +135,7 @@ impl Client {
             return Err(Problem::new(StatusCode::UNAUTHORIZED, "this token has expired; get a new one"));
         }
         Ok(Self {
-            name,
+            name: name.into(),
             arrived,
             held_up: arrived.elapsed(),
             // The routes of a higher role might not keep to its graphs.
@@ -255,16 +255,13 @@ pub fn require_first_admin(settings: &Settings, headers: &HeaderMap) -> Result<(
 }
 
 /// The token, and whether it came as `Bearer`.
-fn token_in(authorization: &str) -> Option<(String, bool)> {
+fn token_in(authorization: &str) -> Option<(Cow<'_, str>, bool)> {
     let (scheme, rest) = authorization.split_once(' ')?;
-    match scheme.to_ascii_lowercase().as_str() {
-        "bearer" => Some((rest.trim().to_owned(), true)),
-        "basic" => {
-            let pair = String::from_utf8(BASE64_STANDARD.decode(rest.trim()).ok()?).ok()?;
-            Some((pair.split_once(':')?.1.to_owned(), false))
-        }
-        _ => None,
+    if scheme.eq_ignore_ascii_case("basic") {
+        let pair = String::from_utf8(BASE64_STANDARD.decode(rest.trim()).ok()?).ok()?;
+        return Some((pair.split_once(':')?.1.to_owned().into(), false));
     }
+    scheme.eq_ignore_ascii_case("bearer").then(|| (rest.trim().into(), true))
 }
 
 #[cfg(test)]

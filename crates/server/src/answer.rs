@@ -29,12 +29,14 @@ use crate::{Problem, Server, guard, negotiation, unsupported};
 
 const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
 const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
+/// How many headers an answer has, with those that every response gets.
+const HEADERS_USUAL: usize = 12;
 /// How far a streamed query may run ahead of its client.
 const STREAM_CHUNKS_AHEAD: usize = 4;
 
 /// A query, and how its client wants the answer.
 pub struct Question {
-    job: Job,
+    job: Arc<Job>,
     request: QueryRequest,
     confirmed: Option<ReadPoint>,
     shape: Arc<Shape>,
@@ -49,7 +51,7 @@ impl Question {
     /// Takes the last of the `parameters` that apply to a query, and refuses what is left if it matters.
     pub fn new(
         server: &Server,
-        job: Job,
+        job: Arc<Job>,
         Parsed { statement, shape }: Parsed,
         room: Option<Room>,
         head: &Parts,
@@ -88,7 +90,7 @@ impl Question {
             deadline: job.deadline,
             explain,
             restartable: !streams,
-            client: job.client.clone(),
+            client: job.client.to_string(),
             scope: ReadScope {
                 snapshot: SnapshotChoice::Latest,
                 graphs: Client::of(head).graphs.read.clone(),
@@ -228,6 +230,7 @@ impl Question {
 fn respond(format: Format, commit: Commit, is_gzipped: bool, body: Body) -> Response {
     let mut response = Response::new(body);
     let headers = response.headers_mut();
+    headers.reserve(HEADERS_USUAL);
     headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(format.content_type()));
     headers.insert(header::VARY, HeaderValue::from_static("Accept, Accept-Encoding"));
     headers.insert(COMMIT, commit.into());
@@ -252,7 +255,7 @@ pub fn update_request(
         precondition: None,
         rights: client.graphs.clone(),
         union_default_graph: false,
-        client: job.client.clone(),
+        client: job.client.to_string(),
         deadline: job.deadline,
         held_bytes: rooms.iter().map(Room::query_pool_bytes).sum(),
     }
@@ -261,7 +264,7 @@ pub fn update_request(
 /// Runs all of a write as `job`, so that it is listed and can be cancelled while it still reads its documents.
 pub async fn write(
     server: &Server,
-    job: &Job,
+    job: &Arc<Job>,
     work: impl Future<Output = Result<Response, Problem>> + Send + 'static,
 ) -> Response {
     ([(QUERY_ID, job.id_text())], job.supervise(server, work).await).into_response()

@@ -107,7 +107,7 @@ struct Shared {
     all: Arc<Connections>,
     state: Mutex<State>,
     closing: CancellationToken,
-    address: IpAddr,
+    address: Arc<str>,
     hang_up: HangUp,
 }
 
@@ -181,7 +181,7 @@ impl Connections {
             all: self.clone(),
             state: Mutex::new(state),
             closing: CancellationToken::new(),
-            address,
+            address: address.to_string().into(),
             hang_up: HangUp::default(),
         };
         let connection = Connection(Arc::new(shared));
@@ -296,9 +296,9 @@ impl Connection {
         head.extensions.get::<Self>().expect("the listener gives one to every request").clone()
     }
 
-    /// Its client's.
-    pub fn address(&self) -> IpAddr {
-        self.0.address
+    /// Its client's, as text.
+    pub fn address(&self) -> &Arc<str> {
+        &self.0.address
     }
 
     pub fn hang_up(&self) -> &HangUp {

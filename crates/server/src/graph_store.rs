@@ -37,7 +37,7 @@ use crate::{Problem, Role, Server, body, conditions, documents, routes};
 struct Operation<'a> {
     server: &'a Arc<Server>,
     head: &'a Parts,
-    job: Job,
+    job: Arc<Job>,
     graph: GraphName,
 }
 
@@ -90,7 +90,7 @@ async fn run_write(
     body: Body,
     parameters: Parameters,
     named: Result<Option<GraphName>, Problem>,
-    job: &Job,
+    job: &Arc<Job>,
 ) -> Result<Response, Problem> {
     let key = ClientKey::look_up(server, head, job.deadline);
     // Most clients do not hear a refusal until they have sent their body, so that is read first.
@@ -344,7 +344,7 @@ impl Operation<'_> {
         // A write asks as an update's `WHERE` clause does, which waits for a core where a query would be refused. A read
         // asks as its stream does.
         let (client, snapshot) = match self.job.kind {
-            Kind::Query => (self.job.client.clone(), SnapshotChoice::Fixed(at)),
+            Kind::Query => (self.job.client.to_string(), SnapshotChoice::Fixed(at)),
             Kind::Update => (writer_name(&self.job.client), SnapshotChoice::OfWrite(at)),
         };
         let request = QueryRequest {

@@ -14,7 +14,6 @@ use futures::{FutureExt, TryFutureExt};
 use tokio::time::Instant;
 
 use crate::access::Client;
-use crate::connections::Connection;
 use crate::idempotency::ClientKey;
 use crate::limits::Admitted;
 use crate::{Problem, Role, Server, body, hosts, origins, routes};
@@ -26,7 +25,7 @@ const PREFLIGHT_LIST_BYTES_MAX: usize = 4 << 10;
 
 /// Leaves the [`Client`] among the request's extensions. The request keeps the result until it is answered.
 pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Result<Admitted<'a>, Problem> {
-    let client = Client::identify(server, head, Connection::of(head).address()).await?;
+    let client = Client::identify(server, head).await?;
     client.require(role)?;
     // Waiting clients pile up during an outage, which is when an operator must get through.
     if role < Role::Admin {

@@ -71,6 +71,8 @@ pub struct Server {
     settings: Settings,
     /// `http` or `https`.
     scheme: &'static str,
+    /// What relative IRIs in requests to `/sparql` are resolved against.
+    sparql_iri: String,
     hosts: Arc<hosts::Hosts>,
     connections: Arc<connections::Connections>,
     known_commits: arrival::KnownCommits,
@@ -116,6 +118,7 @@ impl Server {
         let capacity = listen::capacity(&env.memory, &settings);
         Ok(Arc::new(Self {
             scheme: listener.scheme(),
+            sparql_iri: format!("{}sparql", settings.base_iri.as_str()),
             hosts: hosts::Hosts::new(&settings, listener),
             connections: connections::Connections::new(capacity, &env.memory),
             // A start that was paused may have left old requests in the listener's backlog.

@@ -2,6 +2,7 @@
 //! in which its requests wait.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use hexad_model::{Error, Result};
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ const CLIENTS_REMEMBERED: usize = 4096;
 
 #[derive(Default)]
 pub struct Limits {
-    clients: Mutex<HashMap<String, Usage>>,
+    clients: Mutex<HashMap<Arc<str>, Usage>>,
 }
 
 struct Usage {
@@ -28,7 +29,7 @@ struct Usage {
 /// One request under way.
 pub struct Admitted<'a> {
     limits: &'a Limits,
-    client: String,
+    client: Arc<str>,
 }
 
 /// The disk space that one request's body takes, counted against its client.
@@ -44,13 +45,13 @@ impl Limits {
         SpoolShare { limits: self, client, bytes: 0 }
     }
 
-    pub fn admit(&self, client: &str, settings: &Settings) -> Result<Admitted<'_>> {
+    pub fn admit(&self, client: &Arc<str>, settings: &Settings) -> Result<Admitted<'_>> {
         let now = Instant::now();
         let mut clients = self.clients.lock();
         if clients.len() >= CLIENTS_REMEMBERED {
             clients.retain(|_, usage| usage.under_way > 0);
         }
-        let usage = clients.entry(client.to_owned()).or_insert(Usage {
+        let usage = clients.entry(client.clone()).or_insert(Usage {
             under_way: 0,
             debt: 0.0,
             debt_at: now,
@@ -68,7 +69,7 @@ impl Limits {
             usage.debt += 1.0;
         }
         usage.under_way += 1;
-        Ok(Admitted { limits: self, client: client.to_owned() })
+        Ok(Admitted { limits: self, client: client.clone() })
     }
 }
 
@@ -121,7 +122,7 @@ mod tests {
             ..Settings::default()
         };
         let limits = Limits::default();
-        let admit = |client| limits.admit(client, &settings);
+        let admit = |client: &str| limits.admit(&client.into(), &settings);
 
         let under_way = [admit("a").unwrap(), admit("a").unwrap()];
         assert!(admit("a").is_err(), "a third at once");

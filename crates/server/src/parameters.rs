@@ -1,6 +1,7 @@
 //! A request's parameters, from its URL and its form. A handler takes those that apply to it. Of the rest, it
 //! refuses those that would [change the request's meaning](crate::unsupported), and ignores the others.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use axum::http::header::AsHeaderName;
@@ -16,7 +17,7 @@ const PARAMETERS_MAX: usize = 10_000;
 const URL_PARAMETERS_MAX: usize = 1_000;
 
 #[derive(Default)]
-pub struct Parameters(Vec<(String, String)>);
+pub struct Parameters(Vec<(Cow<'static, str>, String)>);
 
 impl Parameters {
     pub fn of_url(head: &Parts) -> Result<Self, Problem> {
@@ -42,35 +43,32 @@ impl Parameters {
             }
             let mut halves = pair.splitn(2, |&byte| byte == b'=');
             let mut next = || decode(halves.next().unwrap_or_default());
-            self.0.push((next()?, next()?));
+            self.0.push((next()?.into(), next()?));
         }
         Ok(())
     }
 
-    pub fn add(&mut self, name: &str, value: String) {
-        self.0.push((name.to_owned(), value));
+    pub fn add(&mut self, name: &'static str, value: String) {
+        self.0.push((name.into(), value));
     }
 
     /// Removes a parameter that may be given at most once.
     pub fn take(&mut self, name: &str) -> Result<Option<String>, Problem> {
         let mut values = self.take_all(name);
-        if values.len() > 1 {
+        let value = values.next();
+        if values.next().is_some() {
             return Err(Problem::bad_request(format!("`{name}` is given more than once")));
         }
-        Ok(values.pop())
+        Ok(value)
     }
 
-    pub fn take_all(&mut self, name: &str) -> Vec<String> {
-        self.0.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
+    pub fn take_all(&mut self, name: &str) -> impl Iterator<Item = String> {
+        self.0.extract_if(.., move |(key, _)| key == name).map(|(_, value)| value)
     }
 
     /// Empty values are left out: HTML forms send them for fields that were not filled in.
     pub fn take_graphs(&mut self, name: &str) -> Result<Vec<NamedNode>, Problem> {
-        self.take_all(name)
-            .into_iter()
-            .filter(|value| !value.is_empty())
-            .map(|value| graph(name, value))
-            .collect()
+        self.take_all(name).filter(|value| !value.is_empty()).map(|value| graph(name, value)).collect()
     }
 
     pub fn take_flag(&mut self, name: &str) -> Result<Option<bool>, Problem> {
@@ -116,7 +114,8 @@ impl Parameters {
 
     /// The values of `format` and its synonyms. SPARQLWrapper sends all three, some twice, and some empty.
     pub fn take_formats(&mut self) -> Vec<String> {
-        let values = ["format", "output", "results"].into_iter().flat_map(|name| self.take_all(name));
+        let values =
+            ["format", "output", "results"].into_iter().flat_map(|name| Vec::from_iter(self.take_all(name)));
         // `auto` is how Virtuoso's form leaves the choice to `Accept`.
         values.filter(|value| !matches!(value.trim(), "" | "auto")).collect()
     }
@@ -162,14 +161,17 @@ pub fn header_text(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str>
 
 /// A header that holds a list, which [may be split](https://www.rfc-editor.org/rfc/rfc9110#section-5.3) over
 /// several lines. It is empty if there are none.
-pub fn header_list(headers: &HeaderMap, name: impl AsHeaderName) -> String {
-    let lines: Vec<_> = headers.get_all(name).iter().filter_map(|line| line.to_str().ok()).collect();
-    lines.join(",")
+pub fn header_list(headers: &HeaderMap, name: impl AsHeaderName) -> Cow<'_, str> {
+    let lines = headers.get_all(name).into_iter().filter_map(|line| line.to_str().ok());
+    lines.map(Cow::Borrowed).reduce(|list, line| list + "," + line).unwrap_or_default()
 }
 
 /// The body's media type, in lower case and without parameters.
 pub fn media_type(headers: &HeaderMap) -> Result<String, Problem> {
     let content_type = header_text(headers, header::CONTENT_TYPE).unwrap_or_default().to_ascii_lowercase();
+    if !content_type.contains(';') {
+        return Ok(content_type);
+    }
     let mut parts = content_type.split(';').map(str::trim);
     let name = parts.next().unwrap_or_default();
     match parts.find_map(|part| part.strip_prefix("charset=")).map(|charset| charset.trim_matches('"')) {

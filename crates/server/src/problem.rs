@@ -4,7 +4,7 @@
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hexad_model::{Error, REFUSED_HEADER};
-use serde_json::json;
+use serde::Serialize;
 
 /// A parser's complaint can quote a whole request.
 const DETAIL_BYTES_MAX: usize = 4096;
@@ -37,17 +37,27 @@ impl Problem {
 
     /// The response's body.
     pub(crate) fn to_json(&self) -> String {
-        let mut body = json!({
-            "type": "about:blank",
-            "title": self.status.canonical_reason(),
-            "status": self.status.as_u16(),
-            "detail": self.detail,
-        });
-        if let Some((line, column)) = self.position {
-            body["line"] = line.into();
-            body["column"] = column.into();
+        #[derive(Serialize)]
+        struct Details<'a> {
+            r#type: &'a str,
+            title: Option<&'a str>,
+            status: u16,
+            detail: &'a str,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            line: Option<u64>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            column: Option<u64>,
         }
-        format!("{body}\n")
+        let (title, (line, column)) = (self.status.canonical_reason(), self.position.unzip());
+        let details = Details {
+            r#type: "about:blank",
+            title,
+            status: self.status.as_u16(),
+            detail: &self.detail,
+            line,
+            column,
+        };
+        serde_json::to_string(&details).expect("it is plain data") + "\n"
     }
 }
 

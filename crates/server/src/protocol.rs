@@ -36,7 +36,6 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
     };
     let deadline = server.deadline(arrived, timeout);
     room.deadline = deadline;
-    let base = parameters::stable_iri(server, "/sparql")?;
     let job = |kind, text: &str| Job::new(server, kind, &client.name, text, arrived, deadline);
 
     match (parameters.take("query")?, parameters.take("update")?) {
@@ -48,7 +47,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
             let parse = move |room: &mut Room| {
                 Ok(shared
                     .plans
-                    .parse(&text, base.as_str(), dataset, &mut |bytes| room.cover(text.len() + bytes))?)
+                    .parse(&text, &shared.sparql_iri, dataset, &mut |bytes| room.cover(text.len() + bytes))?)
             };
             let (query, room) = body::parse(server, room, parse).await?;
             let question = Question::new(server, job, query, Some(room), head, &mut parameters)?;
@@ -77,6 +76,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                 let graphs = dataset.as_ref().map(ToString::to_string).unwrap_or_default();
                 let key = key.for_request(&["update", &graphs, &text].map(str::as_bytes)).await?;
                 let write = async {
+                    let base = server.sparql_iri.clone();
                     let parse = move |room: &mut Room| {
                         Ok(parse_update_within(&text, Some(base.as_str()), &mut |bytes| {
                             room.cover(text.len() + bytes)

@@ -13,9 +13,9 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -50,8 +50,8 @@ pub struct Rooms {
     memory: Memory,
     connections_max: usize,
     everybody: Arc<Quotas>,
-    /// Those of the clients that have requests under way, by name.
-    clients: Mutex<HashMap<String, Weak<Quotas>>>,
+    /// Those of the clients that have lately had requests, by name.
+    clients: Mutex<HashMap<String, Arc<Quotas>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -193,15 +193,15 @@ impl Rooms {
 
     fn quotas_of(&self, client: &str) -> Arc<Quotas> {
         let mut clients = self.clients.lock();
-        if let Some(known) = clients.get(client).and_then(Weak::upgrade) {
-            return known;
+        if let Some(known) = clients.get(client) {
+            return known.clone();
         }
-        // Clients that have gone are forgotten before the table grows.
-        if clients.len() == clients.capacity() {
-            clients.retain(|_, quotas| quotas.strong_count() > 0);
+        // Idle clients are forgotten before the table grows.
+        if clients.len() == clients.capacity() && clients.len() >= self.connections_max {
+            clients.retain(|_, quotas| Arc::strong_count(quotas) > 1);
         }
         let new = quotas(&self.memory, self.connections_max, |for_one| for_one);
-        clients.insert(client.to_owned(), Arc::downgrade(&new));
+        clients.insert(client.to_owned(), new.clone());
         new
     }
 

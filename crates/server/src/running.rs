@@ -1,15 +1,17 @@
 //! The queries and updates under way on this node: so that they can be listed, cancelled, timed and logged.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use hexad_model::Error;
+use hexad_runtime::Task;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
-use tokio_util::sync::CancellationToken;
-use tracing::Instrument;
+use tracing::{Instrument, Span};
 
 use crate::{Problem, Server};
 
@@ -35,50 +37,68 @@ impl Kind {
 }
 
 /// One query or update.
-#[derive(Clone)]
 pub struct Job {
     /// Names it in the logs of every node that works on it.
     pub id: u64,
     pub kind: Kind,
-    pub client: String,
+    pub client: Arc<str>,
     pub text: String,
     pub arrived: Instant,
     pub deadline: Instant,
+    cancelled: Notify,
 }
 
 impl Job {
     pub fn new(
         server: &Server,
         kind: Kind,
-        client: &str,
+        client: &Arc<str>,
         text: &str,
         arrived: Instant,
         deadline: Instant,
-    ) -> Self {
+    ) -> Arc<Self> {
         let text = text[..text.floor_char_boundary(TEXT_BYTES_KEPT)].to_owned();
-        Self { id: server.node.env().random.u64(), kind, client: client.to_owned(), text, arrived, deadline }
+        let (id, client) = (server.node.env().random.u64(), client.clone());
+        Arc::new(Self { id, kind, client, text, arrived, deadline, cancelled: Notify::new() })
     }
 
     pub fn id_text(&self) -> String {
-        format!("{:016x}", self.id)
+        hex::encode(self.id.to_be_bytes())
     }
 
     /// Runs `work` until it ends, runs out of time or is cancelled. Dropping `work` stops it on every node.
     ///
     /// It runs in a task of its own, so that the deadline holds even while it computes or waits for the disk. Nor do its
     /// many wake-ups then go through all the layers of HTTP.
-    pub async fn supervise<T: Send + 'static>(
-        &self,
+    pub fn supervise<T: Send + 'static, F: Future<Output = Result<T, Problem>> + Send + 'static>(
+        self: &Arc<Self>,
         server: &Server,
-        work: impl Future<Output = Result<T, Problem>> + Send + 'static,
+        work: F,
+    ) -> impl Future<Output = Result<T, Problem>> {
+        // A span's fields are formatted whether or not anything is logged. A query's few lines name it themselves.
+        let span = match self.kind {
+            Kind::Query => Span::none(),
+            Kind::Update => tracing::info_span!("request", query_id = self.id_text()),
+        };
+        // Not in an `async fn`, whose future would keep room for `work`.
+        self.watch(server, server.node.env().tasks.spawn(work.instrument(span)))
+    }
+
+    async fn watch<T: Send + 'static>(
+        self: &Arc<Self>,
+        server: &Server,
+        work: Task<Result<T, Problem>>,
     ) -> Result<T, Problem> {
-        let cancel = CancellationToken::new();
-        server.running.jobs.lock().insert(self.id, (self.clone(), cancel.clone()));
+        server.running.jobs.lock().insert(self.id, self.clone());
         let mut listed = Listed { server, job: self, status: None };
-        let work = work.instrument(tracing::info_span!("request", query_id = self.id_text()));
-        let work = server.node.env().tasks.spawn(work);
-        let outcome = match timeout_at(self.deadline + DEADLINE_GRACE, cancel.run_until_cancelled(work)).await
-        {
+        let unless_cancelled = async {
+            tokio::select! {
+                biased;
+                outcome = work => Some(outcome),
+                () = self.cancelled.notified() => None,
+            }
+        };
+        let outcome = match timeout_at(self.deadline + DEADLINE_GRACE, unless_cancelled).await {
             Ok(Some(outcome)) => outcome,
             Ok(None) if self.kind == Kind::Query => {
                 Err(Problem::new(StatusCode::FORBIDDEN, "an administrator cancelled this query"))
@@ -108,7 +128,7 @@ pub struct JobSummary {
 
 #[derive(Default)]
 pub struct Running {
-    jobs: Mutex<BTreeMap<u64, (Job, CancellationToken)>>,
+    jobs: Mutex<HashMap<u64, Arc<Job>>>,
 }
 
 impl Running {
@@ -118,12 +138,12 @@ impl Running {
 
     pub fn oldest(&self) -> Vec<JobSummary> {
         let jobs = self.jobs.lock();
-        let mut oldest: Vec<&Job> = jobs.values().map(|(job, _)| job).collect();
+        let mut oldest: Vec<&Job> = jobs.values().map(Arc::as_ref).collect();
         oldest.sort_by_key(|job| job.arrived);
         let summary = |job: &Job| JobSummary {
             id: job.id_text(),
             kind: job.kind,
-            client: job.client.clone(),
+            client: job.client.to_string(),
             text: job.text.clone(),
             seconds: job.arrived.elapsed().as_secs_f64(),
         };
@@ -132,7 +152,7 @@ impl Running {
 
     /// Whether it was running.
     pub fn cancel(&self, id: u64) -> bool {
-        self.jobs.lock().get(&id).map(|(_, cancel)| cancel.cancel()).is_some()
+        self.jobs.lock().get(&id).map(|job| job.cancelled.notify_one()).is_some()
     }
 }
 
@@ -154,7 +174,7 @@ impl Drop for Listed<'_> {
                 target: "slow_query",
                 query_id = job.id_text(),
                 kind = job.kind.name(),
-                client = job.client,
+                client = &*job.client,
                 seconds = elapsed.as_secs_f64(),
                 status = status.map(|status| status.as_u16()),
                 text = job.text,

@@ -272,7 +272,8 @@ impl Query<'_> {
 
     fn blame(&self, plan: &Plan, node: NodeId, reason: &str) {
         self.node.queries.failed_attempts.fetch_add(1, Relaxed);
-        tracing::info!(node, reason, commit = plan.point.commit, "an attempt failed");
+        let query_id = format!("{:016x}", self.request.id);
+        tracing::info!(query_id, node, reason, commit = plan.point.commit, "an attempt failed");
         self.node.blame_machine_of(&plan.layout.placement, node);
     }
 

@@ -34,8 +34,7 @@ pub fn new_token() -> String {
 }
 
 pub fn token_hash(token: &str) -> String {
-    let digest = ring::digest::digest(&ring::digest::SHA256, token.as_bytes());
-    digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+    hex::encode(ring::digest::digest(&ring::digest::SHA256, token.as_bytes()))
 }
 
 /// Fails unless a token may have this name. Such a name stands for itself in a URL's path.
@@ -89,7 +88,7 @@ async fn create_unlimited(
     head: Parts,
 ) -> Result<(StatusCode, Json<Value>), Problem> {
     let mut parameters = Parameters::of_url(&head)?;
-    if LIMIT_PARAMETERS.iter().any(|limit| !parameters.take_all(limit).is_empty()) {
+    if LIMIT_PARAMETERS.iter().any(|limit| parameters.take_all(limit).next().is_some()) {
         return Err(Problem::bad_request("a token with limits is made at /admin/limited-tokens/NAME"));
     }
     create(server, name, head).await
@@ -119,8 +118,7 @@ fn described_token(sha256: String, mut parameters: Parameters, now: SystemTime) 
     let role = serde_json::from_value(parameters.take("role")?.into());
     let role = role.map_err(|_| Problem::bad_request("`role` is read, write or admin"))?;
     let [read, write, expires] = LIMIT_PARAMETERS;
-    let mut rules =
-        |name| parameters.take_all(name).iter().map(|rule| rule.parse()).collect::<Result<Vec<_>>>();
+    let mut rules = |name| parameters.take_all(name).map(|rule| rule.parse()).collect::<Result<Vec<_>>>();
     let graphs = match (rules(read)?, rules(write)?) {
         (read, write) if read.is_empty() && write.is_empty() => GraphRights::all(),
         (read, write) if read.is_empty() => GraphRights::limited(role, write.clone(), write)?,

@@ -56,10 +56,9 @@ impl Format {
     /// and then first.
     pub fn negotiate(shape: &Shape, accept: &str) -> Option<Self> {
         let accept = if accept.trim().is_empty() { "*/*" } else { accept };
-        let ranges: Vec<(&str, u32)> = accept.split(',').map(weighted).collect();
         let rank = |format: Self| {
-            let (exactness, quality, earliness) = (ranges.iter().enumerate())
-                .filter_map(|(at, &(range, quality))| Some((format.exactness(range)?, quality, !at)))
+            let (exactness, quality, earliness) = (accept.split(',').map(weighted).enumerate())
+                .filter_map(|(at, (range, quality))| Some((format.exactness(range)?, quality, !at)))
                 .max()?;
             (quality > 0).then_some((quality, exactness, earliness))
         };

@@ -1,5 +1,7 @@
 //! What each format puts around and between its terms.
 
+use std::ops::Range;
+
 use hexad_model::{AnswerRows, TermParts};
 
 use super::out::Out;
@@ -9,6 +11,9 @@ use super::{Format, escape};
 type WriteTerm = for<'t> fn(TermParts<'t>, &mut Out<'_, 't>);
 
 const XML_START: &str = "<?xml version=\"1.0\"?>\n<sparql xmlns=\"http://www.w3.org/2005/sparql-results#\">";
+
+/// Enough for the head, or the labels, of most answers.
+const USUAL_BYTES: usize = 256;
 
 pub struct Punctuation {
     pub head: Vec<u8>,
@@ -20,7 +25,7 @@ pub struct Punctuation {
     row_start: &'static str,
     row_end: &'static str,
     /// For each column: what separates it from an earlier cell, then its label, if the format has labels.
-    cell_starts: Vec<String>,
+    cell_starts: CellStarts,
     separator_bytes: usize,
     /// Whether an unbound cell is left out, rather than left empty.
     labelled: bool,
@@ -28,41 +33,62 @@ pub struct Punctuation {
     unbound: &'static str,
 }
 
+/// One text for each column, end to end.
+struct CellStarts {
+    text: String,
+    ranges: Vec<Range<usize>>,
+}
+
+impl CellStarts {
+    fn new<'a>(columns: impl Iterator<Item = [&'a str; 3]>) -> Self {
+        let mut text = String::with_capacity(USUAL_BYTES);
+        let append = |parts| {
+            let start = text.len();
+            text.extend::<[&str; 3]>(parts);
+            start..text.len()
+        };
+        Self { ranges: columns.map(append).collect(), text }
+    }
+}
+
 impl Punctuation {
     /// Variable names need no escaping in any format: the grammar allows only letters, digits and `_`.
     pub fn solutions(format: Format, variables: &[String]) -> Self {
-        let each = |write: fn(&String) -> String| variables.iter().map(write).collect::<Vec<_>>();
+        let head = |start: &str, [before, after]: [&str; 2], separator: &str, end: &str| {
+            let mut head = String::with_capacity(USUAL_BYTES) + start;
+            for (position, name) in variables.iter().enumerate() {
+                head.extend([if position == 0 { "" } else { separator }, before, name, after]);
+            }
+            (head + end).into_bytes()
+        };
         match format {
             Format::Json => Self {
-                head: format!(
-                    "{{\"head\":{{\"vars\":[{}]}},\"results\":{{\"bindings\":[",
-                    each(|name| format!("\"{name}\"")).join(",")
-                )
-                .into(),
+                head: head("{\"head\":{\"vars\":[", ["\"", "\""], ",", "]},\"results\":{\"bindings\":["),
                 tail: b"\n]}}\n",
                 escape: escape::json,
                 is_xml: false,
                 first_row_start: "\n{",
                 row_start: ",\n{",
                 row_end: "}",
-                cell_starts: each(|name| format!(",\"{name}\":")),
+                cell_starts: CellStarts::new(variables.iter().map(|name| [",\"", name, "\":"])),
                 separator_bytes: 1,
                 labelled: true,
                 unbound: "",
             },
             Format::Xml => Self {
-                head: format!(
-                    "{XML_START}<head>{}</head><results>\n",
-                    each(|name| format!("<variable name=\"{name}\"/>")).concat()
-                )
-                .into(),
+                head: head(
+                    &format!("{XML_START}<head>"),
+                    ["<variable name=\"", "\"/>"],
+                    "",
+                    "</head><results>\n",
+                ),
                 tail: b"</results></sparql>\n",
                 escape: escape::xml,
                 is_xml: true,
                 first_row_start: "<result>",
                 row_start: "<result>",
                 row_end: "</result>\n",
-                cell_starts: each(|name| format!("<binding name=\"{name}\">")),
+                cell_starts: CellStarts::new(variables.iter().map(|name| ["<binding name=\"", name, "\">"])),
                 separator_bytes: 0,
                 labelled: true,
                 unbound: "",
@@ -70,11 +96,11 @@ impl Punctuation {
             Format::Csv => Self {
                 // Otherwise the row would be an empty line, which pandas skips.
                 unbound: if variables.len() == 1 { "\"\"" } else { "" },
-                head: (variables.join(",") + "\r\n").into(),
+                head: head("", ["", ""], ",", "\r\n"),
                 ..Self::lines(variables.len(), ",", "\r\n", escape::csv)
             },
             Format::Tsv => Self {
-                head: (each(|name| format!("?{name}")).join("\t") + "\n").into(),
+                head: head("", ["?", ""], "\t", "\n"),
                 ..Self::lines(variables.len(), "\t", "\n", escape::tsv)
             },
             _ => unreachable!("{format:?} is not offered for solutions"),
@@ -94,7 +120,7 @@ impl Punctuation {
             first_row_start: "",
             row_start: "",
             row_end: end,
-            cell_starts: vec![separator.into(); width],
+            cell_starts: CellStarts::new(std::iter::repeat_n([separator, "", ""], width)),
             separator_bytes: 1,
             labelled: false,
             unbound: "",
@@ -103,10 +129,7 @@ impl Punctuation {
 
     /// The length of a row without its terms.
     pub fn row_bytes(&self) -> usize {
-        self.row_start.len()
-            + self.cell_starts.iter().map(String::len).sum::<usize>()
-            + self.unbound.len()
-            + self.row_end.len()
+        self.row_start.len() + self.cell_starts.text.len() + self.unbound.len() + self.row_end.len()
     }
 
     /// `write_term` is called for each cell that is bound.
@@ -120,10 +143,10 @@ impl Punctuation {
     ) {
         out.put([if first { self.first_row_start } else { self.row_start }]);
         let mut skip = self.separator_bytes;
-        for (&cell, start) in cells.iter().zip(&self.cell_starts) {
+        for (&cell, range) in cells.iter().zip(&self.cell_starts.ranges) {
             let bound = cell != AnswerRows::UNBOUND;
             if bound || !self.labelled {
-                out.put([&start[std::mem::take(&mut skip)..]]);
+                out.put([&self.cell_starts.text[range.start + std::mem::take(&mut skip)..range.end]]);
             }
             if bound {
                 write_term(cell, out);
