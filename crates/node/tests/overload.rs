@@ -184,7 +184,7 @@ fn streamed_queries_are_refused_like_any_others() {
                 restartable: false,
                 client: "test".into(),
                 scope: ReadScope {
-                    snapshot: SnapshotChoice::OfWrite(node.log().read_commit().await?),
+                    snapshot: SnapshotChoice::Fixed(node.log().read_commit().await?),
                     ..ReadScope::LATEST
                 },
                 overlay: None,
@@ -384,20 +384,6 @@ mod many_clients {
     #[test]
     fn so_do_six() {
         flood_beside_others(6);
-    }
-
-    /// So many are a crowd, until each has sent enough to be told from the others.
-    #[test]
-    fn so_do_twelve_after_two_seconds() {
-        sim::run(8, async |world| {
-            let cluster = loaded(&world).await;
-            let (capacity, flooder) =
-                (capacity(&cluster).await, || format!("flooding-{}", any_of(&world, 12)()));
-            let flood = offer_as(&cluster, 3 * capacity, SECONDS, flooder);
-            let others = offer_as(&cluster, capacity / 4, SECONDS, any_of(&world, CLIENTS));
-            let others = tokio::join!(biased; flood, others).1;
-            assert_eq!(refusals(&others[others.len() / 2..]), 0);
-        });
     }
 
     #[test]

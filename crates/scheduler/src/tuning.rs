@@ -50,9 +50,9 @@ pub const CROWD_MIN: usize = 8;
 pub const SHARE_HALF_LIFE: Duration = Duration::from_secs(1);
 
 /// A flood has lately sent a node more than this many queries, which is more than one web page does, and this many times
-/// as many as the other clients on average, which no chance explains.
-pub const FLOOD_QUERIES_MIN: f64 = 16.0;
-pub const FLOOD_TIMES_OTHERS: f64 = 8.0;
+/// as many as the other clients on average, which clients of Zipf-distributed sizes reach with under half of their queries.
+pub const FLOOD_QUERIES_MIN: f64 = 12.0;
+pub const FLOOD_TIMES_OTHERS: f64 = 12.0;
 
 /// Floods begin to be refused once other clients' short queries wait this long on average, and all of them are at twice
 /// this. The slowest of those queries wait ten times as long as the average, and are allowed 100 ms.
