@@ -91,8 +91,9 @@ fn a_short_query_makes_few_allocations() {
         let engine = allocations_of_engine(&server).await;
         let whole = allocations_of_request(&server, "", "/value").await;
         let with_token = allocations_of_request(&server, "Authorization: Bearer reader\r\n", "/value").await;
-        let (router, request) = (routes::router(&server), hyper::Request::new(Body::empty()));
-        println!("{} bytes", size_of_val(&guard::handle(&server, &router, request)));
-        println!("{whole} allocations, of which {engine} are the engine's, and {with_token} with a token");
+        let counts =
+            format!("{whole} allocations, of which {engine} are the engine's, and {with_token} with a token");
+        assert!(whole - engine <= 64 && with_token <= whole + 4 && whole <= 265, "{counts}");
+        println!("{counts}");
     });
 }
