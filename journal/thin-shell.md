@@ -44,9 +44,27 @@ The rule is unchanged: a majority of the voters, each in its latest incarnation,
 - **A token cost a second round,** one after the other. A query now reads the snapshot of its token's check, but only if its connection has received no byte since
   before that round. Otherwise a client could send a head, have a write acknowledged elsewhere, and then send the body. Not timed: the benchmark has no tokens.
 
+## HTTP
+
+`a_short_query_makes_few_allocations` posts a star of three patterns to a simulated node, through hyper, on a kept connection. The server's part is what the request makes beyond the same query
+handed to the node directly. The counts are exact.
+
+| | the server's allocations | with a token |
+| --- | --- | --- |
+| before | 133 | 170 |
+| a `match` in place of the router and its layers; CORS only for requests from pages; three extensions for five | 100 | 136 |
+| one shared job and name; no span for a query; a client's quotas kept between requests; headers borrowed; labels in one string; hex without `format!` | 61 | 64 |
+
+The engine made another 177, so the whole is 238, where the aim is 150. The reply leaves in one write.
+
+- **The task for each request stays.** Without it a query that blocks on a stalled disk would take its own timeout with it. It is 4 allocations.
+- A client's four quotas were built anew for each request, unless it had another under way. With one benchmark client it always had.
+- The router still serves every path that has no data. Both ways call one `guard::admit`.
+- Of the 61 that are left, hyper and its extensions make 12, finding the plan's key 9, and binding the plan 12, since it copies each constant twice. The result writer makes 7.
+
 ## What remains
 
 - Each message still costs a send, a wait and a receive, so the six of a round are 18 system calls. Fifteen for a whole query needs queries that share rounds.
-- HTTP is as it was: the router's and CORS's boxed layers, five extensions, three copies of the job, a span and a task for each request. No part of it is over 1.2% of the profile.
+- A plan's constants could be shared and not copied. A token is still confirmed with the log before its query can be refused, and is found by a search of all tokens.
 - Running ahead at a guessed commit, which would hide the round trip.
-- Shared rounds have run only in the log's simulation, and nothing here was measured at production's width. Allocations were not counted.
+- Shared rounds have run only in the log's simulation, and nothing here was measured at production's width.
