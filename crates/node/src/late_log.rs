@@ -36,7 +36,18 @@ impl Node {
     pub async fn read_commit(&self, deadline: Instant) -> Result<ReadPoint> {
         match timeout_at(deadline, self.log().read_commit()).await {
             Ok(outcome) => self.unless_log_is_late(outcome, deadline).await,
-            Err(_) => Err(Error::Timeout("waiting for the commit log".into())),
+            Err(_) => Err(self.out_of_time("waiting for the commit log")),
+        }
+    }
+
+    /// The error for a request that has met its deadline, and has changed nothing. If the log is out of reach, it names
+    /// the machines, as it would have with more time. Otherwise it is a timeout with this `detail`.
+    pub fn out_of_time(&self, detail: &str) -> Error {
+        match self.log().hold_up() {
+            None => Error::Timeout(detail.into()),
+            // There is no time left to find out whether the voters are only short of cores.
+            Some(hold_up) if self.peers().is_crowded() => Error::Timeout(format!("{detail}; {hold_up}")),
+            Some(hold_up) => Error::LogUnanswered(hold_up),
         }
     }
 

@@ -26,8 +26,8 @@ use crate::parameters::{Parameters, header_text};
 use crate::{Problem, Server, Settings, hosts, oidc, origins};
 
 /// What an operator or a loader asks during an outage. None of it reads or changes data.
-const PATHS_WITHOUT_LOG: [&str; 5] =
-    ["/metrics", "/admin/cluster", "/admin/init", GetHistory::PATH, GetLayout::PATH];
+const PATHS_WITHOUT_LOG: [&str; 6] =
+    ["/metrics", "/admin/cluster", "/admin/init", "/admin/lost", GetHistory::PATH, GetLayout::PATH];
 /// How long those wait for the log, before they go by the policy that the node last heard of.
 const BRIEF_CONFIRMATION: Duration = Duration::from_millis(300);
 
@@ -220,7 +220,7 @@ async fn confirmed_layout(
     server.connections.refuse_if_saturated()?;
     let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
     let late = |_| {
-        Error::Timeout("the commit log did not confirm in time who may do this; nothing was changed".into())
+        server.node.out_of_time("the commit log did not confirm in time who may do this; nothing was changed")
     };
     let ask = || async move {
         let (log, received_bytes) = (server.node.log(), Connection::of(head).received_bytes());

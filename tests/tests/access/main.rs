@@ -476,3 +476,33 @@ fn with_certificates_clients_use_tls_and_strangers_cannot_join() {
     let _friend = Joiner::start(&cluster, Some(&ours));
     wait_until("the same node has joined with our certificate", || members() == 4);
 }
+
+#[test]
+fn the_command_in_the_503_retires_a_lost_member_with_the_first_token_while_the_log_is_down() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(7).start();
+    let writer = create(&cluster, &admin, "writer", "write");
+    with(&writer, cluster.update_request(1, "INSERT DATA { <x:s> <x:p> 1 }")).send().ok();
+    cluster.kill_all(&cluster.ids());
+    cluster.up_with(&["--only=1,2,3,4,5,6"]);
+
+    let count = || with(&writer, cluster.query_request(2, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }")).send();
+    let mut command = None;
+    hexad_tests::wait_until("the 503 gives a command", || {
+        command = count()
+            .text()
+            .split('`')
+            .find_map(|it| it.strip_prefix("hexad cluster retire"))
+            .map(String::from);
+        command.is_some()
+    });
+    let command = format!("cluster retire{}", command.unwrap());
+    let run =
+        |flags: &[&str]| cluster.hexad(&Vec::from_iter(command.split(' ').chain(flags.iter().copied())));
+    assert!(!run(&[]).status.success() && !run(&["--token", &writer]).status.success());
+    assert_eq!(count().status, 503);
+
+    let output = run(&["--token", &admin]);
+    assert!(String::from_utf8_lossy(&output.stdout).contains("retired = [7]"), "{output:?}");
+    assert_eq!(count().ok().rows(), [["1"]]);
+}

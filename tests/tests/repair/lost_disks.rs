@@ -69,3 +69,16 @@ fn members_that_were_stopped_at_once_after_a_write_keep_old_voters_from_going_on
     cluster.up();
     assert_eq!(cluster.select(1, COUNT), expected);
 }
+
+#[test]
+fn a_request_with_a_short_timeout_names_the_voter_that_a_cold_start_waits_for() {
+    let cluster = Cluster::start(3);
+    cluster.down();
+    cluster.up_with(&["--only=1,2"]);
+    for request in
+        [cluster.query_request(1, COUNT), cluster.update_request(2, "INSERT DATA { <x:s> <x:p> 1 }")]
+    {
+        let reply = request.parameter("timeout", "2").send();
+        assert!(reply.status == 503 && reply.text().contains("node 3 (zone c, "), "{}", reply.text());
+    }
+}

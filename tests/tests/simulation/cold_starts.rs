@@ -73,7 +73,7 @@ async fn with_old_voters(world: World, seed: u64, unmounts_members: bool) -> His
     under_load(&cluster, restore_all_voters(&cluster, unmounts_members)).await
 }
 
-async fn under_load(cluster: &Cluster, strike: impl Future<Output = Result<(), String>>) -> History {
+pub async fn under_load(cluster: &Cluster, strike: impl Future<Output = Result<(), String>>) -> History {
     let is_over = Cell::new(false);
     let faults = async {
         let outcome = strike.await;
@@ -226,7 +226,7 @@ async fn unmount_most_disks(cluster: &Cluster) -> Result<(), String> {
 }
 
 /// The cluster must refuse every request. Then these machines are stopped, and get these disks back.
-async fn wait_for_disks(cluster: &Cluster, disks: &[(NodeId, DiskImage)]) -> Result<(), String> {
+pub async fn wait_for_disks(cluster: &Cluster, disks: &[(NodeId, DiskImage)]) -> Result<(), String> {
     let (world, unmounted) = (&cluster.world, Vec::from_iter(disks.iter().map(|&(id, _)| id)));
     let number = clients::new_write(cluster);
     for _ in 0..REFUSALS {

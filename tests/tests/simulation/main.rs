@@ -25,6 +25,7 @@ mod dead_nodes;
 mod disaster;
 mod faults;
 mod history;
+mod lost_members;
 mod operator;
 mod releases;
 mod remains;
@@ -100,6 +101,14 @@ fn voters_on_old_disks_wait_beside_members_on_empty_folders() {
     check_seeds(|seed| {
         let run = async |world| cold_starts::run_with_old_voters_and_unmounted_members(world, seed).await;
         catch_unwind(|| sim::run(seed, run)).map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn a_cold_start_goes_on_without_lost_members_but_not_from_old_copies() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| lost_members::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
     });
 }
 

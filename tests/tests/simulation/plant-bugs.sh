@@ -93,6 +93,11 @@ trust_empty_members() {
     replace crates/log/src/voter/lifecycle.rs '(true, false) => Folder::Empty' '(true, false) => Folder::Blank'
 }
 
+# Any part of a zone can be declared lost.
+lose_most_of_a_zone() {
+    replace crates/log/src/voter/roll_call.rs 'if !self.has_zone_majority(node)' 'if false'
+}
+
 # A member that restarts knows only of the commits that its stores have flushed.
 forget_the_last_commit() {
     replace crates/node/src/membership/last_commit.rs 'it.epoch == epoch' 'it.epoch == epoch && false'
@@ -138,6 +143,7 @@ declare -A tests=(
     [trust_empty_folders]=unmounted_disks
     [declare_every_disk_lost]=nobody_has_declared_lost
     [trust_empty_members]=members_on_empty_folders
+    [lose_most_of_a_zone]=without_lost_members
     [forget_the_last_commit]=saw_later_commits
     [count_a_replaced_process]=an_operator
     [accept_a_stale_report]=an_operator_loses_only

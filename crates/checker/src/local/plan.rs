@@ -72,6 +72,8 @@ pub enum Kind {
     EmptyMajority,
     /// All nodes restart but one of six voters, while a zone's disks are sound, old and empty in turn.
     ColdStart,
+    /// A row of nodes joins. All nodes then restart but one without a vote, which the operator declares lost.
+    LoseMember,
     /// One of six voters restarts while a zone is down.
     RestartInOutage,
     /// Two zones restart without the third.

@@ -48,7 +48,7 @@ pub struct Endpoint {
     pub ca: Option<PathBuf>,
 }
 
-fn parse_endpoint(url: &str) -> Result<String> {
+pub fn parse_endpoint(url: &str) -> Result<String> {
     let is_http = Url::parse(url).is_ok_and(|url| ["http", "https"].contains(&url.scheme()));
     ensure!(is_http, "it must be a URL, such as http://127.0.0.1:7878");
     // Paths are appended to it, and would become a part of the last parameter.

@@ -40,7 +40,7 @@ pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -
         )),
         Ok(result) => result,
         Err(_) if delivery.is_astray || delivery.is_in_flight => Err(unknown()),
-        Err(_) => Err(Error::LogUnanswered("the commit log could not be reached in time".into())),
+        Err(_) => Err(Error::LogUnanswered(shared.hold_up().unwrap_or_else(|| "the commit log could not be reached in time".into()))),
     }
 }
 

@@ -10,7 +10,7 @@ mod read;
 mod sharing;
 pub(crate) mod standing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -98,6 +98,8 @@ pub(crate) struct Shared {
     pub has_had_log: AtomicBool,
     /// Starts as [`LogConfig::replaces_lost_disk`], and is false once a log has gone that the operator did not speak of.
     pub is_loss_declared: AtomicBool,
+    /// The members that the voter's present survey need not hear from. See [`Log::declare_lost`].
+    pub declared_lost: watch::Sender<BTreeSet<NodeId>>,
     /// Whether the voter waits for [`Log::go_on_after_loss`].
     pub is_loss_unsaved: watch::Sender<bool>,
     /// Whether a quorum has confirmed a commit to this process. It is then no old copy that has yet to hear of the rest.
@@ -127,6 +129,7 @@ impl Log {
             logs_lost: AtomicU64::new(0),
             has_had_log: AtomicBool::new(!config.is_folder_new),
             is_loss_declared: AtomicBool::new(config.replaces_lost_disk),
+            declared_lost: watch::Sender::default(),
             is_loss_unsaved: watch::Sender::new(false),
             has_met_quorum: AtomicBool::new(false),
             reporter: Reporter::default(),
@@ -216,6 +219,20 @@ impl Log {
     /// Says that the loss is on the disk, so that a restart would set [`LogConfig::is_folder_new`].
     pub fn go_on_after_loss(&self) {
         self.0.is_loss_unsaved.send_replace(false);
+    }
+
+    /// Tells the voters that the disks of these members are gone for good, so that a start which waits for them goes on.
+    /// Nothing is stored, and a voter that is not running is not told.
+    ///
+    /// It fails with [`Error::Invalid`], and tells nobody, if one of them is a voter or answers, or unless more than half of
+    /// its zone answers from its own folders.
+    pub async fn declare_lost(&self, nodes: &[NodeId]) -> Result<()> {
+        voter::declare_lost(&self.0, nodes).await
+    }
+
+    /// Whom this node waits for, if it has lately been unable to confirm a snapshot for longer than an election takes.
+    pub fn hold_up(&self) -> Option<String> {
+        self.0.hold_up()
     }
 
     /// The most that [`Record::size_bytes`] may be.

@@ -76,6 +76,8 @@ pub(super) struct Reader {
     detour: Mutex<Option<NodeId>>,
     /// Why the last round failed, until the log is heard from again.
     outage: Mutex<Option<Outage>>,
+    /// Whom a round that is late still waits for, and when that was so. It is for callers that cannot wait until it fails.
+    hold_up: Mutex<Option<(String, Instant)>>,
 }
 
 impl Shared {
@@ -87,12 +89,18 @@ impl Shared {
         self.reader.outage.lock().as_ref().map(|outage| outage.description.clone())
     }
 
+    pub(super) fn hold_up(&self) -> Option<String> {
+        let late = self.reader.hold_up.lock().clone().filter(|(_, at)| at.elapsed() < DETOUR_AFTER);
+        late.map(|(description, _)| description).or_else(|| self.outage())
+    }
+
     pub(super) fn hindered_voters(&self) -> Vec<NodeId> {
         self.reader.outage.lock().as_ref().map(|outage| outage.hindered.clone()).unwrap_or_default()
     }
 
     pub(super) fn end_outage(&self) {
         *self.reader.outage.lock() = None;
+        *self.reader.hold_up.lock() = None;
     }
 
     pub(crate) async fn read_commit(&self) -> Result<ReadPoint> {
@@ -248,11 +256,12 @@ async fn round(shared: &Shared, mut lane: Lane) -> Result<ReadPoint> {
                 }
                 targets = by_preference(shared.env.node, shared.layouts.voters());
                 (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
-                if started.elapsed() >= DETOUR_AFTER
-                    && let Some(voter) = go_between(shared, &latest, &between)
-                {
-                    between.push(voter);
-                    detours.push(confirm(voter));
+                if started.elapsed() >= DETOUR_AFTER {
+                    *shared.reader.hold_up.lock() = Some((assess(shared, &latest).description, Instant::now()));
+                    if let Some(voter) = go_between(shared, &latest, &between) {
+                        between.push(voter);
+                        detours.push(confirm(voter));
+                    }
                 }
             }
         }
@@ -295,6 +304,11 @@ fn confirmed(me: NodeId, latest: &BTreeMap<NodeId, Answer>) -> Option<(News, Com
 }
 
 fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Answer>) -> Error {
+    let outage = assess(shared, latest);
+    Error::LogUnanswered(shared.reader.outage.lock().insert(outage).description.clone())
+}
+
+fn assess(shared: &Shared, latest: &BTreeMap<NodeId, Answer>) -> Outage {
     let standing = |voter: NodeId| match latest.get(&voter) {
         None => Standing::Missing(None),
         Some(Err(error)) => Standing::Missing(Some(error.to_string())),
@@ -308,6 +322,5 @@ fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Answer>) -> Error {
     let voters = layout.placement.voters().map(|voter| (voter.id, standing(voter.id))).collect();
     let description = outage::describe(&layout.placement, &voters);
     let hindered = voters.iter().filter(|(_, it)| it.is_hindered()).map(|(&voter, _)| voter).collect();
-    *shared.reader.outage.lock() = Some(Outage { description: description.clone(), hindered });
-    Error::LogUnanswered(description)
+    Outage { description, hindered }
 }

@@ -24,7 +24,7 @@ use super::messages::{
     RaftData, RaftSignal, ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
     Unchanged,
 };
-use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, mending, scrub, survey};
+use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, lost_members, mending, scrub, survey};
 use crate::client::Shared;
 use crate::client::standing::Report;
 use crate::state::{FOUNDING_COMMIT, FOUNDING_TERM, State, voters};
@@ -44,6 +44,7 @@ const FAILED_STARTS_MAX: usize = 60;
 pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
     serve(shared);
     mending::serve(shared);
+    lost_members::serve(shared);
     let is_alone = shared.layouts.voters() == [shared.env.node];
     let open_alone = |disk: &Disk| storage::open(disk, OnDamage::Refuse);
     let opened = if is_alone { Some(shared.env.retry_io(open_alone).await?) } else { None };

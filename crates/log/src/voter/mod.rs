@@ -14,6 +14,7 @@
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
 //! - `survey`, `quorum`, `roll_call` and `abstention` keep a voter whose disk may be old from harming a committed entry.
+//! - `lost_members` lets a cold start go on without members whose disks the operator has declared lost.
 //!
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
@@ -25,6 +26,7 @@ mod election;
 mod keys;
 mod leader;
 mod lifecycle;
+mod lost_members;
 mod mending;
 pub(crate) mod messages;
 mod oversize;
@@ -55,6 +57,7 @@ use self::acknowledgement::Heard;
 use self::election::{ELECTION_TICKS_MAX, Elections};
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
+pub(crate) use self::lost_members::declare_lost;
 use self::mending::Mending;
 use self::messages::{DiskHealth, News, SurveyReply};
 pub use self::oversize::refuse_oversized_entries;

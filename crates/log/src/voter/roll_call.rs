@@ -8,37 +8,85 @@
 //! was up or down together with it, and some member that is not one of the voters in doubt. Otherwise it takes the
 //! operator's word. journal/bugs/unmounted-members-beside-old-voters.md shows what that leaves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use futures::future::join_all;
 use hexad_model::{NodeId, Placement};
+use tokio::time::timeout;
 
-use super::messages::{Folder, Seen};
+use super::messages::{Canvass, Folder, Seen};
+use crate::client::Shared;
 use crate::client::outage::name_machines;
 
 /// A message names at most this many members.
 const MEMBERS_NAMED_MAX: usize = 16;
 
+/// What each member that answers within `time_max` has seen.
+pub(super) async fn ask_members(shared: &Shared, time_max: Duration) -> BTreeMap<NodeId, Seen> {
+    let ask = async |member: NodeId| {
+        let reply = timeout(time_max, shared.env.net.call(member, Canvass)).await.ok()?.ok()?;
+        shared.layouts.hear_of(reply.layout_version, member);
+        Some((member, reply))
+    };
+    let layout = shared.layouts.current();
+    join_all(layout.placement.members().iter().map(|member| ask(member.id)))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
 /// Who has answered a survey, and from what.
 pub(super) struct RollCall<'a> {
     pub placement: &'a Placement,
     pub answers: &'a BTreeMap<NodeId, Seen>,
-    /// The voters that have started without their logs.
-    pub stand_ins: &'a [NodeId],
 }
 
 impl RollCall<'_> {
-    /// Why the log waits, if some members have not answered.
-    pub fn wait_for_silent(&self) -> Option<String> {
-        let silent =
-            Vec::from_iter(self.placement.possible_voters().filter(|node| !self.answers.contains_key(node)));
-        (!silent.is_empty()).then(|| {
-            format!(
-                "the log waits for {}, to which votes may have moved if the voters' disks are old copies. Start \
-                 what is down; or if a disk is gone for good, start an empty node in its place, or stop every node \
-                 and run `hexad recover`",
-                self.name(&silent)
-            )
-        })
+    /// Why the log waits, if some members have neither answered nor been declared `lost`. `endpoint` would take that word.
+    pub fn wait_for_silent(&self, lost: &BTreeSet<NodeId>, endpoint: Option<&str>) -> Option<String> {
+        let silent = || self.placement.possible_voters().filter(|node| !self.answers.contains_key(node));
+        // Each voter judges by the answers that it has had itself.
+        let losable = Vec::from_iter(silent().filter(|&node| self.objection_to_losing(node).is_none()));
+        let awaited =
+            Vec::from_iter(silent().filter(|node| !(lost.contains(node) && losable.contains(node))));
+        if awaited.is_empty() {
+            return None;
+        }
+        let mut problem = format!(
+            "the log waits for {}, to which votes may have moved if the voters' disks are old copies. Start what is down. ",
+            self.name(&awaited)
+        );
+        if let Some(endpoint) = endpoint.filter(|_| awaited.iter().any(|it| losable.contains(it))) {
+            problem += &format!(
+                "Or declare that disks are gone for good, with any write that only they know of, and retire their nodes: \
+                 `hexad cluster retire --endpoint {endpoint} --lost {}` (with the first token, if the cluster has tokens). ",
+                Vec::from_iter(losable.iter().map(NodeId::to_string)).join(" ")
+            );
+        }
+        Some(
+            problem
+                + "Or, for a disk that is gone for good, start an empty node in its place, with `--replaces-lost-disk`. Or \
+                   stop every node and run `hexad recover`",
+        )
+    }
+
+    /// Why the operator may not [declare](super::lost_members) the disk of this member lost.
+    pub fn objection_to_losing(&self, node: NodeId) -> Option<String> {
+        let objection = if self.placement.voters().any(|voter| voter.id == node) {
+            "is a voter, and may have the only copy of an acknowledged write. While the cluster serves, retire it without \
+             `--lost`. Otherwise start it, or an empty node in its place with `--replaces-lost-disk`"
+        } else if self.answers.contains_key(&node) {
+            "answers, so it is not lost. Retire it without `--lost`, once the cluster serves"
+        } else if !self.has_zone_majority(node) {
+            "cannot be declared lost until more than half of its zone has answered from its own folders, since that zone may \
+             be the only one that is not an old copy. Start more of its nodes; or for each disk that is gone for good, \
+             start an empty node with `--replaces-lost-disk`"
+        } else {
+            return None;
+        };
+        Some(format!("{} {objection}", self.name(&[node])))
     }
 
     /// Why the log waits, if some members have empty folders and too few others speak for them.
@@ -67,7 +115,7 @@ impl RollCall<'_> {
     }
 
     fn has_own_folder(&self, node: NodeId) -> bool {
-        self.folder(node) == Some(Folder::Own) && !self.stand_ins.contains(&node)
+        self.folder(node) == Some(Folder::Own)
     }
 
     /// Whether more than half of the zone of `node` has answered from its own folders.

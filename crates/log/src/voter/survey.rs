@@ -20,7 +20,7 @@
 //! that could have got one may be the only node to know that, so [each must answer too](super::roll_call). Half of the
 //! voters do not vouch for a process that has just started, since they may be processes that have been replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -29,12 +29,13 @@ use futures::future::join_all;
 use hexad_model::{Commit, Fork, NodeId, Placement};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::messages::{Canvass, Seen, Survey, SurveyReply};
+use super::lost_members::can_declare;
+use super::messages::{Seen, Survey, SurveyReply};
 use super::quorum::{
     Basis, allows_stand_ins, are_votes_unmoved, basis, has_admitted_majority, has_confirmed_leader,
     may_have_lost_a_commit,
 };
-use super::roll_call::{DISK_ADVICE, RollCall};
+use super::roll_call::{DISK_ADVICE, RollCall, ask_members};
 use super::{Handle, Input};
 use crate::client::Shared;
 use crate::client::outage::name_machines;
@@ -78,6 +79,9 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
     // The latest answer of each member. In a large cluster, some may be late in every single survey.
     let mut members = BTreeMap::new();
     let mut were_disks_away = false;
+    // The operator spoke of the survey that was under way.
+    shared.declared_lost.send_replace(BTreeSet::new());
+    let mut declarations = shared.declared_lost.subscribe();
     while !voter.view.borrow().is_voting {
         let finding = match survey(&shared, started, &mut members).await {
             vouched_for @ Some(Finding::Floor { is_vouched_for: true, .. }) => vouched_for,
@@ -94,7 +98,7 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
         if let Some(finding) = finding {
             let _ = voter.inputs.send(Input::Surveyed(finding)).await;
         }
-        sleep(pause).await;
+        let _ = timeout(pause, declarations.changed()).await;
     }
 }
 
@@ -206,8 +210,10 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
     // As when a lone voter has given this node the second vote. No majority is admitted until this one is.
     let is_witnessed = shared.has_met_quorum.load(Ordering::Relaxed) && are_votes_unmoved(&second, &voters);
     if !is_vouched_for && !has_leader && !is_witnessed {
-        let roll_call = RollCall { placement, answers: members, stand_ins: &stand_ins };
-        if let Some(problem) = roll_call.wait_for_silent() {
+        let roll_call = RollCall { placement, answers: members };
+        let me = placement.member(shared.env.node).filter(|_| can_declare(shared.env.net.format().get()));
+        let endpoint = me.map(|me| me.http.as_str());
+        if let Some(problem) = roll_call.wait_for_silent(&shared.declared_lost.borrow(), endpoint) {
             return (started.elapsed() > MEMBER_GRACE).then_some(Finding::Lost(problem));
         }
         if let Some(problem) = roll_call.wait_for_disks().filter(|_| !may_be_founding) {
@@ -217,7 +223,7 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
 
     if floor.index == 0 && voters.first() == Some(&shared.env.node) {
         // Empty voters are no proof that the cluster is new: a silent member may hold its data.
-        let (seen, layout) = (ask_members(shared).await, shared.layouts.current());
+        let (seen, layout) = (ask_members(shared, ANSWER_TIMEOUT).await, shared.layouts.current());
         let is_new = seen.len() == layout.placement.members().len()
             && seen.values().all(|seen| seen.commit.max(seen.layout_version) <= FOUNDING_COMMIT);
         return is_new.then_some(Finding::NoLog);
@@ -265,24 +271,9 @@ async fn ask_voters(shared: &Shared, voters: &[NodeId]) -> Replies {
     replies.filter(|(voter, reply)| incarnations.is_current(*voter, &reply.incarnations)).collect()
 }
 
-/// What each member that answers promptly has seen.
-async fn ask_members(shared: &Shared) -> BTreeMap<NodeId, Seen> {
-    let ask = async |member: NodeId| {
-        let reply = timeout(ANSWER_TIMEOUT, shared.env.net.call(member, Canvass)).await.ok()?.ok()?;
-        shared.layouts.hear_of(reply.layout_version, member);
-        Some((member, reply))
-    };
-    let layout = shared.layouts.current();
-    join_all(layout.placement.members().iter().map(|member| ask(member.id)))
-        .await
-        .into_iter()
-        .flatten()
-        .collect()
-}
-
 /// As [`ask_members`], but `None` if the voters turn out to be others.
 async fn canvass(shared: &Shared, voters: &[NodeId]) -> Option<BTreeMap<NodeId, Seen>> {
-    let members = ask_members(shared).await;
+    let members = ask_members(shared, ANSWER_TIMEOUT).await;
     let newest = members.values().map(|seen| seen.layout_version).max().unwrap_or(0);
     has_same_voters(shared, voters, newest).await.then_some(members)
 }

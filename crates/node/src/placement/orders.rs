@@ -15,6 +15,7 @@ use crate::status::AskStatus;
 
 const RETRY_GAP_MAX: Duration = Duration::from_millis(300);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const DECLARATIONS_MAX: usize = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum PlacementOrder {
@@ -65,6 +66,26 @@ impl Node {
             }
         };
         timeout_at(deadline, tries).await.unwrap_or(Err(Error::Timeout(refusal)))
+    }
+
+    /// Declares the disks of these members [lost](hexad_log::Log::declare_lost), and once the log runs, orders that they retire.
+    pub async fn retire_lost(&self, nodes: &[NodeId], deadline: Instant) -> Result<Commit> {
+        // A voter that is only just starting misses the first declaration.
+        for tries_left in (0..DECLARATIONS_MAX).rev() {
+            self.log().declare_lost(nodes).await?;
+            match self.log().read_commit().await {
+                Ok(_) => break,
+                Err(_) if tries_left > 0 => {}
+                Err(error) => {
+                    return Err(Error::Unavailable(format!(
+                        "nodes {nodes:?} have been declared lost, but cannot be retired yet. Repeat this once the \
+                         following is mended: {error}"
+                    )));
+                }
+            }
+        }
+        self.order(&PlacementOrder::DrainAll { nodes: nodes.to_vec(), allows_fewer_zones: false }, deadline)
+            .await
     }
 
     /// Fails if a split of `shard` would wait for a zone that does not answer. It would be called off and ordered again

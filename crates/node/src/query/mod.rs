@@ -178,7 +178,7 @@ impl Node {
         let deadline = request.deadline.min(Instant::now() + self.settings().query_time_max);
         timeout_at(deadline, Box::pin(self.admit_and_run(confirmed, &request, deadline, new_sink)))
             .await
-            .unwrap_or_else(|_| Err(Error::Timeout("the query ran out of time".into())))
+            .unwrap_or_else(|_| Err(self.out_of_time("the query ran out of time")))
     }
 
     /// Fails if a query of `client` would be refused whatever it is, so that it need not be parsed.

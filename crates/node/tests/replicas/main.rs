@@ -21,6 +21,7 @@ mod left_out;
 mod leftovers;
 mod lending;
 mod lost_disks;
+mod lost_members;
 mod lost_runs;
 mod lost_sides;
 mod membership;

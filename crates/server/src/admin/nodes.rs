@@ -84,6 +84,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route("/admin/cluster", get(cluster))
         .route("/admin/init", post(init))
         .route("/admin/upgrade", post(upgrade))
+        .route("/admin/lost", post(retire_lost))
         .route("/admin/nodes/{node}", delete(retire))
         .route("/admin/nodes/{node}/requests/{id}", delete(cancel))
 }
@@ -146,6 +147,10 @@ fn node_id(text: &str) -> Result<NodeId, Problem> {
     text.parse().map_err(|_| Problem::bad_request(format!("{text:?} is not a node's number")))
 }
 
+fn node_ids(list: &str) -> Result<Vec<NodeId>, Problem> {
+    list.split(',').map(node_id).collect()
+}
+
 async fn cancel(
     State(server): State<Arc<Server>>,
     Path((node, id)): Path<(String, String)>,
@@ -165,7 +170,7 @@ async fn retire(
     Path(nodes): Path<String>,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
-    let nodes = nodes.split(',').map(node_id).collect::<Result<Vec<_>, _>>()?;
+    let nodes = node_ids(&nodes)?;
     let allows_fewer_zones = match query.as_deref() {
         None | Some("" | "fewer-zones=false") => false,
         Some("fewer-zones=true") => true,
@@ -185,6 +190,17 @@ async fn retire(
     waits.extend(placement.indispensable_zone().map(|zone| format!("zone {zone} has half of the votes\n")));
     let status = if waits.is_empty() { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED };
     Ok((status, waits.concat()).into_response())
+}
+
+/// Declares the disks of `nodes=2,5` lost, and begins to [`retire`] them. It also works while a cold start waits for them.
+async fn retire_lost(
+    State(server): State<Arc<Server>>,
+    RawQuery(query): RawQuery,
+) -> Result<StatusCode, Problem> {
+    let nodes = query.as_deref().and_then(|query| query.strip_prefix("nodes="));
+    let nodes = node_ids(nodes.ok_or_else(|| Problem::bad_request("name the nodes, as in ?nodes=7,8"))?)?;
+    server.node.retire_lost(&nodes, server.deadline(Instant::now(), None)).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// A line on why a retiring node is still a member, if it is.

@@ -1,12 +1,15 @@
 //! Restarts in which some voters stay away. The cluster must wait for them.
 
+use std::thread;
+
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use rustix::process::Signal;
 
 use super::{Blow, HOLD, Nemesis, split};
-use crate::history::Due;
+use crate::history::{Due, NodeId};
 use crate::local::cluster::Node;
+use crate::local::disk;
 use crate::record::{PATIENCE, eventually};
 
 impl Nemesis<'_> {
@@ -30,6 +33,42 @@ impl Nemesis<'_> {
             self.wait_for_absent(&blow, &blow.struck[..1], &others)?;
         }
         Ok(())
+    }
+
+    /// Every node is killed, and one without a vote never returns. The cluster must wait until it is declared lost.
+    pub(super) fn lose_member(&mut self, blow: &Blow) -> Result<()> {
+        self.cluster.grow(3, &[])?;
+        let all = self.wait_for_voters(6)?;
+        let (voters, members) = split(&all, |node| node.voter);
+        let lost = members.choose(&mut self.random).context("some node has no vote")?.id;
+        let (dead, others) = split(&all, |node| node.id == lost);
+        let declare = |id: NodeId| self.cluster.manage("retire", &["--lost", &id.to_string()]);
+        self.cluster.kill(&all)?;
+        disk::wipe(&dead[0].data_dir)?;
+
+        let blow = blow.sparing_none(&dead);
+        self.window(&blow, Due::OnlyErrors, || {
+            self.cluster.start(&others)?;
+            let is_offered = || {
+                self.cluster.manage("status", &[]).is_ok_and(|said| said.contains(&format!("--lost {lost}`")))
+            };
+            ensure!(eventually(PATIENCE, is_offered), "the status gives the command that goes on");
+            let running = members.iter().filter(|node| node.id != lost).chain(&voters[..1]);
+            ensure!(
+                running.map(|node| declare(node.id)).all(|it| it.is_err()),
+                "no running node is declared lost"
+            );
+            self.hold(&blow, HOLD)
+        })?;
+        thread::scope(|scope| {
+            let command = scope.spawn(|| declare(lost));
+            // The window shows how long service took to come back.
+            self.window(&Blow { spared: others, ..blow }, Due::Nothing, || {
+                ensure!(self.clients.wait_for_writes(), "writes go on once the member is declared lost");
+                Ok(())
+            })?;
+            command.join().expect("the command does not panic").map(drop)
+        })
     }
 
     /// While a zone is down, one more voter restarts. The other three are too few to admit it.

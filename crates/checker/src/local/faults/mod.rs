@@ -196,6 +196,7 @@ impl Nemesis<'_> {
             Kind::Crowd => self.crowd(blow),
             Kind::Recover | Kind::EmptyMajority => self.lose_two_zones(blow),
             Kind::ColdStart => self.cold_start(blow),
+            Kind::LoseMember => self.lose_member(blow),
             Kind::RestartInOutage => self.restart_in_outage(blow),
             Kind::RestartWithoutZone => self.restart_without_zone(blow),
             Kind::FoundAgain => self.found_again(blow),
