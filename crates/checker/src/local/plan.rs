@@ -12,6 +12,8 @@ pub enum Kind {
     /// SIGTERM.
     Stop,
     Pause,
+    /// The struck nodes run for 2 ms in every 40.
+    Throttle,
     Cut,
     /// The struck nodes' packets are lost.
     Mute,

@@ -82,6 +82,8 @@ pub(crate) struct Shared {
     pub voter_failure: Mutex<Option<Error>>,
     /// Whether this node is about to stop, and so should not lead.
     pub is_resigning: AtomicBool,
+    /// How late the timers of this node's voter have lately fired, on average.
+    pub lateness: Mutex<Duration>,
     pub relays: Relays,
     pub tick_room: TickRoom,
     /// The newest commit that this node has heard of.
@@ -140,6 +142,7 @@ impl Log {
             is_resigning: AtomicBool::new(false),
             clear_room: Mutex::default(),
             read_delay: OnceLock::new(),
+            lateness: Mutex::default(),
             relays: Relays::default(),
             leader: watch::Sender::default(),
             contact: Mutex::new(Contact::new()),
@@ -392,7 +395,7 @@ impl Shared {
     }
 
     /// Completes once a leader of a later term is known.
-    async fn leader_after(&self, term: u64) {
+    pub async fn leader_after(&self, term: u64) {
         let _ =
             self.leader.subscribe().wait_for(|heard| heard.is_some_and(|(_, newest)| newest > term)).await;
     }

@@ -135,10 +135,18 @@ impl Upstream {
         let doublings = doublings.min(if asks_relay { DOUBLINGS_MAX } else { VOTER_DOUBLINGS_MAX });
         let patience = if self.is_relay { RELAY_LATE_AFTER } else { LATE_AFTER } * (1 << doublings);
         let mut is_gone = false;
+        let mut asked_leader =
+            shared.leader().filter(|led| sources.first().is_some_and(|it| it.node == led.0));
         while !calls.is_empty() {
             let reply = tokio::select! {
                 biased;
                 reply = calls.next() => reply,
+                // Queries have just waited out an election, which this source is likely to have caused.
+                () = shared.leader_after(asked_leader.map_or(0, |(_, term)| term)), if asked_leader.is_some() => {
+                    asked_leader = None;
+                    calls.extend(untried.next().map(ask));
+                    continue;
+                }
                 () = lateness(shared, after, wait, patience), if untried.len() > 0 => None,
                 () = sleep(SILENCE_MAX), if untried.len() == 0 => break,
             };

@@ -17,8 +17,9 @@ use protobuf::Message as _;
 use raft::prelude::{ConfChange, ConfChangeType, EntryType, Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
+use super::lease::LEASE_TICKS_MAX;
 use super::messages::SurveyReply;
-use super::{IN_FLIGHT_MAX, LEASE_TICKS, Voter};
+use super::{IN_FLIGHT_MAX, Voter};
 use crate::incarnation::{CrashVector, Incarnation};
 use crate::storage::{HardState, Job, Position, node_id, raft_id};
 
@@ -122,7 +123,7 @@ impl Voter {
             is_abstaining: !self.abstention.is_over(),
             is_leader: self.is_leader(),
             hears_leader: self.is_leader()
-                || (raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS),
+                || (raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS_MAX),
             voters: changes.is_empty().then(|| self.raft_voters()),
             newcomers: additions.filter_map(|change| node_id(change.node_id)).collect(),
             layout_version: self.shared.layouts.current().version,

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use raft::prelude::{Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
-use super::{LEASE_TICKS, Stop, Voter};
+use super::lease::{LEASE_TICKS_MAX, Lease};
+use super::{Stop, Voter};
 use crate::incarnation::Incarnation;
 use crate::storage::Position;
 
@@ -20,10 +21,14 @@ const BACKING_TICKS: usize = 6;
 /// Each election that fails doubles the time allowed for the next: a vote must be synced, and disks can be slow.
 const DOUBLINGS_MAX: u32 = 4;
 pub(super) const ELECTION_TICKS_MAX: usize =
-    (LEASE_TICKS + (STAGGERS_MAX + 1) * STAGGER_TICKS) << DOUBLINGS_MAX;
+    (LEASE_TICKS_MAX + (STAGGERS_MAX + 1) * STAGGER_TICKS) << DOUBLINGS_MAX;
 
 #[derive(Default)]
 pub(super) struct Elections {
+    lease: Lease,
+    /// Whether no election has begun here since a leader was heard. The first turn comes right after the lease. Later ones
+    /// must leave time for the election before them.
+    is_first_turn: bool,
     term_at_last_tick: u64,
     /// How many terms have begun since there was a leader.
     leaderless_terms: u32,
@@ -44,19 +49,32 @@ struct EarlyPreVote {
 impl Voter {
     pub(super) fn tick_raft(&mut self) -> Result<(), Stop> {
         let mut voters = self.shared.layouts.voters();
-        // An election is needed when the leader has gone, so nobody waits for its turn.
+        // An election is needed when the leader has gone, often with its zone, so nobody waits for their turns.
         let last_leader = self.shared.leader().map(|(leader, _)| leader);
-        voters.sort_by_key(|&voter| Some(voter) == last_leader);
+        let layout = self.shared.layouts.current();
+        let last_zone = last_leader.and_then(|leader| layout.placement.zone_of(leader));
+        voters
+            .sort_by_key(|&voter| (layout.placement.zone_of(voter) == last_zone, Some(voter) == last_leader));
         let rank = voters.iter().position(|&voter| voter == self.shared.env.node).ok_or(Stop::Dismissed)?;
 
-        let (raft, Elections { term_at_last_tick, leaderless_terms, timeout_ticks, .. }) =
-            (&mut self.raw.raft, &mut self.elections);
+        let (
+            raft,
+            Elections { lease, is_first_turn, term_at_last_tick, leaderless_terms, timeout_ticks, .. },
+        ) = (&mut self.raw.raft, &mut self.elections);
         let has_leader = raft.leader_id != INVALID_ID || !self.abstention.has_surveyed();
         let is_new_term = std::mem::replace(term_at_last_tick, raft.term) < raft.term;
         *leaderless_terms = if has_leader { 0 } else { *leaderless_terms + u32::from(is_new_term) };
-        let turn_ticks = LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS;
-        *timeout_ticks = turn_ticks << leaderless_terms.saturating_sub(1).min(DOUBLINGS_MAX);
-        raft.set_randomized_election_timeout(*timeout_ticks);
+        let is_follower = raft.state == StateRole::Follower;
+        let has_heard = is_follower && raft.leader_id != INVALID_ID && raft.election_elapsed == 0;
+        lease.tick(has_heard.then_some(raft.term));
+        *is_first_turn = has_heard || (*is_first_turn && is_follower && !is_new_term);
+
+        let stagger_ticks = rank % STAGGERS_MAX * STAGGER_TICKS;
+        let later_turn_ticks = (LEASE_TICKS_MAX + STAGGER_TICKS + stagger_ticks)
+            << leaderless_terms.saturating_sub(1).min(DOUBLINGS_MAX);
+        // The voters do not tick together, so one more passes before the others' leases have ended too.
+        *timeout_ticks = if *is_first_turn { lease.ticks() + 1 + stagger_ticks } else { later_turn_ticks };
+        raft.set_randomized_election_timeout(later_turn_ticks);
 
         if !self.may_stand() {
             self.raw.raft.election_elapsed += 1;
@@ -65,8 +83,19 @@ impl Voter {
             let silent = self.silent_follower();
             self.raw.tick();
             self.abdicate_to(silent);
+            self.take_first_turn();
         }
         Ok(())
+    }
+
+    /// Raft has one figure for the earliest turn and for the time in which a leader must hear a majority. On slow links that
+    /// must stay long, so Raft is left only the later turns.
+    fn take_first_turn(&mut self) {
+        let (raft, elections) = (&mut self.raw.raft, &self.elections);
+        if elections.is_first_turn && raft.election_elapsed >= elections.timeout_ticks && raft.promotable() {
+            raft.become_follower(raft.term, INVALID_ID);
+            let _ = self.raw.campaign();
+        }
     }
 
     /// Before it stands, Raft reads the entries that it has not applied, which a new snapshot has replaced.
@@ -75,14 +104,14 @@ impl Voter {
     }
 
     fn is_in_lease(&self) -> bool {
-        self.raw.raft.leader_id != INVALID_ID && self.raw.raft.election_elapsed < LEASE_TICKS
+        self.raw.raft.leader_id != INVALID_ID && self.raw.raft.election_elapsed < self.elections.lease.ticks()
     }
 
     /// A lost leader's last message reaches the voters at different times, so one may still back it when another stands.
     /// Raft then drops the request, and the candidate asks only once. Without a zone it needs every voter that is left.
     pub(super) fn keep_if_early_pre_vote(&mut self, message: &Message, incarnation: Incarnation) {
         if message.get_msg_type() == MessageType::MsgRequestPreVote && self.is_in_lease() {
-            let last_tick = self.ticks + LEASE_TICKS as u64;
+            let last_tick = self.ticks + self.elections.lease.ticks() as u64;
             let early = EarlyPreVote { request: message.clone(), incarnation, last_tick };
             self.elections.early_pre_votes.insert(message.from, early);
         }

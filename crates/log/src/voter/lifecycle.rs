@@ -24,7 +24,9 @@ use super::messages::{
     RaftData, RaftSignal, ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
     Unchanged,
 };
-use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, lost_members, mending, scrub, survey};
+use super::{
+    Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, lateness, lost_members, mending, scrub, survey,
+};
 use crate::client::Shared;
 use crate::client::standing::Report;
 use crate::state::{FOUNDING_COMMIT, FOUNDING_TERM, State, voters};
@@ -44,6 +46,7 @@ const FAILED_STARTS_MAX: usize = 60;
 pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
     serve(shared);
     mending::serve(shared);
+    lateness::serve(shared);
     lost_members::serve(shared);
     let is_alone = shared.layouts.voters() == [shared.env.node];
     let open_alone = |disk: &Disk| storage::open(disk, OnDamage::Refuse);
@@ -213,6 +216,8 @@ async fn run(
     let helpers = [
         shared.env.tasks.spawn(survey::run(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(watch_room(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn(lateness::measure(shared.clone())),
+        shared.env.tasks.spawn(lateness::seek_successors(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(mending::watch(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(scrub::run(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(scrub::note_commit_index(shared.clone(), voter.handle())),

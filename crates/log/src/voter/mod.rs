@@ -3,7 +3,7 @@
 //!
 //! - `lifecycle` starts and stops it as the layout and its disk demand, and takes its messages.
 //! - `replication` carries out what Raft asks for: send, sync, apply.
-//! - `election` says when it stands.
+//! - `election` says when it stands, `lease` for how long it backs a silent leader, and `lateness` when a slow one gives way.
 //! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
 //! - `room` holds a write back until the voters' disks have the room for it.
 //! - `pacing` says how long it gathers them.
@@ -24,7 +24,9 @@ mod bases;
 mod clock;
 mod election;
 mod keys;
+mod lateness;
 mod leader;
+mod lease;
 mod lifecycle;
 mod lost_members;
 mod mending;
@@ -75,9 +77,7 @@ use crate::storage::{
 };
 
 const TICK: Duration = Duration::from_millis(50);
-const HEARTBEAT_TICKS: usize = 2;
-/// A follower backs its leader for this long after hearing from it, and a leader needs a majority this often.
-const LEASE_TICKS: usize = 10;
+const HEARTBEAT_TICKS: usize = 1;
 /// A follower that has not heard from its leader for this long, or whose sync takes as long, may be behind.
 const FRESH_TICKS: usize = 6;
 const HOUSEKEEPING_TICKS: u64 = 20;
@@ -163,6 +163,8 @@ enum Input {
     /// This follower has lived through some more ticks.
     TimePassed(NodeId),
     SnapshotAdvanced(Result<Commit>),
+    /// Any of these voters would make a better leader.
+    HandOver(Vec<NodeId>),
 }
 
 /// Why a voter has stopped.
@@ -210,7 +212,7 @@ impl Voter {
         let config = raft::Config {
             id: raft_id(shared.env.node),
             heartbeat_tick: HEARTBEAT_TICKS,
-            election_tick: LEASE_TICKS,
+            election_tick: lease::LEASE_TICKS_MAX,
             max_election_tick: ELECTION_TICKS_MAX,
             applied,
             max_size_per_msg: READ_BYTES as u64,
@@ -337,6 +339,9 @@ impl Voter {
             Input::DiskProblem(node) => self.leader.iter_mut().for_each(|it| it.note_disk_problem(node)),
             Input::TimePassed(node) => self.leader.iter_mut().for_each(|it| it.clock.note_report(node)),
             Input::SnapshotAdvanced(result) => self.snapshot_advanced(result),
+            Input::HandOver(voters) => {
+                _ = self.can_keep_house() && self.hand_over_among(&voters, FRESH_TICKS)
+            }
         }
         Ok(())
     }

@@ -1,9 +1,13 @@
 //! Losing the leader, or the way to it.
 
+use std::time::Duration;
+
+use hexad_log::LogConfig;
+use hexad_model::{Format, NodeId};
 use hexad_runtime::sim;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, followers, insert, quad};
+use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, followers, insert, placement, quad};
 
 /// The clock is the simulation's, so the limit tests the protocol's timeouts and not this machine.
 #[test]
@@ -97,6 +101,68 @@ fn a_leader_is_elected_even_if_a_vote_takes_longer_to_sync_than_an_election_last
             cluster.settle().await;
             let terms = cluster.log(survivor).status().term - term;
             assert!(terms <= 5, "seed {seed} took {terms} terms");
+        });
+    }
+}
+
+/// For `time`, lets `nodes` run for only `running` in every `period`.
+async fn throttle(cluster: &Cluster, nodes: &[NodeId], running: Duration, period: Duration, time: Duration) {
+    let until = Instant::now() + time;
+    while Instant::now() < until {
+        nodes.iter().for_each(|&node| cluster.world.pause(node));
+        sleep(period - running).await;
+        nodes.iter().for_each(|&node| cluster.world.resume(node));
+        sleep(running).await;
+    }
+}
+
+async fn start_in_newest_format(world: sim::World, voters: u32) -> Cluster {
+    let config = LogConfig { founding_format: Format::NEWEST, ..LogConfig::new(placement(6, voters)) };
+    Cluster::start_with(world, config, 128 << 20).await
+}
+
+#[test]
+fn a_leader_that_runs_a_twentieth_of_the_time_hands_over_to_a_zone_that_is_not_as_slow() {
+    for seed in sim::seeds(0..12) {
+        sim::run(seed, async |world| {
+            let cluster = start_in_newest_format(world, [3, 5, 6][seed as usize % 3]).await;
+            let (zone, period) =
+                (cluster.leader() % 3, Duration::from_millis([20, 40, 50, 100][seed as usize % 4]));
+            let term = cluster.log(zone).status().term;
+            throttle(&cluster, &[zone, zone + 3], period / 20, period, 4 * SECOND).await;
+            assert_ne!(cluster.leader() % 3, zone, "seed {seed}");
+            assert_eq!(cluster.log(zone).status().term, term + 1, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn no_election_comes_of_voters_that_are_all_slow_or_of_slow_and_uneven_links() {
+    for seed in sim::seeds(0..12) {
+        sim::run(seed, async |world| {
+            let cluster = start_in_newest_format(world, [3, 5, 6][seed as usize % 3]).await;
+            let term = cluster.log(0).status().term;
+            throttle(&cluster, &cluster.ids(), SECOND / 500, SECOND / 25, 10 * SECOND).await;
+            cluster.world.set_delay(SECOND / 10, SECOND / 4);
+            for number in 0..20 {
+                cluster.write(5, insert(number)).await;
+                sleep(SECOND).await;
+            }
+            assert_eq!(cluster.log(0).status().term, term, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_often_stalls_briefly_is_allowed_longer_stalls() {
+    for seed in sim::seeds(0..6) {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 6, [3, 5, 6][seed as usize % 3]).await;
+            let (leader, term) = (cluster.leader(), cluster.log(0).status().term);
+            for stall in (150..350).step_by(10).map(Duration::from_millis) {
+                throttle(&cluster, &[leader], SECOND, SECOND + stall, SECOND).await;
+            }
+            assert_eq!(cluster.log(0).status().term, term, "seed {seed}");
         });
     }
 }

@@ -1,4 +1,4 @@
-//! How long writes stop when the leader's zone is lost while every machine is busy.
+//! How long requests stop when the leader is lost, or its zone while every machine is busy.
 //!
 //! The clock is the simulation's, and computing costs nothing, so being busy is that every message and every
 //! use of the disk is late. `HEXAD_SEEDS=0..200 cargo test --workspace --test replicas failover -- --nocapture`
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::NodeId;
-use hexad_node::testing::TestCluster;
+use hexad_node::testing::{TestCluster, count_rows};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
 
@@ -54,4 +54,48 @@ fn writes_go_on_soon_after_the_election() {
         (at(50), at(100))
     });
     assert!(median < 1700 * MILLISECOND && worst < 2000 * MILLISECOND);
+}
+
+/// The longest times for which a reader and a writer at node `at` have no success, during the next two seconds.
+async fn longest_stops(cluster: &TestCluster, at: NodeId) -> [Duration; 2] {
+    let longest = async |is_writer: bool| {
+        let (mut longest, until) = (Duration::ZERO, Instant::now() + 2000 * MILLISECOND);
+        while Instant::now() < until {
+            let started = Instant::now();
+            let subject = format!("<s{at}/{}", (until - started).as_micros());
+            match is_writer {
+                true => drop(cluster.insert(at, &[[subject.as_str(), "<p", "<o"]]).await.unwrap()),
+                false => drop(count_rows(&cluster.node(at), "?s <p> ?o").await),
+            }
+            longest = longest.max(started.elapsed());
+            sleep(10 * MILLISECOND).await;
+        }
+        longest
+    };
+    tokio::join!(longest(false), longest(true)).into()
+}
+
+#[test]
+fn the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most() {
+    let run = |seed: u64| {
+        sim::run(seed, async |world| {
+            let nodes = [3, 6, 9, 12][seed as usize % 4];
+            let cluster = TestCluster::start(&world, nodes).await;
+            let leader = cluster.leader().unwrap();
+            let strike = async {
+                sleep(world.random().duration(500 * MILLISECOND, 700 * MILLISECOND)).await;
+                [World::kill, World::pause, World::isolate][seed as usize % 3](&world, leader);
+            };
+            let clients =
+                (1..=nodes).filter(|&node| node != leader).map(|node| longest_stops(&cluster, node));
+            let (stops, ()) = tokio::join!(join_all(clients), strike);
+            println!("{seed} {leader} {stops:?}");
+            (stops.into_iter().flatten().max().unwrap(), seed)
+        })
+    };
+    let mut stops = Vec::from_iter(sim::seeds(0..12).map(run));
+    stops.sort();
+    let (median, (worst, seed)) = (stops[stops.len() / 2].0, stops[stops.len() - 1]);
+    println!("the longest stop: median {median:?}, worst {worst:?}");
+    assert!(worst <= 400 * MILLISECOND, "seed {seed}");
 }

@@ -20,6 +20,8 @@ mod upgrade;
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -154,6 +156,7 @@ impl Nemesis<'_> {
             Kind::Kill => self.restart(blow, Signal::KILL, |_| Ok(())),
             Kind::Stop => self.restart(blow, Signal::TERM, |_| Ok(())),
             Kind::Pause => self.pause(blow),
+            Kind::Throttle => self.throttle(blow),
             Kind::Cut => self.cut(blow, &[(struck, others), (others, struck)], Cut::Packets, blow.due()),
             Kind::Mute => self.cut(blow, &[(struck, others)], Cut::Packets, blow.due()),
             Kind::Deafen => self.cut(blow, &[(others, struck)], Cut::Packets, blow.due()),
@@ -274,6 +277,34 @@ impl Nemesis<'_> {
             self.cluster.signal(&blow.struck, Signal::CONT);
         });
         Ok(())
+    }
+
+    /// None of the nodes may go on leading, unless all are as slow.
+    fn throttle(&self, blow: &Blow) -> Result<()> {
+        let is_over = AtomicBool::new(false);
+        let is_spared = |node: &Node| blow.spared.iter().any(|it| it.id == node.id);
+        let is_led_well =
+            || self.cluster.nodes().is_ok_and(|all| all.iter().any(|it| it.leader && is_spared(it)));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    self.cluster.signal(&blow.struck, Signal::STOP);
+                    sleep(Duration::from_millis(38));
+                    self.cluster.signal(&blow.struck, Signal::CONT);
+                    sleep(Duration::from_millis(2));
+                }
+            });
+            let outcome = self.window(blow, blow.due(), || {
+                self.hold(blow, HOLD)?;
+                ensure!(
+                    blow.spared.is_empty() || eventually(PATIENCE, is_led_well),
+                    "a slow leader hands over"
+                );
+                Ok(())
+            });
+            is_over.store(true, Relaxed);
+            outcome
+        })
     }
 
     fn cut(&self, blow: &Blow, links: &[(&Vec<Node>, &Vec<Node>)], how: Cut, due: Due) -> Result<()> {
