@@ -20,6 +20,8 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Old copies of a lone voter](old-copies-and-forgotten-resumptions.md), and resumptions that are forgotten
 - [Restarts](restarts.md): a voter that cannot trust its disk
 - [A voter that stays away](absent-voters.md): six voters, and the command for when waiting is the only safe thing
+- [A member that stays away](lost-members.md) at a cold start (M9)
+- [Quicker elections, and a leader that is slow](elections.md) (N9)
 - [Incarnations](incarnations.md): which of two processes is the voter
 - [Bringing commits to a thousand replicas](fan-out.md), and [the log when a machine falls silent](silent-machines.md)
 - [What a write costs among 325 shards](write-look-ups.md), and [on six nodes](write-costs.md)

@@ -504,5 +504,5 @@ fn the_command_in_the_503_retires_a_lost_member_with_the_first_token_while_the_l
 
     let output = run(&["--token", &admin]);
     assert!(String::from_utf8_lossy(&output.stdout).contains("retired = [7]"), "{output:?}");
-    assert_eq!(count().ok().rows(), [["1"]]);
+    assert_eq!(count().ok().json()["results"]["bindings"][0]["n"]["value"], "1");
 }

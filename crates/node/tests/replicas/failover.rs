@@ -89,7 +89,6 @@ fn the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most() {
             let clients =
                 (1..=nodes).filter(|&node| node != leader).map(|node| longest_stops(&cluster, node));
             let (stops, ()) = tokio::join!(join_all(clients), strike);
-            println!("{seed} {leader} {stops:?}");
             (stops.into_iter().flatten().max().unwrap(), seed)
         })
     };

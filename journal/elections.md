@@ -1,0 +1,61 @@
+# Quicker elections, and a leader that is slow (N9)
+
+**The problem.** Every read and write needs the leader. Its loss stopped writes for 0.6 s and reads for 0.7, nearly all of it a timer. And a leader that ran for 2 ms in every 40 kept the lead, since its heartbeats were still in time.
+
+## Elections
+
+The tick stays at 50 ms, since the limits for stalled disks count it too.
+
+| | before | now |
+| --- | --- | --- |
+| a heartbeat every | 2 ticks | 1 |
+| a follower backs a silent leader for (the lease) | 10 | 4, and up to 10 if the leader's messages have lately come unevenly |
+| the first voter stands after | 12 | the lease and 1 |
+| each further one | 2 later | the same |
+| the leader's zone stands | by number | last |
+| later turns, and the time in which a leader must hear a majority | 12 and more; 10 | the same |
+
+raft-rs has one figure for the lease, the earliest turn, the leader's check of its quorum and the time allowed for a hand-over. Lowering it would have made a leader step down on a link with a round trip of 200 ms, and left later turns too
+short for a vote to be synced. So Raft keeps its figure, and `voter/election.rs` ends the lease and takes the first turn itself.
+
+**Needless elections.** A pre-vote already keeps one follower from deposing a leader that the others hear. What is left is a leader that stalls, as on busy cores. Long stalls come with shorter ones, so the lease is twice the longest gap of the last
+ten seconds (`voter/lease.rs`). A gap of over ten ticks, or one that ended in an election, does not count, or one outage would slow the next. A stall of 250 ms without any warning now costs an election, where it took 600.
+
+**The clients' side** needed nothing for snapshots or records, which already wait at every voter for the one that is elected. But a replica without a vote may be fed by the leader, and gave it 150 ms more once a later commit was known.
+So reads stopped for that much longer than writes. A feed whose source led the log now asks the next source as soon as it hears of a successor.
+
+| the longest stop at any node, in 12 simulated runs of 3 to 12 nodes | median | worst |
+| --- | --- | --- |
+| with the new timers | 280 ms | 432 ms |
+| and the feed's change | 281 ms | 290 ms |
+
+Where every message takes up to 60 ms, and one in fifty 200, an election's median went from [1.04 s](bugs/early-pre-vote.md) to 0.72, and the longest write's from 1.52 to 1.21.
+
+## A slow leader
+
+Each voter measures how late its timers fire, as a mean over a second and a half (`voter/lateness.rs`). A leader at 6 ms or more asks the others, and hands over to one that is at most a quarter as late. So nothing is sent while all is well,
+and nothing happens when all are as busy. The question is a new message, so this needs format 14.
+
+| option, not built | why not |
+| --- | --- |
+| The lateness of the voter's own tick. | A late tick moves the later ones, so it falls into step with a process that is stopped every 25 or 50 ms, and then looks punctual. |
+| A slow follower reports its disk as slow, which needs no new message. | That also decides whether a voter may be removed, which would then be refused on busy machines. |
+| Followers time the leader's answers, and stand. | They cannot tell a slow leader from their own slow link, and a hand-over costs no lease. |
+
+## On real processes
+
+`scripts/failover-time`, with 12 nodes on an idle machine of 32 cores, three runs each. No request failed. The runs had exactly as many elections as faults.
+
+| the leader, or its zone, is | before (6ac68a3): reads; writes | now |
+| --- | --- | --- |
+| killed: the longest stop | 0.68 to 0.75 s; 0.56 to 0.61 | 0.21 to 0.25; 0.21 to 0.24 |
+| frozen: the longest stop | 0.67 to 0.76 s; 0.56 to 0.61 | 0.22 to 0.26; 0.22 to 0.26 |
+| run for 2 ms in every 40: the median, 4 s later | 41 ms; 82 | 2 to 3; 4 to 5 |
+
+## What remains
+
+- A leader that is heard but hears nothing still takes up to a second to step down, since that check must allow for slow links.
+- A leader whose link is slow, and not its process, keeps the lead.
+- A replica stays with a slow voter as its source while that is under 150 ms late.
+
+**Tests.** simulated: the last three of `elections.rs`; replicas: `the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most`; the checker's `throttle`.
