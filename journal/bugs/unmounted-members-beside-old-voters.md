@@ -14,7 +14,7 @@ Found by: looking for relatives of [M8](m8-unmounted-disk.md) and [M10](m10-memb
 2. some other member without a vote has.
 
 The first covers two zones that are restored from snapshots beside a third whose disks are not mounted. The second covers small clusters, where the voters are themselves most of each zone: nine nodes with six old voters and
-three unmounted members pass the first. A cluster's only member without a vote is always let in, since the cluster then knows as much as one in which every node votes. Otherwise the log waits, and the 503, the nodes' logs and `cluster up` name the machines and both ways on.
+three unmounted members pass the first. A member is also let in if every other node has its own folder. Otherwise the log waits, and the 503, the nodes' logs and `cluster up` name the machines and both ways on.
 
 **What is left, and why no node can detect it.** Let *W* be the members that saw the write and start empty. Every other disk is from a moment *t* before the write, or has been off since *t*.
 Now take a second run, in which the power failed at *t*, no write followed, and the disks of *W* broke and were replaced. Both runs have the same bytes on every mounted disk and the same flags, so every node reads, sends and decides the same.
@@ -30,6 +30,10 @@ of which there is at least one. That is a restore of nearly the whole cluster, w
 | A new field or message for the kind of folder. | It could be sent only in a later format, so a cluster that had not been upgraded would keep the loss. The answer's history says it instead: none from an empty folder, only the founding from a declared one. The last commit that it has heard of still counts. |
 | An empty member refuses to answer. | What it has heard from machines that the old voters do not know would be lost. |
 
+**A wrong first version** let a single empty member in only under the two conditions, which a zone of two nodes never meets. That made the test which was expected to fail pass: six nodes, three voters, node 4 empty and all other disks old.
+But `a_zone_that_lacks_a_shard_is_refused` starts the same six nodes with node 4 empty and all other disks current, without the flag, as the interface allows, and it failed. The two tests are the two runs of the argument above, so no rule passes both.
+The first stays as the record of what is left.
+
 **False alarms that had to be ruled out.** Three other kinds of folder look new, in that no quorum has confirmed them:
 
 - *A member that has just been added.* It now notes that it replaces nothing (`is_original`) before it asks to be added. One that a peer introduces cannot, so a power cut in that second may ask for the flag.
@@ -38,5 +42,5 @@ of which there is at least one. That is a restore of nearly the whole cluster, w
 
 A node also writes `last-commit` as it joins, and not a second later, so that every node that has been ready counts as having its own folder.
 
-**Tests.** replicas: `old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better`, which was expected to fail, and the last three of `lost_disks.rs`; simulation: `voters_on_old_disks_wait_beside_members_on_empty_folders`,
+**Tests.** replicas: `old_voters_wait_while_all_other_members_are_unmounted`, the last three of `lost_disks.rs`, and for what is left `old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better`, which is expected to fail; simulation: `voters_on_old_disks_wait_beside_members_on_empty_folders`,
 for which `plant-bugs.sh` has `trust_empty_members`.

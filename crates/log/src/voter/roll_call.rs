@@ -91,11 +91,11 @@ impl RollCall<'_> {
 
     /// Why the log waits, if some members have empty folders and too few others speak for them.
     pub fn wait_for_disks(&self) -> Option<String> {
-        let members = Vec::from_iter(self.placement.possible_voters());
-        // Without its only such member, a cluster still knows as much as one in which all vote.
-        if members.len() == 1 {
+        // One new disk is an ordinary replacement, however small its zone, and all the others speak for it.
+        if self.answers.values().filter(|seen| seen.folder() != Folder::Own).count() <= 1 {
             return None;
         }
+        let members = Vec::from_iter(self.placement.possible_voters());
         let has_witness = members.iter().any(|&node| self.has_own_folder(node));
         let is_in_doubt = |&node: &NodeId| {
             self.folder(node) == Some(Folder::Empty) && !(has_witness && self.has_zone_majority(node))
