@@ -36,11 +36,12 @@ The first stays as the record of what is left.
 
 **False alarms that had to be ruled out.** Three other kinds of folder look new, in that no quorum has confirmed them:
 
-- *A member that has just been added.* It now notes that it replaces nothing (`is_original`) before it asks to be added. One that a peer introduces cannot, so a power cut in that second may ask for the flag.
+- *A member that has just been added.* It now notes that it replaces nothing (`is_original`) before it asks to be added. In seed 20 of the operator's simulation its disk failed just then, and a peer introduced it meanwhile; that now waits too.
+  One that cannot reach the voters until it has been introduced may still ask for the flag, if the power fails in that second beside another empty folder.
 - *A recovered folder,* which is known by `before-recovery`.
 - *A folder that has lost only `log`.* It still has `last-commit` and its stores, and answers from them.
 
 A node also writes `last-commit` as it joins, and not a second later, so that every node that has been ready counts as having its own folder.
 
-**Tests.** replicas: `old_voters_wait_while_all_other_members_are_unmounted`, the last three of `lost_disks.rs`, and for what is left `old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better`, which is expected to fail; simulation: `voters_on_old_disks_wait_beside_members_on_empty_folders`,
+**Tests.** replicas: `old_voters_wait_while_all_other_members_are_unmounted`, the last four of `lost_disks.rs`, and for what is left `old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better`, which is expected to fail; simulation: `voters_on_old_disks_wait_beside_members_on_empty_folders`,
 for which `plant-bugs.sh` has `trust_empty_members`.

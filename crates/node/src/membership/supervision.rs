@@ -68,7 +68,7 @@ impl Bootstrap {
             never = self.upgrade_from_format_12(&node) => Ok(never),
             outcome = self.watch_seeds(&node) => outcome,
             never = self.pass_on_later_writes() => Ok(never),
-            never = self.seek_introduction(&node) => Ok(never),
+            never = self.seek_introduction(&node, &saved) => Ok(never),
         };
         tracing::error!("{reason}");
         let _ = self.0.expulsion.set(reason);
@@ -192,10 +192,12 @@ impl Bootstrap {
     }
 
     /// Has a seed register this node, for as long as it has not managed that by itself.
-    async fn seek_introduction(&self, node: &Node) -> Infallible {
+    async fn seek_introduction(&self, node: &Node, saved: &Mutex<SavedIdentity>) -> Infallible {
         let (me, identity) = (&self.0.config.me, node.identity());
         loop {
             sleep(self.discovery_pause() * PAUSES_PER_CENSUS).await;
+            // A node that is held up by its own disk must not become a member before that disk says what it is.
+            drop(saved.lock().await);
             if node.arrival.get().is_some() {
                 std::future::pending::<()>().await;
             }

@@ -274,3 +274,17 @@ fn a_power_cut_just_as_a_member_is_added_takes_no_flag() {
         assert_everywhere(&cluster, [5, 0]).await;
     });
 }
+
+#[test]
+fn a_newcomer_is_not_added_while_its_disk_cannot_note_that_it_replaces_none() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        cluster.restart(4).await.unwrap();
+        world.disk(4).fail_syncs(true);
+        sleep(10 * SECOND).await;
+        assert!(cluster.layout().placement.member(4).is_none());
+
+        world.disk(4).fail_syncs(false);
+        cluster.wait_until("it is added", || cluster.layout().placement.member(4).is_some()).await;
+    });
+}
