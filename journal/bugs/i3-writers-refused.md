@@ -31,3 +31,6 @@ By reading, a write can still get that 429 after 40 tries, or when its timeout l
 Somebody else then tried to break those retries, and could not. Twenty-four clients sent `PUT` and `POST` with a blank node, so that a second application would show, while five nodes of six kept freezing for up to 1.5 s and four tokens were revoked.
 In two runs with 662 writes, none was applied twice, no acknowledged one was lost, and none that got a 401, 429 or 503 was stored. All 339 requests that began after their token's revocation got a 401. None outlasted its timeout by more than 0.05 s.
 Two writes got the 429, both with a timeout of 8 s, and none with 60 s did. One run of `bfb194b`, on busier cores, gave 24, and 11 of those had 60 s. `a_write_waits_for_voters_that_are_late` fails with the retries switched off.
+
+**The same for memory.** When [quicker heartbeats](../elections.md) moved the simulation's random numbers, one update of that test was refused: forty times in a row, other updates had held the memory for its tasks.
+An attempt that meets overload while other writes commit now uses up none of the forty, so such an update waits its turn within its timeout. Where nothing commits, it is refused as soon as before.

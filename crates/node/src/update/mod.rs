@@ -109,7 +109,11 @@ impl Node {
         };
         let (mut refusal, mut conflicts) = (conflict(), 0);
         let (memory, mut lone_failures) = (&self.env().memory, 0);
-        for number in 1..=ATTEMPTS_MAX {
+        // Losing to other writes for want of memory or cores uses up no attempt, so only the deadline bounds that.
+        let (mut number, mut overtaken) = (0, 0);
+        let mut last_commit = self.log().known_commit();
+        while number - overtaken < ATTEMPTS_MAX {
+            number += 1;
             let (began, refusals) = (Instant::now(), memory.refusals(Pool::Query));
             let is_alone =
                 memory.used(Pool::Query) <= request.held_bytes + memory.limit(Pool::Query) / FREE_BELOW_PARTS;
@@ -130,7 +134,10 @@ impl Node {
             match outcome {
                 Err(Error::Conflict(_)) => (refusal, conflicts) = (conflict(), conflicts + 1),
                 // Writers are slowed, not dropped.
-                Err(error @ Error::Overloaded(_)) => refusal = error,
+                Err(error @ Error::Overloaded(_)) => {
+                    let before = std::mem::replace(&mut last_commit, self.log().known_commit());
+                    (refusal, overtaken) = (error, overtaken + u32::from(last_commit > before));
+                }
                 // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.
                 Err(
                     error @ (Error::Invalid(_)
@@ -143,7 +150,7 @@ impl Node {
                 }
                 outcome => return outcome,
             }
-            let longest = Duration::from_millis(1 << number).min(BACK_OFF_MAX);
+            let longest = Duration::from_millis(2_u64.saturating_pow(number)).min(BACK_OFF_MAX);
             let back_off = self.env().random.duration(Duration::ZERO, longest);
             // A refusal says that nothing changed, which a timeout could not.
             if Instant::now() + back_off + began.elapsed() * 2 >= request.deadline {
