@@ -9,7 +9,7 @@ use hexad_store::{Cache, DamagedStore, IsUpper, Separation, ShardStore, Unreadab
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::model::{WHOLE, id_for, numbered_commit, scan, tiny_pieces};
+use crate::model::{Quads, WHOLE, check_order, id_for, numbered_commit, scan, stage, tiny_pieces};
 
 const COMMITS: u64 = 48;
 /// Until then the file of one flush is a large part of the store.
@@ -108,6 +108,44 @@ fn a_merge_goes_on_after_a_power_cut_where_it_was() {
         }
         assert!(cuts > 30 && store.stats().runs == 1, "{cuts} cuts, {:?}", store.stats());
         assert_eq!(Order::ALL.map(|order| count(&store, order)), [3 * QUADS_PER_COMMIT; 6]);
+    });
+}
+
+/// The tombstones are used up long before the one block that has their inserts.
+#[test]
+fn what_an_input_has_below_its_floor_is_neither_read_nor_counted() {
+    sim::run(0, async |world| {
+        let (_env, store, _) = start(&world, Format::V14);
+        let inserts = ShardChanges { inserts: numbered_commit(1, 1000).inserts, ..ShardChanges::default() };
+        let mut visible = Quads::default();
+        let deletes = inserts.inserts.iter().copied().filter(|(_, quad)| quad.predicate <= Id(2)).collect();
+        for (commit, changes) in (1..).zip([inserts, ShardChanges { deletes, ..ShardChanges::default() }]) {
+            visible.apply(&changes);
+            store.apply(commit, &changes).unwrap();
+            store.flush().unwrap();
+        }
+        store.set_horizon(2);
+        let entries_before = store.stats().entries;
+        while store.compact_step().unwrap() {
+            let snapshot = store.snapshot(2).unwrap();
+            check_order(&snapshot, &visible, Order::Pso, &mut StdRng::seed_from_u64(0));
+            let entries = snapshot.estimate(Order::Pso, &[]).unwrap().entries;
+            assert!([entries_before, visible.0[0].len() as u64].contains(&entries));
+        }
+        assert_eq!(store.stats().entries, 600);
+    });
+}
+
+#[test]
+fn the_files_of_one_load_make_one_run() {
+    sim::run(0, async |world| {
+        let (env, store, _) = start(&world, Format::V14);
+        let (changes, mut loaded) = (numbered_commit(1, 30), Quads::default());
+        loaded.apply(&changes);
+        let terms =
+            changes.term_ids.iter().zip(changes.terms.iter()).map(|(id, term)| (*id, term.to_owned()));
+        store.adopt(1, &stage(&env, &loaded, &Vec::from_iter(terms)), None).unwrap();
+        assert_eq!((store.stats().runs, store.run_count()), (1, 21));
     });
 }
 
