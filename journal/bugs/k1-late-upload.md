@@ -13,7 +13,7 @@ created only if they are absent and are never deleted, and a restore passes over
 
 **Cost.** A backup that fails leaves its files, which the operator deletes.
 
-**Test.** `a_backup_whose_prefix_was_emptied_and_claimed_again_neither_writes_nor_deletes` in crates/load/src/export/backup/location.rs, and the end of
+**Test.** `a_backup_that_has_lost_its_claim_neither_writes_nor_deletes` in crates/load/src/export/backup/location.rs, and the end of
 `a_backup_is_loaded_only_as_one_whole_stream` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
 
 **Attempts to break it.** By reading: nothing but a backup's own claim is ever deleted, and a second backup to a used folder was refused. A backup made by 3cbfda1

@@ -50,7 +50,7 @@ impl Manifest {
 
     /// Reads a manifest, and checks it against itself and against the names and sizes of the `files` beside it.
     /// The error says what is wrong.
-    pub fn read(json: &[u8], tag: &str, files: &[(String, u64)]) -> Result<Self, String> {
+    pub fn read(json: &[u8], files: &[(String, u64)]) -> Result<Self, String> {
         #[derive(Deserialize)]
         struct Version {
             format_version: u32,
@@ -71,6 +71,11 @@ impl Manifest {
             .filter(|(name, _)| is_part_name(name))
             .map(|(name, size)| (name.as_str(), *size))
             .collect();
+        let first = manifest
+            .parts
+            .first()
+            .and_then(|part| part.name.strip_prefix(PART_PREFIX)?.strip_suffix(PART_SUFFIX));
+        let tag = first.unwrap_or_default().trim_start_matches(|it: char| it.is_ascii_digit());
         for (number, part) in manifest.parts.iter().enumerate() {
             let name = part_name(number, tag);
             if part.name != name {

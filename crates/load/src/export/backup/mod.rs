@@ -4,12 +4,13 @@
 //! their checksums. It holds no ids and no store files, so a cluster of any size or version can restore it, and
 //! so can any other RDF store. A restore is a bulk load that keeps the labels of blank nodes.
 //!
-//! A backup goes only to an empty location, which it claims first. It neither replaces nor deletes a part or a
-//! manifest, so no request of its own, however late, harms another. Where the store cannot be trusted with that, its files have
-//! names that no other backup uses. A restore checks the manifest, every part and the number of quads before it sends the cluster anything.
+//! A backup goes only to a place that is empty or holds an unfinished one, which it claims first. It replaces no part
+//! or manifest, so no request of its own, however late, harms a whole backup. A restore checks the manifest, every part
+//! and the number of quads before it sends the cluster anything.
 
-mod location;
+mod claim;
 mod manifest;
+mod place;
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
@@ -23,8 +24,9 @@ use hexad_node::load::{Audience, GetAudience, QuadsAfter};
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
 
-use self::location::{CLAIM, Claim, Location};
+use self::claim::{CLAIM, Claim};
 use self::manifest::{MANIFEST, Manifest, Part, is_part_name, manifest_name, tag_of_manifest};
+use self::place::Place;
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::{self, Resources, interruptibly};
@@ -67,25 +69,16 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
             .map_err(|error| Error::Disk(format!("{}: {error}", args.place)))?;
         hexad_runtime::sync_ancestors(Path::new(&args.place))?;
     }
-    let location = Location::open(&args.place)?;
+    let place = Place::open(&args.place)?;
     interruptibly(cluster, move |cluster| {
-        let claim = cluster.runtime.block_on(location.claim())?;
-        let parts = Mutex::new(Vec::new());
-        let written = write_backup(cluster, &args.options, &claim, &parts);
-        // An upload that failed may yet arrive, so the claim stays if there was any: no other backup may come here.
-        let is_place_spent = written.is_err() && !parts.into_inner().is_empty();
-        if is_place_spent {
-            eprintln!(
-                "warning: {} holds an unfinished backup. Delete it, and choose a new name.",
-                location.name
-            );
-        } else {
-            cluster.runtime.block_on(claim.release());
-        }
-        let Manifest { quads, commit, parts, .. } = written?;
+        let claim = cluster.runtime.block_on(Claim::take(&place))?;
+        let Manifest { quads, commit, parts, .. } =
+            write_backup(cluster, &args.options, claim).inspect_err(|_| {
+                eprintln!("warning: this backup is unfinished. Run the same command to take it up again.")
+            })?;
         if !args.options.quiet {
             let (size, name) =
-                (bytesize::ByteSize(parts.iter().map(|part| part.size_bytes).sum()), location.name);
+                (bytesize::ByteSize(parts.iter().map(|part| part.size_bytes).sum()), place.name);
             println!("Backed up {quads} quads ({size}), as of commit {commit}, to {name}.");
         }
         Ok(())
@@ -93,13 +86,8 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     .await?
 }
 
-/// Adds each part to `parts` before it is written.
-fn write_backup(
-    cluster: &Cluster,
-    options: &ExportOptions,
-    claim: &Claim<'_>,
-    parts: &Mutex<Vec<Part>>,
-) -> Result<Manifest> {
+fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) -> Result<Manifest> {
+    let parts = Mutex::new(Vec::new());
     let needs_token = cluster.ask_anyone(&GetAudience)? == Audience::TokenHolders;
     let put_part = |mut bytes: Vec<u8>| {
         let mut parts = parts.lock();
@@ -107,7 +95,7 @@ fn write_backup(
         let part = Part::new(parts.len(), &claim.tag, &bytes);
         parts.push(part.clone());
         drop(parts);
-        cluster.runtime.block_on(claim.put(&part.name, bytes))
+        cluster.runtime.block_on(claim.put(&part.name, bytes.into()))
     };
     let filling = Mutex::new(Vec::new());
     let Exported { commit, quads } = export(cluster, options, |text| {
@@ -124,8 +112,7 @@ fn write_backup(
     put_part(last)?;
     let mut manifest = Manifest::new(commit, quads, parts.lock().clone());
     manifest.needs_token = needs_token;
-    let json = serde_json::to_vec_pretty(&manifest).map_err(|error| Error::Internal(error.to_string()))?;
-    cluster.runtime.block_on(claim.put(&manifest_name(&claim.tag), json))?;
+    cluster.runtime.block_on(claim.finish(&manifest))?;
     Ok(manifest)
 }
 
@@ -142,8 +129,8 @@ pub(crate) fn is_part_of_backup(path: &Path) -> bool {
 pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
     let settings = Settings { origin: Origin::Backup, ..args.resources.settings() };
     command::run(connection, settings, move |cluster| {
-        let location = Arc::new(cluster.runtime.block_on(Location::find(&args.place))?);
-        let Manifest { quads, parts, needs_token, .. } = cluster.runtime.block_on(read_manifest(&location))?;
+        let place = Arc::new(cluster.runtime.block_on(Place::find(&args.place))?);
+        let Manifest { quads, parts, needs_token, .. } = cluster.runtime.block_on(read_manifest(&place))?;
         let empty_at = Some(check_empty(cluster)?);
         if needs_token && !args.allow_public && cluster.ask_anyone(&GetAudience)? == Audience::Anybody {
             return Err(Error::Invalid(
@@ -152,15 +139,15 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
                     .into(),
             ));
         }
-        let sources = parts.into_iter().map(|part| source(cluster, location.clone(), part)).collect();
+        let sources = parts.into_iter().map(|part| source(cluster, place.clone(), part)).collect();
         Ok(Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at })
     })
     .await
 }
 
-async fn read_manifest(location: &Location) -> Result<Manifest> {
-    let invalid = |problem| Error::Invalid(format!("{} is not a whole backup: {problem}", location.name));
-    let files = location.files().await?;
+async fn read_manifest(place: &Place) -> Result<Manifest> {
+    let invalid = |problem| Error::Invalid(format!("{} is not a whole backup: {problem}", place.name));
+    let files = place.files().await?;
     let mut tags = Vec::from_iter(files.iter().filter_map(|(name, _)| tag_of_manifest(name)));
     if tags.is_empty() {
         if files.iter().any(|(name, _)| name == CLAIM) {
@@ -171,14 +158,15 @@ async fn read_manifest(location: &Location) -> Result<Manifest> {
     // The manifest of an earlier backup may have arrived late, after its parts were deleted.
     let (mut whole, mut problems) = (Vec::new(), Vec::new());
     for tag in tags {
-        let json = location.get(&manifest_name(tag)).await.map_err(|error| invalid(error.to_string()))?;
-        match Manifest::read(&json, tag, &files) {
+        let json =
+            place.get(&manifest_name(tag)).await?.ok_or_else(|| invalid("it has no manifest".into()))?;
+        match Manifest::read(&json, &files) {
             Ok(manifest) => whole.push(manifest),
             Err(problem) => problems.push(problem),
         }
     }
     if whole.len() > 1 {
-        let name = &location.name;
+        let name = &place.name;
         return Err(Error::Invalid(format!("{name} holds several backups; leave only the manifest of one")));
     }
     whole.pop().ok_or_else(|| invalid(problems.join("; ")))
@@ -191,18 +179,22 @@ fn check_empty(cluster: &Cluster) -> Result<Commit> {
     for shard in cluster.fetch_layout(at)?.placement.shards() {
         if !cluster.ask_shard(shard.id, &QuadsAfter { shard: shard.id, at, after: None })?.is_empty() {
             return Err(Error::Invalid(
-                "the cluster is not empty; restore into a new one, or DROP ALL".into(),
+                "the cluster is not empty, and a restore neither replaces data nor adds to it. Check --endpoint. Or start a \
+                 new cluster (`hexad cluster up --dir NEW --port PORT`), restore into that, and keep this one until you \
+                 have checked the result"
+                    .into(),
             ));
         }
     }
     Ok(at)
 }
 
-fn source(cluster: &Cluster, location: Arc<Location>, part: Part) -> Source {
-    let (name, size_bytes) = (format!("{}/{}", location.name, part.name), Some(part.size_bytes));
+fn source(cluster: &Cluster, place: Arc<Place>, part: Part) -> Source {
+    let (name, size_bytes) = (format!("{}/{}", place.name, part.name), Some(part.size_bytes));
     let runtime = cluster.runtime.clone();
     let open = move || {
-        let bytes = runtime.block_on(location.get(&part.name))?;
+        let bytes = runtime.block_on(place.get(&part.name)).map_err(std::io::Error::other)?;
+        let bytes = bytes.ok_or(std::io::ErrorKind::NotFound)?;
         if !part.matches(&bytes) {
             return Err(std::io::Error::other("it is damaged: its checksum is not the manifest's"));
         }

@@ -1,5 +1,7 @@
 //! Dumps, backups and restores of real clusters.
 
+mod s3_faults;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -256,10 +258,15 @@ fn a_backup_that_is_killed_is_not_taken_for_a_whole_one() {
     }
     backup.kill().unwrap();
     backup.wait().unwrap();
-    for (cluster, command) in [(&target, "restore"), (&source, "backup")] {
-        let complaint = String::from_utf8(run(cluster, &[command, place], 1).stderr).unwrap();
-        assert!(complaint.contains("interrupted"), "{complaint}");
-    }
+    let complaint = String::from_utf8(run(&target, &["restore", place], 1).stderr).unwrap();
+    assert!(complaint.contains("interrupted"), "{complaint}");
+
+    let left = folder.join("part-000000.nq.zst");
+    std::fs::write(&left, "of the killed backup").unwrap();
+    run(&source, &["backup", place], 0);
+    assert!(!left.exists());
+    run(&target, &["restore", place], 0);
+    assert!(dump(&target) == dump(&source));
 }
 
 #[test]

@@ -1,0 +1,198 @@
+//! A folder or a prefix in an S3 bucket, whose requests outlast passing faults.
+//!
+//! The library would repeat neither a conditional PUT nor a `RequestTimeout`, and gives up on `SlowDown` within seconds.
+//! So its own retries are off, and every request is repeated here. Callers must expect a write to arrive twice, or late.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use hexad_model::{Error, Result};
+use object_store::aws::AmazonS3Builder;
+use object_store::client::{HttpError, HttpErrorKind};
+use object_store::local::LocalFileSystem;
+use object_store::path::{self, Path};
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
+use tokio::time::{Instant, sleep};
+
+/// How long one request is repeated, from its first failure.
+const RETRY_TIME_MAX: Duration = Duration::from_secs(120);
+/// An endpoint that has never taken a connection is more likely misspelt than down.
+const FIRST_CONNECTION_TIME_MAX: Duration = Duration::from_secs(10);
+const PAUSE_FIRST: Duration = Duration::from_millis(100);
+const PAUSE_LONGEST: Duration = Duration::from_secs(4);
+
+/// A folder, or a prefix in a bucket.
+pub struct Place {
+    pub name: String,
+    store: Box<dyn ObjectStore>,
+    /// Its path, unless it is in a bucket.
+    folder: Option<PathBuf>,
+    has_connected: AtomicBool,
+}
+
+impl Place {
+    pub fn open(name: &str) -> Result<Self> {
+        Self::open_with(name, AmazonS3Builder::from_env(), |prefix| Path::parse(prefix))
+    }
+
+    /// Opens a backup that exists. Early versions percent-encoded characters such as `~` and `ä` in an S3 prefix,
+    /// so that spelling is tried if there is nothing under the prefix as it is written.
+    pub async fn find(name: &str) -> Result<Self> {
+        let encoded = Self::open_with(name, AmazonS3Builder::from_env(), |prefix| Ok(Path::from(prefix)))?;
+        let as_written = Self::open(name);
+        if let Ok(place) = &as_written
+            && !place.files().await?.is_empty()
+        {
+            return as_written;
+        }
+        if encoded.files().await.is_ok_and(|files| !files.is_empty()) { Ok(encoded) } else { as_written }
+    }
+
+    fn open_with(
+        name: &str,
+        s3: AmazonS3Builder,
+        path_of: fn(&str) -> Result<Path, path::Error>,
+    ) -> Result<Self> {
+        let failed = |error| Error::Invalid(format!("{name}: {error}"));
+        let store: Box<dyn ObjectStore> = match name.split_once("://") {
+            Some(("s3", rest)) => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                let prefix = path_of(prefix).map_err(|error| failed(error.into()))?;
+                let s3 = s3.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+                Box::new(PrefixStore::new(s3.with_bucket_name(bucket).build().map_err(failed)?, prefix))
+            }
+            Some(_) => {
+                return Err(Error::Invalid(format!("{name} is neither a folder nor s3://BUCKET/PREFIX")));
+            }
+            None => Box::new(LocalFileSystem::new_with_prefix(name).map_err(failed)?.with_fsync(true)),
+        };
+        Ok(Self { folder: (!name.contains("://")).then(|| name.into()), ..Self::in_store(name, store) })
+    }
+
+    pub fn in_store(name: &str, store: Box<dyn ObjectStore>) -> Self {
+        Self { name: name.trim_end_matches('/').to_owned(), store, folder: None, has_connected: false.into() }
+    }
+
+    /// `None` if there is no such file.
+    pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        let path = &Path::from(name);
+        match self.retrying(|| async { self.store.get(path).await?.bytes().await }).await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(self.failed("read", name, error)),
+        }
+    }
+
+    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let path = &Path::from(name);
+        let put = self.retrying(|| self.store.put(path, bytes.clone().into())).await;
+        put.map(drop).map_err(|error| self.failed("write", name, error))
+    }
+
+    /// Writes a file if it is absent, and says whether it was. A request that is repeated may find its own file.
+    pub async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        let path = &Path::from(name);
+        match self.retrying(|| self.store.put_opts(path, bytes.clone().into(), PutMode::Create.into())).await
+        {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(self.failed("write", name, error)),
+        }
+    }
+
+    pub async fn delete(&self, name: &str) -> Result<()> {
+        let path = &Path::from(name);
+        self.retrying(|| self.store.delete(path)).await.map_err(|error| self.failed("delete", name, error))
+    }
+
+    /// The names and sizes of its files, without those in subfolders.
+    pub async fn files(&self) -> Result<Vec<(String, u64)>> {
+        if let Some(folder) = &self.folder {
+            return files_in(folder).map_err(|error| self.failed("list", "", error));
+        }
+        let listing = self.retrying(|| self.store.list_with_delimiter(None)).await;
+        let files =
+            listing.map_err(|error| self.failed("list", "", error))?.objects.into_iter().filter(is_file);
+        Ok(files.map(|file| (file.location.to_string(), file.size)).collect())
+    }
+
+    /// Whether the path of any file in or below it passes `test`.
+    pub async fn has_any(&self, test: impl Fn(&str) -> bool) -> Result<bool> {
+        let passes = |file: ObjectMeta| std::future::ready(is_file(&file) && test(file.location.as_ref()));
+        let found = self.retrying(|| self.store.list(None).try_any(&passes)).await;
+        found.map_err(|error| self.failed("list", "", error))
+    }
+
+    async fn retrying<T, F>(&self, request: impl Fn() -> F) -> object_store::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let (mut first_failure, mut pause) = (None, PAUSE_FIRST);
+        loop {
+            let outcome = request().await;
+            let broken = outcome.as_ref().err().and_then(cause::<HttpError>);
+            if broken.is_none_or(|error| error.kind() != HttpErrorKind::Connect) {
+                self.has_connected.store(true, Relaxed);
+            }
+            let time_max =
+                if self.has_connected.load(Relaxed) { RETRY_TIME_MAX } else { FIRST_CONNECTION_TIME_MAX };
+            if !outcome.as_ref().is_err_and(may_pass)
+                || first_failure.get_or_insert_with(Instant::now).elapsed() > time_max
+            {
+                return outcome;
+            }
+            // At random, so that requests which were turned away together do not come back together.
+            sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            pause = PAUSE_LONGEST.min(2 * pause);
+        }
+    }
+
+    fn failed(&self, verb: &str, name: &str, error: impl std::fmt::Display) -> Error {
+        Error::Invalid(format!("cannot {verb} {}/{name}: {error}", self.name))
+    }
+}
+
+/// Whether the same request may succeed later. S3 gives some such errors the status 400 or 409.
+fn may_pass(error: &object_store::Error) -> bool {
+    const CODES: [&str; 4] =
+        ["RequestTimeout", "IncompleteBody", "ConditionalRequestConflict", "OperationAborted"];
+    match cause::<RetryError>(error).and_then(|reply| Some((reply.status()?.as_u16(), reply.body()))) {
+        Some((408 | 429 | 500 | 502..=504, _)) => true,
+        Some((_, body)) => {
+            CODES.iter().any(|code| body.unwrap_or_default().contains(&format!("<Code>{code}<")))
+        }
+        None => cause::<HttpError>(error).is_some() && !cause(error).is_some_and(reqwest::Error::is_builder),
+    }
+}
+
+fn cause<T: std::error::Error + 'static>(error: &object_store::Error) -> Option<&T> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source())
+        .find_map(|it| it.downcast_ref())
+}
+
+/// The library cannot list a folder in which any name has a control character or is not UTF-8. Such a file, like
+/// the `Icon\r` that macOS adds, must not keep a backup from being restored.
+fn files_in(folder: &std::path::Path) -> std::io::Result<Vec<(String, u64)>> {
+    let mut files = Vec::new();
+    for entry in folder.read_dir()? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        // While the library writes a file, it calls it `NAME#1`.
+        if !name.contains('#')
+            && let Ok(metadata) = entry.path().metadata()
+            && metadata.is_file()
+        {
+            files.push((name, metadata.len()));
+        }
+    }
+    Ok(files)
+}
+
+/// S3's consoles and tools create a folder as an empty object that is named for the prefix itself.
+fn is_file(object: &ObjectMeta) -> bool {
+    object.size > 0 || !object.location.as_ref().is_empty()
+}
