@@ -19,7 +19,7 @@ raft-rs has one figure for the lease, the earliest turn, the leader's check of i
 short for a vote to be synced. So Raft keeps its figure, and `voter/election.rs` ends the lease and takes the first turn itself.
 
 **Needless elections.** A pre-vote already keeps one follower from deposing a leader that the others hear. What is left is a leader that stalls, as on busy cores. Long stalls come with shorter ones, so the lease is twice the longest gap of the last
-ten seconds (`voter/lease.rs`). A gap of over ten ticks, or one that ended in an election, does not count, or one outage would slow the next. A stall of 250 ms without any warning now costs an election, where it took 600.
+ten seconds, less a tick (`voter/lease.rs`). With two less, a gap of three ticks lengthened nothing, and in seed 111 of the test a leader was deposed although its stalls grew by only 10 ms at a time. A gap of over ten ticks, or one that ended in an election, does not count, or one outage would slow the next. A stall of 250 ms without any warning now costs an election, where it took 600.
 
 **The clients' side** needed nothing for snapshots or records, which already wait at every voter for the one that is elected. But a replica without a vote may be fed by the leader, and gave it 150 ms more once a later commit was known.
 So reads stopped for that much longer than writes. A feed whose source led the log now asks the next source as soon as it hears of a successor.

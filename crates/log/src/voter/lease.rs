@@ -36,9 +36,9 @@ impl Lease {
         self.gap_age_ticks += 1;
     }
 
-    /// Twice the longest gap. One that spans `n` ticks may have lasted little more than `n - 1`.
+    /// Nearly twice the longest gap. Punctual heartbeats can be two ticks apart, which lengthens nothing.
     pub fn ticks(&self) -> usize {
-        (2 * self.gap_ticks.saturating_sub(1)).clamp(LEASE_TICKS_MIN, LEASE_TICKS_MAX)
+        (2 * self.gap_ticks).saturating_sub(1).clamp(LEASE_TICKS_MIN, LEASE_TICKS_MAX)
     }
 }
 
@@ -56,7 +56,7 @@ mod tests {
         };
         assert_eq!(
             [(1, 1), (2, 1), (80, 1), (6, 2), (5, 2), (1, 2)].map(|it| hear_after(it.0, it.1)),
-            [4, 4, 4, 4, 8, 8]
+            [4, 4, 4, 4, 9, 9]
         );
         assert_eq!((0..MEMORY_TICKS).map(|_| hear_after(1, 2)).min(), Some(4));
     }
