@@ -56,6 +56,7 @@ async fn run(world: World, nodes: u32, voters: u32) {
         history: Shared::default(),
         images: BTreeMap::new(),
         harmed: BTreeSet::new(),
+        replaced: BTreeSet::new(),
         voters: voters as usize,
     };
     nemesis.cluster.ids().into_iter().for_each(|node| nemesis.start_clients(node));
@@ -85,6 +86,8 @@ struct Nemesis {
     images: BTreeMap<NodeId, DiskImage>,
     /// Nodes whose disks have lost data. They stay fewer than half of the voters, or a write could lose its last copy.
     harmed: BTreeSet<NodeId>,
+    /// Nodes whose disks have been emptied. Only these are started with `--replaces-lost-disk`.
+    replaced: BTreeSet<NodeId>,
     /// How many voters there are, except during a swap.
     voters: usize,
 }
@@ -141,7 +144,10 @@ impl Nemesis {
                 world.crash(node);
                 match self.images.get(&node) {
                     Some(image) if random.chance(0.7) => disk.restore(image),
-                    _ => disk.wipe(),
+                    _ => {
+                        disk.wipe();
+                        self.replaced.insert(node);
+                    }
                 }
                 self.restart(node).await;
             }
@@ -205,6 +211,9 @@ impl Nemesis {
     }
 
     async fn restart(&mut self, node: NodeId) {
+        let (config, is_replaced) = (&mut self.cluster.config, self.replaced.contains(&node));
+        config.replaces_lost_disk = is_replaced;
+        config.is_folder_new = is_replaced && self.cluster.world.disk(node).files().is_empty();
         match self.cluster.try_restart(node).await {
             Ok(()) => self.start_clients(node),
             Err(Error::Disk(_)) => self.cluster.world.kill(node),

@@ -269,7 +269,10 @@ fn a_power_cut_just_as_a_member_is_added_takes_no_flag() {
         cluster.restart(5).await.unwrap();
         layouts.wait_for(|it| it.placement.member(5).is_some()).await.unwrap();
         (1..=5).for_each(|node| world.crash(node));
-        restart_all(&cluster, &[1, 2, 3, 4, 5]).await;
+        // A single empty folder would be let in anyway.
+        world.disk(4).wipe();
+        restart_all(&cluster, &[1, 2, 3, 5]).await;
+        cluster.replacing_lost_disks().restart(4).await.unwrap();
         cluster.wait_ready().await;
         assert_everywhere(&cluster, [5, 0]).await;
     });
