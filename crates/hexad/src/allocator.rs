@@ -9,7 +9,7 @@
 //! That thread is one among many, and on busy cores the others free pages faster than it can return them. So near the
 //! budget they return their larger pieces themselves. It may not even get a core before they have gone from far below
 //! the budget to beyond it, so they always return pieces that are large beside the budget. On a small node each also
-//! caches only tiny allocations.
+//! caches only tiny allocations, and a few small ones.
 //!
 //! What is still resident then, beyond all that the node has counted, is counted too. So memory that is fragmented, or
 //! that somebody has underestimated, is taken from the cache and from queries.
@@ -42,7 +42,9 @@ const RETURNED_BYTES_MIN: (usize, usize) = (16 << 10, 8 << 20);
 /// So does one that frees this part of the budget.
 const RETURNED_PARTS: usize = 256;
 /// Without huge pages, a thread caches no larger allocations. With the default of 32 KiB, each kept a megabyte.
-const THREAD_CACHED_BYTES_MAX: usize = 1 << 10;
+const THREAD_CACHED_BYTES_MAX: usize = 14 << 10;
+/// How many it then caches of each of the larger sizes: enough for one request's futures, and 200 KiB in all.
+const THREAD_CACHED_COUNTS: &CStr = c"1025-4096:4|4097-14336:2";
 /// What an idle node takes.
 const IDLE_BYTES: usize = 4 << 20;
 const IDLE_BELOW_PARTS: u64 = 8;
@@ -52,13 +54,14 @@ const LOOK_INTERVAL_SECONDS: (f64, f64) = (0.005, 1.0);
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// jemalloc reads this string, by this name, before `main`. It always asks for huge pages, so that
-/// [`allow_huge_pages`] alone decides.
+/// [`allow_huge_pages`] alone decides. By default a thread would trim its cache after every few requests.
 #[cfg(target_os = "linux")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &[u8; 61] = b"narenas:4,dirty_decay_ms:5000,thp:always,metadata_thp:always\0";
+static OPTIONS: &[u8; 90] =
+    b"narenas:4,tcache_gc_incr_bytes:1048576,dirty_decay_ms:5000,thp:always,metadata_thp:always\0";
 #[cfg(not(target_os = "linux"))]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &[u8; 30] = b"narenas:4,dirty_decay_ms:5000\0";
+static OPTIONS: &[u8; 59] = b"narenas:4,tcache_gc_incr_bytes:1048576,dirty_decay_ms:5000\0";
 
 /// This runs before jemalloc has touched a page. Two huge ones would double the size of an idle node.
 #[cfg(target_os = "linux")]
@@ -95,9 +98,13 @@ pub fn guard(budget_bytes: usize, threads: usize) -> std::io::Result<Guard> {
     let mark_bytes = budget_bytes as u64 / 100 * PURGE_ABOVE_PERCENT;
     let mut has_huge_pages = cfg!(target_os = "linux")
         && budget_bytes >= HUGE_PAGES_BUDGET_BYTES_MIN + threads * HUGE_PAGES_BUDGET_BYTES_PER_THREAD;
+    // The switch is for the whole process, and so for its code too. Nothing is allocated while it is on.
+    allow_huge_pages(true);
+    #[cfg(target_os = "linux")]
+    crate::code_pages::make_huge(budget_bytes);
+    allow_huge_pages(has_huge_pages);
     if has_huge_pages {
         keep_freed_pages();
-        allow_huge_pages(true);
     } else {
         hexad_runtime::prepare_threads_with(shrink_thread_cache);
     }
@@ -157,6 +164,10 @@ fn keep_freed_pages() {
 }
 
 fn shrink_thread_cache() {
+    assert!(
+        set(c"thread.tcache.ncached_max.write", THREAD_CACHED_COUNTS.as_ptr()),
+        "jemalloc knows the setting"
+    );
     assert!(set(c"thread.tcache.max", THREAD_CACHED_BYTES_MAX), "jemalloc knows the setting");
 }
 
