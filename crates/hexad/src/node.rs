@@ -302,7 +302,8 @@ impl Plan {
             biased;
             reason = bootstrap.env().halted() => return Err(reason.into()),
             reason = bootstrap.expelled() => return Err(reason.into()),
-            served = Server::run(node.clone(), self.http, listener, stop) => served?,
+            // On this thread, which is not one of the pool's, each of its timers and connections would wake two.
+            served = node.env().tasks.spawn(Server::run(node.clone(), self.http, listener, stop)) => served?,
         }
         node.hand_over().await;
         tracing::info!("drained");

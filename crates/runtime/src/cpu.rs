@@ -20,10 +20,13 @@ const SIMULATED_ROW_COST: Duration = Duration::from_nanos(30);
 /// Reading the thread's CPU clock is a system call, and most morsels are too short to be worth two. Work that ends
 /// within this time is taken to have had its core throughout.
 const CPU_CLOCK_RESOLUTION: Duration = Duration::from_micros(400);
+/// The clock is read again after this much short work. What else the thread does meanwhile, which is about as much, may be
+/// charged to the next long work that loses its core.
+const UNREAD_WORK_MAX: Duration = Duration::from_micros(500);
 
 thread_local! {
-    /// When this thread last read its CPU clock, and what it showed.
-    static LAST_READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+    /// What this thread's CPU clock last showed, and how much short work has been measured since.
+    static LAST_READING: Cell<(Duration, Duration)> = const { Cell::new((Duration::ZERO, Duration::MAX)) };
     static GIVE_UP_CORE: Cell<Option<fn()>> = const { Cell::new(None) };
 }
 
@@ -58,11 +61,13 @@ impl Cpu {
         if self.0.is_some() {
             return (work(), SIMULATED_WAKE_COST);
         }
+        let (reading, work_since) = LAST_READING.get();
+        let before = if work_since < UNREAD_WORK_MAX { reading + work_since } else { thread_time() };
         let began = Instant::now();
-        let recent = LAST_READING.get().filter(|&(at, _)| began - at < CPU_CLOCK_RESOLUTION);
-        let before = recent.map_or_else(thread_time, |(_, reading)| reading);
         let (output, elapsed) = (work(), began.elapsed());
         if elapsed < CPU_CLOCK_RESOLUTION {
+            let (reading, work_since) = LAST_READING.get();
+            LAST_READING.set((reading, work_since + elapsed));
             return (output, elapsed);
         }
         (output, thread_time().saturating_sub(before).min(elapsed))
@@ -117,6 +122,6 @@ pub(crate) fn read_without_stalling_others(
 fn thread_time() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     let reading = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
-    LAST_READING.set(Some((Instant::now(), reading)));
+    LAST_READING.set((reading, Duration::ZERO));
     reading
 }

@@ -3,6 +3,7 @@
 //! The kernel shares the cores evenly among the threads of all processes, and knows nothing of what they do. So
 //! work that must never wait, and work that should always give way, each need threads of their own.
 
+use std::any::Any;
 use std::cell::{Cell, OnceCell};
 use std::future::poll_fn;
 use std::io;
@@ -20,8 +21,9 @@ use crate::stack;
 /// A thread that gives way gets about a ninth of another's share of a core. With much less, a lock that it holds
 /// would stay held for long.
 const NICENESS: i32 = 10;
-/// Threads that wait for the disk come and go, so that an idle node has only a handful.
-const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
+/// Threads that wait for the disk come and go, so that an idle node has only a handful. One outlasts the second
+/// between two checks of the disk, or each check would start a thread.
+const IDLE_THREAD_LIFE: Duration = Duration::from_millis(1_250);
 /// A node has one control thread for this many cores. They mostly sleep, except on the leader of a busy log.
 const CORES_PER_CONTROL_THREAD: usize = 4;
 
@@ -34,6 +36,26 @@ thread_local! {
     static SPARE_THREADS: OnceCell<Arc<Semaphore>> = const { OnceCell::new() };
     /// How often the task that is being polled has called [`hand_tasks_over`]. `None` during blocking work.
     static BLOCKING_CALLS: Cell<Option<u32>> = const { Cell::new(Some(0)) };
+    static DUTY: Cell<Option<Box<dyn Duty>>> = const { Cell::new(None) };
+    static IS_CONTROL_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Something that a task may put down for a moment, but not for as long as a disk may block.
+pub(crate) trait Duty: Any {
+    /// Starts another task that takes it on.
+    fn hand_over(self: Box<Self>);
+}
+
+/// Runs `work`, and gives `duty` back unless that has blocked.
+pub(crate) fn putting_down<D: Duty>(duty: Box<D>, work: impl FnOnce()) -> Option<Box<D>> {
+    DUTY.set(Some(duty));
+    work();
+    let duty: Box<dyn Any> = DUTY.take()?;
+    Some(duty.downcast().expect("work puts down no duty of its own"))
+}
+
+pub(crate) fn is_control_thread() -> bool {
+    IS_CONTROL_THREAD.get()
 }
 
 /// Which of a node's threads run a task.
@@ -92,6 +114,9 @@ pub(crate) fn serves_sockets() -> bool {
 pub(crate) fn without_stalling_sockets<T>(call: impl FnOnce() -> T) -> T {
     if !serves_sockets() {
         return call();
+    }
+    if let Some(duty) = DUTY.take() {
+        duty.hand_over();
     }
     let Some(_spare) = SPARE_THREADS.with(|spare| spare.get()?.clone().try_acquire_owned().ok()) else {
         return hand_tasks_over(call);
@@ -185,7 +210,7 @@ impl Threads {
     pub fn start() -> io::Result<Self> {
         let ordinary = Handle::current();
         let control_threads = cores(&ordinary).div_ceil(CORES_PER_CONTROL_THREAD);
-        let control = socket_threads("hexad-control", control_threads, || ())?;
+        let control = socket_threads("hexad-control", control_threads, || IS_CONTROL_THREAD.set(true))?;
         Ok(Self {
             ordinary,
             control: Some(control),

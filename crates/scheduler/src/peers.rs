@@ -133,7 +133,7 @@ struct Peer {
 
 /// What is left of a `sample` that has halved with each `half_life` since it was taken.
 pub(crate) fn faded(sample: Option<(Duration, Instant)>, half_life: Duration) -> Duration {
-    let Some((value, at)) = sample else { return Duration::ZERO };
+    let Some((value, at)) = sample.filter(|(value, _)| !value.is_zero()) else { return Duration::ZERO };
     value.mul_f64(0.5f64.powf(at.elapsed().div_duration_f64(half_life)))
 }
 
@@ -157,7 +157,9 @@ impl State {
     }
 
     fn timeout(&self) -> Duration {
-        (self.slowest_ping() * 2).clamp(TIMEOUT_MIN, TIMEOUT_MAX)
+        // Every call asks, and a sample that cannot matter is not worth fading.
+        let slowest_ping = self.slowest_ping.filter(|&(round_trip, _)| round_trip * 2 > TIMEOUT_MIN);
+        (faded(slowest_ping, SLOW_PING_HALF_LIFE) * 2).clamp(TIMEOUT_MIN, TIMEOUT_MAX)
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::{Commit, NodeId, ShardId};
-use hexad_runtime::Task;
+use hexad_runtime::{Task, TrafficClass};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Batch, Fetch, FetchReply, HOLD};
@@ -123,10 +123,11 @@ impl Upstream {
         slice_bytes_max: usize,
     ) -> Result<Option<Result<Batch, TooLarge>>, Trimmed> {
         let (sources, range, wait) = (self.sources(shared), self.range, self.is_current);
+        let traffic_class = if self.is_relay { TrafficClass::Log } else { TrafficClass::Feed };
         let ask = |(rank, source): (usize, Source)| async move {
             let layout_version = shared.layouts.current().version;
             let fetch = Fetch { range, after, wait, group: source.group, layout_version, slice_bytes_max };
-            (rank, shared.env.net.call(source.node, fetch).await)
+            (rank, shared.env.net.try_call_on(traffic_class, source.node, fetch).await)
         };
         let mut untried = sources.iter().copied().enumerate();
         let mut calls: FuturesUnordered<_> = untried.next().map(ask).into_iter().collect();

@@ -24,6 +24,8 @@ use super::read_ahead::{AHEAD_BYTES_MAX, ReadAhead};
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 pub(super) const HEADER_BYTES: usize = 21;
+/// Most messages fit in this, and so are encoded without being moved.
+const USUAL_BYTES_MAX: usize = 1 << 10;
 /// A payload's buffer grows by this much at a time, so a false length claims no memory.
 const READ_STEP_BYTES: usize = 256 << 10;
 
@@ -61,7 +63,7 @@ impl Frame {
 
 /// A payload behind room for its header, which [`seal`] fills in.
 pub(super) fn encode(payload: &impl Serialize) -> Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(256);
+    let mut bytes = Vec::with_capacity(USUAL_BYTES_MAX);
     bytes.resize(HEADER_BYTES, 0);
     let bytes = postcard::to_extend(payload, bytes)
         .map_err(|error| Error::Internal(format!("cannot encode a message: {error}")))?;
@@ -158,6 +160,11 @@ pub(super) struct FrameReader<R> {
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(reader: R, backlog: &Arc<Backlog>) -> Self {
         Self { reader: ReadAhead::new(reader), backlog: backlog.clone() }
+    }
+
+    /// Whether some of the next frame has come with the last.
+    pub fn has_more(&self) -> bool {
+        self.reader.has_more()
     }
 
     /// Reads a frame. `progressed` is called now and then while a large one arrives, or waits for room.

@@ -1,4 +1,8 @@
-//! A connection that a peer dialled: its requests each get a task, and their replies go back.
+//! A connection that a peer dialled: its requests are handled, and their replies go back.
+//!
+//! In a large cluster most requests come alone, and take a few microseconds. So the task that has read such a one also
+//! runs and answers it. A request gets a task of its own if it has to wait, or if the connection is busy. If it blocks on
+//! the disk instead, the connection moves to a new task.
 
 use std::io;
 use std::sync::Arc;
@@ -7,26 +11,33 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use hexad_model::{Cause, Error, Format, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::io::AsyncRead;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::dormant::Dormant;
+use super::forks::Claim;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, encode, malformed, seal, signal};
+use super::handlers::AnyHandler;
 use super::handshake::Peer;
 use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
 use super::ticker::{Ticker, Watched};
-use super::{Shared, Stream, TrafficClass, format_12, handshake};
+use super::{Reader, Shared, Stream, TrafficClass, Writer, format_12, handshake};
 use crate::Task;
+use crate::threads::{Duty, putting_down};
 
 pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer that waits for a reply pings every second, so one that is silent for a whole tick is gone.
 pub(super) const TICK: Duration = Duration::from_secs(4);
 /// Requests beyond this many, on one connection, are refused as overload.
 const RUNNING_HANDLERS_MAX: usize = 16_384;
+/// A query's request may compute for a millisecond before it gives way. Those that follow each other more closely than
+/// this get tasks of their own, so that they can use other cores.
+const QUIET_GAP: Duration = Duration::from_millis(2);
 
 struct Inbound {
     network: Arc<Shared>,
@@ -43,9 +54,32 @@ struct Inbound {
 /// The running handlers that end if their caller goes away.
 #[derive(Default)]
 struct Cancellable {
-    by_call: FxHashMap<u64, Task<()>>,
+    /// A call has no task while it is being begun.
+    by_call: FxHashMap<u64, Option<Task<()>>>,
     is_ticking: bool,
     heard_at_tick: u64,
+}
+
+/// What the connection's task has to itself. Dropping it closes the connection.
+struct Serving {
+    connection: Arc<Inbound>,
+    traffic_class: TrafficClass,
+    reader: FrameReader<Reader>,
+    upkeep: Dormant<'static, io::Result<()>>,
+    last_request_at: Option<Instant>,
+}
+
+/// A request that has been decoded.
+struct Request {
+    call: Option<u64>,
+    handler: Arc<dyn AnyHandler>,
+    handling: BoxFuture<'static, Result<Vec<u8>>>,
+}
+
+impl Request {
+    fn cancellable_call(&self) -> Option<u64> {
+        self.call.filter(|_| self.handler.is_cancellable())
+    }
 }
 
 pub(super) async fn serve(
@@ -59,7 +93,7 @@ pub(super) async fn serve(
         let peer = handshake::answer(&network, &mut reader, &mut writer).await?;
         io::Result::Ok((peer, reader, writer))
     };
-    let ((peer, claim), mut reader, writer) = match timeout(GREETING_TIMEOUT, greeting).await {
+    let ((peer, claim), reader, writer) = match timeout(GREETING_TIMEOUT, greeting).await {
         Ok(Ok(greeted)) => greeted,
         Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
             return tracing::warn!(%error, "refused a connection");
@@ -75,28 +109,74 @@ pub(super) async fn serve(
         deserted: Notify::new(),
         heard: AtomicU64::new(0),
     });
-    let outcome = tokio::select! {
-        biased;
-        outcome = connection.network.forks.parted_from(claim) => outcome,
-        // The peer then dials again, and is told that it is too old.
-        () = connection.network.format.passed(peer.newest_format.unwrap_or(Format::NEWEST)) => Ok(()),
-        outcome = connection.outbox.drain_into(writer) => outcome,
-        outcome = connection.read_requests(&mut reader) => outcome,
-        () = connection.deserted.notified() => Ok(()),
-        () = connection.left_idle() => Ok(()),
-    };
-    if let Some(error) = outcome.err().filter(|error| error.kind() == io::ErrorKind::InvalidData) {
-        tracing::warn!(peer = peer.id, %error, "dropped a connection");
+    let upkeep = Dormant::new(connection.clone().upkeep(claim, writer));
+    Box::new(Serving { connection, traffic_class, reader, upkeep, last_request_at: None }).run().await;
+}
+
+impl Serving {
+    async fn run(mut self: Box<Self>) {
+        let connection = self.connection.clone();
+        let error = loop {
+            let next = tokio::select! {
+                biased;
+                ended = self.upkeep.wait(|| connection.outbox.is_draining()) => ended.map(|()| None),
+                request = connection.next_request(&mut self.reader) => request.map(Some),
+            };
+            match next {
+                Ok(Some(request)) if request.handler.is_brief() || self.is_lone_query(&request) => {
+                    let Some(kept) = putting_down(self, || connection.begin_here(request)) else { return };
+                    self = kept;
+                }
+                Ok(Some(request)) => connection.spawn(request),
+                Ok(None) => return,
+                Err(error) => break error,
+            }
+        };
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!(peer = connection.peer.id, %error, "dropped a connection");
+        }
     }
-    connection.outbox.close();
-    let _aborted = std::mem::take(&mut connection.cancellable.lock().by_call);
+
+    fn is_lone_query(&mut self, request: &Request) -> bool {
+        if request.handler.traffic_class() != TrafficClass::Query || self.traffic_class != TrafficClass::Query
+        {
+            return false;
+        }
+        let now = Instant::now();
+        self.last_request_at.replace(now).is_none_or(|last| now - last >= QUIET_GAP)
+            && !self.reader.has_more()
+    }
+}
+
+impl Duty for Serving {
+    fn hand_over(self: Box<Self>) {
+        self.connection.network.tasks.in_pool(self.traffic_class.pool()).spawn(self.run()).detach();
+    }
+}
+
+impl Drop for Serving {
+    fn drop(&mut self) {
+        self.connection.outbox.close();
+        let _aborted = std::mem::take(&mut self.connection.cancellable.lock().by_call);
+    }
 }
 
 impl Inbound {
-    async fn read_requests(
-        self: &Arc<Self>,
-        reader: &mut FrameReader<impl AsyncRead + Unpin>,
-    ) -> io::Result<()> {
+    /// Writes what senders have left, and ends when the connection should.
+    async fn upkeep(self: Arc<Self>, claim: Option<Claim>, writer: Writer) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            outcome = self.network.forks.parted_from(claim) => outcome,
+            // The peer then dials again, and is told that it is too old.
+            () = self.network.format.passed(self.peer.newest_format.unwrap_or(Format::NEWEST)) => Ok(()),
+            outcome = self.outbox.drain_into(writer) => outcome,
+            () = self.deserted.notified() => Ok(()),
+            () = self.left_idle() => Ok(()),
+        }
+    }
+
+    /// Deals with all other frames meanwhile.
+    async fn next_request(self: &Arc<Self>, reader: &mut FrameReader<Reader>) -> io::Result<Request> {
         loop {
             self.outbox.has_room().await;
             let header = reader.header(MESSAGE_BYTES_MAX).await?;
@@ -109,7 +189,13 @@ impl Inbound {
             let frame = reader.payload(header, || self.pong()).await?;
             self.heard.fetch_add(1, Relaxed);
             match frame.kind {
-                Kind::Call | Kind::Send => self.dispatch(frame),
+                Kind::Call | Kind::Send => {
+                    let call = (frame.kind == Kind::Call).then_some(frame.call);
+                    match self.decode(call, &frame) {
+                        Ok(request) => return Ok(request),
+                        Err(error) => self.reply(call, Err(error)),
+                    }
+                }
                 Kind::Ping => self.pong(),
                 Kind::Cancel => {
                     let _aborted = self.cancellable.lock().by_call.remove(&frame.call);
@@ -124,53 +210,57 @@ impl Inbound {
         self.outbox.push(signal(Kind::Pong, 0));
     }
 
-    fn dispatch(self: &Arc<Self>, request: Frame) {
-        self.network.received.count(request.size_bytes());
-        let call = (request.kind == Kind::Call).then_some(request.call);
+    fn decode(self: &Arc<Self>, call: Option<u64>, frame: &Frame) -> Result<Request> {
+        self.network.received.count(frame.size_bytes());
         // Each running handler holds one reference.
         if Arc::strong_count(self) > RUNNING_HANDLERS_MAX {
-            return self.reply(call, Err(Error::Overloaded("too many requests from one peer".to_owned())));
+            return Err(Error::Overloaded("too many requests from one peer".to_owned()));
         }
-        let begun = self.network.handlers.get(self.network.node, request.message_type).and_then(|handler| {
-            if self.peer.is_discovery && handler.traffic_class() != TrafficClass::Discovery {
-                return Err(Error::Invalid("this connection is for discovery only".to_owned()));
-            }
-            let handling = match self.peer.newest_format {
-                Some(_) => handler.begin_frame(self.peer.id, request.payload()),
-                None => format_12::begin_frame(&*handler, self.peer.id, &request),
-            };
-            Ok((handling?, handler))
-        });
-        let (mut handling, handler) = match begun {
-            Ok(begun) => begun,
-            Err(error) => return self.reply(call, Err(error)),
+        let handler = self.network.handlers.get(self.network.node, frame.message_type)?;
+        if self.peer.is_discovery && handler.traffic_class() != TrafficClass::Discovery {
+            return Err(Error::Invalid("this connection is for discovery only".to_owned()));
+        }
+        let handling = match self.peer.newest_format {
+            Some(_) => handler.begin_frame(self.peer.id, frame.payload())?,
+            None => format_12::begin_frame(&*handler, self.peer.id, frame)?,
         };
-        if handler.is_brief()
-            && let Some(reply) = (&mut handling).now_or_never()
-        {
-            return self.reply(call, reply);
+        let request = Request { call, handler, handling };
+        if let Some(call) = request.cancellable_call() {
+            let _replaced = self.cancellable.lock().by_call.insert(call, None);
         }
-        let cancellable_call = call.filter(|_| handler.is_cancellable());
-        let connection = self.clone();
+        Ok(request)
+    }
+
+    fn begin_here(self: &Arc<Self>, mut request: Request) {
+        match (&mut request.handling).now_or_never() {
+            Some(reply) => self.finish(&request, reply),
+            None => self.spawn(request),
+        }
+    }
+
+    fn spawn(self: &Arc<Self>, mut request: Request) {
+        let (connection, handler, call) = (self.clone(), request.handler.clone(), request.cancellable_call());
         let work = async move {
-            connection.reply(call, handling.await);
-            if let Some(finished) =
-                cancellable_call.and_then(|call| connection.cancellable.lock().by_call.remove(&call))
-            {
-                finished.detach();
-            }
+            let reply = (&mut request.handling).await;
+            connection.finish(&request, reply);
         };
-        match cancellable_call {
-            // Spawned under the lock, so that the task cannot finish before it is listed.
-            Some(call) => {
-                let mut cancellable = self.cancellable.lock();
-                let _replaced = cancellable.by_call.insert(call, handler.tasks().spawn(work));
-                if !std::mem::replace(&mut cancellable.is_ticking, true) {
-                    self.ticker.add(Arc::<Self>::downgrade(self));
-                }
-                drop(cancellable);
-            }
-            None => handler.tasks().spawn(work).detach(),
+        let Some(call) = call else { return handler.tasks().spawn(work).detach() };
+        // Spawned under the lock, so that the task cannot finish before it is listed.
+        let mut cancellable = self.cancellable.lock();
+        // It may have been cancelled while it blocked.
+        let Some(task) = cancellable.by_call.get_mut(&call) else { return };
+        *task = Some(handler.tasks().spawn(work));
+        if !std::mem::replace(&mut cancellable.is_ticking, true) {
+            self.ticker.add(Arc::<Self>::downgrade(self));
+        }
+    }
+
+    fn finish(&self, request: &Request, reply: Result<Vec<u8>>) {
+        self.reply(request.call, reply);
+        let own_task =
+            request.cancellable_call().and_then(|call| self.cancellable.lock().by_call.remove(&call)?);
+        if let Some(task) = own_task {
+            task.detach();
         }
     }
 
@@ -207,5 +297,80 @@ impl Watched for Inbound {
             self.deserted.notify_one();
         }
         cancellable.is_ticking
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use serde::{Deserialize, Serialize};
+
+    use super::*;
+    use crate::threads::without_stalling_sockets;
+    use crate::{Env, EnvConfig, Message, ordinary_threads};
+
+    /// Is answered with the number of tasks on its node.
+    #[derive(Serialize, Deserialize)]
+    struct Step {
+        blocks: bool,
+    }
+
+    impl Message for Step {
+        const NAME: &'static str = "step";
+        const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+        const CANCELLABLE: bool = true;
+        type Reply = usize;
+    }
+
+    #[test]
+    fn a_lone_request_needs_no_task_and_those_of_a_burst_get_their_own() {
+        crate::sim::run(1, async |world| {
+            let (one, two) = (world.start(1), world.start(2));
+            let tasks = two.tasks.clone();
+            two.net.handle(move |_, _: Step| {
+                let tasks = tasks.clone();
+                async move { Ok(tasks.running()) }
+            });
+            let call = || one.net.call(2, Step { blocks: false });
+            assert_eq!(call().await.unwrap(), 1);
+            let burst = futures::future::try_join_all((0..8).map(|_| call())).await.unwrap();
+            assert!(burst[7] > 1, "{burst:?}");
+        });
+    }
+
+    #[test]
+    fn a_request_that_blocks_on_the_disk_does_not_hold_up_its_connection() {
+        ordinary_threads(1, false).unwrap().block_on(async {
+            let folder = tempfile::tempdir().unwrap();
+            let start = async |node: u32| {
+                let (cluster, listen, folder) =
+                    ("c".into(), "127.0.0.1:0".into(), folder.path().join(node.to_string()));
+                Env::start(EnvConfig { node, cluster, listen, folder, memory_bytes: 128 << 20, tls: None })
+                    .await
+                    .unwrap()
+            };
+            let (one, two) = (start(1).await, start(2).await);
+            one.net.set_address(2, &two.net.address(2).unwrap());
+            let ((disk, read), has_blocked) = (mpsc::channel::<usize>(), Arc::new(Notify::new()));
+            let shared = Arc::new((Mutex::new(read), has_blocked.clone()));
+            two.net.handle(move |_, Step { blocks }| {
+                let shared = shared.clone();
+                let read = move || {
+                    shared.1.notify_one();
+                    shared.0.lock().recv().unwrap_or_default()
+                };
+                async move { Ok(if blocks { without_stalling_sockets(read) } else { 0 }) }
+            });
+            let meanwhile = async move |net: &crate::Network| {
+                has_blocked.notified().await;
+                net.call(2, Step { blocks: false }).await.unwrap();
+                disk.send(7).unwrap();
+            };
+            assert_eq!(
+                tokio::join!(one.net.call(2, Step { blocks: true }), meanwhile(&one.net)).0.unwrap(),
+                7
+            );
+        });
     }
 }

@@ -12,6 +12,7 @@
 mod addresses;
 mod arbitrary;
 mod backlog;
+mod dormant;
 mod forks;
 mod format_12;
 mod frame;
@@ -92,6 +93,8 @@ pub enum TrafficClass {
     /// Confirming a query's snapshot. It runs from the caller's ordinary threads to the voter's control threads, so that
     /// neither side has to wake a second thread.
     Snapshot,
+    /// As `Log`, but from the caller's ordinary threads, on which replicas follow the log. The callee sees no difference.
+    Feed,
 }
 
 impl TrafficClass {
@@ -99,17 +102,21 @@ impl TrafficClass {
     const ALL: [Self; 6] =
         [Self::Control, Self::Log, Self::Query, Self::Bulk, Self::Discovery, Self::Snapshot];
 
+    fn number(self) -> u8 {
+        (if self == Self::Feed { Self::Log } else { self }) as u8
+    }
+
     /// The threads that run this traffic class's handlers, and the connections that peers have dialled.
     fn pool(self) -> ThreadPool {
         match self {
-            Self::Control | Self::Log | Self::Discovery | Self::Snapshot => ThreadPool::Control,
+            Self::Control | Self::Log | Self::Discovery | Self::Snapshot | Self::Feed => ThreadPool::Control,
             Self::Query | Self::Bulk => ThreadPool::Ordinary,
         }
     }
 
     /// The threads that run the connections which this node dials.
     fn caller_pool(self) -> ThreadPool {
-        if self == Self::Snapshot { ThreadPool::Ordinary } else { self.pool() }
+        if matches!(self, Self::Snapshot | Self::Feed) { ThreadPool::Ordinary } else { self.pool() }
     }
 
     /// Whether its connections are used only as queries come, and so in a large cluster only now and then.
@@ -261,15 +268,25 @@ impl Network {
     /// [`Error::Unreachable`] at once if the peer refuses or breaks the connection, and after about three
     /// seconds if the peer falls silent, or 4.5 if it has to be dialled. A call to this node itself is not serialised.
     pub async fn call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply> {
-        Ok(self.try_call(to, message).await?)
+        Ok(self.try_call_on(M::TRAFFIC_CLASS, to, message).await?)
     }
 
     /// As [`Network::call`], for a caller that must know whether a failed request may have been handled.
     pub async fn try_call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply, RpcError> {
+        self.try_call_on(M::TRAFFIC_CLASS, to, message).await
+    }
+
+    /// As [`Network::try_call`], on another connection than the message's usual one.
+    pub async fn try_call_on<M: Message>(
+        &self,
+        traffic_class: TrafficClass,
+        to: NodeId,
+        message: M,
+    ) -> Result<M::Reply, RpcError> {
         if to == self.0.node {
             return Ok(self.0.handlers.call_locally(to, message).await?);
         }
-        let mut connection = self.connection_with_room(to, M::TRAFFIC_CLASS).await;
+        let mut connection = self.connection_with_room(to, traffic_class).await;
         let mut request = self.encode(&message)?;
         drop(message);
         let request_bytes = request.len();
@@ -279,7 +296,7 @@ impl Network {
                 Err(unsent) => request = unsent,
             }
             tokio::task::yield_now().await;
-            connection = self.connection(to, M::TRAFFIC_CLASS);
+            connection = self.connection(to, traffic_class);
         };
         self.0.sent.count(request_bytes);
         Ok(decode_reply::<M>(call.reply().await?.payload())??)
@@ -341,7 +358,7 @@ impl Network {
 
     /// Handles messages of one type from now on, in place of any earlier handler. Until then, their callers
     /// get [`Error::Unreachable`]. `handler` itself is called in the order in which messages arrive on a
-    /// connection, and must be quick; the future that it returns gets a task of its own.
+    /// connection, and must be quick; the future that it returns gets a task of its own if it needs one.
     pub fn handle<M, Reply>(&self, handler: impl Fn(NodeId, M) -> Reply + Send + Sync + 'static)
     where
         M: Message,

@@ -18,6 +18,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::dormant::Dormant;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
 use super::opening::{Opened, open};
 use super::outbox::Outbox;
@@ -261,12 +262,18 @@ impl Running {
             Err(error) => return self.reason = format!("cannot connect: {error}"),
         };
         let _ = connection.opened.set(Ok(()));
+        let mut upkeep = Dormant::new(async {
+            tokio::select! {
+                biased;
+                outcome = network.forks.parted_from(claim) => outcome,
+                outcome = connection.outbox.drain_into(writer) => outcome,
+                outcome = connection.watch() => outcome,
+            }
+        });
         let outcome = tokio::select! {
             biased;
-            outcome = network.forks.parted_from(claim) => outcome,
-            outcome = connection.outbox.drain_into(writer) => outcome,
+            outcome = upkeep.wait(|| connection.outbox.is_draining()) => outcome,
             outcome = connection.read_replies(network, &mut reader) => outcome,
-            outcome = connection.watch() => outcome,
         };
         if let Err(error) = outcome {
             tracing::debug!(peer = connection.peer, traffic_class = ?connection.traffic_class, %error, "lost a connection");

@@ -1,12 +1,14 @@
 //! Frames that wait for a connection's socket. Small ones are joined, so that they share a system call.
 //!
-//! On a quiet connection there is nothing to join a query's frame with. Its sender then writes it, which saves waking the
+//! On a quiet connection there is nothing to join a frame with. Its sender then writes it, which saves waking the
 //! connection's task, and with it another thread. Whatever the socket does not take at once is left to that task.
 
 use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -17,7 +19,8 @@ use tokio::time::Instant;
 
 use super::backlog::{Backlog, Held};
 use super::{TrafficClass, Writer};
-use crate::Tasks;
+use crate::threads::is_control_thread;
+use crate::{Tasks, ThreadPool};
 
 /// Above this, callers wait, and a peer's further requests are left unread.
 const FULL_BYTES: usize = 2 << 20;
@@ -34,7 +37,8 @@ pub(super) struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
-    is_for_queries: bool,
+    traffic_class: TrafficClass,
+    is_draining: AtomicBool,
 }
 
 struct Queue {
@@ -76,7 +80,8 @@ impl Outbox {
             queue: Mutex::new(queue),
             filled: Notify::new(),
             drained: Notify::new(),
-            is_for_queries: traffic_class.is_for_queries(),
+            traffic_class,
+            is_draining: AtomicBool::new(false),
         }
     }
 
@@ -85,7 +90,9 @@ impl Outbox {
         if queue.closed {
             return;
         }
-        if self.is_for_queries
+        // A thread that runs queries may lose its core in mid-write, so it never takes a connection of the control threads.
+        let may_write = self.traffic_class.caller_pool() == ThreadPool::Ordinary || is_control_thread();
+        if may_write
             && frame.len() <= JOINED_BYTES
             && self.tasks.may_run()
             && let Some(writer) = queue.writer_if_quiet()
@@ -129,6 +136,11 @@ impl Outbox {
         if !is_done {
             self.filled.notify_one();
         }
+    }
+
+    /// Whether [`Outbox::drain_into`] is doing anything but waiting for frames.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -178,8 +190,10 @@ impl Outbox {
     async fn lend_until_filled(&self, writer: Writer) -> io::Result<Writer> {
         self.queue.lock().writer = Some(Ok(writer));
         loop {
+            self.is_draining.store(false, Relaxed);
             self.filled.notified().await;
-            if self.is_for_queries {
+            self.is_draining.store(true, Relaxed);
+            if self.traffic_class.is_for_queries() {
                 // The thread's other tasks run first, and may add frames to the same write. An idle thread loses no time.
                 tokio::task::yield_now().await;
             }

@@ -22,6 +22,10 @@ impl<R> ReadAhead<R> {
     pub fn new(reader: R) -> Self {
         Self { reader, ahead: Bytes::new() }
     }
+
+    pub fn has_more(&self) -> bool {
+        !self.ahead.is_empty()
+    }
 }
 
 impl<R: AsyncRead + Unpin> AsyncRead for ReadAhead<R> {

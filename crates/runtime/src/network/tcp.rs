@@ -152,7 +152,7 @@ impl Dialer for Tcp {
             }
             let mut socket = socket.connect(peer).await?;
             socket.set_nodelay(true)?;
-            socket.write_u8(traffic_class as u8).await?;
+            socket.write_u8(traffic_class.number()).await?;
             let Some(tls) = &self.tls else { return Ok(plain(socket, &self.sockets)) };
             let name = tls.name.clone().map_or_else(|| host_name(&address), Ok)?;
             let stream = TlsConnector::from(tls.client.clone()).connect(name, Metered::tls(socket)).await?;

@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{Tasks, ThreadPool};
 
-/// A tick may come this part of a period early, to share a wake with another.
-const EARLY_PARTS: u32 = 10;
+/// A tick may come this part of a period early or late, to share a wake with another.
+const SLACK_PARTS: u32 = 6;
 
 pub(super) trait Watched: Send + Sync {
     /// Returns whether another tick is wanted.
@@ -62,9 +62,11 @@ impl Ticker {
     }
 
     async fn run(self: Arc<Self>) {
+        let (slack, mut earliest) = (self.period / SLACK_PARTS, Instant::now());
         while let Some(at) = self.next_time() {
-            sleep_until(at).await;
-            let horizon = Instant::now() + self.period / EARLY_PARTS;
+            sleep_until(at.max(earliest)).await;
+            let horizon = Instant::now() + slack;
+            earliest = horizon + slack;
             let next = || self.queue.lock().due.pop_front_if(|(at, _)| *at <= horizon);
             while let Some((_, connection)) = next() {
                 if connection.upgrade().is_some_and(|connection| connection.tick()) {
