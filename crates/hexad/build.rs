@@ -1,4 +1,4 @@
-//! Finds the commit that `hexad --version` names, and aligns the program for `src/code_pages.rs`.
+//! Finds the commit that `hexad --version` names.
 
 use std::path::Path;
 use std::process::Command;
@@ -10,9 +10,6 @@ fn git(arguments: &[&str]) -> Option<String> {
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    if std::env::var("CARGO_CFG_TARGET_OS").is_ok_and(|os| os == "linux") {
-        println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
-    }
     // Unlike `HEAD` itself, its log changes with every commit. To Cargo, a missing file would always have changed.
     if let Some(log) = git(&["rev-parse", "--git-path", "logs/HEAD"]).filter(|log| Path::new(log).exists()) {
         println!("cargo::rerun-if-changed={log}");

@@ -98,13 +98,9 @@ pub fn guard(budget_bytes: usize, threads: usize) -> std::io::Result<Guard> {
     let mark_bytes = budget_bytes as u64 / 100 * PURGE_ABOVE_PERCENT;
     let mut has_huge_pages = cfg!(target_os = "linux")
         && budget_bytes >= HUGE_PAGES_BUDGET_BYTES_MIN + threads * HUGE_PAGES_BUDGET_BYTES_PER_THREAD;
-    // The switch is for the whole process, and so for its code too. Nothing is allocated while it is on.
-    allow_huge_pages(true);
-    #[cfg(target_os = "linux")]
-    crate::code_pages::make_huge(budget_bytes);
-    allow_huge_pages(has_huge_pages);
     if has_huge_pages {
         keep_freed_pages();
+        allow_huge_pages(true);
     } else {
         hexad_runtime::prepare_threads_with(shrink_thread_cache);
     }

@@ -8,8 +8,6 @@ mod allocator;
 mod certificates;
 mod client;
 mod cluster;
-#[cfg(target_os = "linux")]
-mod code_pages;
 mod config;
 mod demo;
 mod log_writer;
