@@ -23,7 +23,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::queue::delay_of_crowd;
+use crate::queue::CrowdDelays;
 use crate::tuning::{
     LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, QUEUE_DELAY_MAX,
     ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
@@ -119,6 +119,8 @@ struct Peer {
     ping_ended_at: Option<Instant>,
     /// Whether the last ping was answered, and with what.
     pong: Option<Pong>,
+    /// Those that `pong` shows.
+    crowd_delays: CrowdDelays,
     /// When somebody last blamed it for a failure, unless it has been cleared since.
     blamed_at: Option<Instant>,
     /// A moving average.
@@ -190,8 +192,7 @@ impl Peer {
     fn condition(&self, class: Class, timeout: Duration) -> Condition {
         let delays = self.pong.iter().flat_map(|pong| &pong.delays).filter(|(other, _)| *other == class);
         let delay = delays.map(|(_, delay)| *delay).max().unwrap_or_default();
-        let crowd_delay =
-            self.pong.as_ref().map(|pong| delay_of_crowd(&pong.delays, class.level)).unwrap_or_default();
+        let crowd_delay = self.crowd_delays.at(class.level);
         let age = self.ping_ended_at.filter(|_| !delay.is_zero()).map_or(Duration::ZERO, |at| at.elapsed());
         Condition {
             is_down: self.blamed_at.is_some() || self.fails_pings(timeout),
@@ -444,6 +445,8 @@ impl Peers {
             pong.as_ref().map(|_| round_trip.min(std::mem::replace(&mut peer.last_round_trip, round_trip)));
         // A longer wait tells of a fault, and nothing about how quick a healthy peer is.
         let is_sample = pong.is_some() && round_trip <= TIMEOUT_MAX;
+        peer.crowd_delays =
+            pong.as_ref().map(|pong| CrowdDelays::among(pong.delays.clone())).unwrap_or_default();
         (peer.pinged_at, peer.ping_ended_at, peer.pong) = (None, Some(now), pong);
         if peer.was_fit() {
             peer.unconfirmed_since = None;

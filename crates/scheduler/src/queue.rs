@@ -13,6 +13,7 @@
 //! their memory, where taking turns would make all of them late. It also means that a query waits only once:
 //! by its second stage it is older than those that are still waiting for their first.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +23,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::tuning::{CROWD_MIN, LEVEL_FACTOR, MORSEL};
+use crate::tuning::{CROWD_MIN, LEVEL_FACTOR, MORSEL, STEERING_MARGIN};
 use crate::{Class, ClientKey};
 
 /// A job that waits for the disk keeps its thread, and each thread takes a megabyte or two that no pool accounts for.
@@ -47,6 +48,8 @@ struct State {
     last_number: u64,
     /// How many more jobs may hand their core on while they wait for the disk.
     disk_waits_left: usize,
+    /// With when they were found, which takes a look at every class.
+    crowd_delays: Option<(CrowdDelays, Instant)>,
 }
 
 /// What the weight of a class goes by. The lightest comes first.
@@ -110,6 +113,7 @@ impl RunQueue {
             virtual_time: 0,
             last_number: 0,
             disk_waits_left: cores * DISK_WAITS_PER_CORE,
+            crowd_delays: None,
         })))
     }
 
@@ -151,10 +155,18 @@ impl RunQueue {
         classes.filter_map(|class| Some((class, state.classes[&class].delay()?))).collect()
     }
 
-    /// How long the clients that are waiting at `level` have done so. See [`delay_of_crowd`].
+    /// The delay that any client can expect at `level`. It may be a few milliseconds old.
     pub fn crowd_delay(&self, level: u8) -> Duration {
-        let classes = self.0.lock().ranks.get(&Rank { is_flood: false, level }).copied().unwrap_or(0);
-        if (classes as usize) < CROWD_MIN { Duration::ZERO } else { delay_of_crowd(&self.delays(), level) }
+        if self.classes_waiting() < CROWD_MIN {
+            return Duration::ZERO;
+        }
+        if let Some((delays, at)) = &self.0.lock().crowd_delays
+            && at.elapsed() < STEERING_MARGIN / 4
+        {
+            return delays.at(level);
+        }
+        let delays = CrowdDelays::among(self.delays());
+        self.0.lock().crowd_delays.insert((delays, Instant::now())).0.at(level)
     }
 
     /// How many classes have waiters.
@@ -163,17 +175,21 @@ impl RunQueue {
     }
 }
 
-/// The delay that [`CROWD_MIN`] clients have at `level`, which any other client can expect too.
-pub(crate) fn delay_of_crowd(delays: &[(Class, Duration)], level: u8) -> Duration {
-    // In ascending order.
-    let mut longest = [Duration::ZERO; CROWD_MIN];
-    for &(class, delay) in delays {
-        if delay > longest[0] && Rank::of(class) == (Rank { is_flood: false, level }) {
-            longest[0] = delay;
-            longest.sort_unstable();
-        }
+/// For each level, the delay that [`CROWD_MIN`] clients have, which any other client can expect too.
+#[derive(Default)]
+pub(crate) struct CrowdDelays(Vec<(Class, Duration)>);
+
+impl CrowdDelays {
+    pub fn among(mut delays: Vec<(Class, Duration)>) -> Self {
+        delays.retain(|(class, _)| !class.client.is_flood());
+        delays.sort_unstable_by_key(|&(class, delay)| (class.level, Reverse(delay)));
+        let levels = delays.chunk_by(|(one, _), (other, _)| one.level == other.level);
+        Self(levels.filter_map(|level| level.get(CROWD_MIN - 1).copied()).collect())
     }
-    longest[0]
+
+    pub fn at(&self, level: u8) -> Duration {
+        self.0.iter().find(|(class, _)| class.level == level).map_or(Duration::ZERO, |&(_, delay)| delay)
+    }
 }
 
 impl Turn {
