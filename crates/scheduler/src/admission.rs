@@ -209,8 +209,10 @@ impl Admission {
         let (limit, class) = (self.limit(estimate.delay_max, backlog), estimate.main_class);
         let is_too_late = backlog > FORECAST_DELAY_MIN
             && class != Class::background(class.client)
-            && self.in_flight.forecast(class)
-                > if class.is_cheap() { FORECAST_MAX / 2 } else { FORECAST_MAX };
+            // A costly query is never let in while a cheaper one would be refused.
+            && (0..=class.level).map(|level| Class { level, ..class }).any(|class| {
+                self.in_flight.forecast(class) > if class.is_cheap() { FORECAST_MAX / 2 } else { FORECAST_MAX }
+            });
         // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
         // queue had emptied, and then all admitted until it had overshot again.
         if !is_too_late && (backlog <= limit || backlog <= self.random.duration(limit, 2 * limit)) {
