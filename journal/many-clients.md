@@ -47,10 +47,57 @@ one run of line 2 at 400/s had 1.3 cores, and refused a third. No checked answer
 | line 2, main mix | 900/s | 300/s | 3.9 s | 86 ms | 3,680 |
 | line 3, varied, a less optimised build, with a raised priority | 1,200/s | 581/s | 4.1 s (median 153 ms) | 134 ms | 4,994 |
 
-## What remains
+## Why admitted queries starved
 
-- Measure on quiet machines, on 99 nodes, and whether the top rate has moved.
-- A refusal comes only after parsing, confirming the snapshot and fetching the constants. That is much of what a short query costs, so refusals take cores from answers, and are late. Admission should come first while there is any delay.
-- A heavy class gets a sixteenth of one light *client's* share, so very little beside fifty of them. We suspect that of the remaining tail. Dividing the weight by the ratio of the levels' numbers of classes is untried.
-- Long queries are refused once so many clients have one waiting that it would take an eighth of its timeout. No test reaches that rule.
-- Choosing another zone still goes by the client's own queue, so it seldom happens with many clients.
+Each rule had a switch while we measured. The times are simulated, on one core, and each is of that rule alone being off.
+
+| rule | case | without | with, at most |
+| --- | --- | --- | --- |
+| The queue's clock also advances with service | 10 ms of work beside a stream of new clients | not done after 100 ms | 100 ms |
+| A level's weight is divided by the ratio of the levels' numbers of classes | 30 ms beside 50 clients' look-ups | 1.9 s | 0.25 s |
+| A query that has waited 350 ms loses its level's weight | 200 ms beside 50 clients at two levels | 4.3 s | 1.2 s |
+| Jobs that go on report their waits too | 200 ms each, at three times the capacity | over 19 s | 3 s |
+| A long query's wait grows with its own cost | 5 s each, with a minute to run | 504s | none |
+| Zones are chosen by the crowd's delay too | each query from another client, all at one node | over 1 s | 0.35 s |
+
+**We had suspected only the second.** The first showed in the test of zones, where most queries took 50 ms and a few over a second. In start-time fair queueing the clock is the tag of the job in service, and a new
+class starts at the clock. While newcomers keep coming the clock stands still, and whoever has had one morsel is behind all of them for ever. With a few clients there are no newcomers.
+
+**The rule that no test reached was wrong.** It took each long query to cost 500 ms. Dozens of clients' long queries take turns, so all of them timed out together. The fourth row is the same fault one level down: a wait was
+noted only when a job ended, and none did.
+
+Updates' queries skipped admission altogether. In the simulation of 11,000 of them, 442 were refused for want of memory once the schedule had changed a little. They now take turns whenever another query would be refused.
+
+## What a refusal costs
+
+Admission now comes before the snapshot and the constants. That was not enough: with short queries alone, three times the top rate left **28%** of it served. Six nodes on two cores, short queries,
+no writes, a top rate of about 4,000/s, and 12,000/s offered for 6 s, once each:
+
+| | served | answers' p99 | refusals' p99 | a refusal, roughly |
+| --- | --- | --- | --- | --- |
+| before | 3,183/s | 2.8 s | 204 ms | 100 µs |
+| admission first, [thinner HTTP](thin-shell.md#http), the door, and half the forecast for cheap queries | 3,535/s | 0.96 s | 32 ms | 50 µs |
+
+Those four were not measured apart. The door made two thirds of the refusals. It is shut to a client for seven queries and not for a time, since a lone client would otherwise be shut out altogether.
+We did not guess a query's cost from a hash of its unparsed text: two queries that differ in one predicate would pass for each other.
+Half the forecast first refused stars while chains were still let in, so a level is now refused whenever a lighter one is.
+
+## Floods
+
+Fairness among clients did not protect anybody from a flood, for two reasons. The weights of levels applied across clients, so the flood's look-ups outranked the others' joins sixteenfold.
+And a flood keeps every core and socket busy, so the others wait in the kernel at each hop, where our order counts for nothing.
+The simulation has no kernel, and passed all along.
+
+The entry node now tells a flood by what it *sends*, refusals included, and marks it with a reserved range of client keys. So no message changes, and an older node takes it for any client.
+Quiet machine, as below, with the others at half the top rate and the flood at three times it:
+
+| | main mix: others' failures; a star's p99; the flood served | varied mix: the same, for short queries |
+| --- | --- | --- |
+| no floods told apart, and none of the rules above | 303; 157 ms; 2,224/s | 339; 208 ms; 4,436/s |
+| floods come last in the queue | 38; 154 ms; 1,179/s | 143; 231 ms; 3,597/s |
+| and are refused once the others wait 3 ms (kept) | 0; 104 ms; 606/s | 0; 140 ms; 1,769/s |
+
+The price is that cores stay idle which the flood could have used. Twelve floods at once, each only twenty queries a second on a node, are not told from the others, and 9% of the others' queries were refused in the simulation.
+A lower threshold would take the larger clients of a Zipf distribution for floods.
+
+RESULTS

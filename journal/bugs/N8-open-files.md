@@ -14,4 +14,11 @@ Spools go the same way. Each connection could have had one for each attempt of i
 
 `many_spills_leave_open_files_for_each_other_and_for_writes` runs twelve spilling queries beside a writer, with a limit of 128. Before, that node logged "Too many open files".
 
+Nine nodes of 128 MiB on three cores, with a limit of 4,096, 100 clients, 1,800 queries/s of the main mix and 10,000 triples/s, for 15 s. The second line has the new admission too.
+
+| | most open files | "Too many open files" in the logs | failed tries of writes |
+| --- | --- | --- | --- |
+| before | 4,092 | 30 | 7 |
+| after | 557 | 0 | 0 |
+
 The queries spilled because too many had been let in, which [admission](../many-clients.md) deals with. Connections to peers are bounded only by the size of the cluster, about four for each node.
