@@ -155,7 +155,8 @@ fn cut_power_and_check(cluster: &Cluster, acknowledged: Commit) -> Result<(), St
     let zones = BTreeSet::from_iter(ids.iter().map(|&id| cluster.zone_of(id)));
     for zone in &zones {
         let Plan { commit, doubts, .. } = plan_for(cluster, &all_but(cluster, zone))?;
-        if commit < acknowledged {
+        // Even a later commit must be within every shard's reach, or the recovery would ask for `--roll-back`.
+        if commit < acknowledged || doubts.iter().any(|doubt| doubt.contains("no surviving replica")) {
             return Err(format!(
                 "commit {acknowledged} was acknowledged, but without {zone:?} a recovery ends at {commit}: {doubts:?}"
             ));
