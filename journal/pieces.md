@@ -48,8 +48,33 @@ The price is that a parent is no longer a second copy of its halves. Two tests t
 which the next snapshots kept open. It now counts only what a flush can free. While a quarter of the pool is pinned, large memtables are also not merged, since snapshots would keep both copies,
 and a commit overdraws the pool before it flushes. My first version took all of the pool that no store had for pinned; four tests that hoard that memory failed, and it is now counted exactly.
 
+## What it gains and costs
+
+Real processes on a busy machine, once each. `scripts/shard-costs` counts a linked file once, and those that are deleted but open.
+
+| | data | peak | |
+| --- | --- | --- | --- |
+| a split, before (6b40646) | 625 MB | 1,273 MB | 2.04 |
+| a split | 340 MB | 365 MB | 1.07 |
+| a split of a loader's uncut files, beside queries and writes, on a disk of 164 MB | 126 MB | 144 MB | 1.14 |
+| merging two equal loads | 416 MB | 430 MB | 1.03 |
+
+On that disk of 164 MB, a node also repaired the loss of its largest file, and of a file of its dictionary.
+
+`measure live` on 10 million triples, old and new side by side, three times: merging takes 7% longer (1,720 to 1,950 ns a triple, against 1,590 to 1,830). Applying and flushing are the same. A seek of one key takes 2 to 4% longer,
+and batches are within 4% either way. Looking up one term takes 12 to 24% less, which I did not expect and have not explained. The store is 0.02% larger.
+
 ## Found on the way
 
 - Separated runs span the same commits. A merge may raise stamps only to before the first commit of *all* later runs, not just the next; and merging one of them alone for its tombstones would drop none, for ever. Both by reading.
 - The simulated disk counted each hard link as a copy.
 - A store's size after a split is not exactly what it was before. My first test cut sequential ids by the wrong column, which packed so much worse that the disk filled.
+- I planted four bugs, and two survived. A scan that ignores the floor within a block is wrong only once a tombstone has been dropped there, which random histories hardly ever do; it has a test of its own now.
+  The other, settling against only the next run, still has none.
+
+## What remains
+
+- The split of a large shard uses one core, and loads wait until it ends. Its lists could be separated side by side.
+- The files that snapshots keep open are fewer, but have no hard bound.
+- A repair writes the whole dictionary again if one piece of it is gone, although only that piece's buckets need it.
+- Nothing here has run at 64 GiB.

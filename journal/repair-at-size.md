@@ -20,7 +20,22 @@ also overlaps each file's sync and verification with the others' transfer. Syncs
 The default pace is 256 MiB/s. Either node falls back to the old 48 MiB/s while its short queries wait over 5 ms for a core. Running the copy at the lowest priority instead would have starved it just when a
 dead node has overloaded the rest. Nothing senses a saturated network or disk.
 
+625 MB over loopback on a busy machine (`scripts/shard-costs --steps rebuild`), with about 0.8 s for the node's start:
+
+| | default pace | no limit |
+| --- | --- | --- |
+| one chunk in flight (6b40646) | 16.8 s, once | 3.2 s |
+| eight files | 3.4 s | 1.6 s |
+
+So the pace is most of the gain on one machine, and the pipeline doubles what is possible. It matters more as round trips grow.
+
 ## Damage
 
 A node without room for a second copy repairs a replica from its own files. Its sort now gives up its scratch runs piece by piece, and from a donor it fetches only the manifest, files with the
 checksum of a damaged one, and the dictionary's pieces for the damaged buckets. It used to fetch each donor whole.
+
+## What remains
+
+- A copy that is cut short begins again, although its finished pieces could be kept.
+- A replica that is too far behind for the log needs room for a second copy.
+- With only two zones, a lost shard is not split.
