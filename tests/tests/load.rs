@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use hexad_log::{LoadRecord, LoadStep};
 use hexad_node::load::Call;
@@ -61,7 +62,7 @@ fn wait_until_nothing_is_staged(cluster: &Cluster) {
 fn wait_for_staging(cluster: &Cluster, load: &mut Child) {
     while cluster.ids().iter().all(|&id| staged_loads(cluster, id) == 0) {
         assert!(load.try_wait().unwrap().is_none(), "the load ended before it staged anything");
-        std::thread::sleep(std::time::Duration::from_millis(1));
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 
@@ -330,14 +331,29 @@ fn a_load_survives_the_death_of_every_node_once_it_has_exited_with_0() {
 
 /// Nodes 4 and 5 hold no vote, so the log is well and only a shard is short of zones.
 #[test]
-fn a_load_that_only_one_zone_could_hold_is_refused() {
+fn a_load_that_only_one_zone_could_hold_does_not_commit() {
     let cluster = Cluster::builder().nodes(6).memory("128MiB").start();
     cluster.kill_all(&[4, 5]);
-    let stderr = finish(start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(1000))]), 1);
+    let mut load = start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(1000))]);
+    // It waits for the shard to be rebuilt, which begins after two minutes.
+    std::thread::sleep(Duration::from_secs(35));
+    assert_eq!(load.try_wait().unwrap(), None);
+    kill_process(Pid::from_child(&load), Signal::INT).unwrap();
+    let stderr = finish(load, 1);
     assert!(stderr.contains("two zones"), "{stderr}");
     cluster.up();
     assert_eq!(count(&cluster, 1, "?s ?p ?o"), 0);
     wait_until_nothing_is_staged(&cluster);
+}
+
+#[test]
+fn a_load_gives_up_on_silent_nodes_a_minute_after_the_cluster_would() {
+    let cluster = Cluster::builder().nodes(3).set("dead_after", "5s").start();
+    cluster.kill_all(&[2, 3]);
+    wait_until("the log is out of reach", || cluster.query(1, "ASK { ?s ?p ?o }").status == 503);
+    let started = Instant::now();
+    let said = finish(start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(1000))]), 1);
+    assert!((65..120).contains(&started.elapsed().as_secs()), "{:?}: {said}", started.elapsed());
 }
 
 /// A gateway to a node that passes the commit on, and hides the answer. It then refuses a question about
@@ -389,4 +405,56 @@ fn a_file_is_a_base_even_if_its_name_has_characters_that_an_iri_must_escape() {
     finish(start_load(&cluster, 1, &[&path]), 0);
     let subject = &cluster.select(1, "SELECT ?s { ?s ?p ?o }")[0][0];
     assert!(subject.ends_with("/genes%5B1%5D%7C%5E.ttl#brca1>"), "{subject}");
+}
+
+#[test]
+fn a_load_makes_a_few_commits_however_many_shards_there_are() {
+    let cluster = Cluster::builder().nodes(1).set("shards", "40").start();
+    let commit = || cluster.query(1, "ASK { ?s ?p ?o }").ok().commit();
+    let before = commit();
+    finish(start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(2000))]), 0);
+    assert!(commit() - before < 20, "{}", commit() - before);
+    assert_eq!(count(&cluster, 1, "?s ?p ?o . ?o ?q ?r"), 2000);
+}
+
+#[test]
+fn a_load_outlasts_two_silent_zones_and_says_what_it_waits_for() {
+    let cluster = Cluster::start(3);
+    let mut load = start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(200_000))]);
+    wait_for_staging(&cluster, &mut load);
+    (2..=3).for_each(|id| cluster.pause(id));
+    // Longer than it waits for a failure that no silent node explains.
+    std::thread::sleep(Duration::from_secs(42));
+    (2..=3).for_each(|id| cluster.resume(id));
+    let said = finish(load, 0);
+    assert!(said.contains("waiting: nodes [2, 3] are silent"), "{said}");
+    assert_eq!(count(&cluster, 1, "?s ?p ?o . ?o ?q ?r"), 200_000);
+}
+
+/// A load of many billions of triples has that much in every partition.
+#[test]
+fn a_loader_keeps_to_its_memory_although_one_partitions_terms_take_twice_as_much() {
+    const MEMORY_MIB: usize = 96;
+    let cluster = Cluster::start(1);
+    let terms = (0..).map(|n| hexad_model::Term::iri(&format!("urn:{n}:{}", "x".repeat(8 << 10))));
+    let mut command = hexad();
+    command.args(["load", &format!("--memory={MEMORY_MIB}MiB"), "--endpoint", cluster.url(1)]);
+    let mut load = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut input, triples) = (load.stdin.take().unwrap(), 2 * MEMORY_MIB * 128);
+    for term in terms.filter(|term| term.as_ref().bucket() < 16).take(triples) {
+        writeln!(input, "<urn:s> <urn:p> {} .", term.as_ref().to_rdf()).unwrap();
+    }
+    drop(input);
+    let mut peak_kib = 0;
+    while load.try_wait().unwrap().is_none() {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", load.id())).unwrap();
+        let kib = status
+            .lines()
+            .find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB")?.parse().ok());
+        peak_kib = peak_kib.max(kib.unwrap_or(0));
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    finish(load, 0);
+    assert!((1..MEMORY_MIB << 10).contains(&peak_kib), "{peak_kib} KiB");
+    assert_eq!(count(&cluster, 1, "?s ?p ?o FILTER(STRLEN(STR(?o)) > 8192)"), triples);
 }

@@ -17,12 +17,12 @@ use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, StatusCode};
 
 use crate::liveness::Liveness;
+use crate::patience::{Patience, UNEXPLAINED_MAX};
 use crate::progress::Stop;
-use crate::staging::UploadTurns;
 
-/// How long to keep trying when nothing that could answer does.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
-/// The same, for a call that nothing depends on.
+/// What the client waits for is said no more often than this.
+const NOTICE_GAP: Duration = Duration::from_secs(10);
+/// How long to keep trying a call that nothing depends on.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The node that the user named, whose own id we need not know.
@@ -75,7 +75,7 @@ pub(crate) struct Cluster {
     pub runtime: tokio::runtime::Handle,
     pub stop: Arc<Stop>,
     pub liveness: Liveness,
-    pub upload_turns: UploadTurns,
+    last_notice: Mutex<Option<Instant>>,
     /// The endpoint's. Only nodes of this history are listened to.
     history: History,
     layout: Mutex<Arc<Layout>>,
@@ -91,7 +91,18 @@ impl Cluster {
 
     /// Connects with the admin role if the client has it, and otherwise for a load that is confined to `graph`.
     pub async fn connect_for(connection: Connection, graph: Option<&str>) -> Result<Self> {
-        let Connection { http, endpoint } = connection;
+        let started = Instant::now();
+        loop {
+            match Self::try_connect(connection.clone(), graph).await {
+                Err(error) if is_slow(&error) && started.elapsed() < UNEXPLAINED_MAX => {
+                    tokio::time::sleep(RETRY_PAUSE).await
+                }
+                connected => return connected,
+            }
+        }
+    }
+
+    async fn try_connect(Connection { http, endpoint }: Connection, graph: Option<&str>) -> Result<Self> {
         let endpoint = endpoint.trim_end_matches('/').to_owned();
         let mut requests = Requests { http: http.clone(), confined_to: None, introducer: None };
         let mut reply =
@@ -114,7 +125,7 @@ impl Cluster {
             runtime: tokio::runtime::Handle::current(),
             stop: Arc::default(),
             liveness: Liveness::new(http),
-            upload_turns: UploadTurns::default(),
+            last_notice: Mutex::default(),
             history,
             sent_after: OnceLock::new(),
         })
@@ -149,16 +160,31 @@ impl Cluster {
 
     /// After [`Error::Timeout`] some node may have carried the call out. After any other error none has.
     pub fn ask_anyone<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        self.ask_anyone_within(PATIENCE, call)
+        self.ask_anyone_while(self.patiently(), call)
     }
 
     /// As [`Self::ask_anyone`], for a call that is soon repeated, or that may be lost.
     pub fn ask_anyone_briefly<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        self.ask_anyone_within(BRIEF_PATIENCE, call)
+        let started = Instant::now();
+        self.ask_anyone_while(|_| started.elapsed() <= BRIEF_PATIENCE, call)
     }
 
-    fn ask_anyone_within<C: Call>(&self, patience: Duration, call: &C) -> Result<C::Reply> {
-        self.ask_in_turn(patience, call, || {
+    /// Says on standard error what holds the job up, whether or not that is a terminal.
+    pub fn say_waiting(&self, reason: &str) {
+        let mut last = self.last_notice.lock();
+        if last.is_none_or(|last| last.elapsed() >= NOTICE_GAP) {
+            *last = Some(Instant::now());
+            eprintln!("waiting: {reason}");
+        }
+    }
+
+    fn patiently(&self) -> impl FnMut(&Error) -> bool {
+        let mut patience = Patience::new(self);
+        move |failure| patience.outlasts(&failure.to_string(), is_slow(failure))
+    }
+
+    fn ask_anyone_while<C: Call>(&self, goes_on: impl FnMut(&Error) -> bool, call: &C) -> Result<C::Reply> {
+        self.ask_in_turn(goes_on, call, || {
             use rand::seq::IndexedRandom;
             let layout = self.layout();
             let others = layout.placement.members().choose_multiple(&mut rand::rng(), STAND_INS_MAX);
@@ -169,7 +195,7 @@ impl Cluster {
     /// Asks a random replica, so that all of them share the work.
     pub fn ask_shard<C: Call>(&self, shard: ShardId, call: &C) -> Result<C::Reply> {
         let mut is_retry = false;
-        let reply = self.ask_in_turn(PATIENCE, call, || {
+        let reply = self.ask_in_turn(self.patiently(), call, || {
             use rand::seq::SliceRandom;
             self.stop.check()?;
             let layout = if is_retry { self.fetch_layout(0)? } else { self.layout() };
@@ -182,24 +208,24 @@ impl Cluster {
             Ok(nodes)
         });
         reply.map_err(|error| match error {
-            Error::Unavailable(reason) | Error::LogUnanswered(reason) | Error::Timeout(reason) => {
-                Error::Unavailable(format!("shard {shard}: {reason}"))
-            }
+            Error::Unavailable(reason)
+            | Error::LogUnanswered(reason)
+            | Error::Timeout(reason)
+            | Error::Overloaded(reason) => Error::Unavailable(format!("shard {shard}: {reason}")),
             other => other,
         })
     }
 
     fn ask_in_turn<C: Call>(
         &self,
-        patience: Duration,
+        mut goes_on: impl FnMut(&Error) -> bool,
         call: &C,
         mut round: impl FnMut() -> Result<Vec<NodeId>>,
     ) -> Result<C::Reply> {
         let request = encode(call)?;
-        let started = Instant::now();
         let mut failure = Error::Unavailable("no node serves it".into());
         let mut is_in_doubt = false;
-        'rounds: while started.elapsed() <= patience {
+        'rounds: while goes_on(&failure) {
             let mut nodes = round()?;
             nodes.sort_by_key(|&node| self.liveness.is_suspect(node));
             for node in nodes {
@@ -209,7 +235,7 @@ impl Cluster {
                         Err(error) => error,
                     };
                 is_in_doubt |= matches!(failure, Error::Timeout(_));
-                if !is_transient(&failure) || started.elapsed() > patience {
+                if !is_transient(&failure) || !goes_on(&failure) {
                     break 'rounds;
                 }
             }
@@ -267,11 +293,16 @@ fn encode(call: &impl Call) -> Result<Bytes> {
 
 /// Whether another node, or a later try, might do better.
 pub(crate) fn is_transient(error: &Error) -> bool {
-    error.is_unavailable() || matches!(error, Error::Timeout(_))
+    error.is_unavailable() || is_slow(error)
+}
+
+/// Whether the node may only have had too much to do.
+pub(crate) fn is_slow(error: &Error) -> bool {
+    matches!(error, Error::Timeout(_) | Error::Overloaded(_))
 }
 
 /// What a node answered. Its errors are [`Error::Timeout`] if the node may have carried the request out,
-/// [`Error::Unavailable`] if it has not but might later, and [`Error::Invalid`] if it never will.
+/// [`Error::Unavailable`] or [`Error::Overloaded`] if it has not but might later, and [`Error::Invalid`] if it never will.
 pub(crate) struct Reply {
     status: StatusCode,
     /// Whether a node says that it has not carried the request out. A proxy's status says nothing of that.
@@ -309,7 +340,8 @@ impl Reply {
         let message =
             format!("{base} answered {status}: {}", problem["detail"].as_str().unwrap_or("no details"));
         Err(match status {
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => Error::Unavailable(message),
+            StatusCode::TOO_MANY_REQUESTS => Error::Overloaded(message),
+            StatusCode::SERVICE_UNAVAILABLE => Error::Unavailable(message),
             StatusCode::CONFLICT => Error::Conflict(message),
             StatusCode::FORBIDDEN => Error::Forbidden(message),
             _ if status.is_client_error() => Error::Invalid(message),

@@ -5,13 +5,13 @@
 //!
 //! ```text
 //! input   parse in parallel into chunks: distinct terms, and quads of small numbers
-//! terms   shard by shard: find the new terms, reserve ids, stage a dictionary, have it adopted, check for races
+//! terms   in waves of shards: find the new terms, reserve ids, stage dictionaries, have them adopted, check for races
 //! hubs    declare the objects that the load's own counts show to be hubs
 //! runs    sort each chunk six ways, merge into one run for each shard and order, stage them
 //! load    commit, once two zones hold every shard's runs
 //! ```
 //!
-//! A load of a few quads is sent as one ordinary write instead (`small`). A client without the admin role sends
+//! A load of a few quads for each node is sent as one ordinary write instead (`small`). A client without the admin role sends
 //! plain lists in place of store files, and is confined to one graph (see `hexad_node::load::confined`).
 //!
 //! Between steps everything waits in nameless scratch files, so memory does not grow with the input. A load
@@ -33,6 +33,7 @@ mod load;
 mod lookup;
 mod parallel;
 mod partitions;
+mod patience;
 mod progress;
 mod runs;
 mod scratch;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hexad_log::{LoadOutcome, LoadStep, SizeBound};
 use hexad_model::{Commit, Error, Placement, Result, Term};
-use hexad_node::load::{CountQuads, ReplaceQuads};
+use hexad_node::load::CountQuads;
 use indicatif::ProgressBar;
 
 use crate::cluster::Cluster;
@@ -18,7 +18,8 @@ use crate::scratch::ScratchSpace;
 use crate::session::{Session, unexpected, until_allowed};
 use crate::settings::Settings;
 use crate::signals::SIGNAL_SPREAD_TIME;
-use crate::{input, parallel, runs, shrink, small, staging, terms};
+use crate::staging::Stager;
+use crate::{input, runs, shrink, small, terms};
 
 /// How often a replacement is tried in a cluster that takes no [`SizeBound`] yet, where any insert is in its way.
 const UNBOUNDED_TRIES_MAX: usize = 20;
@@ -26,6 +27,7 @@ const UNBOUNDED_TRIES_MAX: usize = 20;
 /// What every step needs.
 pub(crate) struct Job<'a> {
     pub session: &'a Session<'a>,
+    pub stager: Stager<'a>,
     pub settings: &'a Settings,
     /// As it was when the load opened. Replicas may move since, but the shards stay.
     pub placement: &'a Placement,
@@ -81,13 +83,11 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
     let quads = parsed.quad_count;
 
     // A restore needs the log's check that nothing else has been inserted, and takes terms that a write would refuse.
-    let may_be_write = small::fits_one_write(&parsed)
-        && inputs.empty_at.is_none()
-        && (takes_bounds(cluster) || !settings.refuses_shrinking);
+    let may_be_write = inputs.empty_at.is_none() && (takes_bounds(cluster) || !settings.refuses_shrinking);
     let session = steps.run("open", Amount::Pieces(1), |progress| match may_be_write {
-        true if quads <= small::ALWAYS_WRITTEN_QUADS_MAX => Ok(None),
-        true => Session::try_open(cluster),
-        false => Session::open(cluster, progress).map(Some),
+        true if small::is_best_written(&parsed, &cluster.layout()) => Ok(None),
+        true if small::fits_one_write(&parsed) => Session::try_open(cluster),
+        _ => Session::open(cluster, progress).map(Some),
     });
     let Some(session) = &session.map_err(Failure::NothingChanged)? else {
         let commit =
@@ -102,11 +102,18 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
 
         let placement = session.fetch_layout(session.load).map_err(abort)?.placement.clone();
         partitions.check_fit(&placement).map_err(abort)?;
-        let job = Job { session, settings, placement: &placement, partitions: &partitions, space: &space };
+        let job = Job {
+            session,
+            stager: Stager::new(session, settings),
+            settings,
+            placement: &placement,
+            partitions: &partitions,
+            space: &space,
+        };
         let Built { runs, new_terms, lost_races } =
             build(&job, parsed, inputs.empty_at, &mut steps).map_err(abort)?;
         let commit = steps.run("commit", Amount::Pieces(1), |progress| commit(&job, &runs, progress))?;
-        let staged_bytes = runs.files.iter().flatten().map(|file| file.bytes.len()).sum();
+        let staged_bytes = runs.files.values().flatten().map(|file| file.bytes.len()).sum();
         let staged =
             StagedReport { new_terms, lost_races, staged_bytes, scratch_peak_bytes: space.peak_bytes() };
         Ok(Report { commit, quads, staged: Some(staged), times: steps.times })
@@ -154,17 +161,14 @@ fn write(
     settings: &Settings,
     progress: &ProgressBar,
 ) -> Result<Commit, Failure> {
-    let write = small::as_write(parsed, settings.replaced_graph()).map_err(Failure::NothingChanged)?;
+    let mut write = small::as_write(parsed, settings.replaced_graph()).map_err(Failure::NothingChanged)?;
     // A sending that arrives when the log has forgotten its key must not be applied again.
     cluster.date_calls().map_err(Failure::NothingChanged)?;
     let (triples, mut is_in_doubt) = (small::distinct_quads(&write), false);
     let outcome = until_allowed(cluster, progress, || {
-        let bound = shrink::check(cluster, settings, triples)?;
+        write.bound = shrink::check(cluster, settings, triples)?;
         cluster.stop.check_signals()?;
-        let written = match bound {
-            Some(bound) => cluster.ask_anyone(&ReplaceQuads { write: write.clone(), bound }),
-            None => cluster.ask_anyone(&write),
-        };
+        let written = small::send(cluster, &write);
         is_in_doubt = matches!(written, Err(Error::Timeout(_)));
         match written {
             Err(Error::Conflict(_)) => Ok(LoadOutcome::Wait(shrink::MAY_HAVE_GROWN.into())),
@@ -179,14 +183,14 @@ fn write(
     }
 }
 
-fn build(job: &Job<'_>, parsed: Parsed, empty_at: Option<Commit>, steps: &mut Steps) -> Result<Built> {
+fn build(job: &Job<'_>, mut parsed: Parsed, empty_at: Option<Commit>, steps: &mut Steps) -> Result<Built> {
     let (session, cluster) = (job.session, job.session.cluster);
     if let Some(commit) = empty_at {
         session.take(LoadStep::RequireNoInsertAfter(commit))?;
     }
 
     let (numbered, layout) = steps.run("terms", Amount::Pieces(2 * job.partitions.count()), |progress| {
-        let numbered = terms::number(job, parsed.segments, progress)?;
+        let numbered = terms::number(job, &mut parsed, progress)?;
         for graph in numbered.look_up(job, job.settings.replaced_graph().iter().map(Term::as_ref))? {
             session.take(LoadStep::ClearAtCommit(graph))?;
         }
@@ -216,10 +220,7 @@ fn commit(job: &Job<'_>, runs: &Runs, progress: &ProgressBar) -> Result<Commit, 
     let (mut was_asked_for, takes_bounds) = (false, takes_bounds(session.cluster));
     let mut step = || {
         // Each replica is asked again what it holds: it may have lost its disk since.
-        let shards: Vec<_> =
-            job.placement.shards().iter().zip(&runs.files).filter(|(_, it)| !it.is_empty()).collect();
-        let stage = |(shard, files): (&hexad_model::Shard, &Vec<_>)| staging::stage(session, shard.id, files);
-        let staged = parallel::map(shards, job.settings.threads, stage)?;
+        let staged = job.stager.stage(&runs.files)?;
         let bound = shrink::check(session.cluster, job.settings, runs.additions.quads)?;
         if let Some(bound) = bound.filter(|_| !takes_bounds) {
             session.take(LoadStep::RequireNoInsertAfter(bound.snapshot))?;

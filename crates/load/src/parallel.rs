@@ -1,7 +1,7 @@
 //! Work shared among plain threads.
 
 use hexad_model::Result;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 /// Maps `items` on up to `threads` threads, and returns the results in the items' order. Each thread makes
 /// one `state` and reuses it. After an error no further item is begun.
@@ -48,4 +48,33 @@ pub(crate) fn map<T: Send, R: Send>(
     work: impl Fn(T) -> Result<R> + Sync,
 ) -> Result<Vec<R>> {
     map_with(items, threads, || Ok(()), |(), item| work(item))
+}
+
+/// Lets only so many threads compute at once, so that more of them can wait for the cluster.
+pub(crate) struct Cores {
+    free: Mutex<usize>,
+    freed: Condvar,
+}
+
+/// The right to compute, until it is dropped.
+pub(crate) struct Core<'a>(&'a Cores);
+
+impl Cores {
+    pub fn new(count: usize) -> Self {
+        Self { free: Mutex::new(count), freed: Condvar::new() }
+    }
+
+    pub fn take(&self) -> Core<'_> {
+        let mut free = self.free.lock();
+        self.freed.wait_while(&mut free, |free| *free == 0);
+        *free -= 1;
+        Core(self)
+    }
+}
+
+impl Drop for Core<'_> {
+    fn drop(&mut self) {
+        *self.0.free.lock() += 1;
+        self.0.freed.notify_one();
+    }
 }

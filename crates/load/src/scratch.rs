@@ -1,10 +1,10 @@
 //! Temporary files that cannot be left behind.
 //!
-//! A scratch file has no name, so the system reclaims it however the process ends. It is only appended to,
+//! A scratch file has no name, so the system reclaims it however the process ends. It only grows,
 //! and it disappears with the last [`Extent`] that points into it.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -57,12 +57,16 @@ pub(crate) struct Scratch(Arc<ScratchFile>);
 
 impl Scratch {
     pub fn put(&self, bytes: &[u8]) -> io::Result<Extent> {
-        let ScratchFile { file, space, .. } = &*self.0;
-        let len = bytes.len() as u64;
-        let start = self.0.len.fetch_add(len, Relaxed);
+        let extent = self.reserve(bytes.len() as u64);
+        extent.clone().fill_front(bytes)?;
+        Ok(extent)
+    }
+
+    /// An extent that is to be [filled](Extent::fill_front).
+    pub fn reserve(&self, len: u64) -> Extent {
+        let (start, space) = (self.0.len.fetch_add(len, Relaxed), &self.0.space);
         space.peak_bytes.fetch_max(space.used_bytes.fetch_add(len, Relaxed) + len, Relaxed);
-        file.write_all_at(bytes, start).map_err(|error| space.explain(error))?;
-        Ok(Extent { file: self.0.clone(), start, len })
+        Extent { file: self.0.clone(), start, len }
     }
 
     /// For [`Extent::read_compressed`].
@@ -104,14 +108,14 @@ impl Extent {
         self.len
     }
 
-    pub fn read(&self) -> io::Result<Vec<u8>> {
+    pub fn read_all(&self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.clone().take_front(usize::MAX, &mut bytes)?;
         Ok(bytes)
     }
 
     pub fn read_compressed(&self) -> io::Result<Vec<u8>> {
-        lz4_flex::block::decompress_size_prepended(&self.read()?).map_err(io::Error::other)
+        lz4_flex::block::decompress_size_prepended(&self.read_all()?).map_err(io::Error::other)
     }
 
     /// Moves up to `max_bytes` from the front of the extent to the end of `out`.
@@ -119,10 +123,31 @@ impl Extent {
         let taken = self.len.min(max_bytes as u64);
         let old_len = out.len();
         out.resize(old_len + taken as usize, 0);
-        let read = self.file.file.read_exact_at(&mut out[old_len..], self.start);
-        read.map_err(|error| self.file.space.explain(error))?;
-        self.start += taken;
-        self.len -= taken;
-        Ok(())
+        self.read_exact(&mut out[old_len..])
+    }
+
+    /// Writes `bytes` at the front of the extent, which then begins after them.
+    pub fn fill_front(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let start = self.advance(bytes.len());
+        self.file.file.write_all_at(bytes, start).map_err(|error| self.file.space.explain(error))
+    }
+
+    /// Gives where the extent began.
+    fn advance(&mut self, bytes: usize) -> u64 {
+        self.len = self.len.checked_sub(bytes as u64).expect("the bytes are within the extent");
+        self.start += bytes as u64;
+        self.start - bytes as u64
+    }
+}
+
+impl Read for Extent {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let taken = self.len.min(buffer.len() as u64) as usize;
+        let start = self.advance(taken);
+        self.file
+            .file
+            .read_exact_at(&mut buffer[..taken], start)
+            .map_err(|error| self.file.space.explain(error))?;
+        Ok(taken)
     }
 }

@@ -7,15 +7,18 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::RecvTimeoutError;
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters};
-use hexad_model::{Commit, Error, Layout, Result};
+use hexad_model::{Commit, Error, Format, Layout, Result};
 use indicatif::ProgressBar;
 
-use crate::cluster::{Cluster, PATIENCE};
+use crate::cluster::Cluster;
+use crate::patience::{Patience, UNMENTIONED_MAX};
 use crate::shrink::MAY_HAVE_GROWN;
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const WAIT_FIRST: Duration = Duration::from_millis(20);
 const WAIT_LONGEST: Duration = Duration::from_secs(1);
+/// A try may ask every node twice. So a node gets about a hundred such questions a second, however many loads wait.
+const WAIT_PER_OPEN_LOAD: Duration = Duration::from_millis(20);
 /// The longest wait for a split or a spreading hub.
 const WAIT_TOTAL_MAX: Duration = Duration::from_secs(3600);
 
@@ -73,7 +76,7 @@ impl<'a> Session<'a> {
         progress: &ProgressBar,
         mut step: impl FnMut() -> Result<LoadStep>,
     ) -> Result<LoadOutcome> {
-        let mut short_since = None;
+        let mut patience = None;
         until_allowed(self.cluster, progress, || {
             let outcome = self.try_step(step()?)?;
             let reason = match outcome {
@@ -83,9 +86,12 @@ impl<'a> Session<'a> {
                 }
                 LoadOutcome::TooFewZones(reason) => {
                     self.has_lacked_zones.store(true, Relaxed);
-                    if short_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+                    // A zone that is not whole is catching up, unless a node of it is silent.
+                    if !patience.get_or_insert_with(|| Patience::new(self.cluster)).outlasts(&reason, true) {
                         return Err(Error::Unavailable(reason));
                     }
+                    // The files may have been staged on nodes that no longer hold their shard.
+                    self.cluster.fetch_layout(0)?;
                     reason
                 }
                 LoadOutcome::MayHaveGrown => MAY_HAVE_GROWN.to_owned(),
@@ -130,7 +136,12 @@ impl<'a> Session<'a> {
         std::thread::scope(|scope| {
             let _alive = alive;
             scope.spawn(|| {
-                let heartbeat = LoadRecord::Step(self.load, LoadStep::KeepAlive);
+                let step = if self.cluster.layout().format >= Format::V14 {
+                    LoadStep::Heartbeat
+                } else {
+                    LoadStep::KeepAlive
+                };
+                let heartbeat = LoadRecord::Step(self.load, step);
                 while until.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
                     // The command cannot end while a heartbeat is being tried.
                     if let Ok(outcome @ LoadOutcome::Aborted) = self.cluster.ask_anyone_briefly(&heartbeat) {
@@ -154,16 +165,20 @@ pub(crate) fn until_allowed(
     loop {
         cluster.stop.check()?;
         match ask()? {
-            LoadOutcome::Wait(reason) if started.elapsed() < WAIT_TOTAL_MAX => progress.set_message(reason),
+            LoadOutcome::Wait(reason) if started.elapsed() < WAIT_TOTAL_MAX => {
+                if started.elapsed() > UNMENTIONED_MAX {
+                    cluster.say_waiting(&reason);
+                }
+                progress.set_message(reason);
+            }
             outcome => {
                 progress.set_message("");
                 return Ok(outcome);
             }
         }
-        std::thread::sleep(pause);
-        pause = WAIT_LONGEST.min(pause * 3 / 2);
-        // The wait may be for files that were staged on nodes that no longer hold their shard.
-        cluster.fetch_layout(0)?;
+        // At random, so that loaders which were turned away together do not come back together.
+        std::thread::sleep(pause.mul_f64(rand::random_range(0.5..1.5)));
+        pause = WAIT_LONGEST.max(WAIT_PER_OPEN_LOAD * cluster.layout().loads.len() as u32).min(pause * 3 / 2);
     }
 }
 

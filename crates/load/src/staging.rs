@@ -8,17 +8,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::{abortable, join_all};
 use futures::stream::FuturesUnordered;
 use hexad_log::Staged;
 use hexad_model::{Error, NodeId, Placement, Result, Shard, ShardId};
 use hexad_node::load::ListStaged;
 use hexad_node::load::confined::ListKind;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
-use crate::cluster::{Cluster, PATIENCE, RETRY_PAUSE, Reply, is_transient};
+use crate::cluster::{Cluster, RETRY_PAUSE, Reply, is_slow, is_transient};
+use crate::patience::Patience;
 use crate::scratch::Extent;
 use crate::session::Session;
+use crate::settings::Settings;
 
 const PIECE_BYTES: usize = 256 << 10;
 /// An upload is given up when the node has taken nothing for this long.
@@ -29,47 +33,139 @@ const VERIFY_BYTES_PER_SECOND: u64 = 50 << 20;
 const FURTHER_COPIES_WAIT_MIN: Duration = Duration::from_secs(3);
 
 /// How many lists of triples the smallest node takes at once from one client. A list of terms takes all their memory.
-const LISTS_AT_ONCE: u32 = 4;
+/// Other requests keep to this too, since each needs a connection.
+const REQUESTS_PER_NODE_MAX: u32 = 4;
+/// An upload holds under 1 MiB.
+const MEMORY_BYTES_PER_UPLOAD: usize = 8 << 20;
+const UPLOADS_MAX: usize = 192;
+/// With many loaders a node has enough to do, and further uploads would only time out in its queue.
+const UPLOADS_PER_NODE_OF_ALL_LOADERS: usize = 12;
+const UPLOADS_MIN: usize = 6;
 
-/// Has a confined load's lists wait here for their turn at each node. There they would be taken for stalled.
-#[derive(Default)]
-pub(crate) struct UploadTurns(Mutex<BTreeMap<NodeId, Arc<Semaphore>>>);
-
-impl UploadTurns {
-    /// `None` at once for a file that is not a list.
-    async fn wait(&self, node: NodeId, name: &str) -> Option<OwnedSemaphorePermit> {
-        let weight = if ListKind::of_name(name).ok()? == ListKind::Terms { LISTS_AT_ONCE } else { 1 };
-        let new = || Arc::new(Semaphore::new(LISTS_AT_ONCE as usize));
-        let turns = self.0.lock().entry(node).or_insert_with(new).clone();
-        turns.acquire_many_owned(weight).await.ok()
-    }
-}
-
+#[derive(Clone)]
 pub(crate) struct BuiltFile {
     pub name: String,
     pub bytes: Extent,
 }
 
-/// Sends what is missing to every replica that answers. It fails unless two zones then hold all the files. Whether the
-/// same two hold all the rest is for the log to say.
-pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) -> Result<Staged> {
-    let cluster = session.cluster;
-    let mut short_since = None;
-    loop {
-        cluster.stop.check()?;
-        let (staged, failures) =
-            offer(session, shard, files, short_since.is_some() || session.has_lacked_zones());
-        if files.is_empty() || may_be_enough(&staged, &cluster.layout().placement) {
-            return Ok(staged);
+/// Has one load's requests wait here for their turn. At a node they would be taken for stalled.
+pub(crate) struct Stager<'a> {
+    session: &'a Session<'a>,
+    turns: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
+    uploads: Semaphore,
+}
+
+impl<'a> Stager<'a> {
+    pub fn new(session: &'a Session<'a>, settings: &Settings) -> Self {
+        let layout = session.cluster.layout();
+        let share =
+            UPLOADS_PER_NODE_OF_ALL_LOADERS * layout.placement.members().len() / layout.loads.len().max(1);
+        let uploads =
+            share.min(settings.memory_bytes / MEMORY_BYTES_PER_UPLOAD).clamp(UPLOADS_MIN, UPLOADS_MAX);
+        Self { session, turns: Mutex::default(), uploads: Semaphore::new(uploads) }
+    }
+
+    /// Sends what is missing to every replica that answers, for all shards at once. It fails unless two zones then hold
+    /// all the files of each. Whether those zones will do is for the log to say.
+    pub fn stage(&self, files: &BTreeMap<ShardId, Vec<BuiltFile>>) -> Result<Vec<Staged>> {
+        let cluster = self.session.cluster;
+        let mut patience = None;
+        loop {
+            cluster.stop.check()?;
+            let to_suspects = patience.is_some() || self.session.has_lacked_zones();
+            let offers = files.iter().map(|(&shard, files)| self.offer(shard, files, to_suspects));
+            let (offers, layout) = (cluster.runtime.block_on(join_all(offers)), cluster.layout());
+            let short =
+                offers.iter().filter(|(it, _)| !it.files.is_empty() && !may_be_enough(it, &layout.placement));
+            let is_refused = |failures: &[Error]| !failures.iter().all(is_transient);
+            let Some((Staged { shard, .. }, failures)) =
+                short.max_by_key(|(_, failures)| is_refused(failures))
+            else {
+                return Ok(offers.into_iter().map(|(staged, _)| staged).collect());
+            };
+            let reasons = Vec::from_iter(failures.iter().map(Error::to_string)).join("; ");
+            let reason = format!("shard {shard} cannot be stored in two zones ({reasons})");
+            let is_slow = failures.iter().any(is_slow);
+            if is_refused(failures)
+                || !patience.get_or_insert_with(|| Patience::new(cluster)).outlasts(&reason, is_slow)
+            {
+                return Err(Error::Unavailable(reason));
+            }
+            // Each round asks every replica, so larger clusters are asked less often.
+            std::thread::sleep(RETRY_PAUSE * files.len().isqrt() as u32);
+            cluster.fetch_layout(0)?;
         }
-        let is_refused = failures.iter().any(|failure| !is_transient(failure));
-        if is_refused || short_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
-            let failures: Vec<String> = failures.iter().map(Error::to_string).collect();
-            let reason = format!("shard {shard} cannot be stored in two zones ({})", failures.join("; "));
-            return Err(Error::Unavailable(reason));
+    }
+
+    /// Runs `build`, and meanwhile sends the files that it passes to its argument. They wait on disk, so it is never held
+    /// up. [`Self::stage`] makes up for whatever fails here.
+    pub fn sending_ahead<T>(
+        &self,
+        build: impl FnOnce(&(dyn Fn(ShardId, &BuiltFile) + Sync)) -> Result<T>,
+    ) -> Result<T> {
+        let cluster = self.session.cluster;
+        let (queue, queued) = mpsc::unbounded::<(ShardId, BuiltFile)>();
+        let (sending, abort) = abortable(queued.for_each_concurrent(None, |(shard, file)| async move {
+            send_to(cluster, shard, false, |node| self.upload(node, shard, &file)).await;
+        }));
+        std::thread::scope(|scope| {
+            scope.spawn(|| cluster.runtime.block_on(sending));
+            build(&move |shard, file| drop(queue.unbounded_send((shard, file.clone()))))
+                .inspect_err(|_| abort.abort())
+        })
+    }
+
+    async fn offer(&self, shard: ShardId, files: &[BuiltFile], to_suspects: bool) -> (Staged, Vec<Error>) {
+        let Session { cluster, load, .. } = *self.session;
+        let (names, offered_after) =
+            (files.iter().map(|file| file.name.clone()).collect(), self.session.layout_known_through());
+        let (mut staged, mut failures) =
+            (Staged { shard, files: names, holders: Vec::new(), offered_after }, Vec::new());
+        if files.is_empty() {
+            return (staged, failures);
         }
-        std::thread::sleep(RETRY_PAUSE);
-        cluster.fetch_layout(0)?;
+        let complete = |node| async move {
+            let held = self.in_turn(node, 1, cluster.ask(node, &ListStaged { load, shard })).await?;
+            for file in files {
+                if !held.contains(&file.name) {
+                    self.upload(node, shard, file).await?;
+                }
+            }
+            Ok(())
+        };
+        for (node, outcome) in send_to(cluster, shard, to_suspects, complete).await {
+            match outcome {
+                Ok(()) => staged.holders.push(node),
+                Err(error) => failures.push(error),
+            }
+        }
+        (staged, failures)
+    }
+
+    async fn upload(&self, node: NodeId, shard: ShardId, file: &BuiltFile) -> Result<()> {
+        let is_alone = matches!(ListKind::of_name(&file.name), Ok(ListKind::Terms));
+        let send = async {
+            let _memory = self.uploads.acquire().await;
+            // Boxed, since thousands may be waiting for their turn.
+            Box::pin(upload(self.session, node, shard, file)).await
+        };
+        self.in_turn(node, if is_alone { REQUESTS_PER_NODE_MAX } else { 1 }, send).await
+    }
+
+    async fn in_turn<T>(
+        &self,
+        node: NodeId,
+        weight: u32,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let new = || Arc::new(Semaphore::new(REQUESTS_PER_NODE_MAX as usize));
+        let (turns, queued_at) = (self.turns.lock().entry(node).or_insert_with(new).clone(), Instant::now());
+        let _turn = turns.acquire_many(weight).await;
+        // Or all that wait for a frozen node would find that out one after another.
+        if self.session.cluster.liveness.has_stalled_since(node, queued_at) {
+            return Err(Error::Timeout(format!("node {node} has stalled")));
+        }
+        request.await
     }
 }
 
@@ -80,73 +176,29 @@ fn may_be_enough(staged: &Staged, placement: &Placement) -> bool {
     holding >= placement.count_zones(serving()).clamp(1, 2)
 }
 
-/// Sends a file ahead, while others are still being built. [`stage`] makes up for whatever fails here.
-pub(crate) fn send_ahead(session: &Session<'_>, shard: ShardId, file: &BuiltFile) {
-    let cluster = session.cluster;
-    let nodes = replicas(cluster, shard).into_iter().filter(|&node| !cluster.liveness.is_suspect(node));
-    send_to(cluster, shard, nodes.collect(), async |node| upload(session, node, shard, file).await);
-}
-
-fn replicas(cluster: &Cluster, shard: ShardId) -> Vec<NodeId> {
-    let layout = cluster.layout();
-    layout
-        .placement
-        .shard(shard)
-        .into_iter()
-        .flat_map(|shard| &shard.replicas)
-        .map(|replica| replica.node)
-        .collect()
-}
-
-fn offer(
-    session: &Session<'_>,
-    shard: ShardId,
-    files: &[BuiltFile],
-    to_suspects: bool,
-) -> (Staged, Vec<Error>) {
-    let (cluster, offered_after) = (session.cluster, session.layout_known_through());
-    let nodes = replicas(cluster, shard)
-        .into_iter()
-        .filter(|&node| to_suspects || !cluster.liveness.is_suspect(node));
-    let outcomes = send_to(cluster, shard, nodes.filter(|_| !files.is_empty()).collect(), async |node| {
-        let held = cluster.ask(node, &ListStaged { load: session.load, shard }).await?;
-        for file in files.iter().filter(|file| !held.contains(&file.name)) {
-            upload(session, node, shard, file).await?;
-        }
-        Ok(())
-    });
-    let names = files.iter().map(|file| file.name.clone()).collect();
-    let mut staged = Staged { shard, files: names, holders: Vec::new(), offered_after };
-    let mut failures = Vec::new();
-    for (node, outcome) in outcomes {
-        match outcome {
-            Ok(()) => staged.holders.push(node),
-            Err(error) => failures.push(error),
-        }
-    }
-    (staged, failures)
-}
-
-/// Runs `send` for all of `nodes` at once. Those that are left behind must later fetch the files from a peer.
-fn send_to(
+/// Runs `send` for all of the shard's replicas at once. Those that are left behind must later fetch the files from a peer.
+async fn send_to<F: Future<Output = Result<()>>>(
     cluster: &Cluster,
     shard: ShardId,
-    nodes: Vec<NodeId>,
-    send: impl AsyncFn(NodeId) -> Result<()>,
+    to_suspects: bool,
+    send: impl Fn(NodeId) -> F,
 ) -> Vec<(NodeId, Result<()>)> {
-    let outcomes =
-        cluster.runtime.block_on(without_stragglers(&cluster.layout().placement, shard, &nodes, send));
+    let placement = &cluster.layout().placement;
+    let mut nodes =
+        placement.shard(shard).map_or(Vec::new(), |shard| shard.replicas.iter().map(|it| it.node).collect());
+    nodes.retain(|&node| to_suspects || !cluster.liveness.is_suspect(node));
+    let outcomes = without_stragglers(placement, shard, &nodes, send).await;
     let left_behind = nodes.into_iter().filter(|node| outcomes.iter().all(|(ended, _)| ended != node));
     left_behind.for_each(|node| cluster.liveness.note_slow(node));
     outcomes
 }
 
 /// Waits for every zone, but not for a node that is far slower than another copy in its own zone.
-async fn without_stragglers(
+async fn without_stragglers<F: Future<Output = Result<()>>>(
     placement: &Placement,
     shard: ShardId,
     nodes: &[NodeId],
-    send: impl AsyncFn(NodeId) -> Result<()>,
+    send: impl Fn(NodeId) -> F,
 ) -> Vec<(NodeId, Result<()>)> {
     let (started, send) = (tokio::time::Instant::now(), &send);
     let mut sending: FuturesUnordered<_> =
@@ -173,7 +225,6 @@ async fn without_stragglers(
 
 async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &BuiltFile) -> Result<()> {
     let base = session.cluster.url_of(node)?;
-    let _turn = session.cluster.upload_turns.wait(node, &file.name).await;
     let due = Arc::new(Mutex::new(Instant::now() + STALL_MAX));
     let verify_time = Duration::from_secs(file.bytes.len() / VERIFY_BYTES_PER_SECOND);
     let pieces =

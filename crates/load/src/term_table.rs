@@ -35,6 +35,9 @@ impl Default for TermTable {
 }
 
 impl TermTable {
+    /// Beside its text, with the slots counted as half full, which is what they are on average.
+    pub const BYTES_PER_TERM: usize = size_of::<u32>() + 2 * size_of::<Slot>();
+
     /// Appends the number of each term.
     pub fn number<'a>(&mut self, mut terms: impl Iterator<Item = TermRef<'a>>, numbers: &mut Vec<u32>) {
         let mut batch = Vec::with_capacity(BATCH_TERMS);
@@ -108,9 +111,8 @@ impl TermTable {
         (0..self.len()).map(|number| self.get(number))
     }
 
-    /// With the slots counted as half full, which is what they are on average.
     pub fn size_bytes(&self) -> usize {
-        self.text.len() + self.len() * (size_of::<u32>() + 2 * size_of::<Slot>())
+        self.text.len() + self.len() * Self::BYTES_PER_TERM
     }
 
     pub fn clear(&mut self) {

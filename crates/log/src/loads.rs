@@ -2,12 +2,15 @@
 //!
 //! ```text
 //! Open                                    shards stop splitting
-//!   for each shard:  StartTerms           the loader then looks its terms up
-//!                    ReserveIds           the loader then stages a dictionary with those ids
-//!                    AdoptTerms           the dictionary joins the shard, and older lookups are void
+//!   for each wave:   StartTerms           the loader then looks its terms up
+//!                    ReserveIds           the loader then stages dictionaries with those ids
+//!                    AdoptWave            the dictionaries join their shards, and older lookups are void
 //! PinHubs                                 the hubs stop changing; the loader then stages its runs
 //! Commit                                  every shard adopts its runs, in this one commit
 //! ```
+//!
+//! A *wave* is a range of neighbouring shards, so the number of records does not depend on the number of shards. In
+//! format 13 it is always one shard.
 //!
 //! Numbering terms is optimistic: no loader waits for another, or for a writer. So between a loader's lookup and
 //! its adoption, somebody else may number a term that its dictionary holds too. The id that reached the shard first
@@ -21,7 +24,7 @@ mod limits;
 
 use std::collections::BTreeMap;
 
-use hexad_model::{Bucket, Commit, Id, Layout, NodeId, ShardId, TermKind};
+use hexad_model::{Bucket, Commit, Format, Id, Layout, NodeId, ShardId, TermKind};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Additions, Counters, SizeBound};
@@ -47,7 +50,7 @@ pub enum LoadRecord {
     /// Answers with [`LoadOutcome::Open`], or with how the load ended. It does not keep the load alive.
     Describe(LoadId, Option<ShardId>),
     Step(LoadId, LoadStep),
-    /// Aborts the loads that have taken no step since this commit.
+    /// Aborts the loads that have taken no step since this commit. If it answers [`LoadOutcome::Aborted`], some may be left.
     Expire {
         idle_since: Commit,
     },
@@ -90,7 +93,7 @@ pub struct ReservedIds {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum LoadStep {
     KeepAlive,
-    /// Answers with the shard's counters, and a commit at or after which the loader must look its terms up.
+    /// Answers with the wave's counters, and a commit at or after which the loader must look its terms up.
     StartTerms(ShardId),
     /// Takes this many ids, and answers with the first of them.
     ReserveIds(ShardCounters),
@@ -111,6 +114,23 @@ pub enum LoadStep {
         additions: Additions,
         bound: Option<SizeBound>,
     },
+    /// As `AdoptTerms`, for those shards of a wave that have new terms, in order.
+    AdoptWave {
+        wave: ShardId,
+        staged: Vec<Staged>,
+    },
+    /// As `KeepAlive`, but only the leader takes note, and it makes no commit.
+    Heartbeat,
+}
+
+impl LoadStep {
+    /// The step that ends a wave, in the earliest format that can say it.
+    pub fn adopt(wave: ShardId, staged: Vec<Staged>) -> Self {
+        match &*staged {
+            [only] if only.shard == wave => Self::AdoptTerms(only.clone()),
+            _ => Self::AdoptWave { wave, staged },
+        }
+    }
 }
 
 /// Files of one shard, and the nodes that have synced all of them.
@@ -150,7 +170,7 @@ pub enum LoadOutcome {
     MayHaveGrown,
 }
 
-/// A number for each kind of term and each bucket of one shard.
+/// A number for each kind of term and each bucket of one shard, or of one wave.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardCounters {
     shard: ShardId,
@@ -171,6 +191,11 @@ impl ShardCounters {
     pub fn is_well_formed(&self) -> bool {
         usize::from(self.shard.end) <= hexad_model::BUCKETS
             && self.values.len() == (self.shard.start..self.shard.end).len() * TermKind::ALL.len()
+    }
+
+    /// Those of a shard that it covers.
+    fn within(&self, shard: ShardId) -> Self {
+        Self::new(shard, |kind, bucket| self.get(kind, bucket))
     }
 
     /// The greatest of the numbers.
@@ -223,7 +248,7 @@ struct OpenLoad {
     numberings: BTreeMap<ShardId, Numbering>,
 }
 
-/// How far a load has come with the three steps for one shard's terms.
+/// How far a load has come with the three steps for one wave's terms.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum Numbering {
     Started {
@@ -276,6 +301,16 @@ impl Loads {
         self.terms_adopted_at.get(usize::from(bucket)).copied().unwrap_or(0)
     }
 
+    /// The open loads that have taken no step after this commit.
+    pub fn idle_since(&self, commit: Commit) -> impl Iterator<Item = LoadId> {
+        self.open.iter().filter(move |(_, load)| load.last_step <= commit).map(|(&load, _)| load)
+    }
+
+    /// What is to be said of an open load, and the commit from which that is so.
+    pub fn describe(&self, load: LoadId, shard: Option<ShardId>) -> Option<(Commit, LoadOutcome)> {
+        self.open.get(&load).map(|open| (open.last_step, LoadOutcome::Open(Box::new(open.describe(shard)))))
+    }
+
     /// The graph that an open load will clear.
     pub fn cleared_graph(&self, load: LoadId) -> Option<Id> {
         self.open.get(&load)?.cleared_graph
@@ -290,8 +325,8 @@ impl Loads {
         match record {
             LoadRecord::Open { token } => self.begin(token, None, &context),
             LoadRecord::OpenConfined { token, confinement } => self.begin(token, Some(confinement), &context),
-            LoadRecord::Describe(load, shard) => match self.open.get(&load) {
-                Some(open) => LoadOutcome::Open(Box::new(open.describe(shard))),
+            LoadRecord::Describe(load, shard) => match self.describe(load, shard) {
+                Some((_, description)) => description,
                 None => self.outcome_of_ended(load),
             },
             LoadRecord::Step(load, step) => self.step(load, step, context),
@@ -355,13 +390,14 @@ impl Loads {
         let Some(open) = self.open.get_mut(&load) else { return self.outcome_of_ended(load) };
         open.last_step = context.commit;
         match step {
-            LoadStep::KeepAlive => LoadOutcome::Done(context.commit),
+            LoadStep::KeepAlive | LoadStep::Heartbeat => LoadOutcome::Done(context.commit),
             LoadStep::StartTerms(shard) => match self.obstacle_to_numbering(load, shard) {
                 Some(reason) => LoadOutcome::Wait(reason),
                 None => self.load_mut(load).start_terms(shard, &context),
             },
             LoadStep::ReserveIds(counts) => open.reserve_ids(counts, context),
-            LoadStep::AdoptTerms(staged) => self.adopt_terms(load, staged, context),
+            LoadStep::AdoptTerms(staged) => self.adopt_terms(load, staged.shard, vec![staged], context),
+            LoadStep::AdoptWave { wave, staged } => self.adopt_terms(load, wave, staged, context),
             LoadStep::PinHubs(objects) => {
                 if !self.are_hubs_pinned() {
                     context.effects.hubs = objects;
@@ -392,35 +428,44 @@ impl Loads {
         self.open.get_mut(&load).expect("only an open load takes a step")
     }
 
-    fn adopt_terms(&mut self, load: LoadId, staged: Staged, context: LoadContext<'_>) -> LoadOutcome {
-        let shard = staged.shard;
-        let last_adoption = self.terms_adopted_at(shard.start);
-        let Some(numbering) = self.load_mut(load).numberings.get_mut(&shard) else {
-            return out_of_order(shard);
+    fn adopt_terms(
+        &mut self,
+        load: LoadId,
+        wave: ShardId,
+        mut staged: Vec<Staged>,
+        context: LoadContext<'_>,
+    ) -> LoadOutcome {
+        if !staged.is_sorted_by(|a, b| a.shard < b.shard) || !staged.iter().all(|it| wave.covers(it.shard)) {
+            return LoadOutcome::Refused("a wave names only its own shards, each once, in order".into());
+        }
+        staged.retain(|it| !it.files.is_empty());
+        let last_adoption = (wave.start..wave.end).map(|it| self.terms_adopted_at(it)).max().unwrap_or(0);
+        let Some(numbering) = self.load_mut(load).numberings.get_mut(&wave) else {
+            return out_of_order(wave);
         };
         let is_contested = match *numbering {
-            Numbering::Started { .. } => return out_of_order(shard),
+            Numbering::Started { .. } => return out_of_order(wave),
             Numbering::Adopted { at, is_contested } => {
                 return LoadOutcome::Adopted { commit: at, is_contested };
             }
             Numbering::Reserved { started_at, ref ids, is_contested } => {
-                let ends = ShardCounters::new(shard, |kind, bucket| {
+                let ends = ShardCounters::new(wave, |kind, bucket| {
                     ids.first.get(kind, bucket) + ids.counts.get(kind, bucket)
                 });
                 // The counters do not show a loader that reserved before this one started, and adopted since.
-                is_contested || context.counters_of(shard) != ends || last_adoption > started_at
+                is_contested || context.counters_of(wave) != ends || last_adoption > started_at
             }
         };
-        if !staged.files.is_empty()
-            && let Some(objection) = context.object_to(std::slice::from_ref(&staged))
+        if !staged.is_empty()
+            && let Some(objection) = context.object_to(&staged)
         {
             return objection;
         }
         *numbering = Numbering::Adopted { at: context.commit, is_contested };
-        if !staged.files.is_empty() {
+        if !staged.is_empty() {
             self.terms_adopted_at.resize(hexad_model::BUCKETS, 0);
-            self.terms_adopted_at[usize::from(shard.start)..usize::from(shard.end)].fill(context.commit);
-            context.effects.adoptions.push((load, staged));
+            self.terms_adopted_at[usize::from(wave.start)..usize::from(wave.end)].fill(context.commit);
+            context.effects.adoptions.extend(staged.into_iter().map(|staged| (load, staged)));
         }
         LoadOutcome::Adopted { commit: context.commit, is_contested }
     }
@@ -463,10 +508,13 @@ impl Loads {
 
 impl OpenLoad {
     fn describe(&self, shard: Option<ShardId>) -> LoadDescription {
-        let reserved = match shard.and_then(|shard| self.numberings.get(&shard)) {
-            Some(Numbering::Reserved { ids, .. }) => Some(ids.clone()),
-            _ => None,
-        };
+        let reserved =
+            shard.and_then(|shard| match self.numberings.iter().find(|(wave, _)| wave.covers(shard))? {
+                (_, Numbering::Reserved { ids, .. }) => {
+                    Some(ReservedIds { first: ids.first.within(shard), counts: ids.counts.within(shard) })
+                }
+                _ => None,
+            });
         LoadDescription {
             confinement: self.confinement.clone(),
             hubs_pinned_at: self.hubs_pinned_at,
@@ -474,32 +522,36 @@ impl OpenLoad {
         }
     }
 
-    fn start_terms(&mut self, shard: ShardId, context: &LoadContext<'_>) -> LoadOutcome {
-        if context.layout.placement.shard(shard).is_none() {
-            return LoadOutcome::Refused(format!("there is no shard {shard}"));
+    fn start_terms(&mut self, wave: ShardId, context: &LoadContext<'_>) -> LoadOutcome {
+        if !is_wave(context.layout, wave) {
+            return LoadOutcome::Refused(format!("there is no shard {wave}"));
         }
-        let started = || Numbering::Started { at: context.commit, counters: context.counters_of(shard) };
-        match self.numberings.entry(shard).or_insert_with(started) {
+        // A wave in two waves would have two reservations, and its replicas might number one list differently.
+        if self.numberings.keys().any(|&other| other != wave && other.overlaps(wave)) {
+            return out_of_order(wave);
+        }
+        let started = || Numbering::Started { at: context.commit, counters: context.counters_of(wave) };
+        match self.numberings.entry(wave).or_insert_with(started) {
             Numbering::Started { at, counters } => LoadOutcome::Counters(*at, counters.clone()),
-            _ => out_of_order(shard),
+            _ => out_of_order(wave),
         }
     }
 
     fn reserve_ids(&mut self, counts: ShardCounters, context: LoadContext<'_>) -> LoadOutcome {
-        let shard = counts.shard;
-        let Some(numbering) = self.numberings.get_mut(&shard) else { return out_of_order(shard) };
+        let wave = counts.shard;
+        let Some(numbering) = self.numberings.get_mut(&wave) else { return out_of_order(wave) };
         let (started_at, is_contested) = match numbering {
-            Numbering::Started { at, counters } => (*at, *counters != context.counters_of(shard)),
+            Numbering::Started { at, counters } => (*at, *counters != context.counters_of(wave)),
             Numbering::Reserved { started_at, ids, .. } => {
                 return LoadOutcome::Counters(*started_at, ids.first.clone());
             }
-            Numbering::Adopted { .. } => return out_of_order(shard),
+            Numbering::Adopted { .. } => return out_of_order(wave),
         };
         if counts.max() > u64::from(u32::MAX) {
             return LoadOutcome::Refused("too many terms in one bucket".into());
         }
-        let counts = ShardCounters::new(shard, |kind, bucket| counts.get(kind, bucket));
-        let first = ShardCounters::new(shard, |kind, bucket| {
+        let counts = ShardCounters::new(wave, |kind, bucket| counts.get(kind, bucket));
+        let first = ShardCounters::new(wave, |kind, bucket| {
             let counter = context.counters.get_mut(kind, bucket);
             std::mem::replace(counter, *counter + counts.get(kind, bucket))
         });
@@ -522,6 +574,15 @@ impl LoadContext<'_> {
     fn counters_of(&self, shard: ShardId) -> ShardCounters {
         ShardCounters::new(shard, |kind, bucket| self.counters.get(kind, bucket))
     }
+}
+
+/// Whether `buckets` are exactly those of some neighbouring shards.
+fn is_wave(layout: &Layout, buckets: ShardId) -> bool {
+    let shards =
+        Vec::from_iter(layout.placement.shards().iter().map(|it| it.id).filter(|&it| buckets.covers(it)));
+    let span =
+        shards.first().zip(shards.last()).map(|(first, last)| ShardId { start: first.start, end: last.end });
+    span == Some(buckets) && (shards.len() == 1 || layout.format >= Format::V14)
 }
 
 fn out_of_order(shard: ShardId) -> LoadOutcome {

@@ -101,6 +101,7 @@ impl Record {
                     | Step::ClearAtCommit(_),
                 ),
             ) => Format::FIRST,
+            Self::Load(Load::Step(_, Step::AdoptWave { .. } | Step::Heartbeat)) => Format::V14,
             Self::BoundedWrite(..) | Self::Load(Load::Step(_, Step::CommitBounded { .. })) => {
                 SizeBound::SINCE
             }
@@ -131,6 +132,7 @@ impl Record {
                     step,
                     LoadStep::StartTerms(_)
                         | LoadStep::AdoptTerms(_)
+                        | LoadStep::AdoptWave { .. }
                         | LoadStep::Commit(_)
                         | LoadStep::CommitBounded { .. }
                 )

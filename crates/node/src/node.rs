@@ -111,6 +111,7 @@ impl Node {
         tasks.spawn(placement::control(node.clone())).detach();
         crate::load::answer_peers(&node);
         crate::load::report_backlog(&node);
+        crate::load::give_turns(&node);
         tasks.spawn(crate::load::let_loads_overtake(node.clone())).detach();
         tasks.spawn(placement::keep_lease(node.clone())).detach();
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();

@@ -24,6 +24,8 @@ pub enum Kind {
     Lossy,
     /// New connections between nodes take 3 s to open, and the struck nodes restart meanwhile.
     SlowDials,
+    /// Many bulk loads begin at once, and the two other zones then freeze for 40 s.
+    StalledLoaders,
     /// Cut off from one other zone, while the third hears both.
     Bridge,
     Wipe,

@@ -256,10 +256,13 @@ impl<'a> Clients<'a> {
 
     /// Sends bulk loads until one has committed, and says whether one did.
     pub fn load_one_lane(&self, to: &Endpoint) -> bool {
-        eventually(PATIENCE, || {
-            let lane = Lane::new(self.serial.fetch_add(1, Relaxed), Style::Bulk);
-            load::load(self, to, Change::Step { lane, version: 1 }, None, PATIENCE).is_ok_and(|it| it.is_ok())
-        })
+        eventually(PATIENCE, || self.try_to_load_one_lane(to))
+    }
+
+    /// Sends one bulk load, and says whether it committed.
+    pub fn try_to_load_one_lane(&self, to: &Endpoint) -> bool {
+        let lane = Lane::new(self.serial.fetch_add(1, Relaxed), Style::Bulk);
+        load::load(self, to, Change::Step { lane, version: 1 }, None, PATIENCE).is_ok_and(|it| it.is_ok())
     }
 
     /// Asks all at once, each question of a node in turn. Says how many were answered.

@@ -37,6 +37,8 @@ pub(crate) struct Parsed {
     pub quad_count: u64,
     /// The text of the terms that need the dictionary, each counted once in each chunk.
     pub term_bytes: usize,
+    /// The most that the terms of one partition took in one chunk's table.
+    pub segment_bytes_max: usize,
     pub chunks: Vec<Chunk>,
     /// For each partition, its terms in each chunk, for [`segment_terms`].
     pub segments: Vec<Vec<Extent>>,
@@ -50,6 +52,7 @@ impl Parsed {
         Self {
             quad_count: 0,
             term_bytes: 0,
+            segment_bytes_max: 0,
             chunks: Vec::new(),
             segments,
             hub_counts: HubCounts::default(),
@@ -165,12 +168,14 @@ impl<'a> ChunkBuilder<'a> {
                 None => by_partition[self.partitions.of(term.bucket())].push(number),
             }
         }
-        let (mut segment, mut term_bytes) = (Vec::new(), 0);
+        let (mut segment, mut term_bytes, mut segment_bytes_max) = (Vec::new(), 0, 0);
         let mut segments = Vec::with_capacity(by_partition.len());
         for numbers in &by_partition {
             segment.clear();
             numbers.iter().for_each(|&number| push_segment_term(&mut segment, terms.get(number as usize)));
             term_bytes += segment.len();
+            segment_bytes_max =
+                segment_bytes_max.max(segment.len() + numbers.len() * TermTable::BYTES_PER_TERM);
             segments.push(self.term_scratch.put_compressed(&segment)?);
         }
 
@@ -194,6 +199,7 @@ impl<'a> ChunkBuilder<'a> {
         parsed.ill_typed.add(ill_typed);
         parsed.quad_count += quad_count;
         parsed.term_bytes += term_bytes;
+        parsed.segment_bytes_max = parsed.segment_bytes_max.max(segment_bytes_max);
         parsed.chunks.push(chunk);
         parsed.segments.iter_mut().zip(segments).for_each(|(all, segment)| all.push(segment));
         parsed.hub_counts.add(quad_count, terms.iter().zip(object_counts));

@@ -4,10 +4,11 @@
 mod merge;
 mod sorted;
 
+use std::collections::BTreeMap;
 use std::io::BufWriter;
 
 use hexad_log::Additions;
-use hexad_model::{BUCKETS, Bucket, Hubs, Id, Order, Result, Side};
+use hexad_model::{BUCKETS, Bucket, Hubs, Id, Order, Result, ShardId, Side};
 use hexad_node::load::confined::{ListKind, ListWriter};
 use hexad_store::RunWriter;
 use indicatif::ProgressBar;
@@ -17,7 +18,7 @@ use crate::input::chunk::{Chunk, LocalQuad};
 use crate::load::Job;
 use crate::parallel;
 use crate::scratch::{Extent, Scratch, WRITE_BYTES};
-use crate::staging::{self, BuiltFile};
+use crate::staging::BuiltFile;
 use crate::terms::Numbered;
 
 const GATHERED_ENTRIES: usize = 256;
@@ -31,8 +32,8 @@ pub(crate) struct Pieces {
 }
 
 pub(crate) struct Runs {
-    /// For each of the placement's shards.
-    pub files: Vec<Vec<BuiltFile>>,
+    /// For each shard that has any.
+    pub files: BTreeMap<ShardId, Vec<BuiltFile>>,
     /// Repeats are not counted.
     pub additions: Additions,
 }
@@ -53,8 +54,10 @@ pub(crate) fn sort(
         parallel::map_with(chunks, job.settings.threads, new_scratches, |scratches, (index, chunk)| {
             job.session.cluster.stop.check()?;
             let mut ids = numbered.ids_of_chunk(index)?;
-            ids.extend(bytemuck::pod_collect_to_vec::<u8, u64>(&chunk.known_ids.read()?).into_iter().map(Id));
-            let mut quads: Vec<LocalQuad> = bytemuck::pod_collect_to_vec(&chunk.quads.read()?);
+            ids.extend(
+                bytemuck::pod_collect_to_vec::<u8, u64>(&chunk.known_ids.read_all()?).into_iter().map(Id),
+            );
+            let mut quads: Vec<LocalQuad> = bytemuck::pod_collect_to_vec(&chunk.quads.read_all()?);
             let ids = rank(ids, &mut quads);
             sort_chunk(&quads, &ids, &shard_of, hubs, scratches).inspect(|_| progress.inc(1))
         })?;
@@ -65,6 +68,9 @@ pub(crate) fn sort(
     for (order, shard, extent) in sorted.into_iter().flatten() {
         runs[order as usize * shards + usize::from(shard)].extents.push(extent);
     }
+    // Loaders that went through the shards in step would all be sending to the same few nodes.
+    let first = rand::random_range(0..shards);
+    runs.chunks_mut(shards).for_each(|of_order| of_order.rotate_left(first));
     runs.retain(|run| !run.extents.is_empty());
     Ok(runs)
 }
@@ -141,31 +147,34 @@ fn sort_chunk(
 pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) -> Result<Runs> {
     let shards = job.placement.shards();
     let new_scratch = || Ok(job.space.create()?);
-    let built = parallel::map_with(runs, job.settings.threads, new_scratch, |scratch, run| {
-        let start = scratch.len();
-        let (name, entries) = if job.session.cluster.is_confined() {
-            let mut writer = ListWriter::new(&mut *scratch, ListKind::Triples(run.order));
-            let entries =
-                merge_until_stopped(job, run.extents, |[a, b, c, _]| writer.push_triple([a, b, c]))?;
-            (writer.finish()?, entries)
-        } else {
-            let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order)
-                .in_format(job.session.cluster.layout().format);
-            let entries = merge_until_stopped(job, run.extents, |entry| writer.push(entry))?;
-            writer.finish()?;
-            (format!("{:?}", run.order).to_lowercase(), entries)
-        };
-        let file = BuiltFile { name, bytes: scratch.since(start) };
-        staging::send_ahead(job.session, shards[run.shard].id, &file);
-        progress.inc(1);
-        Ok((run.shard, file, entries))
+    let built = job.stager.sending_ahead(|send| {
+        parallel::map_with(runs, job.settings.threads, new_scratch, |scratch, run| {
+            let start = scratch.len();
+            let (name, entries) = if job.session.cluster.is_confined() {
+                let mut writer = ListWriter::new(&mut *scratch, ListKind::Triples(run.order));
+                let entries =
+                    merge_until_stopped(job, run.extents, |[a, b, c, _]| writer.push_triple([a, b, c]))?;
+                (writer.finish()?, entries)
+            } else {
+                let mut writer =
+                    RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order)
+                        .in_format(job.session.cluster.layout().format);
+                let entries = merge_until_stopped(job, run.extents, |entry| writer.push(entry))?;
+                writer.finish()?;
+                (format!("{:?}", run.order).to_lowercase(), entries)
+            };
+            let file = BuiltFile { name, bytes: scratch.since(start) };
+            send(shards[run.shard].id, &file);
+            progress.inc(1);
+            Ok((run.shard, file, entries))
+        })
     })?;
     // Each ordering has each quad once.
     let quads = built.iter().map(|(_, _, entries)| entries.quads).sum::<u64>() / Order::ALL.len() as u64;
     let graphs = built.iter().map(|(_, _, entries)| entries.graph);
     let graph = graphs.reduce(|one, other| one.filter(|_| one == other)).flatten();
-    let mut files: Vec<Vec<BuiltFile>> = shards.iter().map(|_| Vec::new()).collect();
-    built.into_iter().for_each(|(shard, file, _)| files[shard].push(file));
+    let mut files = BTreeMap::<_, Vec<_>>::new();
+    built.into_iter().for_each(|(shard, file, _)| files.entry(shards[shard].id).or_default().push(file));
     Ok(Runs { files, additions: Additions { graph, quads } })
 }
 

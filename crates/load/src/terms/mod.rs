@@ -1,26 +1,34 @@
-//! Step 2: gives every term an id, a shard at a time. The protocol is told in `hexad_log`'s `loads`.
+//! Step 2: gives every term an id, a wave of shards at a time. The protocol is told in `hexad_log`'s `loads`.
 
+mod distinct;
 mod partition;
+mod waves;
 
+use std::collections::BTreeMap;
 use std::io::BufWriter;
 
 use hexad_log::{LoadOutcome, LoadStep, ShardCounters};
-use hexad_model::{Bucket, Commit, Error, Id, Inline, Result, ShardId, TermKind, TermRef};
+use hexad_model::{Bucket, Commit, Error, Id, Inline, Result, Shard, ShardId, TermKind, TermRef};
 use hexad_node::load::confined::{ListKind, ListWriter};
 use hexad_store::DictionaryWriter;
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
 
-use self::partition::{Adopted, NewTerms, Started, Workspace};
-use crate::input::chunk::segment_terms;
+use self::partition::{Adopted, NewTerms, NumberedPartition, Wave, Workspace};
+use crate::input::chunk::{Parsed, segment_terms};
 use crate::load::Job;
+use crate::parallel::Cores;
 use crate::scratch::{Extent, Scratch, WRITE_BYTES};
 use crate::session::unexpected;
-use crate::staging::{self, BuiltFile};
+use crate::staging::BuiltFile;
 use crate::{lookup, parallel};
 
 /// A shard's new terms are cut into several files, to be built in parallel, but none is smaller than this.
 const FILE_TERMS_MIN: u64 = 500_000;
+/// Workers mostly wait for look-ups, so there are more of them than threads if there is this much memory for each.
+const WORKER_BYTES_MIN: usize = 16 << 20;
+const LOOK_UPS_MAX: usize = 64;
+const LOOK_UPS_PER_NODE: usize = 2;
 
 /// The id of every term of every chunk.
 pub(crate) struct Numbered {
@@ -33,114 +41,157 @@ pub(crate) struct Numbered {
     complete_at: Commit,
 }
 
-/// `segments` holds, for each partition, its terms in each chunk.
-pub(crate) fn number(job: &Job<'_>, segments: Vec<Vec<Extent>>, progress: &ProgressBar) -> Result<Numbered> {
-    let mut segments = segments.into_iter();
-    let mut shards: Vec<(ShardId, Vec<Vec<Extent>>)> = (job.placement.shards().iter())
-        .map(|shard| (shard.id, segments.by_ref().take(job.partitions.count_in(shard.id)).collect()))
-        .collect();
-    // Loaders that start together should be at different shards, where each finds the terms of those before it.
-    rand::seq::SliceRandom::shuffle(shards.as_mut_slice(), &mut rand::rng());
-    let threads_each = job.settings.threads.div_ceil(shards.len());
-    let shards_at_once = job.settings.threads / threads_each;
+/// Takes the segments out of `parsed`.
+pub(crate) fn number(job: &Job<'_>, parsed: &mut Parsed, progress: &ProgressBar) -> Result<Numbered> {
+    let (threads, chunk_bytes) = (job.settings.threads, job.settings.chunk_bytes());
+    // A worker holds a segment's text beside its place in the table.
+    let worker_bytes_min = WORKER_BYTES_MIN.max(2 * parsed.segment_bytes_max);
+    let workers = (threads * chunk_bytes / worker_bytes_min).min(look_ups_max(job)).max(threads);
     // One file for all, since there may be more shards than a process may have open files.
     let id_scratch = job.space.create()?;
-    let mut shards = parallel::map(shards, shards_at_once, |(shard, segments)| {
-        Ok((shard, number_shard(job, shard, segments, threads_each, &id_scratch, progress)?))
-    })?;
-    shards.sort_by_key(|(shard, _)| *shard);
-
-    let mut all = Numbered { ids: Vec::new(), new_terms: 0, lost_races: 0, complete_at: 0 };
-    for (_, numbered) in shards {
-        all.ids.extend(numbered.ids);
-        all.new_terms += numbered.new_terms;
-        all.lost_races += numbered.lost_races;
-        all.complete_at = all.complete_at.max(numbered.complete_at);
+    // Each partition's segments give way to their ids.
+    let mut all =
+        Numbered { ids: std::mem::take(&mut parsed.segments), new_terms: 0, lost_races: 0, complete_at: 0 };
+    for shards in waves::plan(job.placement.shards(), &job.session.cluster.layout(), parsed.term_bytes) {
+        number_wave(job, shards, &mut all, workers, &id_scratch, progress)?;
     }
     Ok(all)
 }
 
-fn number_shard(
-    job: &Job<'_>,
-    shard: ShardId,
-    segments: Vec<Vec<Extent>>,
-    threads: usize,
-    id_scratch: &Scratch,
-    progress: &ProgressBar,
-) -> Result<Numbered> {
-    let session = job.session;
-    let (at, counters) = session.count(progress, || Ok(LoadStep::StartTerms(shard)))?;
-    let started = Started { cluster: session.cluster, shard, at, counters };
-
-    let new_workspace = || Ok(Workspace { table: Default::default(), term_scratch: job.space.create()? });
-    let partitions = parallel::map_with(segments, threads, new_workspace, |workspace, segments| {
-        partition::number(segments, &started, workspace).inspect(|_| progress.inc(1))
-    })?;
-    let new_terms: Vec<&[NewTerms]> = partitions.iter().map(|partition| &*partition.new_terms).collect();
-
-    let counts: FxHashMap<(TermKind, Bucket), u64> =
-        new_terms.iter().copied().flatten().map(|terms| ((terms.kind, terms.bucket), terms.count)).collect();
-    let total: u64 = counts.values().sum();
-    let counts = ShardCounters::new(shard, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
-    let (_, first) = session.count(progress, || Ok(LoadStep::ReserveIds(counts.clone())))?;
-
-    let files_max = if session.cluster.is_confined() { 1 } else { threads };
-    let file_count = (total / FILE_TERMS_MIN).clamp(1, files_max as u64) as usize;
-    let groups: Vec<_> = (new_terms.chunks(new_terms.len().div_ceil(file_count)))
-        .filter(|group| group.iter().any(|partition| !partition.is_empty()))
-        .collect();
-    let files = parallel::map(groups.into_iter().enumerate(), threads, |(index, group)| {
-        let terms = group.iter().copied().flatten();
-        let file = if session.cluster.is_confined() {
-            write_list(job, terms)?
-        } else {
-            write_dictionary(job, index, terms, &first)?
-        };
-        staging::send_ahead(session, shard, &file);
-        Ok(file)
-    })?;
-    let adopt = || Ok(LoadStep::AdoptTerms(staging::stage(session, shard, &files)?));
-    let (complete_at, is_contested) = match session.step(progress, adopt)? {
-        LoadOutcome::Adopted { commit, is_contested } => (commit, is_contested),
-        other => return Err(unexpected(other)),
-    };
-
-    let adopted =
-        Adopted { started: &started, first: &first, contested_at: is_contested.then_some(complete_at) };
-    let settled = parallel::map(partitions, threads, |partition| {
-        partition.settle(&adopted, id_scratch).inspect(|_| progress.inc(1))
-    })?;
-    let lost_races = settled.iter().map(|partition| partition.lost_races).sum();
-    let ids = settled.into_iter().map(|partition| partition.ids).collect();
-    Ok(Numbered { ids, new_terms: total - lost_races, lost_races, complete_at })
+/// How many look-ups are worth having under way.
+fn look_ups_max(job: &Job<'_>) -> usize {
+    LOOK_UPS_MAX.min(LOOK_UPS_PER_NODE * job.placement.members().len())
 }
 
-fn write_list<'a>(job: &Job<'_>, new_terms: impl Iterator<Item = &'a NewTerms>) -> Result<BuiltFile> {
-    let mut scratch = job.space.create()?;
-    let mut writer = ListWriter::new(&mut scratch, ListKind::Terms);
+fn number_wave(
+    job: &Job<'_>,
+    shards: &[Shard],
+    all: &mut Numbered,
+    workers: usize,
+    id_scratch: &Scratch,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let (session, threads) = (job.session, job.settings.threads);
+    let buckets = ShardId { start: shards[0].id.start, end: shards[shards.len() - 1].id.end };
+    let (started_at, counters) = session.count(progress, || Ok(LoadStep::StartTerms(buckets)))?;
+    let slots = &mut all.ids[job.partitions.of(buckets.start)..=job.partitions.of(buckets.end - 1)];
+    let wave = Wave {
+        cluster: session.cluster,
+        space: job.space,
+        cores: Cores::new(threads),
+        worker_bytes: threads * job.settings.chunk_bytes() / workers.min(slots.len()).max(threads),
+        scratch: job.space.create()?,
+        started_at,
+        counters,
+    };
+
+    let owners =
+        shards.iter().flat_map(|shard| std::iter::repeat_n(shard.id, job.partitions.count_in(shard.id)));
+    let segments = Vec::from_iter(owners.zip(slots.iter_mut().map(std::mem::take)));
+    let new_workspace = || Ok(Workspace { table: Default::default(), sorted: job.space.create()? });
+    let partitions = parallel::map_with(segments, workers, new_workspace, |workspace, (shard, segments)| {
+        partition::number(shard, segments, &wave, workspace).inspect(|_| progress.inc(1))
+    })?;
+
+    // Of each kind and bucket, the terms with the highest ranks come last.
+    let new_terms = partitions.iter().flat_map(NumberedPartition::new_terms);
+    let counts: FxHashMap<(TermKind, Bucket), u64> =
+        new_terms.map(|terms| ((terms.kind, terms.bucket), terms.ranks.end)).collect();
+    all.new_terms += counts.values().sum::<u64>();
+    let counts =
+        ShardCounters::new(buckets, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
+    let (_, first) = session.count(progress, || Ok(LoadStep::ReserveIds(counts.clone())))?;
+
+    let mut files = BTreeMap::from_iter(shards.iter().map(|shard| (shard.id, Vec::new())));
+    for (shard, file) in build_dictionaries(job, &partitions, &first)? {
+        files.entry(shard).or_default().push(file);
+    }
+    let adopt = || Ok(LoadStep::adopt(buckets, job.stager.stage(&files)?));
+    let adopted = match session.step(progress, adopt)? {
+        LoadOutcome::Adopted { commit, is_contested } => {
+            all.complete_at = commit;
+            Adopted { first, contested_at: is_contested.then_some(commit) }
+        }
+        other => return Err(unexpected(other)),
+    };
+    drop(files);
+
+    let settled = parallel::map(partitions, workers, |partition| {
+        partition.settle(&wave, &adopted, id_scratch).inspect(|_| progress.inc(1))
+    })?;
+    for (slot, partition) in slots.iter_mut().zip(settled) {
+        *slot = partition.ids;
+        all.new_terms -= partition.lost_races;
+        all.lost_races += partition.lost_races;
+    }
+    Ok(())
+}
+
+/// Builds the files of the new terms, and sends them ahead.
+fn build_dictionaries(
+    job: &Job<'_>,
+    partitions: &[NumberedPartition],
+    first: &ShardCounters,
+) -> Result<Vec<(ShardId, BuiltFile)>> {
+    let (is_confined, threads) = (job.session.cluster.is_confined(), job.settings.threads);
+    let shards = Vec::from_iter(partitions.chunk_by(|a, b| a.shard == b.shard));
+    let files_max = if is_confined { 1 } else { threads.div_ceil(shards.len()) };
+    let count_new = |partitions: &[NumberedPartition]| {
+        partitions.iter().map(NumberedPartition::new_term_count).sum::<u64>()
+    };
+    let groups = Vec::from_iter(shards.into_iter().flat_map(|partitions| {
+        let file_count = (count_new(partitions) / FILE_TERMS_MIN).clamp(1, files_max as u64) as usize;
+        partitions
+            .chunks(partitions.len().div_ceil(file_count))
+            .filter(|group| count_new(group) > 0)
+            .enumerate()
+    }));
+    job.stager.sending_ahead(|send| {
+        parallel::map_with(
+            groups,
+            threads,
+            || Ok(job.space.create()?),
+            |scratch, (index, group)| {
+                let (shard, terms) = (group[0].shard, group.iter().flat_map(NumberedPartition::new_terms));
+                let start = scratch.len();
+                let name = if is_confined {
+                    write_list(scratch, terms)?
+                } else {
+                    write_dictionary(job, scratch, terms, first)?;
+                    format!("terms{index}")
+                };
+                let file = BuiltFile { name, bytes: scratch.since(start) };
+                send(shard, &file);
+                Ok((shard, file))
+            },
+        )
+    })
+}
+
+/// Gives the list's name.
+fn write_list<'a>(scratch: &mut Scratch, new_terms: impl Iterator<Item = &'a NewTerms>) -> Result<String> {
+    let mut writer = ListWriter::new(scratch, ListKind::Terms);
     for terms in new_terms {
         segment_terms(&terms.segment.read_compressed()?).try_for_each(|term| writer.push_term(term))?;
     }
-    Ok(BuiltFile { name: writer.finish()?, bytes: scratch.since(0) })
+    writer.finish()
 }
 
 fn write_dictionary<'a>(
     job: &Job<'_>,
-    index: usize,
+    scratch: &mut Scratch,
     new_terms: impl Iterator<Item = &'a NewTerms>,
     first: &ShardCounters,
-) -> Result<BuiltFile> {
-    let mut scratch = job.space.create()?;
-    let mut writer = DictionaryWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut scratch))
+) -> Result<()> {
+    let mut writer = DictionaryWriter::new(BufWriter::with_capacity(WRITE_BYTES, scratch))
         .in_format(job.session.cluster.layout().format);
-    for &NewTerms { kind, bucket, ref segment, .. } in new_terms {
+    for &NewTerms { kind, bucket, ref ranks, ref segment } in new_terms {
         let text = segment.read_compressed()?;
-        for (counter, term) in (first.get(kind, bucket)..).zip(segment_terms(&text)) {
-            writer.push(Id::stored(kind, bucket, counter), term)?;
+        for (rank, term) in ranks.clone().zip(segment_terms(&text)) {
+            writer.push(Id::stored(kind, bucket, first.get(kind, bucket) + rank), term)?;
         }
     }
-    writer.finish()?;
-    Ok(BuiltFile { name: format!("terms{index}"), bytes: scratch.since(0) })
+    writer.finish().map(drop)
 }
 
 impl Numbered {
@@ -149,7 +200,7 @@ impl Numbered {
         let mut ids = Vec::new();
         for partition in &self.ids {
             ids.extend(
-                bytemuck::pod_collect_to_vec::<u8, u64>(&partition[chunk].read()?).into_iter().map(Id),
+                bytemuck::pod_collect_to_vec::<u8, u64>(&partition[chunk].read_all()?).into_iter().map(Id),
             );
         }
         Ok(ids)
@@ -168,7 +219,7 @@ impl Numbered {
                 }
             }
         }
-        let found = parallel::map(by_shard, job.settings.threads, |(shard, terms)| {
+        let found = parallel::map(by_shard, look_ups_max(job), |(shard, terms)| {
             lookup::ids_of(job.session.cluster, shard, self.complete_at, terms.into_iter())
         })?;
         for id in found.into_iter().flatten() {

@@ -5,101 +5,139 @@
 //! one family get ids that are close together. Once the shard has adopted the dictionary, the provisional ids
 //! are settled.
 
-use hexad_log::ShardCounters;
-use hexad_model::{Bucket, Commit, Error, Id, Result, ShardId, TermKind};
+use std::sync::Arc;
 
+use hexad_log::ShardCounters;
+use hexad_model::{Bucket, Commit, Error, Id, Result, ShardId, TermKind, TermRef};
+
+use super::distinct::{self, Batch, Window};
 use crate::cluster::Cluster;
 use crate::input::chunk::{push_segment_term, segment_terms};
 use crate::lookup;
-use crate::scratch::{Extent, Scratch};
+use crate::parallel::{Core, Cores};
+use crate::scratch::{Extent, Scratch, ScratchSpace};
 use crate::term_table::TermTable;
 
+/// A worker's table may take one part in this many of its memory. It may have just doubled, and a segment comes on top.
+const TABLE_PARTS: usize = 2;
+/// The same for a window, whose new terms are copied and compressed.
+const WINDOW_PARTS: usize = 8;
+/// A file of sorted batches is replaced at this size, which gives its space back.
+const SORTED_BYTES_MAX: u64 = 16 << 20;
+
 pub(super) struct NumberedPartition {
-    /// For each chunk, the number of each term of its segment.
-    numbers: Vec<Extent>,
-    /// For each number, an id that may be provisional.
-    ids: Extent,
-    /// Sorted by bucket and kind.
-    pub new_terms: Vec<NewTerms>,
+    pub shard: ShardId,
+    batches: Vec<Batch>,
+    windows: Vec<NumberedWindow>,
 }
 
-/// The new terms of one kind and bucket, in the order of their ranks.
+struct NumberedWindow {
+    /// See [`Window::uses`].
+    uses: Extent,
+    /// For each term, an id that may be provisional.
+    ids: Extent,
+    new_terms: Vec<NewTerms>,
+}
+
+/// New terms of one kind and bucket, in the order of their ranks.
 pub(super) struct NewTerms {
     pub kind: TermKind,
     pub bucket: Bucket,
-    pub count: u64,
+    pub ranks: std::ops::Range<u64>,
     pub segment: Extent,
 }
 
-/// A shard's dictionary as it was when this load started on its terms.
-pub(super) struct Started<'a> {
+/// What the workers of one wave share.
+pub(super) struct Wave<'a> {
     pub cluster: &'a Cluster,
-    pub shard: ShardId,
-    pub at: Commit,
+    pub space: &'a Arc<ScratchSpace>,
+    pub cores: Cores,
+    pub worker_bytes: usize,
+    /// For what is needed until the wave ends.
+    pub scratch: Scratch,
+    pub started_at: Commit,
+    /// As they were then.
     pub counters: ShardCounters,
 }
 
 /// What a thread keeps from one partition to the next.
 pub(super) struct Workspace {
     pub table: TermTable,
-    pub term_scratch: Scratch,
+    pub sorted: Scratch,
+}
+
+impl Wave<'_> {
+    /// Looks terms up, and leaves its `core` to another worker meanwhile.
+    fn ids_of<'a, 't>(
+        &'a self,
+        core: &mut Option<Core<'a>>,
+        shard: ShardId,
+        at: Commit,
+        terms: impl Iterator<Item = TermRef<'t>>,
+    ) -> Result<std::vec::IntoIter<Option<Id>>> {
+        self.cluster.stop.check()?;
+        *core = None;
+        let ids = lookup::ids_of(self.cluster, shard, at, terms)?;
+        *core = Some(self.cores.take());
+        Ok(ids.into_iter())
+    }
 }
 
 pub(super) fn number(
+    shard: ShardId,
     segments: Vec<Extent>,
-    started: &Started<'_>,
+    wave: &Wave<'_>,
     space: &mut Workspace,
 ) -> Result<NumberedPartition> {
-    started.cluster.stop.check()?;
-    let Workspace { table, term_scratch } = space;
-    table.clear();
-    // The numbers take the place of the text until the ids are known. They wait on disk, because there is
-    // one for each time that a term appears in a chunk, and that has no bound.
-    let mut numbers = Vec::with_capacity(segments.len());
-    for segment in segments {
-        let text = segment.read_compressed()?;
-        let mut of_chunk = Vec::new();
-        table.number(segment_terms(&text), &mut of_chunk);
-        numbers.push(term_scratch.put(bytemuck::cast_slice(&of_chunk))?);
+    let (Workspace { table, sorted }, mut core) = (space, Some(wave.cores.take()));
+    if sorted.len() > SORTED_BYTES_MAX {
+        *sorted = wave.space.create()?;
     }
+    let batches = distinct::sort(segments, table, wave.worker_bytes / TABLE_PARTS, &wave.scratch, sorted)?;
+    let (batches, sorted) = batches.into_iter().unzip();
 
-    let terms = &*table;
-    let mut sorted: Vec<_> =
-        terms.iter().zip(0u32..).map(|(it, at)| ((it.bucket(), it.kind()), it, at)).collect();
-    sorted.sort_unstable();
-    // Where no id was ever given out there is nothing to look up, which is everywhere in a first load.
-    let may_exist = |(bucket, kind)| started.counters.get(kind, bucket) > 0;
-    let asked = sorted.iter().filter(|(place, ..)| may_exist(*place)).map(|(_, term, _)| *term);
-    let mut answers = lookup::ids_of(started.cluster, started.shard, started.at, asked)?.into_iter();
+    // The bucket and kind of the latest term, and the next rank there.
+    let (mut windows, mut latest_place, mut rank) = (Vec::new(), None, 0);
+    distinct::merge(sorted, wave.worker_bytes / WINDOW_PARTS, |Window { terms, uses }| {
+        let terms = Vec::from_iter(terms.iter().map(|term| ((term.bucket(), term.kind()), term)));
+        // Where no id was ever given out there is nothing to look up, which is everywhere in a first load.
+        let may_exist = |(bucket, kind)| wave.counters.get(kind, bucket) > 0;
+        let asked = terms.iter().filter(|(place, _)| may_exist(*place)).map(|(_, term)| *term);
+        let mut answers = wave.ids_of(&mut core, shard, wave.started_at, asked)?;
 
-    let mut ids = vec![0u64; terms.len()];
-    let mut new_terms = Vec::new();
-    for group in sorted.chunk_by(|a, b| a.0 == b.0) {
-        let (bucket, kind) = group[0].0;
-        let (mut count, mut segment) = (0, Vec::new());
-        for &(place, term, number) in group {
-            let found =
-                if may_exist(place) { answers.next().expect("one answer for each term") } else { None };
-            let id = found.unwrap_or_else(|| {
-                push_segment_term(&mut segment, term);
-                count += 1;
-                Id::temporary(kind, bucket, count - 1)
-            });
-            ids[number as usize] = id.0;
+        let (mut ids, mut new_terms) = (Vec::with_capacity(terms.len()), Vec::new());
+        for group in terms.chunk_by(|a, b| a.0 == b.0) {
+            let place @ (bucket, kind) = group[0].0;
+            if latest_place.replace(place) != Some(place) {
+                rank = 0;
+            }
+            let (first_rank, mut segment) = (rank, Vec::new());
+            for &(_, term) in group {
+                let found =
+                    if may_exist(place) { answers.next().expect("one answer for each term") } else { None };
+                let id = found.unwrap_or_else(|| {
+                    push_segment_term(&mut segment, term);
+                    rank += 1;
+                    Id::temporary(kind, bucket, rank - 1)
+                });
+                ids.push(id.0);
+            }
+            if rank > first_rank {
+                let segment = wave.scratch.put_compressed(&segment)?;
+                new_terms.push(NewTerms { kind, bucket, ranks: first_rank..rank, segment });
+            }
         }
-        if count > 0 {
-            new_terms.push(NewTerms { kind, bucket, count, segment: term_scratch.put_compressed(&segment)? });
-        }
-    }
-
-    Ok(NumberedPartition { numbers, ids: term_scratch.put(bytemuck::cast_slice(&ids))?, new_terms })
+        let uses = wave.scratch.put(bytemuck::cast_slice(&uses))?;
+        windows.push(NumberedWindow { uses, ids: wave.scratch.put(bytemuck::cast_slice(&ids))?, new_terms });
+        Ok(())
+    })?;
+    Ok(NumberedPartition { shard, batches, windows })
 }
 
-/// What became of the dictionary that this load staged for a shard.
-pub(super) struct Adopted<'a> {
-    pub started: &'a Started<'a>,
+/// What became of the dictionaries that this load staged for a wave.
+pub(super) struct Adopted {
     /// The first of the reserved ids.
-    pub first: &'a ShardCounters,
+    pub first: ShardCounters,
     /// The commit of the adoption, if others may have numbered some of the same terms before it.
     pub contested_at: Option<Commit>,
 }
@@ -112,43 +150,69 @@ pub(super) struct SettledPartition {
 }
 
 impl NumberedPartition {
+    /// Sorted by bucket, kind and rank.
+    pub fn new_terms(&self) -> impl Iterator<Item = &NewTerms> {
+        self.windows.iter().flat_map(|window| &window.new_terms)
+    }
+
+    pub fn new_term_count(&self) -> u64 {
+        self.new_terms().map(|terms| terms.ranks.end - terms.ranks.start).sum()
+    }
+
     /// Replaces each provisional id by the one that its term has for good.
-    pub fn settle(self, adopted: &Adopted<'_>, id_scratch: &Scratch) -> Result<SettledPartition> {
-        let mut lost_races = 0;
-        // For each of `new_terms`, the ids in the order of their ranks.
-        let mut final_ids: Vec<Vec<Id>> = Vec::new();
-        for &NewTerms { kind, bucket, count, .. } in &self.new_terms {
-            let first = adopted.first.get(kind, bucket);
-            final_ids.push((first..first + count).map(|counter| Id::stored(kind, bucket, counter)).collect());
-        }
-        if let Some(at) = adopted.contested_at {
-            let Started { cluster, shard, .. } = *adopted.started;
-            let texts = self.new_terms.iter().map(|terms| terms.segment.read_compressed());
-            let texts = texts.collect::<Result<Vec<_>, _>>()?;
-            let found =
-                lookup::ids_of(cluster, shard, at, texts.iter().flat_map(|text| segment_terms(text)))?;
-            for (id, found) in final_ids.iter_mut().flatten().zip(found) {
-                let found =
-                    found.ok_or_else(|| Error::Internal("a term is missing from its dictionary".into()))?;
-                lost_races += u64::from(std::mem::replace(id, found) != found);
+    pub fn settle(
+        self,
+        wave: &Wave<'_>,
+        adopted: &Adopted,
+        id_scratch: &Scratch,
+    ) -> Result<SettledPartition> {
+        let (mut core, mut lost_races) = (Some(wave.cores.take()), 0);
+        // For each batch, each of its numbers with its id.
+        let reserve = |batch: &Batch| wave.scratch.reserve((batch.term_count * size_of::<[u64; 2]>()) as u64);
+        let pairs = Vec::from_iter(self.batches.iter().map(reserve));
+        let mut unfilled = pairs.clone();
+        for window in self.windows {
+            let texts = window.new_terms.iter().filter(|_| adopted.contested_at.is_some());
+            let texts = texts.map(|terms| terms.segment.read_compressed()).collect::<Result<Vec<_>, _>>()?;
+            let asked = texts.iter().flat_map(|text| segment_terms(text));
+            let mut winners =
+                adopted.contested_at.map(|at| wave.ids_of(&mut core, self.shard, at, asked)).transpose()?;
+
+            let mut ids: Vec<u64> = bytemuck::pod_collect_to_vec(&window.ids.read_all()?);
+            let own_ids =
+                window.new_terms.iter().flat_map(|&NewTerms { kind, bucket, ref ranks, .. }| {
+                    ranks
+                        .clone()
+                        .map(move |rank| Id::stored(kind, bucket, adopted.first.get(kind, bucket) + rank))
+                });
+            for (id, own) in ids.iter_mut().filter(|id| Id(**id).is_temporary()).zip(own_ids) {
+                let winner = winners.as_mut().map_or(Some(own), |winners| winners.next().flatten());
+                *id =
+                    winner.ok_or_else(|| Error::Internal("a term is missing from its dictionary".into()))?.0;
+                lost_races += u64::from(*id != own.0);
+            }
+
+            let mut uses: Vec<[u32; 3]> = bytemuck::pod_collect_to_vec(&window.uses.read_all()?);
+            uses.sort_unstable_by_key(|[batch, ..]| *batch);
+            for uses in uses.chunk_by(|a, b| a[0] == b[0]) {
+                let pairs =
+                    Vec::from_iter(uses.iter().map(|&[_, number, term]| [number.into(), ids[term as usize]]));
+                unfilled[uses[0][0] as usize].fill_front(bytemuck::cast_slice(&pairs))?;
             }
         }
 
-        let mut ids: Vec<u64> = bytemuck::pod_collect_to_vec(&self.ids.read()?);
-        for id in &mut ids {
-            let provisional = Id(*id);
-            if provisional.is_temporary() {
-                let place = (provisional.bucket(), provisional.kind());
-                let group = self.new_terms.partition_point(|terms| (terms.bucket, Some(terms.kind)) < place);
-                *id = final_ids[group][provisional.counter() as usize].0;
+        let mut settled = Vec::new();
+        for (batch, pairs) in self.batches.into_iter().zip(pairs) {
+            let mut ids = vec![0; batch.term_count];
+            for [number, id] in bytemuck::pod_collect_to_vec::<u8, [u64; 2]>(&pairs.read_all()?) {
+                ids[number as usize] = id;
+            }
+            for numbers in batch.numbers {
+                let numbers: Vec<u32> = bytemuck::pod_collect_to_vec(&numbers.read_all()?);
+                let of_chunk = Vec::from_iter(numbers.into_iter().map(|number| ids[number as usize]));
+                settled.push(id_scratch.put(bytemuck::cast_slice(&of_chunk))?);
             }
         }
-        let ids_of_chunk = |numbers: Extent| {
-            let numbers: Vec<u32> = bytemuck::pod_collect_to_vec(&numbers.read()?);
-            let of_chunk: Vec<u64> = numbers.into_iter().map(|number| ids[number as usize]).collect();
-            Ok(id_scratch.put(bytemuck::cast_slice(&of_chunk))?)
-        };
-        let ids = self.numbers.into_iter().map(ids_of_chunk).collect::<Result<_>>()?;
-        Ok(SettledPartition { ids, lost_races })
+        Ok(SettledPartition { ids: settled, lost_races })
     }
 }

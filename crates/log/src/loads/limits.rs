@@ -26,7 +26,7 @@ impl Loads {
     }
 
     /// Why this load may not start on the terms of `shard` now. Those that have started wait for no other load.
-    pub(super) fn obstacle_to_numbering(&self, load: LoadId, shard: ShardId) -> Option<String> {
+    pub fn obstacle_to_numbering(&self, load: LoadId, shard: ShardId) -> Option<String> {
         let load = self.open.get(&load).filter(|load| !load.numberings.contains_key(&shard))?;
         let buckets = |shard: &ShardId| (shard.start..shard.end).len().min(BUCKETS);
         let numbered = |load: &OpenLoad| {

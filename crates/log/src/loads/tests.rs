@@ -284,3 +284,51 @@ fn a_confined_load_that_holds_up_a_split_holds_up_no_other_load() {
     machine.step(stubborn, LoadStep::Abort);
     assert_eq!(machine.try_open("stubborn"), None, "the split's turn has come");
 }
+
+#[test]
+fn a_wave_is_whole_shards_that_are_in_no_other_wave_and_its_files_are_judged_together() {
+    let range = |start: Bucket, end: Bucket| ShardId { start: start * 1024, end: end * 1024 };
+    let replicas = Vec::from([1, 2, 3].map(|node| Replica { node, serving: true }));
+    let shards = (0..4).map(|it| Shard { id: range(it, it + 1), replicas: replicas.clone() });
+    let mut machine = Machine::with_shards(1..=3, shards.collect());
+    let (load, wave) = (machine.open(), range(1, 3));
+    let is_refused =
+        |machine: &mut Machine, step| matches!(machine.step(load, step), LoadOutcome::Refused(_));
+    machine.layout.format = Format::FIRST;
+    assert!(is_refused(&mut machine, LoadStep::StartTerms(wave)));
+    machine.layout.format = Format::V14;
+    assert!(!is_refused(&mut machine, LoadStep::StartTerms(wave)));
+    for other in [
+        range(2, 3),
+        range(0, 2),
+        range(0, 4),
+        range(3, 5),
+        range(3, 3),
+        range(4, 3),
+        ShardId { start: 0, end: 9 },
+    ] {
+        assert!(is_refused(&mut machine, LoadStep::StartTerms(other)), "{other}");
+    }
+
+    machine.step(load, LoadStep::ReserveIds(ShardCounters::new(wave, |_, bucket| bucket.into())));
+    let reserved = |shard| machine.loads.open[&load].describe(Some(shard)).reserved.map(|ids| ids.counts);
+    assert!(reserved(range(2, 3)) == Some(ShardCounters::new(range(2, 3), |_, bucket| bucket.into())));
+    assert!(reserved(range(0, 1)).is_none());
+
+    let adopt = |files: [(Bucket, &[NodeId]); 2]| {
+        LoadStep::adopt(
+            wave,
+            files.map(|(it, holders)| Staged { shard: range(it, it + 1), ..staged(holders) }).into(),
+        )
+    };
+    for shards in [[1, 1], [2, 1], [1, 3]] {
+        assert!(is_refused(&mut machine, adopt(shards.map(|it| (it, &[1, 2, 3][..])))));
+    }
+    // Either alone would leave two zones whole.
+    assert!(matches!(machine.step(load, adopt([(1, &[1, 2]), (2, &[2, 3])])), LoadOutcome::TooFewZones(_)));
+    let outcome = machine.step(load, adopt([(1, &[1, 2]), (2, &[1, 2, 3])]));
+    assert_eq!(outcome, LoadOutcome::Adopted { commit: machine.commit, is_contested: false });
+    assert_eq!(machine.effects.adoptions.len(), 2);
+    let adopted_at = [1023, 1024, 3071, 3072].map(|bucket| machine.loads.terms_adopted_at(bucket));
+    assert_eq!(adopted_at, [0, machine.commit, machine.commit, 0]);
+}

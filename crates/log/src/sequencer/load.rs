@@ -1,16 +1,67 @@
-//! A bulk load's records: checking a commit's bound, and telling the shards what to adopt.
+//! A bulk load's records: which of them need an entry, and what the shards are told to adopt.
+//!
+//! Every entry is synced by the voters and announced to every replica. So heartbeats, and steps that must wait, get none.
 
 use std::collections::BTreeMap;
 
-use hexad_model::{GraphTarget, ShardChanges};
+use hexad_model::{Commit, GraphTarget, ShardChanges};
 
 use super::{Draft, Sequencer, Verdict};
-use crate::loads::{LoadOutcome, LoadRecord, LoadStep};
+use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep};
 use crate::record::{Additions, Outcome, ShardEvent};
 use crate::state::LayoutChange;
 
+/// When this leader last had each open load's heartbeat, as the commit that was next.
+pub(super) struct Heartbeats {
+    /// An earlier leader may have had any until then.
+    unknown_before: Commit,
+    before: BTreeMap<LoadId, Commit>,
+}
+
+impl Heartbeats {
+    pub fn new(last: Commit) -> Self {
+        Self { unknown_before: last + 1, before: BTreeMap::new() }
+    }
+
+    fn may_have_come_after(&self, load: LoadId, commit: Commit) -> bool {
+        *self.before.get(&load).unwrap_or(&self.unknown_before) > commit
+    }
+}
+
 impl Sequencer {
     pub(super) fn load(&mut self, record: &LoadRecord, draft: &mut Draft) -> Verdict {
+        match *record {
+            LoadRecord::Step(load, LoadStep::Heartbeat) if self.state.layout.loads.contains(&load) => {
+                self.heartbeats.before.insert(load, draft.commit);
+                Err(Outcome::Load(LoadOutcome::Done(load)))
+            }
+            LoadRecord::Step(load, LoadStep::StartTerms(wave)) => {
+                match self.state.loads.obstacle_to_numbering(load, wave) {
+                    Some(reason) => Err(Outcome::Load(LoadOutcome::Wait(reason))),
+                    None => self.enter_load(record, draft),
+                }
+            }
+            LoadRecord::Expire { idle_since } => self.enter_load(&self.expiry(idle_since), draft),
+            _ => self.enter_load(record, draft),
+        }
+    }
+
+    /// The record that ends idle loads. The other voters know of no heartbeats, so if some load is alive only by those,
+    /// the rest are aborted by name, one for each request.
+    fn expiry(&self, idle_since: Commit) -> LoadRecord {
+        let (alive, dead): (Vec<_>, Vec<_>) = self
+            .state
+            .loads
+            .idle_since(idle_since)
+            .partition(|&load| self.heartbeats.may_have_come_after(load, idle_since));
+        match dead.first() {
+            _ if alive.is_empty() => LoadRecord::Expire { idle_since },
+            Some(&load) => LoadRecord::Step(load, LoadStep::Abort),
+            None => LoadRecord::Expire { idle_since: 0 },
+        }
+    }
+
+    fn enter_load(&mut self, record: &LoadRecord, draft: &mut Draft) -> Verdict {
         let mut added = Additions::UNKNOWN;
         if let &LoadRecord::Step(load, LoadStep::CommitBounded { additions, bound, .. }) = record {
             // One that has ended clears nothing, and is told how it ended.
@@ -30,6 +81,7 @@ impl Sequencer {
         }
         let (hubs, open) = (self.new_hubs(&effects.hubs, draft.commit), self.state.loads.open());
         if !hubs.is_empty() || open != self.state.layout.loads {
+            self.heartbeats.before.retain(|load, _| open.binary_search(load).is_ok());
             let change = LayoutChange::new(&self.state.layout, draft.commit);
             draft.effect.layout = Some(change.with_hubs(hubs).with_loads(open));
         }

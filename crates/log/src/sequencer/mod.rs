@@ -21,11 +21,13 @@ use raft::prelude::Entry;
 pub use self::admission::ClearRoom;
 use self::admission::RecentClears;
 use self::growth::Growth;
+use self::load::Heartbeats;
 pub(crate) use self::recall::RECALLED_BYTES_MAX;
 use self::terms::RecentTerms;
 use self::window::Window;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
+use crate::loads::LoadRecord;
 use crate::record::{KeyState, Outcome, Record, ShardEvent};
 use crate::state::{Key, KeyUse, State, ZoneChange};
 
@@ -36,6 +38,7 @@ pub(crate) struct Sequencer {
     terms: RecentTerms,
     window: Window,
     growth: Growth,
+    heartbeats: Heartbeats,
     clears: RecentClears,
     limits: Limits,
 }
@@ -87,6 +90,7 @@ impl Sequencer {
             last,
             terms: RecentTerms::new(unknown_through, limits.terms_bytes),
             window: Window::new(unknown_through, limits.window_bytes),
+            heartbeats: Heartbeats::new(last),
             growth: Growth::new(unknown_through),
             clears: RecentClears::default(),
             limits,
@@ -118,6 +122,10 @@ impl Sequencer {
     ) -> Option<(Commit, Outcome)> {
         if let Some(KeyUse { commit, .. }) = self.state.requests.get(request) {
             return Some((commit, Outcome::Repeated { commit }));
+        }
+        // Every upload of a confined load asks this. What a deposed leader says of an open load is at worst incomplete.
+        if let &Record::Load(LoadRecord::Describe(load, shard)) = record {
+            return self.state.loads.describe(load, shard).map(|(commit, it)| (commit, Outcome::Load(it)));
         }
         let key = record.key()?;
         let KeyUse { commit, fingerprint } = match filed {

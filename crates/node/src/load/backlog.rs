@@ -101,13 +101,11 @@ pub(super) async fn admit<'a>(
     node.load_turn.0.try_lock().ok().filter(|turn| **turn == last).map(Some).ok_or_else(not_its_turn)
 }
 
-/// Lets a shard adopt a load's dictionaries, or says why it should not yet. They take no turns, since a load adopts those
+/// Lets shards adopt a load's dictionaries, or says why they should not yet. They take no turns, since a load adopts those
 /// of many shards at once.
-pub(super) async fn admit_terms(node: &Node, staged: &Staged) -> Result<(), String> {
-    if !staged.files.is_empty() {
-        ask_holders(node, std::slice::from_ref(staged), 0).await?;
-    }
-    Ok(())
+pub(super) async fn admit_terms(node: &Node, staged: &[Staged]) -> Result<(), String> {
+    let staged = Vec::from_iter(staged.iter().filter(|it| !it.files.is_empty()).cloned());
+    ask_holders(node, &staged, 0).await.map(drop)
 }
 
 /// Fails if a holder of the files should take none yet, and otherwise says whether any is short of open files.

@@ -61,7 +61,10 @@ impl Call for LoadRecord {
                 LoadStep::Commit(staged) | LoadStep::CommitBounded { staged, .. } => {
                     backlog::admit(node, staged).await
                 }
-                LoadStep::AdoptTerms(staged) => backlog::admit_terms(node, staged).await.map(|()| None),
+                LoadStep::AdoptTerms(staged) => {
+                    backlog::admit_terms(node, std::slice::from_ref(staged)).await.map(|()| None)
+                }
+                LoadStep::AdoptWave { staged, .. } => backlog::admit_terms(node, staged).await.map(|()| None),
                 _ => Ok(None),
             };
             match admitted {
@@ -126,6 +129,19 @@ impl Call for GetLayout {
         }
         // A client has no use for the hashes of other clients' tokens.
         Ok(Named(Layout { tokens: Default::default(), access: None, ..Layout::clone(&node.log().layout()) }))
+    }
+}
+
+/// How long the cluster waits for a silent node before it goes on without it.
+#[derive(Serialize, Deserialize)]
+pub struct GetDeadAfter;
+
+impl Call for GetDeadAfter {
+    const PATH: &'static str = "/load/dead-after";
+    type Reply = Duration;
+
+    async fn answer(self, node: &Node) -> Result<Duration> {
+        Ok(node.settings().dead_after)
     }
 }
 

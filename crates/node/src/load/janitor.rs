@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_log::{LoadId, LoadRecord, Record};
+use hexad_log::{LoadId, LoadOutcome, LoadRecord};
 use hexad_model::{Commit, Layout, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,7 +22,7 @@ const SPLIT_PATIENCE_MAX: Duration = Duration::from_secs(480);
 
 /// Runs on every node, and acts only on the leader.
 ///
-/// The log has no clock. So the leader notes the newest commit now and then, and when a note is old enough,
+/// The log has no clock. So the leader makes and notes a commit now and then, and when a note is old enough,
 /// it has the log abort the loads that have taken no step since.
 pub(crate) async fn expire_abandoned(node: Arc<Node>) {
     let period = node.settings().load_timeout / CHECKS_PER_TIMEOUT;
@@ -38,18 +38,16 @@ pub(crate) async fn expire_abandoned(node: Arc<Node>) {
 }
 
 async fn check(node: &Node, notes: &mut VecDeque<Commit>) -> Result<()> {
-    notes.push_back(node.log().read_commit().await?.commit);
-    if notes.len() > CHECKS_PER_TIMEOUT as usize
-        && let Some(idle_since) = notes.pop_front()
-    {
-        node.log()
-            .append(
-                Record::Load(LoadRecord::Expire { idle_since }),
-                Instant::now() + node.settings().load_timeout,
-            )
-            .await?;
+    let is_due = notes.len() >= CHECKS_PER_TIMEOUT as usize;
+    // Even while none is due, a commit is needed to tell the heartbeats before a note from those after it.
+    let idle_since = notes.pop_front_if(|_| is_due).unwrap_or(0);
+    // Each round but the last aborts a load.
+    loop {
+        if let LoadOutcome::Done(commit) = (LoadRecord::Expire { idle_since }).answer(node).await? {
+            notes.push_back(commit);
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 /// Runs on every node, so that a new leader knows the loads' ages too. Only the leader acts.

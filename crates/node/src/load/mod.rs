@@ -9,6 +9,7 @@
 //! calls      what a client may ask
 //! staging    files on their way in, and their adoption
 //! small      a load of a few quads, which is one ordinary write
+//! turns      keeps many of those from being written at once
 //! graph_size how many triples a load would replace
 //! confined   a load by a client that is trusted with only one graph
 //! quotas     how much memory the calls and uploads of one client, and of all, may hold
@@ -28,12 +29,13 @@ mod kept;
 mod quotas;
 mod small;
 mod staging;
+mod turns;
 
 pub(crate) use backlog::{CommitTurn, are_files_scarce, report_backlog};
 pub use calls::{
-    ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetHistory, GetIntroducer, GetLayout, History,
-    INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, append_for_admin,
-    knows_introducer,
+    ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetDeadAfter, GetHistory, GetIntroducer,
+    GetLayout, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee,
+    append_for_admin, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
 pub use formats::{FORMATS_HEADER, check_formats, known_formats, wrong_version};
@@ -41,8 +43,9 @@ pub use graph_size::{CountTriples, UNGUARDED_TRIPLES_MAX};
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
 pub use quotas::Grant;
 pub(crate) use quotas::Quotas;
-pub use small::{ReplaceQuads, SENT_AFTER_HEADER, SmallLoad, WriteQuads};
+pub use small::{SENT_AFTER_HEADER, WriteLoad, WriteQuads};
 pub use staging::Upload;
 pub(crate) use staging::{
     FOLDER, Partial, adopt, intact_files, list as list_staged, open_staged, remove_all_but,
 };
+pub(crate) use turns::give_turns;

@@ -5,17 +5,20 @@
 use std::time::Duration;
 
 use hexad_log::{IdempotencyKey, KeyState, SizeBound};
-use hexad_model::{Commit, Error, GraphTarget, Id, Quad, Result, Term, TermKind, TermRef};
+use hexad_model::{Commit, Error, Format, GraphTarget, Id, Placement, Quad, Result, Term, TermKind, TermRef};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::Call;
 use super::decode::at_most;
+use super::{Call, turns};
 use crate::{Node, WriteRequest};
 
 /// The header in which a client names a commit that was the latest before it first sent its [`WriteQuads`]. A node cannot
 /// see for how long a sending was held up on its way, or its client was suspended.
 pub const SENT_AFTER_HEADER: &str = "hexad-sent-after";
+
+/// A smaller write is like a live writer's, and waits for no turn.
+const TURN_BYTES_MIN: usize = 64 << 10;
 
 /// Inserts quads in one commit. Repeating it gives the same commit, and changes nothing more.
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,6 +40,47 @@ impl WriteQuads {
     /// The most text that the terms may have, for the same reason.
     pub const TERM_BYTES_MAX: usize = 512 << 10;
 
+    /// See [`WriteLoad::commit`].
+    pub async fn commit(self, node: &Node, sent_after: Commit) -> Result<Commit> {
+        WriteLoad::from(self).commit(node, sent_after).await
+    }
+}
+
+/// As [`WriteQuads`], but it may be as large as the nodes' memory allows, and have a bound.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct WriteLoad {
+    pub key: u128,
+    pub replaced_graph: Option<Term>,
+    /// It fails with [`Error::Conflict`] unless the graph that it replaces is within this.
+    pub bound: Option<SizeBound>,
+    #[serde(deserialize_with = "at_most::<_, _, { 4 * WriteLoad::QUADS_MAX }>")]
+    pub terms: Vec<Term>,
+    #[serde(deserialize_with = "at_most::<_, _, { WriteLoad::QUADS_MAX }>")]
+    pub quads: Vec<([u32; 3], Option<u32>)>,
+}
+
+impl From<WriteQuads> for WriteLoad {
+    fn from(WriteQuads { key, replaced_graph, terms, quads }: WriteQuads) -> Self {
+        Self { key, replaced_graph, bound: None, terms, quads }
+    }
+}
+
+impl WriteLoad {
+    /// The first format in which every node takes one.
+    pub const SINCE: Format = SizeBound::SINCE;
+    /// The leader takes no other record while it cuts one by shard, which for this many is some tens of milliseconds.
+    const QUADS_MAX: usize = 50_000;
+
+    /// Whether so many `quads`, with so much text, can be one write on every node of `placement`.
+    pub fn fits(quads: u64, term_bytes: usize, placement: &Placement) -> bool {
+        let bytes_max = turns::bytes_max(placement.smallest_budget(usize::MAX));
+        // Each term has a length too.
+        let quad_bytes = size_of::<Quad>() + 2 * size_of::<u32>();
+        quads <= Self::QUADS_MAX as u64
+            && term_bytes <= bytes_max / 2
+            && term_bytes + quads as usize * quad_bytes <= bytes_max
+    }
+
     /// Whether it changes no other graph than this one.
     pub(super) fn is_within(&self, graph: &Term) -> bool {
         let graph_of = |position: Option<u32>| self.terms.get(position? as usize);
@@ -47,30 +91,24 @@ impl WriteQuads {
     /// Commits it, unless another sending has. This one arrived after the commit `sent_after`, and fails if it has
     /// waited for so long since, as in a paused node, that the log may have forgotten its key.
     pub async fn commit(self, node: &Node, sent_after: Commit) -> Result<Commit> {
-        self.commit_within(node, None, sent_after).await
-    }
-
-    /// As [`Self::commit`], with a `bound` on the graph that it replaces.
-    pub async fn commit_within(
-        self,
-        node: &Node,
-        bound: Option<SizeBound>,
-        sent_after: Commit,
-    ) -> Result<Commit> {
-        let (name, deadline) = (format!("load {:032x}", self.key), Instant::now() + Self::TIMEOUT);
-        let mut request = WriteRequest { size_bound: bound, ..self.into_request(deadline)? };
+        let (name, deadline) = (format!("load {:032x}", self.key), || Instant::now() + WriteQuads::TIMEOUT);
+        let request = self.into_request(deadline())?;
         // A loader's calls name its epoch, so none is taken after a recovery.
-        match node.log().look_up_new_key(&name, sent_after, deadline).await? {
-            KeyState::Used { commit, .. } => Ok(commit),
-            KeyState::Unused { through } => {
-                request.key = Some(IdempotencyKey::new(name, 0).unused_through(through));
-                node.write(request).await
-            }
+        let key = match node.log().look_up_new_key(&name, sent_after, deadline()).await? {
+            KeyState::Used { commit, .. } => return Ok(commit),
+            KeyState::Unused { through } => Some(IdempotencyKey::new(name, 0).unused_through(through)),
+        };
+        let bytes = request.terms.terms().size_bytes() + size_of_val(&*request.inserts);
+        let request = WriteRequest { key, ..request };
+        if bytes < TURN_BYTES_MIN || node.env().net.format().get() < Self::SINCE {
+            return node.write(request).await;
         }
+        let write = async { node.write(WriteRequest { deadline: deadline(), ..request }).await };
+        turns::in_turn(node, bytes, write).await
     }
 
     fn into_request(self, deadline: Instant) -> Result<WriteRequest> {
-        let mut request = WriteRequest::new(deadline);
+        let mut request = WriteRequest { size_bound: self.bound, ..WriteRequest::new(deadline) };
         let mut id_of = |term: &Term| check_term(term.as_ref()).map(|()| request.terms.id(term.as_ref()));
         let ids: Vec<Id> = self.terms.iter().map(&mut id_of).collect::<Result<_>>()?;
         let replaced_graph = self.replaced_graph.as_ref().map(id_of).transpose()?;
@@ -104,38 +142,16 @@ impl Call for WriteQuads {
     }
 }
 
-/// As [`WriteQuads`], but it fails with [`Error::Conflict`] unless the graph that it replaces is within a bound.
-#[derive(Serialize, Deserialize)]
-pub struct ReplaceQuads {
-    pub write: WriteQuads,
-    pub bound: SizeBound,
-}
-
-impl Call for ReplaceQuads {
-    const PATH: &'static str = "/load/replace";
-    const TIMEOUT: Duration = WriteQuads::TIMEOUT;
-    const WORKING_BYTES: usize = WriteQuads::WORKING_BYTES;
+impl Call for WriteLoad {
+    const PATH: &'static str = "/load/write-load";
+    const TIMEOUT: Duration = turns::WAIT_MAX.saturating_add(WriteQuads::TIMEOUT.saturating_mul(2));
+    /// A quad comes in about 9 bytes, and takes 32 in the request and in the record. A term is copied six times.
+    const BYTES_PER_CALL_BYTE: usize = 10;
+    const WORKING_BYTES: usize = 3 << 20;
     type Reply = Commit;
 
     async fn answer(self, node: &Node) -> Result<Commit> {
-        self.write.commit_within(node, Some(self.bound), node.log().known_commit()).await
-    }
-}
-
-/// Either call that carries a small load.
-pub trait SmallLoad: Call<Reply = Commit> {
-    fn into_parts(self) -> (WriteQuads, Option<SizeBound>);
-}
-
-impl SmallLoad for WriteQuads {
-    fn into_parts(self) -> (WriteQuads, Option<SizeBound>) {
-        (self, None)
-    }
-}
-
-impl SmallLoad for ReplaceQuads {
-    fn into_parts(self) -> (WriteQuads, Option<SizeBound>) {
-        (self.write, Some(self.bound))
+        self.commit(node, node.log().known_commit()).await
     }
 }
 

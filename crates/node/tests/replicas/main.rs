@@ -24,6 +24,7 @@ mod lost_disks;
 mod lost_members;
 mod lost_runs;
 mod lost_sides;
+mod many_loaders;
 mod membership;
 mod missed_loads;
 mod moves;

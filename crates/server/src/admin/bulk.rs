@@ -14,9 +14,9 @@ use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetHistory, GetIntroducer,
-    GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, ReplaceQuads,
-    SENT_AFTER_HEADER, SmallLoad, TermsOf, Upload, WriteQuads, addressee, append_for_admin, check_formats,
+    ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter, GetHistory,
+    GetIntroducer, GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit,
+    SENT_AFTER_HEADER, TermsOf, Upload, WriteLoad, WriteQuads, addressee, append_for_admin, check_formats,
     knows_introducer, wrong_version,
 };
 use hexad_runtime::{Pool, Reservation};
@@ -45,6 +45,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(GetHistory::PATH, post(answer::<GetHistory>))
         .route(GetIntroducer::PATH, post(answer::<GetIntroducer>))
         .route(GetAudience::PATH, post(answer::<GetAudience>))
+        .route(GetDeadAfter::PATH, post(answer::<GetDeadAfter>))
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))
@@ -54,7 +55,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
         .route(WriteQuads::PATH, post(write::<WriteQuads>))
-        .route(ReplaceQuads::PATH, post(write::<ReplaceQuads>))
+        .route(WriteLoad::PATH, post(write::<WriteLoad>))
         .route(FILES_PATH, put(receive_file))
         .route(FORMAT_12_PATH, post(refuse_format_12))
 }
@@ -75,10 +76,8 @@ pub fn confined_routes() -> Router<Arc<Server>> {
         .route(&path(ReadCommit::PATH), post(answer_confined::<ReadCommit>))
         .route(&path(CountTriples::PATH), post(count_confined).layer(from_fn(require_readable_graph)))
         .route(&path(WriteQuads::PATH), post(write_confined::<WriteQuads>))
-        .route(
-            &path(ReplaceQuads::PATH),
-            post(write_confined::<ReplaceQuads>).layer(from_fn(require_readable_graph)),
-        )
+        .route(&path(WriteLoad::PATH), post(write_confined::<WriteLoad>))
+        .route(&path(GetDeadAfter::PATH), post(answer_confined::<GetDeadAfter>))
         .route(&path(FORMAT_12_PATH), post(refuse_format_12))
 }
 
@@ -195,21 +194,18 @@ async fn count_confined(
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, count).await
 }
 
-async fn write<C: SmallLoad>(
+async fn write<C: Call<Reply = Commit> + Into<WriteLoad>>(
     State(server): State<Arc<Server>>,
     Extension(arrival): Extension<SentAfter>,
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let write = |load: C| {
-        let (write, bound) = load.into_parts();
-        write.commit_within(&server.node, bound, first_sent_after(arrival, &headers))
-    };
+    let write = |load: C| load.into().commit(&server.node, first_sent_after(arrival, &headers));
     answer_with(&server, &connection, None, &headers, body, write).await
 }
 
-async fn write_confined<C: SmallLoad>(
+async fn write_confined<C: Call<Reply = Commit> + Into<WriteLoad>>(
     State(server): State<Arc<Server>>,
     Extension(arrival): Extension<SentAfter>,
     Extension(connection): Extension<Connection>,
@@ -217,8 +213,15 @@ async fn write_confined<C: SmallLoad>(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let confined = confine(&client, &headers)?;
-    let write = |load: C| confined.write(&server.node, load, first_sent_after(arrival, &headers));
+    let (confined, graph) = (confine(&client, &headers)?, graph_in(&headers)?);
+    let write = async |load: C| {
+        let load = load.into();
+        // Whether a bound holds says how large the graph is.
+        if load.bound.is_some() {
+            client.graphs.require_read(graph, "counting")?;
+        }
+        confined.write(&server.node, load, first_sent_after(arrival, &headers)).await
+    };
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, write).await
 }
 

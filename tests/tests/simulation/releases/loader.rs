@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
-use hexad_model::{Commit, Error, Id, Layout, Order, Quad, Result, ShardId, Side, Term};
+use hexad_model::{Commit, Error, Format, Id, Layout, Order, Quad, Result, ShardId, Side, Term};
 use hexad_node::Node;
 use hexad_node::load::confined::{ConfinedClient, ListKind, ListWriter};
 use hexad_node::load::{Call, GetLayout, IdsOf};
@@ -113,8 +113,12 @@ impl<'a> Load<'a> {
     }
 
     pub async fn carry_out(&self) -> Result<()> {
-        let shards: Vec<_> = self.layout(self.id).await?.placement.shards().iter().map(|it| it.id).collect();
-        let ids = try_join_all(shards.iter().map(|&shard| self.number_terms(shard))).await?;
+        let opened = self.layout(self.id).await?;
+        let shards: Vec<_> = opened.placement.shards().iter().map(|it| it.id).collect();
+        // Every other load speaks as in format 13, which later formats still take.
+        let has_waves = self.id % 2 == 1 && opened.format >= Format::V14;
+        let waves = shards.chunks(if has_waves { 2 + self.id as usize % 3 } else { 1 });
+        let ids = try_join_all(waves.map(|shards| self.number_terms(shards))).await?;
         let ids: BTreeMap<Term, Id> = ids.into_iter().flatten().collect();
         let graph = ids[&self.graph];
         for step in [LoadStep::ClearAtCommit(graph), LoadStep::PinHubs(Vec::new())] {
@@ -156,21 +160,27 @@ impl<'a> Load<'a> {
         Ok(())
     }
 
-    async fn number_terms(&self, shard: ShardId) -> Result<Vec<(Term, Id)>> {
+    async fn number_terms(&self, shards: &[ShardId]) -> Result<Vec<(Term, Id)>> {
+        let wave = ShardId { start: shards[0].start, end: shards[shards.len() - 1].end };
         let terms = self.triples.iter().flatten().chain([&self.graph]);
         let mut terms: Vec<Term> =
-            terms.filter(|term| shard.contains(term.as_ref().bucket())).cloned().collect();
+            terms.filter(|term| wave.contains(term.as_ref().bucket())).cloned().collect();
         terms.sort_by_key(|term| (term.as_ref().bucket(), term.clone()));
         terms.dedup();
         let look_up = async |at| {
-            let call = |node: Arc<Node>| {
-                let call = IdsOf { shard, at, terms: terms.iter().map(Term::as_ref).collect() };
-                async move { call.answer(&node).await }
-            };
-            ask(self.cluster, call).await
+            let mut ids = Vec::new();
+            for &shard in shards {
+                let call = |node: Arc<Node>| {
+                    let terms = terms.iter().map(Term::as_ref).filter(|term| shard.contains(term.bucket()));
+                    let call = IdsOf { shard, at, terms: terms.collect() };
+                    async move { call.answer(&node).await }
+                };
+                ids.extend(ask(self.cluster, call).await?);
+            }
+            Ok::<_, Error>(ids)
         };
 
-        let outcome = self.step(LoadStep::StartTerms(shard)).await?;
+        let outcome = self.step(LoadStep::StartTerms(wave)).await?;
         let LoadOutcome::Counters(started_at, _) = outcome else { return Err(unexpected(&outcome)) };
         let mut ids = look_up(started_at).await?;
         let new: Vec<usize> = (0..terms.len()).filter(|&index| ids[index].is_none()).collect();
@@ -179,22 +189,26 @@ impl<'a> Load<'a> {
             *counts.entry((term.kind(), term.bucket())).or_default() += 1;
         }
         let counts =
-            ShardCounters::new(shard, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
+            ShardCounters::new(wave, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
         let outcome = self.step(LoadStep::ReserveIds(counts)).await?;
         let LoadOutcome::Counters(_, first) = &outcome else { return Err(unexpected(&outcome)) };
 
-        let (mut bytes, mut next) = (Vec::new(), BTreeMap::new());
-        let mut writer = ListWriter::new(&mut bytes, ListKind::Terms);
-        for &index in &new {
-            let term = terms[index].as_ref();
-            let counter = next.entry(term.bucket()).or_insert(first.get(term.kind(), term.bucket()));
-            ids[index] = Some(Id::stored(term.kind(), term.bucket(), *counter));
-            *counter += 1;
-            writer.push_term(term)?;
+        let (mut staged, mut next) = (Vec::new(), BTreeMap::new());
+        for &shard in shards {
+            let (mut bytes, mut is_empty) = (Vec::new(), true);
+            let mut writer = ListWriter::new(&mut bytes, ListKind::Terms);
+            for &index in new.iter().filter(|&&index| shard.contains(terms[index].as_ref().bucket())) {
+                let term = terms[index].as_ref();
+                let counter = next.entry(term.bucket()).or_insert(first.get(term.kind(), term.bucket()));
+                ids[index] = Some(Id::stored(term.kind(), term.bucket(), *counter));
+                *counter += 1;
+                writer.push_term(term)?;
+                is_empty = false;
+            }
+            let list = (writer.finish()?, bytes);
+            staged.push(self.stage(shard, if is_empty { Vec::new() } else { vec![list] }));
         }
-        let list = (writer.finish()?, bytes);
-        let staged = self.stage(shard, if new.is_empty() { Vec::new() } else { vec![list] }).await?;
-        let outcome = self.step(LoadStep::AdoptTerms(staged)).await?;
+        let outcome = self.step(LoadStep::adopt(wave, try_join_all(staged).await?)).await?;
         let LoadOutcome::Adopted { commit, is_contested } = outcome else { return Err(unexpected(&outcome)) };
         if is_contested {
             let settled = look_up(commit).await?;

@@ -14,6 +14,7 @@ mod mistakes;
 mod old_disks;
 mod requests;
 mod slow_dials;
+mod stalled_loaders;
 mod storm;
 mod takeovers;
 mod upgrade;
@@ -164,6 +165,7 @@ impl Nemesis<'_> {
             Kind::NoCallsIn => self.cut(blow, &[(others, struck)], Cut::Calls, blow.due()),
             Kind::Lossy => self.cut(blow, &[(struck, others)], Cut::Lossy, Due::Nothing),
             Kind::SlowDials => self.slow_dials(blow),
+            Kind::StalledLoaders => self.stall_loaders(blow),
             Kind::Bridge => {
                 let [a, b, _] = blow.zones(&mut self.random)?;
                 self.cut(blow, &[(&a, &b), (&b, &a)], Cut::Packets, Due::Detour)

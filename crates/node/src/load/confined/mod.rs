@@ -33,7 +33,7 @@ pub(super) use self::staged::TripleSum;
 use super::quotas::counted_buckets;
 use super::small::check_term;
 use super::staging::UPLOAD_BYTES;
-use super::{Call, CountTriples, SmallLoad, Upload};
+use super::{Call, CountTriples, Upload, WriteLoad};
 use crate::Node;
 
 /// A confined client puts this before the path of each call.
@@ -63,12 +63,12 @@ impl ConfinedClient {
     }
 
     /// [Commits](WriteQuads::commit) a small load.
-    pub async fn write(&self, node: &Node, load: impl SmallLoad, sent_after: Commit) -> Result<Commit> {
-        let (write, bound) = load.into_parts();
+    pub async fn write(&self, node: &Node, load: impl Into<WriteLoad>, sent_after: Commit) -> Result<Commit> {
+        let write = load.into();
         if !write.is_within(&self.graph) {
             return Err(Error::Invalid("this load may change only the graph that it named".into()));
         }
-        write.commit_within(node, bound, sent_after).await
+        write.commit(node, sent_after).await
     }
 
     /// Counts the triples of the client's own graph.
@@ -112,9 +112,10 @@ impl ConfinedClient {
         name: &str,
         size_bytes: u64,
     ) -> Result<Upload> {
+        // This comes first, since it also finds the latest leader, whose description is complete.
+        let layout = node.log().layout_at_least(node.log().read_commit().await?.layout_version).await?;
         let description = self.describe(node, load, None).await?;
         let &Confinement { graph, hash_key, .. } = self.confinement_of_own(&description)?;
-        let layout = node.log().layout_at_least(node.log().read_commit().await?.layout_version).await?;
         if layout.placement.shard(shard).is_none() {
             return Err(Error::Unavailable(format!("there is no shard {shard}, or load {load} has ended")));
         }
@@ -180,7 +181,7 @@ fn needs_admin() -> Error {
 /// The step, without what the client cannot be trusted with. `graph` is the load's.
 async fn harmless_step(node: &Node, load: LoadId, graph: Id, step: LoadStep) -> Result<LoadStep> {
     Ok(match step {
-        LoadStep::KeepAlive | LoadStep::StartTerms(_) | LoadStep::Abort => step,
+        LoadStep::KeepAlive | LoadStep::Heartbeat | LoadStep::StartTerms(_) | LoadStep::Abort => step,
         LoadStep::ReserveIds(ref counts)
             if counts.is_well_formed() && counts.max() <= TERMS_PER_BUCKET_MAX =>
         {
@@ -192,6 +193,10 @@ async fn harmless_step(node: &Node, load: LoadId, graph: Id, step: LoadStep) -> 
         LoadStep::AdoptTerms(staged) => {
             check_files(&staged, |kind| kind == ListKind::Terms)?;
             LoadStep::AdoptTerms(staged::confirm(node, load, staged).await.staged)
+        }
+        LoadStep::AdoptWave { wave, staged } => {
+            let shards = confirm_all(node, load, staged, |kind| kind == ListKind::Terms).await?;
+            LoadStep::AdoptWave { wave, staged: shards.into_iter().map(|it| it.staged).collect() }
         }
         LoadStep::Commit(staged) => LoadStep::Commit(confirmed_runs(node, load, staged).await?),
         // A false number can mislead only a replacement of this graph, which the client could empty anyway.
@@ -206,14 +211,22 @@ async fn harmless_step(node: &Node, load: LoadId, graph: Id, step: LoadStep) -> 
 
 /// The files of a commit, with only the holders that have them.
 async fn confirmed_runs(node: &Node, load: LoadId, staged: Vec<Staged>) -> Result<Vec<Staged>> {
-    let placement = &node.log().layout_at_least(load).await?.placement;
-    if staged.len() > placement.shards().len() {
-        return Err(Error::Invalid("a commit names each shard at most once".into()));
-    }
-    staged.iter().try_for_each(|staged| check_files(staged, |kind| kind != ListKind::Terms))?;
-    let shards = join_all(staged.into_iter().map(|it| staged::confirm(node, load, it))).await;
+    let shards = confirm_all(node, load, staged, |kind| kind != ListKind::Terms).await?;
     staged::check_orderings_agree(&shards)?;
     Ok(shards.into_iter().map(|it| it.staged).collect())
+}
+
+async fn confirm_all(
+    node: &Node,
+    load: LoadId,
+    staged: Vec<Staged>,
+    is_due: fn(ListKind) -> bool,
+) -> Result<Vec<staged::Confirmed>> {
+    if staged.len() > node.log().layout_at_least(load).await?.placement.shards().len() {
+        return Err(Error::Invalid("a commit names each shard at most once".into()));
+    }
+    staged.iter().try_for_each(|staged| check_files(staged, is_due))?;
+    Ok(join_all(staged.into_iter().map(|it| staged::confirm(node, load, it))).await)
 }
 
 /// At most one file of each kind may be adopted. Two dictionaries could give one id to two terms.

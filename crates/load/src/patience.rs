@@ -1,0 +1,66 @@
+//! How long a client keeps trying, and what it says meanwhile.
+//!
+//! A load may have hours of work behind it, so it outlasts nodes that are slow, busy or silent: until the cluster has
+//! given a silent one up, and for a minute more. Any other failure is unlikely to pass by itself, and gets less time.
+
+use std::time::{Duration, Instant};
+
+use hexad_model::Format;
+use hexad_node::load::GetDeadAfter;
+
+use crate::cluster::Cluster;
+
+/// How long to keep trying when no slow or silent node explains the failures.
+pub(crate) const UNEXPLAINED_MAX: Duration = Duration::from_secs(30);
+const AFTER_GIVING_UP: Duration = Duration::from_secs(60);
+/// A shorter wait is not worth a word.
+pub(crate) const UNMENTIONED_MAX: Duration = Duration::from_secs(3);
+const ROLL_CALL_GAP: Duration = Duration::from_secs(10);
+
+/// One wait, from its first failure on.
+pub(crate) struct Patience<'a> {
+    cluster: &'a Cluster,
+    started: Instant,
+    /// When slow or silent nodes last explained it.
+    explained_at: Instant,
+    next_roll_call: Instant,
+}
+
+impl<'a> Patience<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
+        let started = Instant::now();
+        Self { cluster, started, explained_at: started, next_roll_call: started + UNMENTIONED_MAX }
+    }
+
+    /// Whether to try again after this `failure`. `is_slow` says that it comes of a node that is busy or behind.
+    pub fn outlasts(&mut self, failure: &str, is_slow: bool) -> bool {
+        if Instant::now() >= self.next_roll_call {
+            let (cluster, layout) = (self.cluster, self.cluster.layout());
+            let members = layout.placement.members();
+            let silent = cluster.runtime.block_on(cluster.liveness.roll_call(members));
+            let reason = match silent.len() {
+                0 => failure.to_owned(),
+                all if all == members.len() => format!("no node answers ({failure})"),
+                _ => format!("nodes {silent:?} are silent ({failure})"),
+            };
+            cluster.say_waiting(&reason);
+            if silent.len() < members.len() && (is_slow || !silent.is_empty()) {
+                self.explained_at = Instant::now();
+            }
+            let waited = self.started.elapsed();
+            if waited > AFTER_GIVING_UP && waited - AFTER_GIVING_UP > dead_after(cluster) {
+                return false;
+            }
+            self.next_roll_call = Instant::now() + ROLL_CALL_GAP;
+        }
+        // A job that has been told to stop still asks how its load ended, but not for minutes.
+        let since = if self.cluster.stop.check().is_ok() { self.explained_at } else { self.started };
+        since.elapsed() <= UNEXPLAINED_MAX
+    }
+}
+
+/// The default, if the nodes cannot say.
+fn dead_after(cluster: &Cluster) -> Duration {
+    let asked = (cluster.layout().format >= Format::V14).then(|| cluster.ask_anyone_briefly(&GetDeadAfter));
+    asked.and_then(Result::ok).unwrap_or_else(|| hexad_node::Settings::default().dead_after)
+}
