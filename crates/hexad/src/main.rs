@@ -95,8 +95,8 @@ fn run(command: Command) -> Result<ExitCode> {
     certificates::cryptography();
     // These fill every core, and are often run on a machine whose nodes have queries to answer.
     if matches!(command, Command::Load(_) | Command::Dump(_) | Command::Backup(_) | Command::Restore(_)) {
-        process::give_way();
         hexad_load::block_interruptions();
+        process::give_way_once_busy();
     }
     if matches!(command, Command::Load(_) | Command::Update(_)) {
         hexad_load::keep_ignored_hangup();

@@ -2,7 +2,10 @@
 
 use std::io::IsTerminal;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::time::Duration;
+
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tracing_subscriber::EnvFilter;
 
 use crate::log_writer::LogWriter;
@@ -11,6 +14,9 @@ use crate::log_writer::LogWriter;
 const BUDGET_BYTES_PER_THREAD: usize = 16 << 20;
 /// Linux then gives any other thread nine times the share of one of this process's.
 const GIVING_WAY_NICENESS: i32 = 10;
+/// Enough to load some hundred thousand triples.
+const UNHINDERED_CPU_SECONDS: i64 = 1;
+const CPU_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How many threads of a node may compute at once. A query keeps to one zone's replicas, a third of the nodes, so
 /// each node may use three times its share of the cores.
@@ -27,6 +33,22 @@ pub fn threads_max(budget_bytes: usize) -> usize {
 /// No process may raise its own priority, so the less urgent lower theirs. Threads that start later inherit it.
 pub fn give_way() {
     let _ = rustix::process::nice(GIVING_WAY_NICENESS);
+}
+
+/// Gives way once the process has computed for [`UNHINDERED_CPU_SECONDS`]. Beside eight busy threads, one that gives way
+/// gets a 75th of the core, and a small job would take a minute.
+pub fn give_way_once_busy() {
+    std::thread::spawn(|| {
+        while clock_gettime(ClockId::ProcessCPUTime).tv_sec < UNHINDERED_CPU_SECONDS {
+            std::thread::sleep(CPU_POLL_INTERVAL);
+        }
+        let Ok(niceness) = rustix::process::nice(GIVING_WAY_NICENESS) else { return };
+        // On Linux each thread has its own. The second round finds those that were started during the first.
+        let threads = (0..2).flat_map(|_| std::fs::read_dir("/proc/self/task")).flatten().flatten();
+        for thread in threads.filter_map(|thread| Pid::from_raw(thread.file_name().to_str()?.parse().ok()?)) {
+            let _ = rustix::process::setpriority_process(Some(thread), niceness);
+        }
+    });
 }
 
 /// The usual soft limit is 1,024, for the sake of `select`, which nothing here calls.
