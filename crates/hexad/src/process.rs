@@ -1,7 +1,6 @@
 //! What a node asks of the operating system: threads, files, and somewhere to log.
 
 use std::io::IsTerminal;
-
 use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};

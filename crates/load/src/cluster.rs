@@ -17,7 +17,7 @@ use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, StatusCode};
 
 use crate::liveness::Liveness;
-use crate::patience::{Patience, UNEXPLAINED_MAX};
+use crate::patience::{Hindrance, Patience, UNEXPLAINED_MAX};
 use crate::progress::Stop;
 
 /// What the client waits for is said no more often than this.
@@ -94,7 +94,9 @@ impl Cluster {
         let started = Instant::now();
         loop {
             match Self::try_connect(connection.clone(), graph).await {
-                Err(error) if is_slow(&error) && started.elapsed() < UNEXPLAINED_MAX => {
+                Err(error)
+                    if Hindrance::of(&error) != Hindrance::Other && started.elapsed() < UNEXPLAINED_MAX =>
+                {
                     tokio::time::sleep(RETRY_PAUSE).await
                 }
                 connected => return connected,
@@ -160,7 +162,7 @@ impl Cluster {
 
     /// After [`Error::Timeout`] some node may have carried the call out. After any other error none has.
     pub fn ask_anyone<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        self.ask_anyone_while(self.patiently(), call)
+        self.ask_anyone_while(self.patiently(Hindrance::Other), call)
     }
 
     /// As [`Self::ask_anyone`], for a call that is soon repeated, or that may be lost.
@@ -178,9 +180,9 @@ impl Cluster {
         }
     }
 
-    fn patiently(&self) -> impl FnMut(&Error) -> bool {
+    fn patiently(&self, at_least: Hindrance) -> impl FnMut(&Error) -> bool {
         let mut patience = Patience::new(self);
-        move |failure| patience.outlasts(&failure.to_string(), is_slow(failure))
+        move |failure| patience.outlasts(&failure.to_string(), Hindrance::of(failure).max(at_least))
     }
 
     fn ask_anyone_while<C: Call>(&self, goes_on: impl FnMut(&Error) -> bool, call: &C) -> Result<C::Reply> {
@@ -195,7 +197,8 @@ impl Cluster {
     /// Asks a random replica, so that all of them share the work.
     pub fn ask_shard<C: Call>(&self, shard: ShardId, call: &C) -> Result<C::Reply> {
         let mut is_retry = false;
-        let reply = self.ask_in_turn(self.patiently(), call, || {
+        // A replica that answers, and cannot serve, is catching up.
+        let reply = self.ask_in_turn(self.patiently(Hindrance::Slow), call, || {
             use rand::seq::SliceRandom;
             self.stop.check()?;
             let layout = if is_retry { self.fetch_layout(0)? } else { self.layout() };
@@ -293,12 +296,7 @@ fn encode(call: &impl Call) -> Result<Bytes> {
 
 /// Whether another node, or a later try, might do better.
 pub(crate) fn is_transient(error: &Error) -> bool {
-    error.is_unavailable() || is_slow(error)
-}
-
-/// Whether the node may only have had too much to do.
-pub(crate) fn is_slow(error: &Error) -> bool {
-    matches!(error, Error::Timeout(_) | Error::Overloaded(_))
+    error.is_unavailable() || Hindrance::of(error) != Hindrance::Other
 }
 
 /// What a node answered. Its errors are [`Error::Timeout`] if the node may have carried the request out,

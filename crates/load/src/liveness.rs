@@ -24,6 +24,9 @@ const PING_TIMEOUT_MAX: Duration = Duration::from_secs(15);
 const SLOW_FAILURE: Duration = Duration::from_secs(1);
 /// It is then tried last for this long.
 const SUSPECT_FOR: Duration = Duration::from_secs(10);
+/// A roll call may have to open hundreds of connections.
+const ROLL_CALL_TIMEOUT_MIN: Duration = Duration::from_secs(3);
+const ROLL_CALL_LIFETIME: Duration = Duration::from_secs(8);
 
 /// Which nodes are not worth waiting for.
 pub(crate) struct Liveness {
@@ -34,6 +37,7 @@ pub(crate) struct Liveness {
     /// The longest that an answer to a ping has taken. If this machine or the network is busy, every node seems slow.
     slowest_ping: Arc<Mutex<Duration>>,
     slow_to_fail_at: Mutex<FxHashMap<NodeId, Instant>>,
+    last_roll_call: tokio::sync::Mutex<Option<(Instant, Vec<NodeId>)>>,
 }
 
 impl Liveness {
@@ -44,6 +48,7 @@ impl Liveness {
             silent: Arc::default(),
             slowest_ping: Arc::default(),
             slow_to_fail_at: Mutex::default(),
+            last_roll_call: Default::default(),
         }
     }
 
@@ -56,16 +61,22 @@ impl Liveness {
         [&self.silent, &self.slow_to_fail_at].iter().any(|failures| failures.lock().get(&node) > Some(&since))
     }
 
-    /// Those of `members` that answer no ping now.
+    /// Those of `members` that answer no ping. Threads that ask at about the same time share one round.
     pub async fn roll_call(&self, members: &[Member]) -> Vec<NodeId> {
+        let mut last = self.last_roll_call.lock().await;
+        if let Some((_, silent)) = last.as_ref().filter(|(ended, _)| ended.elapsed() < ROLL_CALL_LIFETIME) {
+            return silent.clone();
+        }
         let ask = async |member: &Member| {
             let answer = timeout(
-                self.ping_timeout(Duration::ZERO),
+                self.ping_timeout(ROLL_CALL_TIMEOUT_MIN),
                 ping(&self.http, member.http.trim_end_matches('/')),
             );
             (answer.await != Ok(true)).then_some(member.id)
         };
-        join_all(members.iter().map(ask)).await.into_iter().flatten().collect()
+        let silent = Vec::from_iter(join_all(members.iter().map(ask)).await.into_iter().flatten());
+        *last = Some((Instant::now(), silent.clone()));
+        silent
     }
 
     fn ping_timeout(&self, at_least: Duration) -> Duration {

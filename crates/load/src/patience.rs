@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use hexad_model::Format;
+use hexad_model::{Error, Format};
 use hexad_node::load::GetDeadAfter;
 
 use crate::cluster::Cluster;
@@ -15,43 +15,67 @@ pub(crate) const UNEXPLAINED_MAX: Duration = Duration::from_secs(30);
 const AFTER_GIVING_UP: Duration = Duration::from_secs(60);
 /// A shorter wait is not worth a word.
 pub(crate) const UNMENTIONED_MAX: Duration = Duration::from_secs(3);
-const ROLL_CALL_GAP: Duration = Duration::from_secs(10);
+const REVIEW_GAP: Duration = Duration::from_secs(10);
 
-/// One wait, from its first failure on.
+/// What a failure says of the cluster. Of several, the greatest counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Hindrance {
+    Other,
+    /// A node has said that it has too much to do.
+    Busy,
+    /// A node is behind, or has not answered in time.
+    Slow,
+}
+
+impl Hindrance {
+    pub fn of(error: &Error) -> Self {
+        match error {
+            Error::Overloaded(_) => Self::Busy,
+            Error::Timeout(_) => Self::Slow,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// One wait.
 pub(crate) struct Patience<'a> {
     cluster: &'a Cluster,
     started: Instant,
     /// When slow or silent nodes last explained it.
     explained_at: Instant,
-    next_roll_call: Instant,
+    next_review: Instant,
 }
 
 impl<'a> Patience<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
         let started = Instant::now();
-        Self { cluster, started, explained_at: started, next_roll_call: started + UNMENTIONED_MAX }
+        Self { cluster, started, explained_at: started, next_review: started + UNMENTIONED_MAX }
     }
 
-    /// Whether to try again after this `failure`. `is_slow` says that it comes of a node that is busy or behind.
-    pub fn outlasts(&mut self, failure: &str, is_slow: bool) -> bool {
-        if Instant::now() >= self.next_roll_call {
+    /// Whether to try again after this `failure`.
+    pub fn outlasts(&mut self, failure: &str, hindrance: Hindrance) -> bool {
+        if Instant::now() >= self.next_review {
             let (cluster, layout) = (self.cluster, self.cluster.layout());
             let members = layout.placement.members();
-            let silent = cluster.runtime.block_on(cluster.liveness.roll_call(members));
+            // A busy cluster is not helped by a ping from each of its loaders to each of its nodes.
+            let silent = match hindrance {
+                Hindrance::Busy => Vec::new(),
+                _ => cluster.runtime.block_on(cluster.liveness.roll_call(members)),
+            };
             let reason = match silent.len() {
                 0 => failure.to_owned(),
                 all if all == members.len() => format!("no node answers ({failure})"),
                 _ => format!("nodes {silent:?} are silent ({failure})"),
             };
             cluster.say_waiting(&reason);
-            if silent.len() < members.len() && (is_slow || !silent.is_empty()) {
+            if silent.len() < members.len() && (hindrance != Hindrance::Other || !silent.is_empty()) {
                 self.explained_at = Instant::now();
             }
             let waited = self.started.elapsed();
             if waited > AFTER_GIVING_UP && waited - AFTER_GIVING_UP > dead_after(cluster) {
                 return false;
             }
-            self.next_roll_call = Instant::now() + ROLL_CALL_GAP;
+            self.next_review = Instant::now() + REVIEW_GAP;
         }
         // A job that has been told to stop still asks how its load ended, but not for minutes.
         let since = if self.cluster.stop.check().is_ok() { self.explained_at } else { self.started };

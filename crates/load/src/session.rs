@@ -11,7 +11,7 @@ use hexad_model::{Commit, Error, Format, Layout, Result};
 use indicatif::ProgressBar;
 
 use crate::cluster::Cluster;
-use crate::patience::{Patience, UNMENTIONED_MAX};
+use crate::patience::{Hindrance, Patience, UNMENTIONED_MAX};
 use crate::shrink::MAY_HAVE_GROWN;
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -87,7 +87,10 @@ impl<'a> Session<'a> {
                 LoadOutcome::TooFewZones(reason) => {
                     self.has_lacked_zones.store(true, Relaxed);
                     // A zone that is not whole is catching up, unless a node of it is silent.
-                    if !patience.get_or_insert_with(|| Patience::new(self.cluster)).outlasts(&reason, true) {
+                    if !patience
+                        .get_or_insert_with(|| Patience::new(self.cluster))
+                        .outlasts(&reason, Hindrance::Slow)
+                    {
                         return Err(Error::Unavailable(reason));
                     }
                     // The files may have been staged on nodes that no longer hold their shard.

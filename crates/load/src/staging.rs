@@ -18,8 +18,8 @@ use hexad_node::load::confined::ListKind;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::cluster::{Cluster, RETRY_PAUSE, Reply, is_slow, is_transient};
-use crate::patience::Patience;
+use crate::cluster::{Cluster, RETRY_PAUSE, Reply, is_transient};
+use crate::patience::{Hindrance, Patience};
 use crate::scratch::Extent;
 use crate::session::Session;
 use crate::settings::Settings;
@@ -85,9 +85,9 @@ impl<'a> Stager<'a> {
             };
             let reasons = Vec::from_iter(failures.iter().map(Error::to_string)).join("; ");
             let reason = format!("shard {shard} cannot be stored in two zones ({reasons})");
-            let is_slow = failures.iter().any(is_slow);
+            let hindrance = failures.iter().map(Hindrance::of).fold(Hindrance::Other, Ord::max);
             if is_refused(failures)
-                || !patience.get_or_insert_with(|| Patience::new(cluster)).outlasts(&reason, is_slow)
+                || !patience.get_or_insert_with(|| Patience::new(cluster)).outlasts(&reason, hindrance)
             {
                 return Err(Error::Unavailable(reason));
             }
