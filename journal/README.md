@@ -11,7 +11,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Versioned formats](versioned-formats.md): named fields, reading format 12, and [rolling upgrades](rolling-upgrades.md)
 - [Folders from old versions](old-folders.md): how the tests know that they still open
 - [A shard that is larger than memory](larger-than-memory.md)
-- [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); and [replacing a graph with a write token](replacing-graphs.md)
+- [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); [hundreds of loaders](many-loaders.md); and [replacing a graph with a write token](replacing-graphs.md)
 
 **Commits**
 - [The commit path](commit-path.md), and [which Raft](consensus-library.md)

@@ -174,8 +174,12 @@ impl Partial {
         if free_bytes < size_bytes.saturating_add(FREE_BYTES_MIN) {
             return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));
         }
-        disk.create_dir(&folder)?;
-        if disk.list(&folder)?.len() >= FILES_PER_SHARD_MAX {
+        let files = disk.list(&folder)?.len();
+        // This syncs every folder above it. A file is there only once that has been done.
+        if files == 0 {
+            disk.create_dir(&folder)?;
+        }
+        if files >= FILES_PER_SHARD_MAX {
             return Err(Error::Invalid(format!("load {load} has too many files for shard {shard}")));
         }
         let file = disk.create(folder.join(format!("{name}.{:016x}", env.random.u64())))?;

@@ -97,6 +97,8 @@ struct Shared {
     copy_syncs: Semaphore,
     /// Whether the replicas' files could not be looked for just now, as when the node's whole folder has gone.
     is_folder_lost: AtomicBool,
+    /// See [`Replicas::take_was_queried`].
+    was_queried: AtomicBool,
 }
 
 struct Held {
@@ -136,6 +138,7 @@ impl Replicas {
             busy_copy_pace: pace::Pace::new(copy::BUSY_BYTES_PER_SECOND),
             copy_syncs: Semaphore::new(1),
             is_folder_lost: false.into(),
+            was_queried: false.into(),
         });
         for folder in found {
             shared.hold(folder.shard, Role::Unconfirmed, Some(folder));
@@ -148,8 +151,17 @@ impl Replicas {
 
     /// The shard as it was at `at`. It fails with [`Error::Unreachable`] if this node cannot soon serve that.
     pub async fn snapshot(&self, shard: ShardId, at: Commit) -> Result<Snapshot> {
+        // Read first, or every query would write to one cache line.
+        if !self.0.was_queried.load(Ordering::Relaxed) {
+            self.0.was_queried.store(true, Ordering::Relaxed);
+        }
         let store = self.0.store_at(shard, at).await?;
         store.snapshot(at).map_err(|error| self.0.cannot_serve(shard, error))
+    }
+
+    /// Whether a [snapshot](Self::snapshot) has been asked for since the last call.
+    pub(crate) fn take_was_queried(&self) -> bool {
+        self.0.was_queried.swap(false, Ordering::Relaxed)
     }
 
     /// The newest snapshot of the shard that this node has, which is no older than `at_least`.

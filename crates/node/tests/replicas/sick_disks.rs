@@ -458,8 +458,18 @@ fn a_replica_that_a_load_did_not_count_stays_marked_until_it_has_synced_the_load
 
 #[test]
 fn loads_wait_for_the_merging_of_their_runs() {
+    check_whether_loads_wait(256 << 20, false, true);
+}
+
+#[test]
+fn a_node_with_memory_for_more_runs_has_loads_wait_only_while_queries_read_it() {
+    check_whether_loads_wait(1 << 30, false, false);
+    check_whether_loads_wait(1 << 30, true, true);
+}
+
+fn check_whether_loads_wait(memory_bytes: usize, is_queried: bool, must_wait: bool) {
     for_each_seed(async |world| {
-        let mut config = TestConfig::with_three_voters(6);
+        let mut config = TestConfig { memory_bytes, ..TestConfig::with_three_voters(6) };
         config.settings.load_timeout = 3600 * SECOND;
         let cluster = TestCluster::start_with(world, config).await;
         let (mut records, disk) = (Vec::new(), world.disk(4));
@@ -477,8 +487,11 @@ fn loads_wait_for_the_merging_of_their_runs() {
                 sleep(SECOND).await;
             }
             sleep(3 * SECOND).await;
+            if is_queried {
+                count_rows(&cluster.node(4), "?s ?p ?o").await;
+            }
         }
-        assert!(waits > 0);
+        assert_eq!(waits > 0, must_wait);
     });
 }
 

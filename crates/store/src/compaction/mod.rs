@@ -141,9 +141,11 @@ impl ShardStore {
         self.layers().runs.pieces().count()
     }
 
-    /// Whether a further bulk load should wait for merges. Each run is an open file.
-    pub fn has_too_many_runs(&self) -> bool {
-        self.layers().runs.depth() > LOADED_RUNS_MAX
+    /// Whether a further bulk load should wait for merges. Each run is an open file. The orderings may have `allowed_runs`
+    /// if that is more than usual, but not the dictionary, which loaders read.
+    pub fn has_too_many_runs(&self, allowed_runs: usize) -> bool {
+        let runs = &self.layers().runs;
+        runs.depth() > LOADED_RUNS_MAX.max(allowed_runs) || runs.dictionaries.len() > LOADED_RUNS_MAX
     }
 
     /// How many more runs than usual the longest list has gained since the last bulk load that is not yet merged.
