@@ -6,11 +6,11 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hexad_model::{Commit, Error, Layout, NodeId, REFUSED_HEADER, Result, Shard, ShardId};
+use hexad_model::{Commit, Error, Format, Layout, NodeId, REFUSED_HEADER, Result, Shard, ShardId};
 use hexad_node::load::confined::{GRAPH_HEADER, PATH_PREFIX};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, FORMATS_HEADER, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
-    ReadCommit, SENT_AFTER_HEADER, addressee, known_formats,
+    ADDRESSEE_HEADER, Call, FORMATS_HEADER, GetDeadAfter, GetHistory, GetIntroducer, GetLayout, History,
+    INTRODUCER_HEADER, ReadCommit, SENT_AFTER_HEADER, addressee, known_formats,
 };
 use parking_lot::Mutex;
 use reqwest::header::HeaderValue;
@@ -75,6 +75,8 @@ pub(crate) struct Cluster {
     pub runtime: tokio::runtime::Handle,
     pub stop: Arc<Stop>,
     pub liveness: Liveness,
+    /// Asked for at the start, since a node that cannot reach the log answers no call.
+    pub dead_after: Duration,
     last_notice: Mutex<Option<Instant>>,
     /// The endpoint's. Only nodes of this history are listened to.
     history: History,
@@ -120,8 +122,16 @@ impl Cluster {
         requests.introducer = Some(Reply::to(&endpoint, request).await?.decode::<GetIntroducer>(&endpoint)?);
         let request = requests.call::<GetLayout>(&endpoint, encode(&GetLayout { at_least: 0 })?);
         let reply = Reply::to(&endpoint, request.header(ADDRESSEE_HEADER, addressee(history, None))).await?;
+        let layout = reply.decode::<GetLayout>(&endpoint)?.0;
+        let dead_after = if layout.format >= Format::V14 {
+            let request = requests.call::<GetDeadAfter>(&endpoint, encode(&GetDeadAfter)?);
+            Reply::to(&endpoint, request).await?.decode::<GetDeadAfter>(&endpoint)?
+        } else {
+            hexad_node::Settings::default().dead_after
+        };
         Ok(Self {
-            layout: Mutex::new(Arc::new(reply.decode::<GetLayout>(&endpoint)?.0)),
+            layout: Mutex::new(Arc::new(layout)),
+            dead_after,
             endpoint,
             requests,
             runtime: tokio::runtime::Handle::current(),

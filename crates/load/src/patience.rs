@@ -5,8 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use hexad_model::{Error, Format};
-use hexad_node::load::GetDeadAfter;
+use hexad_model::Error;
 
 use crate::cluster::Cluster;
 
@@ -72,7 +71,7 @@ impl<'a> Patience<'a> {
                 self.explained_at = Instant::now();
             }
             let waited = self.started.elapsed();
-            if waited > AFTER_GIVING_UP && waited - AFTER_GIVING_UP > dead_after(cluster) {
+            if waited > AFTER_GIVING_UP && waited - AFTER_GIVING_UP > cluster.dead_after {
                 return false;
             }
             self.next_review = Instant::now() + REVIEW_GAP;
@@ -81,10 +80,4 @@ impl<'a> Patience<'a> {
         let since = if self.cluster.stop.check().is_ok() { self.explained_at } else { self.started };
         since.elapsed() <= UNEXPLAINED_MAX
     }
-}
-
-/// The default, if the nodes cannot say.
-fn dead_after(cluster: &Cluster) -> Duration {
-    let asked = (cluster.layout().format >= Format::V14).then(|| cluster.ask_anyone_briefly(&GetDeadAfter));
-    asked.and_then(Result::ok).unwrap_or_else(|| hexad_node::Settings::default().dead_after)
 }

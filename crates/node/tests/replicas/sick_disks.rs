@@ -488,7 +488,7 @@ fn check_whether_loads_wait(memory_bytes: usize, is_queried: bool, must_wait: bo
             }
             sleep(3 * SECOND).await;
             if is_queried {
-                count_rows(&cluster.node(4), "?s ?p ?o").await;
+                count_rows(&cluster.node(4), "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }").await;
             }
         }
         assert_eq!(waits > 0, must_wait);
