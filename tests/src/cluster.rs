@@ -73,7 +73,20 @@ pub struct Builder {
     env: Vec<(String, OsString)>,
 }
 
+/// The hash of a first token, and the token.
+pub fn first_token() -> (String, String) {
+    let output = hexad().args(["token", "first"]).output().unwrap();
+    let hash = String::from_utf8(output.stderr).unwrap().split('"').nth(1).unwrap().to_owned();
+    (hash, String::from_utf8(output.stdout).unwrap().trim().to_owned())
+}
+
 impl Builder {
+    /// Also gives the first administrator's token.
+    pub fn asking_for_tokens(self) -> (Self, String) {
+        let (hash, token) = first_token();
+        (self.set("http.admin_token_sha256", &format!("'{hash}'")), token)
+    }
+
     pub fn nodes(self, nodes: usize) -> Self {
         Self { nodes, ..self }
     }

@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub use binary::{binary, hexad, preloadable};
-pub use cluster::{Builder, Cluster, NodeId, NodeStatus, Port};
+pub use cluster::{Builder, Cluster, NodeId, NodeStatus, Port, first_token};
 pub use http::{Reply, Request};
 pub use web::{Visit, web_server};
 

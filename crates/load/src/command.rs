@@ -120,8 +120,13 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         _ => Err(Error::Invalid("standard input can be read only once".into())),
     };
     let folders = args.files.iter().filter_map(|path| Folder::at(path, args.format)).collect();
-    run(connection, settings, |_| {
-        sources.map(|sources| Inputs { sources, folders, expected_quads: None, empty_at: None })
+    run(connection, settings, |cluster, settings| {
+        let sources = sources.map_err(Failure::NothingChanged)?;
+        crate::load::load(
+            cluster,
+            &Inputs { sources, folders, expected_quads: None, empty_at: None },
+            settings,
+        )
     })
     .await
 }
@@ -129,16 +134,14 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
 pub(crate) async fn run(
     connection: Connection,
     mut settings: Settings,
-    inputs: impl FnOnce(&Cluster) -> Result<Inputs> + Send + 'static,
+    load: impl FnOnce(&Cluster, &Settings) -> Result<Report, Failure> + Send + 'static,
 ) -> ExitCode {
     let quiet = settings.quiet;
     let outcome = match Cluster::connect_for(connection, settings.graph.as_ref().map(NamedNode::as_str)).await
     {
         Ok(cluster) => {
             settings.has_one_graph = settings.replaces_graph || cluster.is_confined();
-            let load = move |cluster: &Cluster| {
-                crate::load::load(cluster, &inputs(cluster).map_err(Failure::NothingChanged)?, &settings)
-            };
+            let load = move |cluster: &Cluster| load(cluster, &settings);
             interruptibly(cluster, load).await.unwrap_or_else(|error| Err(Failure::OutcomeUnknown(error)))
         }
         Err(error) => Err(Failure::NothingChanged(error)),

@@ -235,7 +235,16 @@ fn commit(job: &Job<'_>, runs: &Runs, progress: &ProgressBar) -> Result<Commit, 
     let mut tries = std::iter::repeat_with(|| session.step(progress, &mut step)).take(UNBOUNDED_TRIES_MAX);
     let minds_any_insert = job.settings.refuses_shrinking && !takes_bounds;
     let outcome = tries.find(|outcome| !(minds_any_insert && matches!(outcome, Ok(LoadOutcome::Refused(_)))));
-    let error = match outcome.unwrap_or_else(|| Err(shrink::needs_upgrade())) {
+    conclude(session, outcome.unwrap_or_else(|| Err(shrink::needs_upgrade())), was_asked_for)
+}
+
+/// How the load has ended, given the `outcome` of its commit step. One that has not committed is aborted.
+pub(crate) fn conclude(
+    session: &Session<'_>,
+    outcome: Result<LoadOutcome>,
+    was_asked_for: bool,
+) -> Result<Commit, Failure> {
+    let error = match outcome {
         Ok(LoadOutcome::Committed(commit)) => return Ok(commit),
         Ok(other) => unexpected(other),
         Err(error) => error,

@@ -1,8 +1,6 @@
 //! Questions to a shard's dictionary, in requests of bounded size.
 
-use std::ops::ControlFlow;
-
-use hexad_model::{Commit, Error, Id, Result, ShardId, TermList, TermRef};
+use hexad_model::{Commit, Id, Result, ShardId, TermList, TermRef};
 use hexad_node::load::{IdsOf, TermsOf};
 
 use crate::cluster::Cluster;
@@ -33,24 +31,7 @@ pub(crate) fn ids_of<'a>(
     Ok(ids)
 }
 
-/// Calls `each` with the term of each of `ids`, which are sorted, until it breaks.
-pub(crate) fn terms_of(
-    cluster: &Cluster,
-    shard: ShardId,
-    at: Commit,
-    mut ids: &[Id],
-    mut each: impl FnMut(Id, TermRef<'_>) -> ControlFlow<()>,
-) -> Result<()> {
-    while !ids.is_empty() {
-        let batch = ids[..ids.len().min(BATCH_IDS)].to_vec();
-        let terms = cluster.ask_shard(shard, &TermsOf { shard, at, ids: batch })?;
-        if terms.is_empty() {
-            return Err(Error::Internal(format!("shard {shard} gave no term for {:?}", ids[0])));
-        }
-        if ids.iter().zip(terms.iter()).try_for_each(|(&id, term)| each(id, term)).is_break() {
-            break;
-        }
-        ids = &ids[terms.len()..];
-    }
-    Ok(())
+/// The terms of the first of `ids`, as many as one answer holds.
+pub(crate) fn first_terms(cluster: &Cluster, shard: ShardId, at: Commit, ids: &[Id]) -> Result<TermList> {
+    cluster.ask_shard(shard, &TermsOf { shard, at, ids: ids[..ids.len().min(BATCH_IDS)].to_vec() })
 }

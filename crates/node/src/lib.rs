@@ -7,12 +7,14 @@
 //! - `write` turns quads of terms into a commit.
 //! - `update` runs SPARQL Update on top of queries and writes.
 //! - [`load`] keeps the files of bulk loads until the log adopts them.
+//! - [`backup`] writes shards' files to a folder or S3, and makes a load of them again.
 //! - `hubs` finds objects that have outgrown their shard, and spreads them.
 //! - `placement` decides where shards live, and moves them as nodes come and go.
 //! - `status` says how this node is doing.
 //!
 //! [`testing`] runs whole clusters of these in one thread.
 
+pub mod backup;
 mod config;
 mod hand_over;
 mod hubs;

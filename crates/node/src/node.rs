@@ -29,6 +29,7 @@ pub struct Node {
     replicas: Replicas,
     pub(crate) dictionary: Arc<Dictionary>,
     pub(crate) queries: Queries,
+    pub(crate) backup_jobs: crate::backup::BackupJobs,
     pub(crate) load_quotas: crate::load::Quotas,
     pub(crate) load_turn: crate::load::CommitTurn,
     /// What a quorum said was committed, once this node had started and was a member.
@@ -79,6 +80,7 @@ impl Node {
         let queries = Queries::start(&env, &config.settings, &log, &scheduler, &peers, &replicas)?;
         let dictionary = Dictionary::start(&env, zone, &log, &peers, &replicas);
         let node = Arc::new(Self {
+            backup_jobs: crate::backup::BackupJobs::new(&env.memory),
             load_quotas: crate::load::Quotas::new(&env.memory),
             load_turn: crate::load::CommitTurn::default(),
             env,

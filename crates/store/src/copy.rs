@@ -43,6 +43,12 @@ impl Checkpoint {
         runs.chain([(MANIFEST_FILE.to_owned(), self.manifest.len() as u64)]).collect()
     }
 
+    /// Reads a whole file, and checks every checksum in it. This blocks.
+    pub fn verify(&self, name: &str) -> Result<()> {
+        let run = self.runs.iter().find(|run| run.0 == name);
+        run.map_or(Ok(()), |(_, _, file)| crate::file::verify_open_file(file, usize::MAX))
+    }
+
     /// Up to `len` bytes, fewer at the end of the file. They are not checked here: the receiver scrubs its copy.
     pub fn read_at(&self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
         if name == MANIFEST_FILE {

@@ -17,22 +17,14 @@ use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hexad_tests::{Builder, Cluster, Port, Request, hexad, wait_until};
+use hexad_tests::{Builder, Cluster, Port, Request, first_token, hexad, wait_until};
 
 const INSERT: &str = "INSERT DATA { <urn:s> <urn:p> <urn:o> }";
 const ANYTHING: &str = "ASK { ?s ?p ?o }";
 
-/// The hash of a first token, and the token.
-fn first_token() -> (String, String) {
-    let output = hexad().args(["token", "first"]).output().unwrap();
-    let hash = String::from_utf8(output.stderr).unwrap().split('"').nth(1).unwrap().to_owned();
-    (hash, String::from_utf8(output.stdout).unwrap().trim().to_owned())
-}
-
 /// A cluster that asks for tokens, and its first administrator's.
 fn locked() -> (Builder, String) {
-    let (hash, token) = first_token();
-    (Cluster::builder().set("http.admin_token_sha256", &format!("'{hash}'")), token)
+    Cluster::builder().asking_for_tokens()
 }
 
 /// Runs `hexad cluster up`, and gives its complaint if it fails.

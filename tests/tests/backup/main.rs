@@ -1,5 +1,6 @@
 //! Dumps, backups and restores of real clusters.
 
+mod files;
 mod s3_faults;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -10,10 +10,9 @@ pub(crate) mod backup;
 pub(crate) mod dump;
 
 use std::fmt::Write;
-use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use hexad_model::{Commit, Error, Id, Inline, Placement, Quad, Result, ShardId, TermRef};
+use hexad_model::{Commit, Error, Id, Inline, Placement, Quad, Result, ShardId, TermList, TermRef};
 use hexad_node::load::QuadsAfter;
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
@@ -27,8 +26,35 @@ use crate::{lookup, parallel};
 const PIECE_BYTES: usize = 4 << 20;
 /// About the most text of terms that one thread holds. A page with more is written in parts.
 const TERMS_BYTES_MAX: usize = 16 << 20;
-/// How many shards one thread asks for terms at once.
-const LOOKUPS_AT_ONCE: usize = 8;
+
+/// Where an export finds the text of ids.
+trait Dictionaries: Sync {
+    /// How many shards one thread asks for terms at once.
+    const LOOKUPS_AT_ONCE: usize;
+
+    /// In order.
+    fn shards(&self) -> Vec<ShardId>;
+    /// The terms of as many of the first `ids` as are soon read.
+    fn first_terms(&self, shard: ShardId, ids: &[Id]) -> Result<TermList>;
+}
+
+struct ClusterDictionaries<'a> {
+    cluster: &'a Cluster,
+    placement: &'a Placement,
+    at: Commit,
+}
+
+impl Dictionaries for ClusterDictionaries<'_> {
+    const LOOKUPS_AT_ONCE: usize = 8;
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.placement.shards().iter().map(|shard| shard.id).collect()
+    }
+
+    fn first_terms(&self, shard: ShardId, ids: &[Id]) -> Result<TermList> {
+        lookup::first_terms(self.cluster, shard, self.at, ids)
+    }
+}
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ExportOptions {
@@ -83,7 +109,7 @@ fn export_at(
             let placement = &placement;
             scope.spawn(move || {
                 for page in pages {
-                    match write_page(cluster, placement, at, &page, sink) {
+                    match write_page(&ClusterDictionaries { cluster, placement, at }, &page, sink) {
                         Ok(()) => progress.inc(page.len() as u64),
                         Err(error) => return cluster.stop.raise(error),
                     }
@@ -97,16 +123,14 @@ fn export_at(
 }
 
 fn write_page(
-    cluster: &Cluster,
-    placement: &Placement,
-    at: Commit,
+    dictionaries: &impl Dictionaries,
     page: &[Quad],
     sink: &impl Fn(&str) -> Result<()>,
 ) -> Result<()> {
     let (mut rest, mut step) = (page, page.len());
     while let Some(quads) = rest.get(..step.min(rest.len())).filter(|quads| !quads.is_empty()) {
         let bytes_max = if quads.len() == 1 { usize::MAX } else { TERMS_BYTES_MAX };
-        match write_within(cluster, placement, at, quads, bytes_max, sink)? {
+        match write_within(dictionaries, quads, bytes_max, sink)? {
             None => step = quads.len().div_ceil(8),
             Some(terms_bytes) => {
                 rest = &rest[quads.len()..];
@@ -120,10 +144,8 @@ fn write_page(
 }
 
 /// Writes the quads, and returns the size of their terms. If that is more than `bytes_max`, it writes nothing.
-fn write_within(
-    cluster: &Cluster,
-    placement: &Placement,
-    at: Commit,
+fn write_within<D: Dictionaries>(
+    dictionaries: &D,
     page: &[Quad],
     bytes_max: usize,
     sink: &impl Fn(&str) -> Result<()>,
@@ -138,26 +160,26 @@ fn write_within(
     ids.dedup();
 
     let mut inline = Spellings::default();
-    let mut stored = vec![Vec::new(); placement.shards().len()];
+    let shards = dictionaries.shards();
+    let mut stored = vec![Vec::new(); shards.len()];
     for &id in &ids {
         match Inline::from_id(id) {
             Some(value) => inline.push(id, value.to_term().as_ref()),
-            None => stored[placement.index_of(id.bucket())].push(id),
+            None => stored[shards.partition_point(|shard| shard.end <= id.bucket())].push(id),
         }
     }
     let terms_bytes = AtomicUsize::new(0);
-    let stored = parallel::map(placement.shards().iter().zip(stored), LOOKUPS_AT_ONCE, |(shard, ids)| {
-        let mut spellings = Spellings::default();
-        lookup::terms_of(cluster, shard.id, at, &ids, |id, term| {
-            let before = spellings.text.len();
-            spellings.push(id, term);
-            let added = spellings.text.len() - before;
-            if terms_bytes.fetch_add(added, Relaxed) + added > bytes_max {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
+    let stored = parallel::map(shards.into_iter().zip(stored), D::LOOKUPS_AT_ONCE, |(shard, ids)| {
+        let (mut spellings, mut rest) = (Spellings::default(), &ids[..]);
+        while !rest.is_empty() && terms_bytes.load(Relaxed) <= bytes_max {
+            let (terms, before) = (dictionaries.first_terms(shard, rest)?, spellings.text.len());
+            if terms.is_empty() {
+                return Err(Error::Internal(format!("shard {shard} gave no term for {:?}", rest[0])));
             }
-        })?;
+            rest.iter().zip(terms.iter()).for_each(|(&id, term)| spellings.push(id, term));
+            terms_bytes.fetch_add(spellings.text.len() - before, Relaxed);
+            rest = &rest[terms.len()..];
+        }
         Ok(spellings)
     })?;
     let terms_bytes = terms_bytes.into_inner();

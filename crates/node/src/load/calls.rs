@@ -395,7 +395,7 @@ impl TermsOf {
 }
 
 /// The terms of as many of the first `ids` as fit in a reply. They end before one that has more than `term_bytes_max`.
-pub(super) fn first_terms(snapshot: &Snapshot, ids: &[Id], term_bytes_max: usize) -> Result<TermList> {
+pub fn first_terms(snapshot: &Snapshot, ids: &[Id], term_bytes_max: usize) -> Result<TermList> {
     let (mut terms, mut step) = (TermList::default(), TERMS_STEP);
     while terms.size_bytes() < TERMS_REPLY_BYTES
         && let Some(ids) = ids[terms.len()..].chunks(step).next()

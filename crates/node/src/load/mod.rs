@@ -35,7 +35,7 @@ pub(crate) use backlog::{CommitTurn, are_files_scarce, report_backlog};
 pub use calls::{
     ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetDeadAfter, GetHistory, GetIntroducer,
     GetLayout, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee,
-    append_for_admin, knows_introducer,
+    append_for_admin, first_terms, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
 pub use formats::{FORMATS_HEADER, check_formats, known_formats, wrong_version};
@@ -46,6 +46,7 @@ pub(crate) use quotas::Quotas;
 pub use small::{SENT_AFTER_HEADER, WriteLoad, WriteQuads};
 pub use staging::Upload;
 pub(crate) use staging::{
-    FOLDER, Partial, adopt, intact_files, list as list_staged, open_staged, remove_all_but,
+    FOLDER, Partial, adopt, check_room, intact_files, list as list_staged, load_folder, open_staged,
+    remove_all_but, term_bytes_max,
 };
 pub(crate) use turns::give_turns;

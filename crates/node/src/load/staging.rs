@@ -35,7 +35,7 @@ const FREE_BYTES_MIN: u64 = 64 << 20;
 /// the memory budget, which is a little more than the largest write.
 const TERM_BUDGET_PARTS: usize = 50;
 
-pub(super) fn load_folder(load: LoadId) -> PathBuf {
+pub(crate) fn load_folder(load: LoadId) -> PathBuf {
     Path::new(FOLDER).join(load.to_string())
 }
 
@@ -53,6 +53,15 @@ fn check_name(name: &str) -> Result<()> {
     } else {
         Err(Error::Invalid(format!("{name:?} cannot be a staged file")))
     }
+}
+
+/// Fails unless a load may write so much more. This blocks.
+pub(crate) fn check_room(disk: &Disk, size_bytes: u64) -> Result<()> {
+    let free_bytes = disk.free_bytes()?;
+    if free_bytes < size_bytes.saturating_add(FREE_BYTES_MIN) {
+        return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));
+    }
+    Ok(())
 }
 
 /// The names of the whole, synced files. This blocks.
@@ -170,10 +179,7 @@ impl Partial {
         let (disk, folder) = (env.disk.clone(), shard_folder(load, shard));
         // A load is named by a commit. The saved layout says of which history, should the folder meet another.
         log.sync_layout(load)?;
-        let free_bytes = disk.free_bytes()?;
-        if free_bytes < size_bytes.saturating_add(FREE_BYTES_MIN) {
-            return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));
-        }
+        check_room(&disk, size_bytes)?;
         let files = disk.list(&folder)?.len();
         // This syncs every folder above it. A file is there only once that has been done.
         if files == 0 {
@@ -222,7 +228,7 @@ impl Write for PartialWriter {
 
 /// The longest term that this node can hold. It is a little above [`hexad_model::TERM_BYTES_MAX`] at the least, and only
 /// the backup of an older version brings terms between the two.
-pub(super) fn term_bytes_max(env: &Env) -> usize {
+pub(crate) fn term_bytes_max(env: &Env) -> usize {
     (env.memory.budget() / TERM_BUDGET_PARTS).min(MESSAGE_BYTES_MAX / 4)
 }
 

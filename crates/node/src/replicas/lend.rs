@@ -163,6 +163,18 @@ pub(super) fn serve(shared: &Arc<Shared>) {
     });
 }
 
+pub(super) async fn checkpoint(shared: &Shared, shard: ShardId, at_least: Commit) -> Result<Checkpoint> {
+    let store = shared.store_at(shard, at_least).await?;
+    let replica = shared.replica(shard).ok_or_else(|| shared.cannot_serve(shard, "it has just gone"))?;
+    // The newer the checkpoint, the surer it is that the log still goes on from there.
+    upkeep::flush(shared, &replica, &store).await;
+    let checkpoint = shared.env.tasks.blocking(move || store.checkpoint()).await;
+    if checkpoint.commit() < at_least {
+        return Err(shared.cannot_serve(shard, "it cannot flush"));
+    }
+    Ok(checkpoint)
+}
+
 impl Lender {
     async fn lend(self: Arc<Self>, borrower: NodeId, request: Borrow) -> Result<Lent> {
         let (shared, Borrow { shard, at_least, takes_damaged }) = (&self.shared, request);
@@ -173,7 +185,7 @@ impl Lender {
         let checkpoint = Arc::new(if takes_damaged && is_out_of_service {
             self.checkpoint_of_damaged(shard).await?
         } else {
-            self.checkpoint(shard, at_least).await?
+            checkpoint(shared, shard, at_least).await?
         });
 
         let id = shared.env.random.u64();
@@ -185,19 +197,6 @@ impl Lender {
         loans.insert(key, Loan { id, checkpoint, last_read: now, exclusive_until, waits_until: now });
         shared.env.tasks.spawn(self.clone().end_when_idle(key, id)).detach();
         Ok(lent)
-    }
-
-    async fn checkpoint(&self, shard: ShardId, at_least: Commit) -> Result<Checkpoint> {
-        let shared = &self.shared;
-        let store = shared.store_at(shard, at_least).await?;
-        let replica = shared.replica(shard).ok_or_else(|| shared.cannot_serve(shard, "it has just gone"))?;
-        // The newer the checkpoint, the surer it is that the log still goes on from there.
-        upkeep::flush(shared, &replica, &store).await;
-        let checkpoint = shared.env.tasks.blocking(move || store.checkpoint()).await;
-        if checkpoint.commit() < at_least {
-            return Err(shared.cannot_serve(shard, "it cannot flush"));
-        }
-        Ok(checkpoint)
     }
 
     /// Of the shard's folder that has synced the most.

@@ -149,6 +149,24 @@ impl Replicas {
         Ok(Self(shared))
     }
 
+    /// The shard's files, once they hold the commit `at_least`.
+    pub(crate) async fn checkpoint(
+        &self,
+        shard: ShardId,
+        at_least: Commit,
+    ) -> Result<hexad_store::Checkpoint> {
+        lend::checkpoint(&self.0, shard, at_least).await
+    }
+
+    /// Slows down whoever has just read `bytes` of such files, if short queries are waiting for cores.
+    pub(crate) async fn give_way(&self, bytes: u64) {
+        copy::give_way(&self.0, bytes).await;
+    }
+
+    pub(crate) fn cache(&self) -> &Cache {
+        &self.0.cache
+    }
+
     /// The shard as it was at `at`. It fails with [`Error::Unreachable`] if this node cannot soon serve that.
     pub async fn snapshot(&self, shard: ShardId, at: Commit) -> Result<Snapshot> {
         // Read first, or every query would write to one cache line.

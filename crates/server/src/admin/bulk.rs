@@ -12,6 +12,7 @@ use axum::routing::{post, put};
 use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, ShardId};
+use hexad_node::backup::{AddToken, GetTokens, SaveShard, StageBackup};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter, GetHistory,
@@ -56,6 +57,10 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(ListStaged::PATH, post(answer::<ListStaged>))
         .route(WriteQuads::PATH, post(write::<WriteQuads>))
         .route(WriteLoad::PATH, post(write::<WriteLoad>))
+        .route(SaveShard::PATH, post(answer::<SaveShard>))
+        .route(StageBackup::PATH, post(answer::<StageBackup>))
+        .route(GetTokens::PATH, post(answer::<GetTokens>))
+        .route(AddToken::PATH, post(answer::<AddToken>))
         .route(FILES_PATH, put(receive_file))
         .route(FORMAT_12_PATH, post(refuse_format_12))
 }

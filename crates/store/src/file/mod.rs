@@ -190,15 +190,18 @@ fn body_extent(file: &File, end: u64) -> Result<Extent> {
 /// Reads a whole run file and checks every checksum in it. A longer term is refused unread, and so is a longer page of
 /// any other kind.
 pub fn verify_file(disk: &Disk, path: impl AsRef<Path>, term_bytes_max: usize) -> Result<()> {
-    let file = disk.open(path)?;
-    body_extent(&file, file.len()?)?.check_length(term_bytes_max)?;
-    let directories = match unseal(&file)?.0 {
+    verify_open_file(&disk.open(path)?, term_bytes_max)
+}
+
+pub(crate) fn verify_open_file(file: &File, term_bytes_max: usize) -> Result<()> {
+    body_extent(file, file.len()?)?.check_length(term_bytes_max)?;
+    let directories = match unseal(file)?.0 {
         Root::Index { entries, .. } => vec![entries],
         Root::Dictionary { terms, hashes, .. } => vec![terms, hashes],
     };
     for directory in directories {
         for index_page in 0..directory.len() {
-            directory.verify_index_page(&file, index_page, term_bytes_max)?;
+            directory.verify_index_page(file, index_page, term_bytes_max)?;
         }
     }
     Ok(())

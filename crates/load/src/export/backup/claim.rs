@@ -5,9 +5,9 @@
 
 use bytes::Bytes;
 use hexad_model::{Error, Result};
+use hexad_node::backup::Place;
 
 use super::manifest::{MANIFEST, Manifest, is_part_name, manifest_name};
-use super::place::Place;
 
 /// Exists while a backup is being written, and holds that backup's random id.
 pub(super) const CLAIM: &str = "unfinished";

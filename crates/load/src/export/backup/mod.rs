@@ -1,4 +1,4 @@
-//! `hexad backup` and `hexad restore`.
+//! `hexad backup` and `hexad restore`. Backups by files are in `files`, and the rest is about the portable kind.
 //!
 //! A backup is compressed N-Quads in numbered parts, and a manifest that is written last and lists them with
 //! their checksums. It holds no ids and no store files, so a cluster of any size or version can restore it, and
@@ -9,29 +9,30 @@
 //! and the number of quads before it sends the cluster anything.
 
 mod claim;
+mod files;
 mod manifest;
-mod place;
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
-use hexad_model::{Commit, Error, Result};
+use hexad_model::{Commit, Error, Result, Tokens};
+use hexad_node::backup::Place;
 use hexad_node::load::{Audience, GetAudience, QuadsAfter};
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
 
 use self::claim::{CLAIM, Claim};
+use self::files::Catalog;
 use self::manifest::{MANIFEST, Manifest, Part, is_part_name, manifest_name, tag_of_manifest};
-use self::place::Place;
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
-use crate::command::{self, Resources, interruptibly};
+use crate::command::{self, OUTCOME_UNKNOWN, Resources, interruptibly};
 use crate::input::source::{Reader, Source};
-use crate::load::Inputs;
+use crate::load::{Failure, Inputs, Report, load};
 use crate::settings::{Origin, Settings};
 
 /// A part is held in memory, both ways.
@@ -43,6 +44,12 @@ const PLACE_HELP: &str = "A folder, or s3://BUCKET/PREFIX. For S3, set AWS_ACCES
 pub struct BackupArgs {
     #[arg(value_name = "PLACE", help = PLACE_HELP)]
     place: String,
+    // Off by default. No data passes through the client, and a later backup writes only what is new. It is off because
+    // every node must reach the place, and only hexad can read it. Turn it on for a large store, or for regular backups.
+    // See journal/backups-by-files.md.
+    /// Have each shard write its own files to a place that all nodes share. A later backup there adds only what is new
+    #[arg(long)]
+    files: bool,
     #[command(flatten)]
     options: ExportOptions,
 }
@@ -51,16 +58,26 @@ pub struct BackupArgs {
 pub struct RestoreArgs {
     #[arg(value_name = "PLACE", help = PLACE_HELP)]
     place: String,
-    // Off by default, and it has no gain to measure. Tokens are not in a backup, so nothing else would protect the data.
+    // Off by default, and it has no gain to measure. A backup does not change who may read a cluster, so nothing else would protect the data.
     // Turn it on to publish that data. See journal/bugs/commands-that-leak.md.
     /// Restore data that needed a token into a cluster that others can read without one
     #[arg(long)]
     allow_public: bool,
+    /// Of the backups in the place, the one of this commit [default: the latest]
+    #[arg(long, value_name = "COMMIT")]
+    at: Option<Commit>,
+    // Off by default, since it is slower. Turn it on if the nodes cannot reach the place. See journal/backups-by-files.md.
+    /// Read a backup by files on this machine, and not on the nodes
+    #[arg(long)]
+    on_client: bool,
+    /// Restore only the tokens of a backup by files, into a cluster that may have data
+    #[arg(long)]
+    only_tokens: bool,
     #[command(flatten)]
     resources: Resources,
 }
 
-/// Writes one snapshot of the store to a place that is empty.
+/// Writes one snapshot of the store to a place.
 pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     let cluster = Cluster::connect(connection).await?;
     if !args.place.contains("://") {
@@ -71,6 +88,9 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     }
     let place = Place::open(&args.place)?;
     interruptibly(cluster, move |cluster| {
+        if args.files {
+            return files::save(cluster, &place, args.options.quiet);
+        }
         let claim = cluster.runtime.block_on(Claim::take(&place))?;
         let Manifest { quads, commit, parts, .. } =
             write_backup(cluster, &args.options, claim).inspect_err(|_| {
@@ -128,21 +148,87 @@ pub(crate) fn is_part_of_backup(path: &Path) -> bool {
 /// Loads a backup into an empty cluster, with the exit codes of a load.
 pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
     let settings = Settings { origin: Origin::Backup, ..args.resources.settings() };
-    command::run(connection, settings, move |cluster| {
-        let place = Arc::new(cluster.runtime.block_on(Place::find(&args.place))?);
-        let Manifest { quads, parts, needs_token, .. } = cluster.runtime.block_on(read_manifest(&place))?;
-        let empty_at = Some(check_empty(cluster)?);
-        if needs_token && !args.allow_public && cluster.ask_anyone(&GetAudience)? == Audience::Anybody {
-            return Err(Error::Invalid(
-                "this data needed a token, and anybody who reaches this cluster may read it without one. Turn \
-                 tokens on, without http.anonymous_role, or add --allow-public"
-                    .into(),
-            ));
+    let (quiet, only_tokens, args) = (settings.quiet, args.only_tokens, Arc::new(args));
+    let tokens = Arc::new(OnceLock::new());
+    if !only_tokens {
+        let (args, found) = (args.clone(), tokens.clone());
+        let restore =
+            move |cluster: &Cluster, settings: &Settings| restore_quads(cluster, settings, &args, &found);
+        let status = command::run(connection.clone(), settings, restore).await;
+        if status != ExitCode::SUCCESS || tokens.get().is_none_or(Tokens::is_empty) {
+            return status;
         }
-        let sources = parts.into_iter().map(|part| source(cluster, place.clone(), part)).collect();
-        Ok(Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at })
-    })
-    .await
+    }
+    // The tokens follow the commit, so that a restore which fails lets nobody in.
+    let add_tokens = move |cluster: &Cluster| {
+        let tokens =
+            tokens.get().cloned().map_or_else(|| cluster.runtime.block_on(read_tokens(&args)), Ok)?;
+        files::restore_tokens(cluster, tokens, quiet)
+    };
+    match async { interruptibly(Cluster::connect(connection).await?, add_tokens).await? }.await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if only_tokens => {
+            eprintln!("error: {error}");
+            ExitCode::FAILURE
+        }
+        Err(error) => {
+            eprintln!(
+                "error: {error}\nThe data is restored, but perhaps not its tokens. Run this again with --only-tokens."
+            );
+            ExitCode::from(OUTCOME_UNKNOWN)
+        }
+    }
+}
+
+/// Leaves the backup's `tokens` for the caller, if it has any.
+fn restore_quads(
+    cluster: &Cluster,
+    settings: &Settings,
+    args: &RestoreArgs,
+    tokens: &OnceLock<Tokens>,
+) -> Result<Report, Failure> {
+    let (runtime, refused) = (&cluster.runtime, Failure::NothingChanged);
+    let place = &Arc::new(runtime.block_on(Place::find(&args.place)).map_err(refused)?);
+    if let Some(catalog) = runtime.block_on(Catalog::find(place)).map_err(refused)? {
+        let manifest = &runtime.block_on(catalog.read(args.at)).map_err(refused)?;
+        let empty_at = check_target(cluster, args, manifest.needs_token).map_err(refused)?;
+        tokens.get_or_init(|| manifest.tokens.clone());
+        if !settings.quiet {
+            println!("Restoring the backup that was taken at commit {}.", manifest.commit);
+        }
+        return files::Restore { cluster, settings, place, manifest, empty_at }.run(args.on_client);
+    }
+    let Manifest { commit, quads, parts, needs_token, .. } =
+        runtime.block_on(read_manifest(place)).map_err(refused)?;
+    if args.at.is_some_and(|at| at != commit) {
+        return Err(refused(Error::Invalid(format!(
+            "{} holds only commit {commit}; leave --at out",
+            place.name
+        ))));
+    }
+    let empty_at = Some(check_target(cluster, args, needs_token).map_err(refused)?);
+    let sources = parts.into_iter().map(|part| source(cluster, place.clone(), part)).collect();
+    load(cluster, &Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at }, settings)
+}
+
+async fn read_tokens(args: &RestoreArgs) -> Result<Tokens> {
+    let place = Place::find(&args.place).await?;
+    let none =
+        || Error::Invalid(format!("{} holds no backup by files, and only those have tokens", place.name));
+    Ok(Catalog::find(&place).await?.ok_or_else(none)?.read(args.at).await?.tokens)
+}
+
+/// Fails unless the cluster may take the backup. Returns a commit at which it was empty.
+fn check_target(cluster: &Cluster, args: &RestoreArgs, needs_token: bool) -> Result<Commit> {
+    let empty_at = check_empty(cluster)?;
+    if needs_token && !args.allow_public && cluster.ask_anyone(&GetAudience)? == Audience::Anybody {
+        return Err(Error::Invalid(
+            "this data needed a token, and anybody who reaches this cluster may read it without one. Turn \
+             tokens on, without http.anonymous_role, or add --allow-public"
+                .into(),
+        ));
+    }
+    Ok(empty_at)
 }
 
 async fn read_manifest(place: &Place) -> Result<Manifest> {

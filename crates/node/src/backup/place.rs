@@ -16,14 +16,50 @@ use object_store::local::LocalFileSystem;
 use object_store::path::{self, Path};
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 /// How long one request is repeated, from its first failure.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(120);
 /// An endpoint that has never taken a connection is more likely misspelt than down.
 const FIRST_CONNECTION_TIME_MAX: Duration = Duration::from_secs(10);
+/// A shorter value is a switch or a placeholder, and may be part of any word.
+const SECRET_BYTES_MIN: usize = 8;
 const PAUSE_FIRST: Duration = Duration::from_millis(100);
 const PAUSE_LONGEST: Duration = Duration::from_secs(4);
+
+/// What another machine needs in order to open a place. It holds credentials, and so has no `Debug`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PlaceAddress {
+    pub(super) name: String,
+    /// The client's `AWS_` variables.
+    variables: Vec<(String, String)>,
+}
+
+impl PlaceAddress {
+    pub fn from_env(name: &str) -> Result<Self> {
+        Ok(match name.contains("://") {
+            true => Self { name: name.into(), variables: aws_variables() },
+            false => {
+                Self { name: std::path::absolute(name)?.to_string_lossy().into(), variables: Vec::new() }
+            }
+        })
+    }
+
+    /// The node's own variables do not count. Nor do those that name a file or a service on the client's machine.
+    pub(super) fn open(mut self) -> Result<Place> {
+        self.variables.retain(|(name, _)| {
+            !["FILE", "CONTAINER", "METADATA"].iter().any(|it| name.to_uppercase().contains(it))
+        });
+        Place::open_with(&self.name, self.variables, |prefix| Path::parse(prefix))
+    }
+}
+
+fn aws_variables() -> Vec<(String, String)> {
+    let all =
+        std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+    all.filter(|(name, _)| name.starts_with("AWS_")).collect()
+}
 
 /// A folder, or a prefix in a bucket.
 pub struct Place {
@@ -32,17 +68,19 @@ pub struct Place {
     /// Its path, unless it is in a bucket.
     folder: Option<PathBuf>,
     has_connected: AtomicBool,
+    /// They are struck from errors, since S3 quotes a request whose signature it refuses.
+    secrets: Vec<String>,
 }
 
 impl Place {
     pub fn open(name: &str) -> Result<Self> {
-        Self::open_with(name, AmazonS3Builder::from_env(), |prefix| Path::parse(prefix))
+        Self::open_with(name, aws_variables(), |prefix| Path::parse(prefix))
     }
 
     /// Opens a backup that exists. Early versions percent-encoded characters such as `~` and `ä` in an S3 prefix,
     /// so that spelling is tried if there is nothing under the prefix as it is written.
     pub async fn find(name: &str) -> Result<Self> {
-        let encoded = Self::open_with(name, AmazonS3Builder::from_env(), |prefix| Ok(Path::from(prefix)))?;
+        let encoded = Self::open_with(name, aws_variables(), |prefix| Ok(Path::from(prefix)))?;
         let as_written = Self::open(name);
         if let Ok(place) = &as_written
             && !place.files().await?.is_empty()
@@ -54,7 +92,7 @@ impl Place {
 
     fn open_with(
         name: &str,
-        s3: AmazonS3Builder,
+        variables: Vec<(String, String)>,
         path_of: fn(&str) -> Result<Path, path::Error>,
     ) -> Result<Self> {
         let failed = |error| Error::Invalid(format!("{name}: {error}"));
@@ -62,6 +100,10 @@ impl Place {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 let prefix = path_of(prefix).map_err(|error| failed(error.into()))?;
+                let options = variables
+                    .iter()
+                    .filter_map(|(name, value)| Some((name.to_lowercase().parse().ok()?, value)));
+                let s3 = options.fold(AmazonS3Builder::new(), |s3, (key, value)| s3.with_config(key, value));
                 let s3 = s3.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
                 Box::new(PrefixStore::new(s3.with_bucket_name(bucket).build().map_err(failed)?, prefix))
             }
@@ -70,11 +112,24 @@ impl Place {
             }
             None => Box::new(LocalFileSystem::new_with_prefix(name).map_err(failed)?.with_fsync(true)),
         };
-        Ok(Self { folder: (!name.contains("://")).then(|| name.into()), ..Self::in_store(name, store) })
+        let is_secret = |name: &str| ["KEY", "TOKEN"].iter().any(|it| name.contains(it));
+        let secrets =
+            variables.into_iter().filter(|(name, value)| is_secret(name) && value.len() >= SECRET_BYTES_MIN);
+        Ok(Self {
+            secrets: secrets.map(|(_, value)| value).collect(),
+            folder: (!name.contains("://")).then(|| name.into()),
+            ..Self::in_store(name, store)
+        })
     }
 
     pub fn in_store(name: &str, store: Box<dyn ObjectStore>) -> Self {
-        Self { name: name.trim_end_matches('/').to_owned(), store, folder: None, has_connected: false.into() }
+        Self {
+            name: name.trim_end_matches('/').to_owned(),
+            store,
+            folder: None,
+            has_connected: false.into(),
+            secrets: Vec::new(),
+        }
     }
 
     /// `None` if there is no such file.
@@ -152,6 +207,7 @@ impl Place {
     }
 
     fn failed(&self, verb: &str, name: &str, error: impl std::fmt::Display) -> Error {
+        let error = self.secrets.iter().fold(error.to_string(), |error, secret| error.replace(secret, "…"));
         Error::Invalid(format!("cannot {verb} {}/{name}: {error}", self.name))
     }
 }

@@ -1,0 +1,127 @@
+//! The backups by files in one place. Each has a manifest, which is written last: without one, chunks are no backup.
+//!
+//! A manifest is named `backup-NUMBER-commit-COMMIT-ID.manifest`. The number orders them, since commits begin again
+//! in a restored cluster. The random id keeps two backups that begin together from sharing a name.
+
+use hexad_model::{BUCKETS, Commit, Error, Id, Result, Tokens};
+use hexad_node::backup::{MARKER, Place, ShardBackup};
+use hexad_stored::{Stored, Syntax, decode_record, encode_record};
+use serde::{Deserialize, Serialize};
+
+const MARKER_TEXT: &str =
+    "`hexad backup --files` writes here. Its backups share their chunks, so delete none of those.\n";
+
+/// It may gain fields, as any record may.
+#[derive(Serialize, Deserialize)]
+pub struct FilesManifest {
+    pub commit: Commit,
+    pub shards: Vec<ShardBackup>,
+    /// None of them was spreading.
+    pub hubs: Vec<Id>,
+    pub tokens: Tokens,
+    /// Whether it took a token to read the cluster.
+    pub needs_token: bool,
+}
+
+impl Stored for FilesManifest {
+    const KIND: &'static str = "backup";
+    const VERSION: u32 = 1;
+    const SYNTAX: Syntax = Syntax::Text;
+}
+
+impl FilesManifest {
+    pub fn quads(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.quads).sum()
+    }
+
+    fn has_each_bucket_once(&self) -> bool {
+        let end = self.shards.iter().try_fold(0, |end, it| (it.shard.start == end).then_some(it.shard.end));
+        end.map(usize::from) == Some(BUCKETS)
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    number: u64,
+    commit: Commit,
+    name: String,
+}
+
+impl Entry {
+    fn of_name(name: &str) -> Option<Self> {
+        let (number, rest) =
+            name.strip_prefix("backup-")?.strip_suffix(".manifest")?.split_once("-commit-")?;
+        Some(Self {
+            number: number.parse().ok()?,
+            commit: rest.split_once('-')?.0.parse().ok()?,
+            name: name.into(),
+        })
+    }
+}
+
+pub struct Catalog<'a> {
+    place: &'a Place,
+    /// Oldest first.
+    entries: Vec<Entry>,
+}
+
+impl<'a> Catalog<'a> {
+    /// `None` if no backup by files was ever begun there.
+    pub async fn find(place: &'a Place) -> Result<Option<Self>> {
+        let files = place.files().await?;
+        let mut entries = Vec::from_iter(files.iter().filter_map(|(name, _)| Entry::of_name(name)));
+        entries.sort_unstable();
+        let is_one = !entries.is_empty() || files.iter().any(|(name, _)| name == MARKER);
+        Ok(is_one.then_some(Self { place, entries }))
+    }
+
+    /// Fails if the place holds something else.
+    pub async fn find_or_begin(place: &'a Place) -> Result<Self> {
+        // In this order, since another backup may begin here meanwhile.
+        let (is_used, found) = (place.has_any(|_| true).await?, Self::find(place).await?);
+        if is_used && found.is_none() {
+            return Err(Error::Invalid(format!(
+                "cannot back up to {}: it is not empty, and holds no backup by files; choose a new name",
+                place.name
+            )));
+        }
+        if place.get(MARKER).await?.is_none() {
+            place.put(MARKER, MARKER_TEXT.into()).await?;
+        }
+        Ok(found.unwrap_or(Self { place, entries: Vec::new() }))
+    }
+
+    /// The backup of the commit `at`, or else the latest. A damaged one is never passed over for an older.
+    pub async fn read(&self, at: Option<Commit>) -> Result<FilesManifest> {
+        let place = &self.place.name;
+        let commits = Vec::from_iter(self.entries.iter().map(|entry| entry.commit));
+        let choose =
+            |problem| Error::Invalid(format!("{problem}. Choose one of the commits {commits:?} with --at"));
+        let Some(entry) = self.entries.iter().rfind(|entry| at.is_none_or(|at| entry.commit == at)) else {
+            return Err(match at.filter(|_| !commits.is_empty()) {
+                Some(at) => choose(format!("{place} has no backup of commit {at}")),
+                None => Error::Invalid(format!(
+                    "{place} is not a whole backup: it is still being written, or was interrupted"
+                )),
+            });
+        };
+        let (bytes, path) =
+            (self.place.get(&entry.name).await?.unwrap_or_default(), format!("{place}/{}", entry.name));
+        match decode_record::<FilesManifest>(&bytes, &path).map(|found| found.value) {
+            Ok(manifest) if manifest.commit == entry.commit && manifest.has_each_bucket_once() => {
+                Ok(manifest)
+            }
+            Ok(_) | Err(Error::Corrupt(_)) => Err(choose(format!("{path} is damaged, or has been edited"))),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes a backup whole. It ranks after those that were whole when the catalog was read.
+    pub async fn add(&self, manifest: &FilesManifest) -> Result<()> {
+        assert!(manifest.has_each_bucket_once());
+        let number = self.entries.last().map_or(0, |entry| entry.number).saturating_add(1);
+        let name =
+            format!("backup-{number:06}-commit-{}-{:08x}.manifest", manifest.commit, rand::random::<u32>());
+        self.place.put(&name, encode_record(manifest).into()).await
+    }
+}

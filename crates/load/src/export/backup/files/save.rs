@@ -1,0 +1,144 @@
+//! `hexad backup --files`: one replica of each shard writes its files, all at once, and then the manifest is written.
+
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
+use futures::future::try_join_all;
+use hexad_log::LoadOutcome;
+use hexad_model::{Error, HubState, NodeId, Placement, Result, Shard, ShardId};
+use hexad_node::backup::{GetTokens, Place, PlaceAddress, SINCE, SaveShard, ShardBackup};
+use hexad_node::load::{Audience, GetAudience};
+use indicatif::ProgressBar;
+
+use super::{Catalog, FilesManifest, is_final, run_job};
+use crate::cluster::{Cluster, RETRY_PAUSE};
+use crate::patience::{Hindrance, Patience};
+use crate::progress::{Amount, progress_bar};
+use crate::session::{Session, unexpected, until_allowed};
+
+pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
+    cluster.layout().format.require(SINCE, "a backup by files")?;
+    let catalog = cluster.runtime.block_on(Catalog::find_or_begin(place))?;
+    // It only says which replicas to prefer, so one that is damaged must not keep a new backup from being made.
+    let earlier = cluster.runtime.block_on(catalog.read(None)).map_or(Vec::new(), |it| it.shards);
+    let progress = progress_bar("backup", Amount::Pieces(cluster.layout().placement.shards().len()), quiet);
+    let session = open_while_no_hub_spreads(cluster, &progress)?;
+    let (manifest, new_bytes) = session.while_alive(|| {
+        let saved = save_at(&session, place, &earlier, &progress);
+        session.abandon();
+        saved
+    })?;
+    cluster.runtime.block_on(catalog.add(&manifest))?;
+    progress.finish_and_clear();
+    if !quiet {
+        println!(
+            "Backed up {} quads ({}, of which {} are new), as of commit {}, to {}.",
+            manifest.quads(),
+            ByteSize(manifest.shards.iter().map(|shard| shard.size_bytes).sum()),
+            ByteSize(new_bytes),
+            manifest.commit,
+            place.name
+        );
+    }
+    Ok(())
+}
+
+/// While a hub spreads, its entries may be on either of two shards, and a restore would not know where to look.
+fn open_while_no_hub_spreads<'a>(cluster: &'a Cluster, progress: &ProgressBar) -> Result<Session<'a>> {
+    let mut opened = None;
+    let outcome = until_allowed(cluster, progress, || {
+        let session = Session::open(cluster, progress)?;
+        if session.fetch_layout(session.load)?.hubs.last_commit_without_spreading(session.load) < session.load
+        {
+            session.abandon();
+            return Ok(LoadOutcome::Wait("hubs are still spreading".into()));
+        }
+        Ok(LoadOutcome::Done(opened.insert(session).load))
+    })?;
+    opened.ok_or_else(|| unexpected(outcome))
+}
+
+/// Also returns how many bytes were new to the place.
+fn save_at(
+    session: &Session<'_>,
+    place: &Place,
+    earlier: &[ShardBackup],
+    progress: &ProgressBar,
+) -> Result<(FilesManifest, u64)> {
+    let (cluster, commit, layout) = (session.cluster, session.load, session.cluster.layout());
+    let hubs = layout
+        .hubs
+        .iter()
+        .map(|(hub, _)| hub)
+        .filter(|&hub| layout.hubs.state(hub, commit) == HubState::Spread);
+    let tokens = cluster.ask_anyone(&GetTokens)?.0;
+    let needs_token = cluster.ask_anyone(&GetAudience)? == Audience::TokenHolders;
+
+    let address = PlaceAddress::from_env(&place.name)?;
+    let mut unsaved = choose_replicas(&layout.placement, earlier);
+    let (mut shards, mut new_bytes, mut patience) = (Vec::new(), 0, None);
+    while !unsaved.is_empty() {
+        let round = unsaved.iter().map(async |(&shard, &node)| {
+            match save_shard(cluster, node, SaveShard { load: commit, shard, place: address.clone() }).await {
+                Ok(saved) => {
+                    saved.0.check_is_in(place).await.map(|()| Ok(saved)).inspect(|_| progress.inc(1))
+                }
+                Err(error) if is_final(&error) => Err(error),
+                Err(error) => Ok(Err(format!("no replica can back up shard {shard}: {error}"))),
+            }
+        });
+        let mut failure = None;
+        for outcome in cluster.runtime.block_on(try_join_all(round))? {
+            match outcome {
+                Ok((saved, bytes)) => {
+                    unsaved.remove(&saved.shard);
+                    shards.push(saved);
+                    (new_bytes, patience) = (new_bytes + bytes, None);
+                }
+                Err(reason) => failure = Some(reason),
+            }
+        }
+        if let Some(reason) = failure {
+            if !patience.get_or_insert_with(|| Patience::new(cluster)).outlasts(&reason, Hindrance::Slow) {
+                return Err(Error::Unavailable(reason));
+            }
+            std::thread::sleep(RETRY_PAUSE);
+            cluster.stop.check()?;
+            cluster.fetch_layout(0)?;
+        }
+    }
+    shards.sort_unstable_by_key(|saved| saved.shard);
+    Ok((FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token }, new_bytes))
+}
+
+/// The replica that wrote a shard last time has the fewest new files. The other shards are spread over the nodes.
+fn choose_replicas(placement: &Placement, earlier: &[ShardBackup]) -> BTreeMap<ShardId, Option<NodeId>> {
+    let earlier = BTreeMap::from_iter(earlier.iter().map(|saved| (saved.shard, saved.node)));
+    let mut counts = BTreeMap::<Option<NodeId>, usize>::new();
+    let choose = |shard: &Shard| {
+        let cost = |node: &NodeId| (earlier.get(&shard.id) != Some(node), counts.get(&Some(*node)).copied());
+        let node = shard.serving().min_by_key(cost);
+        *counts.entry(node).or_default() += 1;
+        (shard.id, node)
+    };
+    placement.shards().iter().map(choose).collect()
+}
+
+/// Tries each replica once.
+async fn save_shard(
+    cluster: &Cluster,
+    preferred: Option<NodeId>,
+    call: SaveShard,
+) -> Result<(ShardBackup, u64)> {
+    let mut nodes =
+        Vec::from_iter(cluster.layout().placement.shard(call.shard).into_iter().flat_map(Shard::serving));
+    nodes.sort_by_key(|&node| (cluster.liveness.is_suspect(node), Some(node) != preferred));
+    let mut failure = Error::Unavailable("no node serves it".into());
+    for node in nodes {
+        match run_job(cluster, node, &call).await {
+            Err(error) if !is_final(&error) => failure = error,
+            outcome => return outcome,
+        }
+    }
+    Err(failure)
+}

@@ -1,0 +1,150 @@
+//! How a shard's files lie in a place: cut into chunks, each named by its SHA-256.
+//!
+//! A store's files never change, so a later backup finds most of its chunks there. And a name has only one right
+//! content, so no upload harms another backup, however late it arrives. The list of a shard's files is a chunk too.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+use hexad_runtime::Env;
+use hexad_store::{Cache, ShardStore, Snapshot};
+use hexad_stored::{Stored, decode_record};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::{Place, PlaceAddress};
+use crate::load::check_room;
+
+/// The file that every place with such backups has.
+pub const MARKER: &str = "hexad-backups";
+/// A chunk is held in memory. With another size, no chunk of an earlier backup would be used again.
+pub(super) const CHUNK_BYTES: usize = 2 << 20;
+/// How many chunks one job has on their way.
+pub(super) const CHUNKS_AT_ONCE: usize = 2;
+
+/// One shard of a backup.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ShardBackup {
+    pub shard: ShardId,
+    /// Whose files they are. Those of another replica hold the same in other bytes.
+    pub node: NodeId,
+    pub quads: u64,
+    pub size_bytes: u64,
+    /// The chunk that lists its files.
+    pub list_sha256: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct BackupFiles {
+    /// The files may hold later commits too.
+    pub commit: Commit,
+    /// The name of a file, and the checksum of its next chunk.
+    pub chunks: Vec<(String, String)>,
+}
+
+impl Stored for BackupFiles {
+    const KIND: &'static str = "backup-files";
+    const VERSION: u32 = 1;
+}
+
+impl ShardBackup {
+    /// Fails unless its node has written it to this very place.
+    pub async fn check_is_in(&self, place: &Place) -> Result<()> {
+        let found = place.get(&chunk_path(&self.list_sha256)).await?;
+        found.map(drop).ok_or_else(|| not_shared(self.node, &place.name, "what it wrote is not there"))
+    }
+
+    /// Copies its files to `folder`, checks them, and opens the shard as the backup has it.
+    pub async fn download(
+        &self,
+        place: &Place,
+        env: &Env,
+        folder: String,
+        cache: &Cache,
+    ) -> Result<Snapshot> {
+        let list = read_chunk(place, env, &self.list_sha256).await?;
+        let BackupFiles { commit, chunks } = decode_record(&list, &chunk_path(&self.list_sha256))?.value;
+        let (disk, own_folder, size_bytes) = (env.disk.clone(), folder.clone(), self.size_bytes);
+        let prepare = move || {
+            disk.remove_dir(&own_folder)?;
+            check_room(&disk, size_bytes)?;
+            disk.create_dir(own_folder)
+        };
+        env.tasks.blocking(prepare).await?;
+
+        let read = |(name, sha256): (String, String)| async move {
+            if name.contains('/') {
+                return Err(Error::Invalid(format!("{name:?} cannot be a file of a shard")));
+            }
+            Ok((name, read_chunk(place, env, &sha256).await?))
+        };
+        let mut chunks = stream::iter(chunks).map(read).buffered(CHUNKS_AT_ONCE).boxed();
+        let mut open = None::<(String, hexad_runtime::File)>;
+        while let Some((name, bytes)) = chunks.try_next().await? {
+            let (disk, path) = (env.disk.clone(), format!("{folder}/{name}"));
+            let append = move || {
+                let same = open.filter(|(open, _)| *open == path);
+                let file = same.map_or_else(|| disk.create(&path), |(_, file)| Ok(file))?;
+                file.append(&bytes).map(|()| (path, file))
+            };
+            open = Some(env.tasks.blocking(append).await?);
+        }
+        let (own_env, shard, cache) = (env.clone(), self.shard, cache.clone());
+        env.tasks
+            .blocking(move || ShardStore::open_existing(&own_env, &folder, shard, &cache)?.snapshot(commit))
+            .await
+    }
+}
+
+/// Opens, on a node, the place that a client has named.
+pub(super) async fn open_shared(address: &PlaceAddress, env: &Env) -> Result<Place> {
+    let own_address = address.clone();
+    let place = env.tasks.blocking(move || own_address.open()).await;
+    let place = place.map_err(|error| not_shared(env.node, &address.name, error))?;
+    match place.get(MARKER).await {
+        Ok(Some(_)) => Ok(place),
+        Ok(None) => Err(not_shared(env.node, &place.name, format!("it finds no file {MARKER} there"))),
+        Err(error) => Err(not_shared(env.node, &place.name, error)),
+    }
+}
+
+fn not_shared(node: NodeId, place: &str, reason: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!(
+        "node {node} does not share {place} ({reason}). Use a bucket that every node reaches, or a folder that they have at \
+         that path and may use. Otherwise back up without --files, or restore with --on-client"
+    ))
+}
+
+/// Returns the chunk's checksum, and how many bytes it added to the place.
+pub(super) async fn write_chunk(place: &Place, env: &Env, bytes: Bytes) -> Result<(String, u64)> {
+    let (sha256, size_bytes) = (sha256_of(env, bytes.clone()).await, bytes.len() as u64);
+    let path = chunk_path(&sha256);
+    // Its name alone is not trusted, or one damaged chunk would spoil every later backup as well.
+    if place.get(&path).await?.as_ref() == Some(&bytes) {
+        return Ok((sha256, 0));
+    }
+    place.put(&path, bytes).await.map(|()| (sha256, size_bytes))
+}
+
+async fn read_chunk(place: &Place, env: &Env, sha256: &str) -> Result<Bytes> {
+    let path = chunk_path(sha256);
+    let problem = match place.get(&path).await? {
+        Some(bytes) if sha256_of(env, bytes.clone()).await == sha256 => return Ok(bytes),
+        Some(_) => "damaged",
+        None => "missing",
+    };
+    Err(Error::Invalid(format!(
+        "the backup is not whole: {}/{path} is {problem}. Choose another with --at COMMIT",
+        place.name
+    )))
+}
+
+async fn sha256_of(env: &Env, bytes: Bytes) -> String {
+    let digest = env.tasks.blocking_in_background(move || Sha256::digest(&bytes)).await;
+    digest.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// A large store has a million chunks, which are too many for one folder.
+fn chunk_path(sha256: &str) -> String {
+    format!("chunks/{sha256:.2}/{sha256}")
+}

@@ -1,0 +1,29 @@
+//! A node's part in a backup by files, and in its restore. The data goes between the nodes and the place, and the
+//! client only directs them.
+//!
+//! ```text
+//! place    a shared folder or an S3 prefix
+//! chunks   how a shard's files lie there
+//! jobs     work that outlasts the call that asks for it
+//! save     a replica writes its files
+//! stage    a replica makes a load's files of a backup's
+//! tokens   the part of the layout that comes along
+//! ```
+
+mod chunks;
+mod jobs;
+mod place;
+mod save;
+mod stage;
+mod tokens;
+
+pub use chunks::{MARKER, ShardBackup};
+pub(crate) use jobs::BackupJobs;
+pub use jobs::JobOutcome;
+pub use place::{Place, PlaceAddress};
+pub use save::SaveShard;
+pub use stage::{StageBackup, StagedBackup};
+pub use tokens::{AddToken, GetTokens};
+
+/// The first format whose nodes all answer these calls.
+pub const SINCE: hexad_model::Format = hexad_model::Format::V14;

@@ -1,0 +1,53 @@
+//! Tokens on their way into a backup, and out of one. Only their hashes travel.
+
+use hexad_log::{Outcome, Record};
+use hexad_model::{Error, Result, Token, Tokens};
+use hexad_stored::named::Named;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::Node;
+use crate::load::Call;
+use crate::node::confirmed_layout;
+
+/// The tokens as they are now, without the first, which is in the cluster's file.
+#[derive(Serialize, Deserialize)]
+pub struct GetTokens;
+
+impl Call for GetTokens {
+    const PATH: &'static str = "/load/backup/tokens";
+    type Reply = Named<Tokens>;
+
+    async fn answer(self, node: &Node) -> Result<Self::Reply> {
+        Ok(Named(Tokens::clone(&confirmed_layout(node.log()).await.1.tokens)))
+    }
+}
+
+/// Adds a token unless the cluster has that very one. The reply says why it cannot, if it cannot.
+#[derive(Serialize, Deserialize)]
+pub struct AddToken {
+    pub name: String,
+    pub token: Named<Token>,
+}
+
+impl Call for AddToken {
+    const PATH: &'static str = "/load/backup/add-token";
+    type Reply = Result<(), String>;
+
+    async fn answer(self, node: &Node) -> Result<Self::Reply> {
+        let (Self { name, token: Named(token) }, layout) = (self, node.log().layout());
+        layout.format.require(super::SINCE, "restoring tokens")?;
+        if node.access_policy(&layout).admin_token_sha256.is_none() {
+            return Ok(Err("this cluster asks for no tokens; see `hexad token first --help`".into()));
+        }
+        let record = Record::SetToken { name: name.clone(), token: Some(token.clone()) };
+        match node.log().append(record, Instant::now() + Self::TIMEOUT).await? {
+            Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(Ok(())),
+            Outcome::Refused(reason) => {
+                let is_there = confirmed_layout(node.log()).await.1.tokens.get(&name) == Some(&token);
+                Ok(if is_there { Ok(()) } else { Err(reason) })
+            }
+            other => Err(Error::Internal(format!("the log answered a token with {other:?}"))),
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Backups by files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc;
+
+use hexad_tests::{Cluster, Request, hexad};
+
+use crate::s3_faults::{Fault, PASSING_FAULTS, SECRET, bucket, run_on};
+use crate::{QUADS, dump, loaded, move_tokens, run};
+
+fn with_shards(nodes: usize, shards: &str) -> Cluster {
+    Cluster::builder().nodes(nodes).memory("128MiB").set("shards", shards).start()
+}
+
+/// Gives the backup's commit.
+fn back_up(cluster: &Cluster, place: &str) -> String {
+    let said = String::from_utf8(run(cluster, &["backup", "--files", place], 0).stdout).unwrap();
+    said.split_once("as of commit ").unwrap().1.split(',').next().unwrap().into()
+}
+
+#[track_caller]
+fn complaint(cluster: &Cluster, args: &[&str], status: i32) -> String {
+    String::from_utf8(run(cluster, args, status).stderr).unwrap()
+}
+
+fn paths_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path())
+}
+
+/// With their sizes.
+fn chunks(place: &str) -> BTreeMap<PathBuf, u64> {
+    let paths = paths_in(&Path::new(place).join("chunks")).flat_map(|folder| paths_in(&folder));
+    paths.map(|path| (path.clone(), path.metadata().unwrap().len())).collect()
+}
+
+fn place_beside(cluster: &Cluster) -> String {
+    format!("{}/backup", cluster.dir().display())
+}
+
+#[test]
+fn one_taken_under_writes_restores_to_one_snapshot_on_clusters_of_any_size() {
+    let source = loaded(Cluster::builder().set("flush_interval", "200ms"));
+    let (before, place, is_done) = (dump(&source), &place_beside(&source), AtomicBool::new(false));
+    move_tokens(&source, 1);
+    let backup = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            (2..).take_while(|_| !is_done.load(SeqCst)).for_each(|round| move_tokens(&source, round))
+        });
+        let backup = source.hexad(&["backup", "--files", place]);
+        is_done.store(true, SeqCst);
+        backup
+    });
+    assert!(backup.status.success(), "{backup:?}");
+    run(&source, &["restore", place], 1);
+    run(&source, &["backup", place], 1);
+    run(&source, &["load", place], 1);
+    run(&source, &["backup", "--files", source.dir().to_str().unwrap()], 1);
+
+    let check = |target: &Cluster| {
+        let (tokens, rest): (BTreeSet<_>, BTreeSet<_>) =
+            dump(target).into_iter().partition(|it| it.contains("round"));
+        assert!(rest == before, "the restored quads differ");
+        let rounds: BTreeSet<_> = tokens.iter().map(|line| line.split(' ').nth(2)).collect();
+        assert_eq!((tokens.len(), rounds.len()), (20, 1), "{tokens:?}");
+        // Old terms keep their ids, and new ones get others.
+        target
+            .update(
+                1,
+                "DELETE DATA { <urn:s3> <urn:is> <urn:hub> }; INSERT DATA { <urn:new> <urn:is> <urn:other> }",
+            )
+            .ok();
+        assert_eq!(target.select(1, "SELECT ?s { ?s ?p <urn:hub> }").len(), QUADS / 4 - 1);
+        assert_eq!(target.select(1, "SELECT ?o { <urn:new> ?p ?o }"), [["<urn:other>"]]);
+        assert_eq!(target.select(1, "SELECT ?s { ?s ?p 1002 }"), [["<urn:s1002>"]]);
+    };
+    for (nodes, shards) in [(1, "1"), (3, "2"), (6, "7")] {
+        let target = with_shards(nodes, shards);
+        assert!(!complaint(&target, &["restore", place], 0).contains("passes through"));
+        check(&target);
+    }
+    source.update(1, "DROP ALL").ok();
+    assert!(complaint(&source, &["restore", place], 0).contains("passes through"));
+    check(&source);
+}
+
+#[test]
+fn a_later_one_adds_only_what_is_new_and_keeps_the_earlier() {
+    let source = loaded(Cluster::builder());
+    let (first, place) = (dump(&source), &place_beside(&source));
+    let first_commit = back_up(&source, place);
+    let first_bytes: u64 = chunks(place).values().sum();
+    source.update(1, "DROP GRAPH <urn:g1>; DELETE DATA { <urn:s3> <urn:is> <urn:hub> }; INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    back_up(&source, place);
+    let added_bytes = chunks(place).values().sum::<u64>() - first_bytes;
+    assert!(added_bytes < first_bytes / 20, "{added_bytes} bytes were added to {first_bytes}");
+
+    let [latest, earlier] = [(); 2].map(|()| with_shards(1, "3"));
+    assert!(
+        complaint(&earlier, &["restore", "--at=999999", place], 1).contains(&format!("[{first_commit}, "))
+    );
+    run(&earlier, &["restore", "--at", &first_commit, place], 0);
+    run(&latest, &["restore", place], 0);
+    assert!(dump(&earlier) == first && dump(&latest) == dump(&source));
+}
+
+#[test]
+fn damage_to_any_file_is_found_before_anything_is_restored_and_the_next_backup_mends_it() {
+    let [source, target] = ["2", "3"].map(|shards| with_shards(1, shards));
+    let place = &place_beside(&source);
+    source.update(1, "INSERT DATA { <urn:a> <urn:p> 1, 'x' }").ok();
+    back_up(&source, place);
+    let manifest = paths_in(Path::new(place)).find(|path| path.extension().is_some()).unwrap();
+    for path in chunks(place).into_keys().chain([manifest]) {
+        let whole = fs::read(&path).unwrap();
+        let mut damaged = whole.clone();
+        damaged[whole.len() / 2] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        assert!(complaint(&target, &["restore", place], 1).contains("damaged"));
+        assert!(complaint(&target, &["restore", "--on-client", place], 1).contains("damaged"));
+        fs::remove_file(&path).unwrap();
+        assert!(complaint(&target, &["restore", place], 1).contains("whole"));
+        fs::write(&path, whole).unwrap();
+    }
+    assert!(dump(&target).is_empty());
+
+    chunks(place).into_iter().for_each(|(path, bytes)| fs::write(path, vec![0; bytes as usize]).unwrap());
+    back_up(&source, place);
+    assert!(!complaint(&target, &["restore", place], 0).contains("passes through"));
+    assert_eq!(dump(&target), dump(&source));
+}
+
+#[test]
+fn an_empty_store_is_restored_and_of_restores_at_once_only_one_commits() {
+    let [source, target] = ["2", "3"].map(|shards| with_shards(1, shards));
+    let place = &place_beside(&source);
+    back_up(&source, place);
+    run(&target, &["restore", place], 0);
+    source.update(1, "INSERT DATA { <urn:a> <urn:p> 1, 'x' }").ok();
+    back_up(&source, place);
+    let restore = |()| hexad().args(["restore", "-q", "--endpoint", target.url(1), place]).spawn().unwrap();
+    let mut statuses = [(); 4].map(restore).map(|mut restore| restore.wait().unwrap().code().unwrap());
+    statuses.sort_unstable();
+    assert_eq!(statuses, [0, 1, 1, 1]);
+    assert_eq!(target.select(1, "SELECT ?o { <urn:a> <urn:p> ?o, 'x' }").len(), 2);
+}
+
+#[test]
+fn tokens_come_along_with_their_limits_and_only_an_administrator_takes_part() {
+    let [(source, admin), (target, new_admin)] = [(); 2].map(|()| {
+        let (builder, admin) = Cluster::builder().nodes(1).asking_for_tokens();
+        (builder.start(), format!("--token={admin}"))
+    });
+    let create = |cluster, admin, args: &[&str]| {
+        let said = run(cluster, &[&["token", "create", admin], args].concat(), 0).stdout;
+        String::from_utf8(said).unwrap().trim().to_owned()
+    };
+    let reader = create(&source, &admin, &["lab", "--role=read", "--read-graph=urn:open", "--expires=1d"]);
+    let writer = create(&source, &admin, &["etl", "--role=write"]);
+    let namesake = create(&target, &new_admin, &["etl", "--role=write"]);
+    let insert = "INSERT DATA { GRAPH <urn:open> { <urn:a> <urn:p> 'shown' } GRAPH <urn:g> { <urn:a> <urn:p> 'hidden' } }";
+    run(&source, &["update", &admin, insert], 0);
+    let place = &place_beside(&source);
+    run(&source, &["backup", "--files", place, "--token", &writer], 1);
+    run(&source, &["backup", "--files", place, &admin], 0);
+    run(&target, &["restore", place, "--token", &namesake], 1);
+    assert!(complaint(&target, &["restore", place, &new_admin], 0).contains("etl was left out"));
+
+    let read = |token: &str| {
+        let request = Request::new("GET", format!("{}/sparql", target.url(1)));
+        let request = request.parameter("query", "SELECT ?o { GRAPH ?g { ?s ?p ?o } }");
+        request.header("Authorization", &format!("Bearer {token}")).send()
+    };
+    let seen = read(&reader).ok().text();
+    assert!(seen.contains("shown") && !seen.contains("hidden"), "{seen}");
+    assert_eq!([read(&namesake).status, read(&writer).status], [200, 401]);
+    run(&target, &["token", "revoke", "etl", &new_admin], 0);
+    assert_eq!(complaint(&target, &["restore", "--only-tokens", place, &new_admin], 0), "");
+    assert_eq!([read(&namesake).status, read(&writer).status], [401, 200]);
+    assert_eq!(
+        run(&target, &["token", "list", &new_admin], 0).stdout,
+        run(&source, &["token", "list", &admin], 0).stdout
+    );
+}
+
+#[test]
+fn faults_of_the_bucket_and_a_node_that_dies_meanwhile_cost_only_time() {
+    let (source, target) = (loaded(Cluster::builder()), with_shards(3, "3"));
+    let (busy, first_chunks) = mpsc::channel();
+    let (mut faults, mut seen) = (PASSING_FAULTS.into_iter().cycle(), BTreeMap::<_, usize>::new());
+    let bucket = bucket(move |visit| {
+        if visit.path.contains("chunks") {
+            busy.send(()).unwrap();
+        }
+        let times = seen.entry(visit.head[0].clone()).or_default();
+        *times += 1;
+        (*times % 3 == 1).then(|| faults.next().unwrap())
+    });
+    for (cluster, args) in [(&source, &["backup", "--files"][..]), (&target, &["restore"])] {
+        first_chunks.try_iter().for_each(drop);
+        std::thread::scope(|scope| {
+            scope.spawn(|| run_on(&bucket, cluster, args, 0));
+            first_chunks.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+            cluster.kill(1);
+        });
+        cluster.restart(1);
+        cluster.wait_ready();
+        assert!(cluster.ids().into_iter().all(|node| !cluster.log(node).contains(SECRET)));
+    }
+    assert!(dump(&target) == dump(&source));
+    assert_eq!(target.select(1, "SELECT ?s { ?s ?p <urn:hub> }").len(), QUADS / 4);
+}
+
+#[test]
+fn one_that_failed_is_not_restored_and_the_next_uses_its_chunks() {
+    let (source, target, mut has_refused) = (Cluster::start(1), Cluster::start(1), false);
+    // S3 quotes a request whose signature it refuses.
+    let bucket = bucket(move |visit| {
+        let refuses = visit.path.contains("manifest") && !std::mem::replace(&mut has_refused, true);
+        refuses.then_some(Fault::Refusal(403, SECRET))
+    });
+    source.update(1, "INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    let said = String::from_utf8(run_on(&bucket, &source, &["backup", "--files"], 1).stderr).unwrap();
+    assert!(said.contains("403") && !said.contains(SECRET), "{said}");
+    run_on(&bucket, &target, &["restore"], 1);
+    let said = String::from_utf8(run_on(&bucket, &source, &["backup", "--files"], 0).stdout).unwrap();
+    assert!(said.contains("of which 0 B are new"), "{said}");
+    run_on(&bucket, &target, &["restore"], 0);
+    assert_eq!(dump(&target), dump(&source));
+}
