@@ -236,6 +236,18 @@ step_clients() {
   tests/clients/run.sh "$HEXAD_BINARY"
 }
 
+# Backups on SeaweedFS, which Debian does not have. Without it and without micromamba, `clients` still tests an imitation.
+step_s3() {
+  needs packages quick-build
+  own_cores 2
+  PATH=$PATH:$PWD/target/seaweedfs/bin
+  if ! command -v weed >/dev/null; then
+    command -v micromamba >/dev/null || { echo "skipped: neither weed nor micromamba is installed"; return; }
+    micromamba create --quiet --yes --prefix "$PWD/target/seaweedfs" --channel conda-forge seaweedfs=4.18
+  fi
+  tests/s3.sh "$HEXAD_BINARY"
+}
+
 # The tutorial, the recipes and the links.
 step_manual() {
   needs packages quick-build

@@ -12,6 +12,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Folders from old versions](old-folders.md): how the tests know that they still open
 - [A shard that is larger than memory](larger-than-memory.md)
 - [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); [hundreds of loaders](many-loaders.md); and [replacing a graph with a write token](replacing-graphs.md)
+- [Backups by files](backups-by-files.md)
 
 **Commits**
 - [The commit path](commit-path.md), and [which Raft](consensus-library.md)

@@ -216,8 +216,12 @@ fn faults_of_the_bucket_and_a_node_that_dies_meanwhile_cost_only_time() {
 #[test]
 fn one_that_failed_is_not_restored_and_the_next_uses_its_chunks() {
     let (source, target, mut has_refused) = (Cluster::start(1), Cluster::start(1), false);
+    let (written, chunks) = mpsc::channel();
     // S3 quotes a request whose signature it refuses.
     let bucket = bucket(move |visit| {
+        if visit.head[0].starts_with("PUT") && visit.path.contains("chunks") {
+            written.send(()).unwrap();
+        }
         let refuses = visit.path.contains("manifest") && !std::mem::replace(&mut has_refused, true);
         refuses.then_some(Fault::Refusal(403, SECRET))
     });
@@ -225,8 +229,9 @@ fn one_that_failed_is_not_restored_and_the_next_uses_its_chunks() {
     let said = String::from_utf8(run_on(&bucket, &source, &["backup", "--files"], 1).stderr).unwrap();
     assert!(said.contains("403") && !said.contains(SECRET), "{said}");
     run_on(&bucket, &target, &["restore"], 1);
-    let said = String::from_utf8(run_on(&bucket, &source, &["backup", "--files"], 0).stdout).unwrap();
-    assert!(said.contains("of which 0 B are new"), "{said}");
+    assert_eq!(chunks.try_iter().count(), 9, "seven runs, the shard's manifest, and the list of them");
+    run_on(&bucket, &source, &["backup", "--files"], 0);
+    assert_eq!(chunks.try_iter().count(), 2);
     run_on(&bucket, &target, &["restore"], 0);
     assert_eq!(dump(&target), dump(&source));
 }
