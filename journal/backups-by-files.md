@@ -1,0 +1,25 @@
+# Backups by files
+
+## The problem
+
+A backup in N-Quads passes through one client, at 3.6 million quads a second: three hours for 40 billion. Every later backup costs the same again, a restore is a whole load, and tokens are left behind.
+
+## The backup
+
+One replica of each shard uploads its checkpoint, cut into chunks of 2 MiB that are named by their SHA-256. A manifest, written last, makes them a backup.
+
+- **One commit without stopping anybody.** The backup opens a load, whose id is a commit. While that is open no shard splits and no merge forgets the commit, so any later checkpoint of any replica can be read as of it.
+- **Names by content** make a backup incremental, resumable and safe beside another, all at once: a name has one right content, so a late or repeated upload harms nothing. The N-Quads form needs claims and conditional writes for less.
+- **Replicas' files differ,** since each flushes and merges by itself. So the replica that wrote a shard last time is asked first.
+- **A chunk that is there is read back,** and not trusted by its name. Otherwise one damaged chunk would spoil every later backup too, unseen until the restore. The price is that a later backup saves writes and room, but not reads.
+- **Chunks, and not whole files with multipart uploads.** A piece may have 256 MB, and a node 128 MiB. A chunk is one request, which is repeated as a whole, and leaves no unfinished upload to pay for.
+
+## The restore
+
+| option | why not |
+| --- | --- |
+| Put the files in place as they are. | They carry the old cluster's commits, lineage and shard bounds, and versions after the backup's commit. The target would need the same shards, and a way around the log. |
+| Turn them into N-Quads on the client, and load those. | It is as slow as a load. It stays as `--on-client`, for a cluster that has numbered terms already or cannot reach the place. |
+| **Each replica downloads the shards that overlap its own, and writes their snapshot as a load's files, with the same ids.** | Chosen. Every ordering is read in its own order, so nothing is sorted. To the log it is an ordinary load, so zones, missed loads and recoveries need nothing new. |
+
+Ids are reserved only when every chunk has been checked and all six orderings have the manifest's count. So a restore that finds damage leaves the cluster as new as it was.
