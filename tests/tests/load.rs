@@ -441,7 +441,7 @@ fn a_loader_keeps_to_its_memory_although_one_partitions_terms_take_twice_as_much
     command.args(["load", &format!("--memory={MEMORY_MIB}MiB"), "--endpoint", cluster.url(1)]);
     let mut load = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let (mut input, triples) = (load.stdin.take().unwrap(), 2 * MEMORY_MIB * 128);
-    for term in terms.filter(|term| term.as_ref().bucket() < 16).take(triples) {
+    for term in terms.filter(|term| term.as_ref().hashed_bucket() < 16).take(triples) {
         writeln!(input, "<urn:s> <urn:p> {} .", term.as_ref().to_rdf()).unwrap();
     }
     drop(input);

@@ -76,7 +76,7 @@ struct Built {
 
 pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> Result<Report, Failure> {
     let mut steps = Steps::new(settings.quiet);
-    let partitions = Partitions::new(&cluster.layout().placement);
+    let partitions = Partitions::new(&cluster.layout());
     let space = ScratchSpace::new(settings.temp_dir.clone());
     let parsed =
         parse(cluster, inputs, settings, &partitions, &space, &mut steps).map_err(Failure::NothingChanged)?;
@@ -100,13 +100,13 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
             Failure::NothingChanged(error)
         };
 
-        let placement = session.fetch_layout(session.load).map_err(abort)?.placement.clone();
-        partitions.check_fit(&placement).map_err(abort)?;
+        let layout = session.fetch_layout(session.load).map_err(abort)?;
+        partitions.check_fit(&layout).map_err(abort)?;
         let job = Job {
             session,
             stager: Stager::new(session, settings),
             settings,
-            placement: &placement,
+            placement: &layout.placement,
             partitions: &partitions,
             space: &space,
         };

@@ -1,17 +1,19 @@
 //! Terms are numbered a partition at a time: a few buckets of one shard, whose distinct terms fit in memory.
 
-use hexad_model::{BUCKETS, Bucket, Error, Placement, Result, ShardId};
+use hexad_model::{BUCKETS, Bands, Bucket, Error, Layout, Result, ShardId};
 
 /// So a thread holds at most a 256th of a load's distinct terms: about 100 MB for two billion triples.
 const BUCKETS_PER_PARTITION_MAX: Bucket = 16;
 
 pub(crate) struct Partitions {
+    /// Those of the cluster, when the load began to read.
+    pub bands: Bands,
     of_bucket: Vec<u16>,
 }
 
 impl Partitions {
     /// Shards may split while the input is read. So they are cut as splits would cut them, and at least once.
-    pub fn new(placement: &Placement) -> Self {
+    pub fn new(layout: &Layout) -> Self {
         fn cut(range: ShardId, is_whole_shard: bool, ends: &mut Vec<Bucket>) {
             match range.halves() {
                 Some(halves) if is_whole_shard || range.end - range.start > BUCKETS_PER_PARTITION_MAX => {
@@ -21,15 +23,18 @@ impl Partitions {
             }
         }
         let mut ends = Vec::new();
-        placement.shards().iter().for_each(|shard| cut(shard.id, true, &mut ends));
+        layout.placement.shards().iter().for_each(|shard| cut(shard.id, true, &mut ends));
         let mut of_bucket = Vec::with_capacity(BUCKETS);
         (0..).zip(ends).for_each(|(partition, end)| of_bucket.resize(usize::from(end), partition));
-        Self { of_bucket }
+        Self { bands: layout.bands.clone(), of_bucket }
     }
 
-    /// Fails if some partition lies in two shards of `placement`.
-    pub fn check_fit(&self, placement: &Placement) -> Result<()> {
-        let mut starts = placement.shards().iter().map(|shard| shard.id.start).skip(1);
+    /// Fails if some partition lies in two shards of `layout`, or the terms now have other buckets.
+    pub fn check_fit(&self, layout: &Layout) -> Result<()> {
+        if layout.bands != self.bands {
+            return Err(Error::Unavailable("bands were set while the input was read; load it again".into()));
+        }
+        let mut starts = layout.placement.shards().iter().map(|shard| shard.id.start).skip(1);
         if starts.any(|start| self.of(start - 1) == self.of(start)) {
             return Err(Error::Unavailable(
                 "a shard split several times while the input was read; load it again".into(),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, BUCKETS, Bucket, Commit, Format, GraphTarget, Id, NodeId, Placement, Quad, RaftTerms,
-    ShardChanges, TermKind, TermList, Token,
+    AccessPolicy, BUCKETS, Band, Bands, Bucket, Commit, Format, GraphTarget, Id, NodeId, Placement, Quad,
+    RaftTerms, ShardChanges, TermKind, TermList, Token,
 };
 use hexad_stored::named;
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,8 @@ pub enum Record {
     },
     /// A write that clears one graph. The outcome is [`Outcome::Conflict`] unless that is within the bound.
     BoundedWrite(Write, SizeBound),
+    /// Refused once a term has been numbered, and while a load is open. To set the same ones again changes nothing.
+    SetBands(#[serde(with = "named")] Vec<Band>),
 }
 
 impl Record {
@@ -102,6 +104,7 @@ impl Record {
                 ),
             ) => Format::FIRST,
             Self::Load(Load::Step(_, Step::AdoptWave { .. } | Step::Heartbeat)) => Format::V14,
+            Self::SetBands(_) => Bands::SINCE,
             Self::BoundedWrite(..) | Self::Load(Load::Step(_, Step::CommitBounded { .. })) => {
                 SizeBound::SINCE
             }
@@ -157,6 +160,7 @@ impl Record {
                 Self::SetToken { name, token } => {
                     name.len() + token.as_ref().map_or(0, |token| token.graphs.size_bytes())
                 }
+                Self::SetBands(bands) => named::size_bytes(bands),
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,
@@ -351,6 +355,11 @@ impl Counters {
 
     pub fn get_mut(&mut self, kind: TermKind, bucket: Bucket) -> &mut u64 {
         &mut self.0[Self::position(kind, bucket)]
+    }
+
+    /// Whether no id has ever been given out.
+    pub fn are_unused(&self) -> bool {
+        self.0.iter().all(|&counter| counter == 0)
     }
 
     fn position(kind: TermKind, bucket: Bucket) -> usize {

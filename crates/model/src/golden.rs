@@ -18,7 +18,7 @@ fn terms_keep_their_hashes_and_buckets() {
         typed(&"ACGT".repeat(500), "string"),
         typed("1.0E0", "double"),
     ];
-    let found = terms.map(|term| (term.as_ref().stable_hash(), term.as_ref().bucket()));
+    let found = terms.map(|term| (term.as_ref().stable_hash(), term.as_ref().hashed_bucket()));
     assert_eq!(
         found,
         [

@@ -2,6 +2,7 @@
 //! commits, and where everything lives. Nothing here does I/O.
 
 mod answer;
+mod bands;
 mod change;
 mod copies;
 mod epoch;
@@ -27,6 +28,7 @@ mod token;
 mod validity;
 
 pub use answer::AnswerRows;
+pub use bands::{Band, Bands};
 pub use change::{Commit, GraphTarget, ShardChanges};
 pub use copies::{Copies, CopyCount, CopyNumber};
 pub use epoch::{Epoch, RandomId};

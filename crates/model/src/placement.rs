@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessPolicy, BUCKETS, Bucket, Commit, Copies, Format, Hubs, Tokens};
+use crate::{AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Tokens};
 
 pub type NodeId = u32;
 
@@ -246,6 +246,9 @@ pub struct Layout {
     /// Nothing of a later format is stored or sent. It never falls.
     #[serde(default)]
     pub format: Format,
+    /// They never change once they are set, or once a term has an id.
+    #[serde(default, skip_serializing_if = "Bands::is_empty")]
+    pub bands: Bands,
 }
 
 impl Layout {
@@ -261,6 +264,7 @@ impl Layout {
             retired: BTreeSet::new(),
             access: None,
             format: Format::FIRST,
+            bands: Bands::NONE,
         }
     }
 

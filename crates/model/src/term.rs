@@ -172,9 +172,9 @@ impl<'a> TermRef<'a> {
         xxhash_rust::xxh3::xxh3_64(self.0.as_bytes())
     }
 
-    /// The bucket of a term that is not inline.
+    /// Its bucket in a cluster without bands. Only [`Bands::bucket`](crate::Bands::bucket) is right in every cluster.
     #[inline]
-    pub fn bucket(self) -> Bucket {
+    pub fn hashed_bucket(self) -> Bucket {
         (self.stable_hash() % BUCKETS as u64) as Bucket
     }
 

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use hexad_model::{BUCKETS, Error, Id, Result, TermList, TermRef};
+use hexad_model::{BUCKETS, Bucket, Error, Id, Result, TermList, TermRef};
 
 use crate::codec::{Symbols, TermBlock, Text};
 use crate::entry;
@@ -117,9 +117,16 @@ pub(crate) fn id_without_term(view: &View, ids: &[Id]) -> Result<Option<Id>> {
     Ok(missing.into_iter().find(|(key, _)| !is_in_memtable(*key)).map(|(_, position)| ids[position]))
 }
 
-/// Its memory is in proportion to `terms`, however many entries share their hashes.
-pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
-    let mut missing: Vec<Wanted> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
+/// Its memory is in proportion to `terms`, however many entries share their hashes. `bucket_of` is given a term's
+/// position and its hash.
+pub(crate) fn ids_of(
+    view: &View,
+    terms: &TermList,
+    bucket_of: impl Fn(usize, u64) -> Bucket,
+) -> Result<Vec<Option<Id>>> {
+    let hashes = terms.iter().map(TermRef::stable_hash).enumerate();
+    let mut missing: Vec<Wanted> =
+        hashes.map(|(position, hash)| (hash_key(bucket_of(position, hash), hash), position)).collect();
     missing.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| terms.get(a.1).cmp(&terms.get(b.1))));
     let mut ids = vec![None; terms.len()];
     for run in &view.runs().dictionaries {

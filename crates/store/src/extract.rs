@@ -93,7 +93,7 @@ impl<F: ExtractedFiles> Extraction<F> {
                 .chunks(ids.len().div_ceil(4))
                 .try_for_each(|ids| self.write_terms(source, ids, writer));
         }
-        for ((&id, term), first_id) in ids.iter().zip(terms.iter()).zip(source.ids_of(&terms)?) {
+        for ((&id, term), first_id) in ids.iter().zip(terms.iter()).zip(source.first_ids(ids, &terms)?) {
             // A load that lost a race has left a second id, which no quad uses. In the new files it might come first.
             if first_id.is_some_and(|first| first != id) {
                 continue;

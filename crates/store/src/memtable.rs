@@ -156,7 +156,8 @@ fn merge<T: Copy>(mut older: &[T], newer: &[T], is_before: impl Fn(&T, &T) -> bo
 impl MemtableTerms {
     fn new(commit: Commit, ids: &[Id], terms: &TermList) -> Self {
         let mut by_id: Vec<_> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
-        let mut by_hash: Vec<_> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
+        let hashes = ids.iter().zip(terms.iter()).map(|(id, term)| hash_key(id.bucket(), term.stable_hash()));
+        let mut by_hash: Vec<_> = hashes.zip(0..).collect();
         by_id.sort_unstable();
         by_hash.sort_unstable();
         Self { terms: terms.clone(), ids: ids.to_vec(), commits: vec![commit; ids.len()], by_id, by_hash }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use hexad_model::{Commit, GraphTarget, Id, Order, Quad, Result, ShardChanges, ShardId, TermList};
+use hexad_model::{Bands, Commit, GraphTarget, Id, Order, Quad, Result, ShardChanges, ShardId, TermList};
 use hexad_runtime::{Memory, Pool};
 
 use crate::clears::{CLEAR_BYTES_MAX, Clears};
@@ -176,9 +176,16 @@ impl Snapshot {
         crate::estimate::split_points(&self.0, order, prefix.len(), bounds(prefix, Id(0)..Id::MAX), parts)
     }
 
-    /// The id of each term that this shard's dictionary holds.
-    pub fn ids_of(&self, terms: &TermList) -> Result<Vec<Option<Id>>> {
-        crate::dictionary::ids_of(&self.0, terms)
+    /// The id of each term that this shard's dictionary holds, in a cluster with these `bands`.
+    pub fn ids_of(&self, terms: &TermList, bands: &Bands) -> Result<Vec<Option<Id>>> {
+        crate::dictionary::ids_of(&self.0, terms, |position, hash| {
+            bands.bucket_by_hash(terms.get(position).encoded(), hash)
+        })
+    }
+
+    /// As [`Snapshot::ids_of`], for the `terms` of these `ids`. A term that was numbered twice gives its first id.
+    pub fn first_ids(&self, ids: &[Id], terms: &TermList) -> Result<Vec<Option<Id>>> {
+        crate::dictionary::ids_of(&self.0, terms, |position, _| ids[position].bucket())
     }
 
     /// One of these stored ids for which this shard's dictionary holds no term, if there is one.

@@ -299,9 +299,7 @@ impl ShardStore {
     /// A wrong id that reached a memtable would make every flush fail.
     fn check_terms(&self, changes: &ShardChanges) -> Result<()> {
         let is_sound = changes.term_ids.len() == changes.terms.len()
-            && changes.term_ids.iter().zip(changes.terms.iter()).all(|(id, term)| {
-                id.is_stored() && id.bucket() == term.bucket() && self.shard.contains(id.bucket())
-            });
+            && changes.term_ids.iter().all(|id| id.is_stored() && self.shard.contains(id.bucket()));
         if is_sound {
             Ok(())
         } else {

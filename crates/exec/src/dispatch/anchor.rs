@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use hexad_model::{Commit, Id, Result, TermList, TermRef};
+use hexad_model::{Bands, Commit, Id, Result, TermList, TermRef};
 
 use super::Work;
 use crate::physical;
@@ -23,8 +23,8 @@ pub(crate) struct Anchor {
 }
 
 impl Anchor {
-    pub fn new(term: TermRef<'_>) -> Self {
-        let placeholder = Id::temporary(term.kind(), term.bucket(), Id::nameless(term.kind()).counter());
+    pub fn new(term: TermRef<'_>, bands: &Bands) -> Self {
+        let placeholder = Id::temporary(term.kind(), bands.bucket(term), Id::nameless(term.kind()).counter());
         Self { placeholder, term: [term].into_iter().collect(), found: OnceLock::new() }
     }
 

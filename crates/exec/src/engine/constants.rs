@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use hexad_model::{Commit, Id, Inline, Layout, NodeId, Result, Shard, Term};
+use hexad_model::{Bands, Commit, Hubs, Id, Inline, Layout, NodeId, Result, Shard, Term};
 use hexad_plan::Program;
 use hexad_runtime::{Env, Message, Pool, Reservation};
 use hexad_scheduler::Priority;
@@ -71,11 +71,13 @@ impl Cache {
         if unknown.is_empty() {
             return Ok(ids);
         }
+        let bands = dispatcher.layout.bands.at(context.header.commit);
         if let [only] = unknown[..]
             && context.header.id.overlay.is_none()
-            && can_go_with_call(program, only, &dispatcher.layout, &context.worker)
+            && can_go_with_call(program, only, &dispatcher.layout.hubs, &bands, &context.worker)
         {
-            ids[only] = dispatcher.anchor.insert(Arc::new(Anchor::new(terms[only].as_ref()))).placeholder;
+            let anchor = Arc::new(Anchor::new(terms[only].as_ref(), &bands));
+            ids[only] = dispatcher.anchor.insert(anchor).placeholder;
             return Ok(ids);
         }
         let asked: Vec<_> = unknown.iter().map(|&index| terms[index].as_ref()).collect();
@@ -100,14 +102,14 @@ impl Cache {
     }
 }
 
-fn can_go_with_call(program: &Program, constant: usize, layout: &Layout, worker: &Worker) -> bool {
+fn can_go_with_call(program: &Program, constant: usize, hubs: &Hubs, bands: &Bands, worker: &Worker) -> bool {
     let term = program.constants[constant].as_ref();
-    let (kind, bucket) = (Some(term.kind()), term.bucket());
+    let (kind, bucket) = (Some(term.kind()), bands.bucket(term));
     // A hub's edges are on every shard, and only its id would tell it from the other terms of its bucket.
     worker.env.net.format().get() >= CallWithTerm::SINCE
         && program.text_bytes <= ANCHORED_QUERY_BYTES_MAX
         && program.is_anchor(constant)
-        && !layout.hubs.iter().any(|(hub, _)| hub.bucket() == bucket && hub.kind() == kind)
+        && !hubs.iter().any(|(hub, _)| hub.bucket() == bucket && hub.kind() == kind)
 }
 
 impl Engine {
@@ -130,13 +132,13 @@ impl Engine {
         };
         let unknown: SmallVec<[_; FETCHED_AHEAD_MAX]> = terms.iter().enumerate().filter(is_missing).collect();
         if unknown.is_empty()
-            || matches!(unknown[..], [(only, _)] if can_go_with_call(program, only, layout, &self.worker))
+            || matches!(unknown[..], [(only, _)] if can_go_with_call(program, only, &layout.hubs, &layout.bands, &self.worker))
         {
             return;
         }
         let mut missing = BTreeMap::<usize, Vec<&Term>>::new();
         for (_, term) in unknown {
-            missing.entry(placement.index_of(term.as_ref().bucket())).or_default().push(term);
+            missing.entry(placement.index_of(layout.bands.bucket(term.as_ref()))).or_default().push(term);
         }
         let fetch = async |(shard, terms): (usize, Vec<&Term>)| {
             let shard = &placement.shards()[shard];

@@ -17,11 +17,14 @@ const SPILL_BYTES_MIN: f64 = 262_144.0;
 const TERMS_PER_CHECKPOINT: usize = 128;
 
 pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithEpoch<Interned>> {
-    let read = |snapshot: &Snapshot| Ok((snapshot.ids_of(&request.terms)?, snapshot.applied()));
+    let read = |snapshot: &Snapshot| {
+        let bands = worker.host.bands().at(request.target.commit);
+        Ok((snapshot.ids_of(&request.terms, &bands)?, snapshot.applied(), bands))
+    };
     let _tidy = Tidy { worker: worker.clone(), attempt: request.target.attempt };
     let state = worker.state(request.target.attempt)?;
     let _alone = state.interning.lock().await;
-    let (stored, known_by) = worker.read(request.target, read).await?;
+    let (stored, known_by, bands) = worker.read(request.target, read).await?;
     // Stored terms leave nothing behind, so this node needs no word of the end. Before format 14, an entry node may not know that.
     if stored.contains(&None) || worker.env.net.format().get() < Format::V14 {
         state.make_lasting();
@@ -29,7 +32,7 @@ pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithE
     let (spill_bytes_min, mut ids) =
         (worker.tuned(SPILL_BYTES_MIN) as usize, Vec::with_capacity(stored.len()));
     for (term, stored) in request.terms.iter().zip(stored) {
-        ids.push(state.temporary_terms.lock().id(term, stored, spill_bytes_min)?);
+        ids.push(state.temporary_terms.lock().id(term, &bands, stored, spill_bytes_min)?);
         // Once the terms have spilled, each takes a read of the disk.
         if ids.len() % TERMS_PER_CHECKPOINT == 0 {
             worker.scheduler.checkpoint(&Job::for_call(request.target.priority), 0).await?;
@@ -42,7 +45,8 @@ pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithE
 
 pub(super) async fn find_terms(worker: Arc<Worker>, request: FindTerms) -> Result<(Vec<Option<Id>>, Commit)> {
     let snapshot = worker.host.snapshot(request.shard, request.commit).await?;
-    let ids = snapshot.ids_of(&request.terms).map_err(|error| worker.blame_disk(request.shard, error))?;
+    let ids = snapshot.ids_of(&request.terms, &worker.host.bands());
+    let ids = ids.map_err(|error| worker.blame_disk(request.shard, error))?;
     Ok((ids, snapshot.applied()))
 }
 
@@ -93,7 +97,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::future::BoxFuture;
-    use hexad_model::{BUCKETS, Bucket, Layout, ShardChanges, ShardId, Term};
+    use hexad_model::{BUCKETS, Bands, Bucket, Layout, ShardChanges, ShardId, Term};
     use hexad_runtime::sim;
     use hexad_scheduler::{Class, Job, Peers, Scheduler};
     use hexad_store::{Cache, ShardStore};
@@ -124,6 +128,10 @@ mod tests {
 
         fn layout(&self, _: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
             unreachable!("no task runs")
+        }
+
+        fn bands(&self) -> Bands {
+            Bands::NONE
         }
 
         fn unchanged(&self, _: Id) -> BoxFuture<'_, Option<std::ops::RangeInclusive<Commit>>> {
@@ -161,7 +169,7 @@ mod tests {
             let compute =
                 async || intern(worker.clone(), Intern { target, terms: terms.clone() }).await.unwrap().0.ids;
             let (first, second) = futures::join!(compute(), async {
-                let term_ids = vec![Id::stored(term.as_ref().kind(), term.as_ref().bucket(), 0)];
+                let term_ids = vec![Id::stored(term.as_ref().kind(), term.as_ref().hashed_bucket(), 0)];
                 store
                     .apply(1, &ShardChanges { term_ids, terms: terms.clone(), ..Default::default() })
                     .unwrap();

@@ -56,7 +56,8 @@ pub(super) async fn run_with_term(
     let CallWithTerm { mut call, placeholder, term } = message;
     let shard = call.header.routes.partition_point(|(shard, _)| shard.end <= placeholder.bucket());
     let find = |snapshot: &Snapshot| {
-        Ok((snapshot.ids_of(&term)?.pop().flatten().unwrap_or(placeholder), snapshot.applied()))
+        let bands = worker.host.bands().at(call.header.commit);
+        Ok((snapshot.ids_of(&term, &bands)?.pop().flatten().unwrap_or(placeholder), snapshot.applied()))
     };
     let (id, known_by) = worker.read(call.header.target(shard as ShardIndex, call.priority), find).await?;
     found.get_or_init(|| (id, known_by));

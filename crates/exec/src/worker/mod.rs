@@ -25,7 +25,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
-use hexad_model::{Cause, Commit, Error, Id, Layout, Result, ShardId};
+use hexad_model::{Bands, Cause, Commit, Error, Id, Layout, Result, ShardId};
 use hexad_runtime::{Env, Message};
 use hexad_scheduler::{Job, Peers, Priority, Scheduler};
 use hexad_store::Snapshot;
@@ -58,6 +58,8 @@ pub trait Host: Send + Sync + 'static {
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>>;
     /// The latest stretch of snapshots that have the same quads with this predicate, if the commit log can say.
     fn unchanged(&self, predicate: Id) -> BoxFuture<'_, Option<RangeInclusive<Commit>>>;
+    /// The cluster's, if they were set by the commit of any snapshot that this host has given.
+    fn bands(&self) -> Bands;
     fn report_corrupt(&self, shard: ShardId, error: &Error);
 }
 
@@ -311,6 +313,10 @@ mod tests {
 
         fn layout(&self, _: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
             Box::pin(pending())
+        }
+
+        fn bands(&self) -> Bands {
+            Bands::NONE
         }
 
         fn unchanged(&self, _: Id) -> BoxFuture<'_, Option<RangeInclusive<Commit>>> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use hexad_model::{Id, Result, TermList, TermRef};
+use hexad_model::{Bands, Id, Result, TermList, TermRef};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -76,7 +76,13 @@ impl TemporaryTerms {
 
     /// The term's id. A temporary id wins over the `stored` one: the term may have been written since it was given out.
     /// Less than `spill_bytes_min` is never spilled.
-    pub fn id(&mut self, term: TermRef<'_>, stored: Option<Id>, spill_bytes_min: usize) -> Result<Id> {
+    pub fn id(
+        &mut self,
+        term: TermRef<'_>,
+        bands: &Bands,
+        stored: Option<Id>,
+        spill_bytes_min: usize,
+    ) -> Result<Id> {
         if let Some(id) = stored.filter(|_| self.len == 0) {
             return Ok(id);
         }
@@ -89,7 +95,7 @@ impl TemporaryTerms {
                 self.push(term, hash)
             }
         };
-        Ok(Id::temporary(term.kind(), term.bucket(), number))
+        Ok(Id::temporary(term.kind(), bands.bucket(term), number))
     }
 
     /// The term with this number, if there is one.
@@ -269,9 +275,12 @@ mod tests {
             };
             let mut ids = Vec::new();
             for number in 0..30_000 {
-                ids.push(temporary.id(term(number).as_ref(), None, 0).unwrap());
+                ids.push(temporary.id(term(number).as_ref(), &Bands::NONE, None, 0).unwrap());
                 assert_eq!(ids[number].counter(), number as u64);
-                assert_eq!(temporary.id(term(number / 2).as_ref(), Some(Id(1)), 0).unwrap(), ids[number / 2]);
+                assert_eq!(
+                    temporary.id(term(number / 2).as_ref(), &Bands::NONE, Some(Id(1)), 0).unwrap(),
+                    ids[number / 2]
+                );
             }
             assert!(temporary.partitions.iter().all(|partition| partition.pages.len() > 1));
             for (number, id) in ids.iter().enumerate() {

@@ -260,11 +260,11 @@ impl Context {
 
     async fn intern_at_once(&self, terms: &[TermRef<'_>]) -> Result<Vec<(Id, Commit)>> {
         let mut requests: BTreeMap<ShardIndex, (TermList, Vec<usize>)> = BTreeMap::new();
-        let mut found = Vec::new();
+        let (mut found, bands) = (Vec::new(), Site::layout(self).await?.bands.at(self.header.commit));
         for &term in terms {
             let inline = Inline::id_of(term);
             if inline.is_none() {
-                let (list, positions) = requests.entry(self.router.owner(term.bucket())).or_default();
+                let (list, positions) = requests.entry(self.router.owner(bands.bucket(term))).or_default();
                 list.push(term);
                 positions.push(found.len());
             }

@@ -165,7 +165,7 @@ impl<'a> ChunkBuilder<'a> {
                     known.push(number);
                     known_ids.push(id.0);
                 }
-                None => by_partition[self.partitions.of(term.bucket())].push(number),
+                None => by_partition[self.partitions.of(self.partitions.bands.bucket(term))].push(number),
             }
         }
         let (mut segment, mut term_bytes, mut segment_bytes_max) = (Vec::new(), 0, 0);

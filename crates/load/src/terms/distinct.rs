@@ -11,7 +11,7 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::io::{self, BufReader, BufWriter, Read, Write};
 
-use hexad_model::{BUCKETS, Bucket, Result, TermKind, TermList, TermRef};
+use hexad_model::{Band, Bands, Bucket, Result, TermKind, TermList, TermRef};
 
 use crate::input::chunk::segment_terms;
 use crate::scratch::{Extent, Scratch, WRITE_BYTES};
@@ -19,6 +19,7 @@ use crate::term_table::TermTable;
 
 /// Nearly every IRI is shorter, and so is ordered by all of its text.
 const PREFIX_BYTES_MAX: usize = 256;
+const _: () = assert!(PREFIX_BYTES_MAX >= Band::PREFIX_BYTES_MAX + char::MAX.len_utf8());
 const READ_BYTES_MIN: usize = 1 << 10;
 const READ_BYTES_MAX: usize = 64 << 10;
 /// What a table's term takes while the table is sorted.
@@ -50,9 +51,9 @@ struct Key<Text> {
 }
 
 impl<Text: AsRef<str>> Key<Text> {
-    fn new(prefix: Text, hash: u64) -> Self {
+    fn new(prefix: Text, hash: u64, bands: &Bands) -> Self {
         let kind = TermRef::from_encoded(prefix.as_ref()).kind();
-        Self { bucket: (hash % BUCKETS as u64) as Bucket, kind, prefix, hash }
+        Self { bucket: bands.bucket_by_hash(prefix.as_ref(), hash), kind, prefix, hash }
     }
 }
 
@@ -60,6 +61,7 @@ impl<Text: AsRef<str>> Key<Text> {
 /// which go to `sorted`. Its numbers go to `kept`.
 pub(super) fn sort(
     segments: Vec<Extent>,
+    bands: &Bands,
     table: &mut TermTable,
     bytes_max: usize,
     kept: &Scratch,
@@ -76,16 +78,16 @@ pub(super) fn sort(
             table.number(segment_terms(&segment.read_compressed()?), &mut of_segment);
             numbers.push(kept.put(bytemuck::cast_slice(&of_segment))?);
         }
-        batches.push((Batch { term_count: table.len(), numbers }, write_sorted(table, sorted)?));
+        batches.push((Batch { term_count: table.len(), numbers }, write_sorted(table, bands, sorted)?));
     }
     Ok(batches)
 }
 
 /// Each term is written as its hash, its number, the lengths of its prefix and of the rest, and its text.
-fn write_sorted(table: &TermTable, scratch: &mut Scratch) -> io::Result<Extent> {
+fn write_sorted(table: &TermTable, bands: &Bands, scratch: &mut Scratch) -> io::Result<Extent> {
     let keys = table.iter().map(|term| {
         let text = term.encoded();
-        Key::new(&text[..text.floor_char_boundary(PREFIX_BYTES_MAX)], term.stable_hash())
+        Key::new(&text[..text.floor_char_boundary(PREFIX_BYTES_MAX)], term.stable_hash(), bands)
     });
     let mut keys = Vec::from_iter(keys.zip(0u32..));
     keys.sort_unstable();
@@ -115,7 +117,12 @@ struct Head {
 
 impl Head {
     /// `None` at the batch's end. It reuses the memory of `spare`.
-    fn read(input: &mut BufReader<Extent>, batch: u32, spare: String) -> io::Result<Option<Self>> {
+    fn read(
+        input: &mut BufReader<Extent>,
+        batch: u32,
+        bands: &Bands,
+        spare: String,
+    ) -> io::Result<Option<Self>> {
         if input.buffer().is_empty() && input.get_ref().len() == 0 {
             return Ok(None);
         }
@@ -124,7 +131,7 @@ impl Head {
         input.read_exact(bytemuck::bytes_of_mut(&mut fields))?;
         let [number, prefix_bytes, unread_bytes] = fields;
         let prefix = read_text(input, spare, 0, prefix_bytes)?;
-        Ok(Some(Self { key: Key::new(prefix, hash), batch, number, unread_bytes }))
+        Ok(Some(Self { key: Key::new(prefix, hash, bands), batch, number, unread_bytes }))
     }
 }
 
@@ -139,6 +146,7 @@ fn read_text(input: &mut impl Read, text: String, kept_bytes: usize, bytes: u32)
 /// Merges the batches' `sorted` terms into windows of about `bytes_max`. Its buffers take about as much again.
 pub(super) fn merge(
     sorted: Vec<Extent>,
+    bands: &Bands,
     bytes_max: usize,
     mut emit: impl FnMut(Window) -> Result<()>,
 ) -> Result<()> {
@@ -147,7 +155,7 @@ pub(super) fn merge(
         Vec::from_iter(sorted.into_iter().map(|terms| BufReader::with_capacity(read_bytes, terms)));
     let mut heads = BinaryHeap::new();
     for (batch, input) in (0..).zip(&mut inputs) {
-        heads.extend(Head::read(input, batch, String::new())?.map(Reverse));
+        heads.extend(Head::read(input, batch, bands, String::new())?.map(Reverse));
     }
     // Different terms may share a key. So a repeat is looked for among all that have the latest hash.
     let (mut window, mut hash, mut first_with_hash) = (Window::default(), None, 0);
@@ -168,7 +176,7 @@ pub(super) fn merge(
                 terms.len() - 1
             });
         uses.push([batch, number, position as u32]);
-        match Head::read(input, batch, text)? {
+        match Head::read(input, batch, bands, text)? {
             Some(next) => least.0 = next,
             None => drop(PeekMut::pop(least)),
         }
@@ -206,10 +214,11 @@ mod tests {
                 terms.iter().for_each(|term| push_segment_term(&mut segment, TermRef::from_encoded(term)));
                 kept.put_compressed(&segment).unwrap()
             };
-            let batches = sort(segments.iter().map(put).collect(), &mut TermTable::default(), bytes_max, &kept, &mut sorted)?;
+            let bands = Bands::new(vec![Band { prefix: "<aéé".into(), start: 4090, width: 32 }], 1).unwrap();
+            let batches = sort(segments.iter().map(put).collect(), &bands, &mut TermTable::default(), bytes_max, &kept, &mut sorted)?;
             let (batches, sorted): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
             let (mut terms, mut used) = (Vec::new(), BTreeMap::new());
-            merge(sorted, bytes_max, |window| {
+            merge(sorted, &bands, bytes_max, |window| {
                 assert!(window.terms.size_bytes() < bytes_max + 2 * PREFIX_BYTES_MAX);
                 terms.extend(window.terms.iter().map(TermRef::to_owned));
                 for [batch, number, position] in window.uses {
@@ -217,7 +226,7 @@ mod tests {
                 }
                 Ok(())
             })?;
-            prop_assert!(terms.is_sorted_by_key(|term| (term.as_ref().bucket(), term.as_ref().kind())));
+            prop_assert!(terms.is_sorted_by_key(|term| (bands.bucket(term.as_ref()), term.as_ref().kind())));
             prop_assert_eq!(terms.len(), BTreeSet::from_iter(segments.iter().flatten()).len());
             let mut rebuilt = Vec::new();
             for (batch, Batch { numbers, .. }) in (0..).zip(batches) {

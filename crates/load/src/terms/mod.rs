@@ -77,6 +77,7 @@ fn number_wave(
     let slots = &mut all.ids[job.partitions.of(buckets.start)..=job.partitions.of(buckets.end - 1)];
     let wave = Wave {
         cluster: session.cluster,
+        bands: &job.partitions.bands,
         space: job.space,
         cores: Cores::new(threads),
         worker_bytes: threads * job.settings.chunk_bytes() / workers.min(slots.len()).max(threads),
@@ -214,7 +215,8 @@ impl Numbered {
             match Inline::id_of(term) {
                 Some(id) => ids.push(id),
                 None => {
-                    let shard = job.placement.shards()[job.placement.index_of(term.bucket())].id;
+                    let bucket = job.partitions.bands.bucket(term);
+                    let shard = job.placement.shards()[job.placement.index_of(bucket)].id;
                     by_shard.entry(shard).or_default().push(term);
                 }
             }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use hexad_log::ShardCounters;
-use hexad_model::{Bucket, Commit, Error, Id, Result, ShardId, TermKind, TermRef};
+use hexad_model::{Bands, Bucket, Commit, Error, Id, Result, ShardId, TermKind, TermRef};
 
 use super::distinct::{self, Batch, Window};
 use crate::cluster::Cluster;
@@ -50,6 +50,7 @@ pub(super) struct NewTerms {
 /// What the workers of one wave share.
 pub(super) struct Wave<'a> {
     pub cluster: &'a Cluster,
+    pub bands: &'a Bands,
     pub space: &'a Arc<ScratchSpace>,
     pub cores: Cores,
     pub worker_bytes: usize,
@@ -93,13 +94,14 @@ pub(super) fn number(
     if sorted.len() > SORTED_BYTES_MAX {
         *sorted = wave.space.create()?;
     }
-    let batches = distinct::sort(segments, table, wave.worker_bytes / TABLE_PARTS, &wave.scratch, sorted)?;
+    let batches =
+        distinct::sort(segments, wave.bands, table, wave.worker_bytes / TABLE_PARTS, &wave.scratch, sorted)?;
     let (batches, sorted) = batches.into_iter().unzip();
 
     // The bucket and kind of the latest term, and the next rank there.
     let (mut windows, mut latest_place, mut rank) = (Vec::new(), None, 0);
-    distinct::merge(sorted, wave.worker_bytes / WINDOW_PARTS, |Window { terms, uses }| {
-        let terms = Vec::from_iter(terms.iter().map(|term| ((term.bucket(), term.kind()), term)));
+    distinct::merge(sorted, wave.bands, wave.worker_bytes / WINDOW_PARTS, |Window { terms, uses }| {
+        let terms = Vec::from_iter(terms.iter().map(|term| ((wave.bands.bucket(term), term.kind()), term)));
         // Where no id was ever given out there is nothing to look up, which is everywhere in a first load.
         let may_exist = |(bucket, kind)| wave.counters.get(kind, bucket) > 0;
         let asked = terms.iter().filter(|(place, _)| may_exist(*place)).map(|(_, term)| *term);

@@ -280,6 +280,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         .with_hubs(layout.hubs.iter().collect())
         .with_access(layout.access.clone())
         .with_format(layout.format)
+        .with_bands(layout.bands.clone())
         .with_loads(Vec::new());
     let names = state.layout.tokens.keys().chain(layout.tokens.keys());
     let change = names.fold(change, |change, name| change.with_token(name, layout.tokens.get(name).cloned()));

@@ -1,4 +1,4 @@
-//! Records that change the layout: placements, hubs, bulk loads, tokens and the format.
+//! Records that change the layout: placements, hubs, bulk loads, tokens, bands and the format.
 //!
 //! Splits, spreading hubs and loads each move entries by rules that assume the others stand still, so each
 //! is refused while another is under way.
@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Commit, Format, Hub, Id, NodeId, Placement, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Token,
+    AccessPolicy, Band, Bands, Commit, Format, Hub, Id, NodeId, Placement, TOKEN_RULES_BYTES_MAX, TOKENS_MAX,
+    Token,
 };
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
@@ -148,6 +149,30 @@ impl Sequencer {
             return refuse("the access policy has been changed meanwhile");
         }
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_access(Some(policy.clone())));
+        Ok(draft.committed())
+    }
+
+    /// A write that is on its way does no harm, since its terms are still text, and get their buckets here. A load is
+    /// another matter: it chooses them itself.
+    pub(super) fn set_bands(&mut self, list: &[Band], draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        let bands = Bands::new(list.to_vec(), draft.commit).or_else(|error| refuse(error.to_string()))?;
+        // The earlier entry may not be committed yet, so this one is needed to vouch for it.
+        if layout.bands.list() == bands.list() {
+            return Ok(draft.committed());
+        }
+        if !layout.bands.is_empty() {
+            return refuse("the cluster has other bands already, and they never change");
+        }
+        if !self.state.counters.are_unused() {
+            return refuse(
+                "the cluster has held data, and deleting it does not free its terms. Bands need a new cluster",
+            );
+        }
+        if !layout.loads.is_empty() {
+            return refuse("a load or a dump is under way");
+        }
+        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_bands(bands));
         Ok(draft.committed())
     }
 

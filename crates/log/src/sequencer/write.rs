@@ -20,7 +20,8 @@ pub(super) fn check(write: &Write) -> Result<()> {
 
 impl Sequencer {
     pub(super) fn write(&mut self, write: &Write, bound: Option<SizeBound>, draft: &mut Draft) -> Verdict {
-        let adoptions = write.terms.iter().map(|term| self.state.loads.terms_adopted_at(term.bucket()));
+        let buckets = Vec::from_iter(write.terms.iter().map(|term| self.state.layout.bands.bucket(term)));
+        let adoptions = buckets.iter().map(|&bucket| self.state.loads.terms_adopted_at(bucket));
         if let Some(adopted_at) = adoptions.max() {
             let at_least = adopted_at.max(self.terms.forgotten_through());
             if write.looked_up_at < at_least {
@@ -56,10 +57,10 @@ impl Sequencer {
 
         let mut new_terms = Vec::new();
         let mut ids = Vec::with_capacity(known.len());
-        for (term, known) in write.terms.iter().zip(known) {
+        for ((term, known), bucket) in write.terms.iter().zip(known).zip(buckets) {
             // Asked again, in case the write lists a term twice.
             ids.push(known.or_else(|| self.terms.get(term)).unwrap_or_else(|| {
-                let (kind, bucket) = (term.kind(), term.bucket());
+                let kind = term.kind();
                 let counter = self.state.counters.get_mut(kind, bucket);
                 let id = Id::stored(kind, bucket, *counter);
                 *counter += 1;

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token,
+    AccessPolicy, Bands, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId,
+    Token,
 };
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ pub(crate) struct LayoutChange {
     /// Set only if it may have risen.
     #[serde(default, skip_serializing_if = "is_default")]
     format: Option<Format>,
+    /// Empty unless it sets them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    bands: Bands,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +61,7 @@ impl LayoutChange {
             retired: from.retired.clone(),
             access: None,
             format: None,
+            bands: Bands::NONE,
         }
     }
 
@@ -87,6 +92,10 @@ impl LayoutChange {
 
     pub fn with_format(self, format: Format) -> Self {
         Self { format: Some(format), ..self }
+    }
+
+    pub fn with_bands(self, bands: Bands) -> Self {
+        Self { bands, ..self }
     }
 
     pub fn with_placement(mut self, old: &Placement, new: &Placement) -> Self {
@@ -121,6 +130,9 @@ impl LayoutChange {
         }
         layout.access = self.access.clone().or(layout.access);
         layout.format = layout.format.max(self.format.unwrap_or_default());
+        if !self.bands.is_empty() {
+            layout.bands = self.bands.clone();
+        }
         if let Some(change) = &self.placement {
             layout.placement = Arc::new(change.apply(&from.placement));
         }

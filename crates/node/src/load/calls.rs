@@ -355,7 +355,9 @@ impl Call for IdsOf {
     type Reply = Vec<Option<Id>>;
 
     async fn answer(self, node: &Node) -> Result<Self::Reply> {
-        read(node, self.shard, self.at, move |snapshot| snapshot.ids_of(&self.terms)).await
+        let log = node.log().clone();
+        read(node, self.shard, self.at, move |snapshot| snapshot.ids_of(&self.terms, &log.layout().bands))
+            .await
     }
 }
 

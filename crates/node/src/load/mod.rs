@@ -19,6 +19,7 @@
 //! ```
 
 mod backlog;
+mod bands;
 mod calls;
 pub mod confined;
 mod decode;
@@ -32,6 +33,7 @@ mod staging;
 mod turns;
 
 pub(crate) use backlog::{CommitTurn, are_files_scarce, report_backlog};
+pub use bands::SetBands;
 pub use calls::{
     ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetDeadAfter, GetHistory, GetIntroducer,
     GetLayout, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee,

@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Either, select};
 use hexad_exec::{AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay};
 use hexad_log::{Log, ReadPoint};
-use hexad_model::{Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId};
+use hexad_model::{Bands, Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId};
 use hexad_plan::Program;
 use hexad_runtime::Env;
 use hexad_scheduler::tuning::STEERING_MARGIN;
@@ -93,6 +93,10 @@ impl Host for NodeHost {
 
     fn unchanged(&self, predicate: Id) -> BoxFuture<'_, Option<RangeInclusive<Commit>>> {
         Box::pin(self.log.unchanged(predicate))
+    }
+
+    fn bands(&self) -> Bands {
+        self.log.layout().bands.clone()
     }
 
     fn report_corrupt(&self, shard: ShardId, error: &Error) {

@@ -494,6 +494,7 @@ impl<'a> Survivors<'a> {
             placement: Arc::new(placement),
             hubs: Arc::new(hubs),
             loads: Vec::new(),
+            bands: newest.bands.in_force_by(cut.commit + 1),
             // The stores may hold runs of a format whose commit is dropped.
             format: self
                 .reports

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_log::Log;
-use hexad_model::{Bucket, Commit, Error, Id, NodeId, Placement, Result, Shard, ShardId, TermList};
+use hexad_model::{Bucket, Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId, TermList};
 use hexad_runtime::{Env, Message, TrafficClass};
 use hexad_scheduler::Peers;
 use hexad_scheduler::tuning::{TIMEOUT_MIN, UNAVAILABLE_AFTER};
@@ -93,8 +93,10 @@ pub(crate) struct Dictionary {
 
 impl Dictionary {
     pub fn start(env: &Env, zone: &str, log: &Log, peers: &Peers, replicas: &Replicas) -> Arc<Self> {
-        let (handler_env, replicas) = (env.clone(), replicas.clone());
-        env.net.handle(move |_, request| answer(handler_env.clone(), replicas.clone(), request));
+        let (handler_env, handler_log, replicas) = (env.clone(), log.clone(), replicas.clone());
+        env.net.handle(move |_, request| {
+            answer(handler_env.clone(), handler_log.clone(), replicas.clone(), request)
+        });
         let dictionary = Arc::new(Self {
             node: env.node,
             zone: zone.to_owned(),
@@ -117,8 +119,9 @@ impl Dictionary {
         let rounds = async {
             loop {
                 // Each round takes the latest placement, since a failure may come of a shard's having moved.
-                let placement = &self.log.layout().placement;
-                let (terms, written) = (request.terms.terms().clone(), written_buckets(placement, request));
+                let layout = self.log.layout();
+                let placement = &layout.placement;
+                let (terms, written) = (request.terms.terms().clone(), written_buckets(&layout, request));
                 let question = Question { terms, at_least, written };
                 let found = if placement.shards().len() > DIRECT_SHARDS_MAX {
                     self.ask_relays(placement, &question).await
@@ -248,11 +251,11 @@ impl Dictionary {
         index_of: impl Fn(Bucket) -> usize,
     ) -> (Found, Vec<Part>) {
         let ids: Vec<Option<Id>> = question.terms.iter().map(|term| self.cache.get(term)).collect();
-        let mut parts = vec![Part::default(); count];
+        let (mut parts, layout) = (vec![Part::default(); count], self.log.layout());
         for (position, term) in
             question.terms.iter().enumerate().filter(|(position, _)| ids[*position].is_none())
         {
-            parts[index_of(term.bucket())].positions.push(position);
+            parts[index_of(layout.bands.bucket(term))].positions.push(position);
         }
         for &bucket in &question.written {
             parts[index_of(bucket)].written.push(bucket);
@@ -286,11 +289,13 @@ impl Part {
 }
 
 /// One bucket of each shard that `request` writes to.
-fn written_buckets(placement: &Placement, request: &WriteRequest) -> Vec<Bucket> {
+fn written_buckets(layout: &Layout, request: &WriteRequest) -> Vec<Bucket> {
+    let Layout { placement, bands, .. } = layout;
     let (terms, shards) = (request.terms.terms(), placement.shards());
     let (mut buckets, mut is_listed) = (Vec::new(), vec![false; shards.len()]);
     for id in request.deletes.iter().chain(&request.inserts).flat_map(|quad| [quad.subject, quad.object]) {
-        let bucket = if id.is_temporary() { terms.get(id.counter() as usize).bucket() } else { id.bucket() };
+        let bucket =
+            if id.is_temporary() { bands.bucket(terms.get(id.counter() as usize)) } else { id.bucket() };
         if !std::mem::replace(&mut is_listed[placement.index_of(bucket)], true) {
             buckets.push(bucket);
             if buckets.len() == shards.len() {
@@ -301,19 +306,23 @@ fn written_buckets(placement: &Placement, request: &WriteRequest) -> Vec<Bucket>
     buckets
 }
 
-async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<Found> {
+async fn answer(env: Env, log: Log, replicas: Replicas, request: LookUp) -> Result<Found> {
     let LookUp { shard, at_least, terms } = request;
     let pause = replicas.writers_pause(shard)?;
     let snapshot = replicas.latest_snapshot(shard, at_least).await;
     let snapshot = snapshot.map_err(|error| {
         if replicas.is_outrun(shard) { Error::Overloaded(error.to_string()) } else { error }
     })?;
-    let absent_at = snapshot.applied();
+    let (mut absent_at, bands) = (snapshot.applied(), log.layout().bands.clone());
+    // A writer that has not heard of the bands asks the wrong shard, which can speak only of the time before them.
+    if !bands.is_empty() && terms.iter().any(|term| !shard.contains(bands.bucket(term))) {
+        absent_at = absent_at.min(bands.since() - 1);
+    }
     // Nothing bounds how many threads would block here on a disk that has stalled.
     let ids = if terms.len() <= INLINE_TERMS_MAX && env.disk.query_stall().is_none() {
-        snapshot.ids_of(&terms)
+        snapshot.ids_of(&terms, &bands)
     } else {
-        env.tasks.blocking(move || snapshot.ids_of(&terms)).await
+        env.tasks.blocking(move || snapshot.ids_of(&terms, &bands)).await
     };
     let ids = ids.inspect_err(|error| replicas.report_corrupt(shard, error))?;
     Ok(Found { ids, absent_at, pause })
@@ -336,8 +345,9 @@ mod tests {
             for behind in 1..=3 {
                 let node = cluster.node(behind);
                 let (env, replicas) = (node.env().clone(), node.replicas().clone());
+                let log = node.log().clone();
                 node.env().net.handle(move |_, request: LookUp| {
-                    let found = answer(env.clone(), replicas.clone(), request);
+                    let found = answer(env.clone(), log.clone(), replicas.clone(), request);
                     async move { Ok(Found { pause: PAUSE, ..found.await? }) }
                 });
                 let mut paused_writers = 0;
@@ -359,9 +369,10 @@ mod tests {
             let refused_until = Instant::now() + 5 * UNAVAILABLE_AFTER;
             for id in 4..=6 {
                 let (env, replicas) = (cluster.node(id).env().clone(), cluster.node(id).replicas().clone());
-                let cause = cause.clone();
+                let (cause, log) = (cause.clone(), cluster.node(id).log().clone());
                 cluster.node(id).env().net.handle(move |_, request: LookUp| {
-                    let (found, cause) = (answer(env.clone(), replicas.clone(), request), cause.clone());
+                    let (found, cause) =
+                        (answer(env.clone(), log.clone(), replicas.clone(), request), cause.clone());
                     async move {
                         if Instant::now() < refused_until {
                             return Err(Error::Unreachable { node: id, cause });

@@ -107,7 +107,7 @@ impl Node {
     ) -> BoxFuture<'a, Result<()>> {
         let (terms, layout) = (request.terms.terms(), self.log().layout());
         let unknown = (0..terms.len()).filter(|&position| found.ids[position].is_none());
-        let unknown = unknown.map(|it| (it, layout.placement.index_of(terms.get(it).bucket())));
+        let unknown = unknown.map(|it| (it, layout.placement.index_of(layout.bands.bucket(terms.get(it)))));
         let graph = request.seen_graph.map(|seen| seen.graph).filter(|id| id.is_temporary());
         let parts = parts(unknown, graph.map(|id| id.counter() as usize), stale_look_ups);
         Box::pin(async move {

@@ -29,7 +29,7 @@ pub fn read_graph(layout: &Layout, at: Commit, snapshots: &[Snapshot]) -> Result
     let term = |id: Id| -> Result<String> {
         let (snapshot, mut terms) = (&snapshots[layout.placement.index_of(id.bucket())], TermList::default());
         snapshot.terms_of(&[id], &mut terms)?;
-        assert_eq!(snapshot.ids_of(&terms)?, [Some(id)], "a term has one id");
+        assert_eq!(snapshot.ids_of(&terms, &layout.bands)?, [Some(id)], "a term has one id");
         Ok(terms.get(0).encoded().to_owned())
     };
     let ids: BTreeSet<Id> =

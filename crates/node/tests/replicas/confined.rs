@@ -63,7 +63,7 @@ impl Loader {
 
     async fn reserve_many(&self, term: TermRef<'_>, count: u64) -> Id {
         self.step(LoadStep::StartTerms(ShardId::ALL)).await.unwrap();
-        let place = (term.kind(), term.bucket());
+        let place = (term.kind(), term.hashed_bucket());
         let counts =
             ShardCounters::new(ShardId::ALL, |kind, bucket| count * u64::from((kind, bucket) == place));
         let Ok(LoadOutcome::Counters(_, first)) = self.step(LoadStep::ReserveIds(counts)).await else {
@@ -191,7 +191,7 @@ fn a_confined_client_cannot_spoil_the_dictionary() {
         let loader = Loader::open(&cluster, "one", 0).await;
         let term = Term::iri("urn:term");
         let mut others = (0..).map(|number| Term::iri(&format!("urn:{number}")));
-        let twin = others.find(|it| it.as_ref().bucket() == term.as_ref().bucket()).unwrap();
+        let twin = others.find(|it| it.as_ref().hashed_bucket() == term.as_ref().hashed_bucket()).unwrap();
         loader.reserve(term.as_ref()).await;
         let [honest, rival] = [&term, &twin].map(|term| terms(&[term.as_ref()]));
         for list in [
@@ -258,7 +258,7 @@ fn a_list_that_repeats_a_term_is_refused() {
         let cluster = TestCluster::start(world, 3).await;
         let (loader, term) = (Loader::open(&cluster, "one", 1).await, Term::iri("urn:term"));
         let mut others = (0..).map(|number| Term::iri(&format!("urn:z{number}")));
-        let twin = others.find(|it| it.as_ref().bucket() == term.as_ref().bucket()).unwrap();
+        let twin = others.find(|it| it.as_ref().hashed_bucket() == term.as_ref().hashed_bucket()).unwrap();
         loader.reserve_many(term.as_ref(), 3).await;
         for list in [[&term, &term, &twin], [&term, &twin, &term]] {
             assert_refused(loader.send(&terms(&list.map(Term::as_ref))).await);
@@ -293,7 +293,7 @@ fn a_commit_is_refused_unless_all_orderings_hold_the_same_triples() {
         let (node, [low, high]) = (cluster.node(1), ShardId::ALL.halves().unwrap());
         let iri_in = |shard: ShardId| {
             let mut iris = (0..).map(|number| format!("urn:{number}"));
-            iris.find(|iri| shard.contains(Term::iri(iri).as_ref().bucket())).unwrap()
+            iris.find(|iri| shard.contains(Term::iri(iri).as_ref().hashed_bucket())).unwrap()
         };
         let (subject, object) = (intern(&node, &iri_in(low)).await, intern(&node, &iri_in(high)).await);
         let loader = Loader::open(&cluster, "one", 1).await;

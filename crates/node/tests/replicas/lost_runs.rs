@@ -156,13 +156,13 @@ fn lost_runs_are_written_again_from_a_replica_that_is_ahead_although_a_load_was_
 pub async fn adopt_a_term(cluster: &TestCluster) -> (LoadId, Vec<u8>) {
     let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
     let mut terms = (0..).map(|number| Term::iri(&format!("urn:loaded{number}")));
-    let term = terms.find(|term| shard.contains(term.as_ref().bucket())).unwrap();
+    let term = terms.find(|term| shard.contains(term.as_ref().hashed_bucket())).unwrap();
     let Ok(LoadOutcome::Done(load)) = LoadRecord::Open { token: 1 }.answer(&node).await else { panic!() };
     let step = async |step| LoadRecord::Step(load, step).answer(&node).await.unwrap();
     step(LoadStep::StartTerms(shard)).await;
     step(LoadStep::ReserveIds(ShardCounters::new(shard, |_, _| 1))).await;
     let mut writer = DictionaryWriter::new(Vec::new());
-    writer.push(Id::stored(TermKind::Iri, term.as_ref().bucket(), 0), term.as_ref()).unwrap();
+    writer.push(Id::stored(TermKind::Iri, term.as_ref().hashed_bucket(), 0), term.as_ref()).unwrap();
     let file = writer.finish().unwrap();
     for holder in (1..=3).map(|node| cluster.node(node)) {
         let mut upload = Upload::begin(&holder, load, shard, "terms", 0).await.unwrap();

@@ -109,7 +109,7 @@ async fn stopped_while_a_hub_spreads(world: &World) -> (TestCluster, BTreeSet<Tr
 async fn stop_while_a_hub_spreads(cluster: &TestCluster) -> (BTreeSet<Triple>, Commit) {
     let (world, shard) = (&cluster.world, cluster.layout().placement.shards()[1].id);
     let mut names = (0..).map(|number| format!("<hub{number}"));
-    let hub = names.find(|name| shard.contains(TermRef::from_encoded(name).bucket())).unwrap();
+    let hub = names.find(|name| shard.contains(TermRef::from_encoded(name).hashed_bucket())).unwrap();
     let members = (0..200).map(|number| [format!("<member{number}"), "<in".into(), hub.clone()]);
     let mut graph = BTreeSet::from_iter(members);
     cluster.insert(1, &Vec::from_iter(graph.iter().cloned())).await.unwrap();

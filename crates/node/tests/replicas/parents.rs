@@ -64,7 +64,7 @@ fn a_parent_is_cut_before_a_hub_that_is_still_spreading() {
         let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
         let (shard, images) = image_and_split(&cluster).await;
         let mut names = (0..).map(|number| format!("<hub{number}"));
-        let hub = names.find(|name| shard.id.contains(TermRef::from_encoded(name).bucket())).unwrap();
+        let hub = names.find(|name| shard.id.contains(TermRef::from_encoded(name).hashed_bucket())).unwrap();
         let members =
             Vec::from_iter((0..200).map(|number| [format!("<member{number}"), "<in".into(), hub.clone()]));
         cluster.insert(1, &members).await.unwrap();

@@ -272,7 +272,7 @@ fn the_log_keeps_what_no_replica_of_a_shard_could_sync() {
         // The other shard still takes writes, and they fill the log. These delete what was never there.
         let end = cluster.layout().placement.shards()[0].id.end;
         let terms = (0..).map(|number| format!("<{number:0100}"));
-        for term in terms.filter(|term| TermRef::from_encoded(term).bucket() < end).take(300) {
+        for term in terms.filter(|term| TermRef::from_encoded(term).hashed_bucket() < end).take(300) {
             cluster.change(1, &[[&term, &term, &term]], &[]).await.unwrap();
             sleep(Duration::from_millis(30)).await;
         }

@@ -130,7 +130,7 @@ impl Scene {
         let mover = |shard: &Shard| shard.serving().nth(usize::from(shard.id.start) % 3).unwrap();
         let shard = placement.shards().iter().rfind(|shard| mover(shard) > 2).unwrap();
         let mut names = (0..).map(|number| format!("<hub{number}"));
-        let hub = names.find(|name| shard.id.contains(TermRef::from_encoded(name).bucket())).unwrap();
+        let hub = names.find(|name| shard.id.contains(TermRef::from_encoded(name).hashed_bucket())).unwrap();
         let member = |_| [format!("<member{}", random.below(400)), "<in".into(), hub.clone()];
         self.write_with((0..200).map(member).collect()).await;
         while cluster.layout().hubs.iter().all(|(object, _)| !shard.id.contains(object.bucket())) {

@@ -121,7 +121,7 @@ fn a_write_to_a_shard_with_no_replica_left_names_it_and_changes_nothing() {
         let in_shard = |wanted| {
             let mut terms = (0..).map(|number| format!("<t{number}"));
             terms.find(|term| {
-                cluster.layout().placement.index_of(TermRef::from_encoded(term).bucket()) == wanted
+                cluster.layout().placement.index_of(TermRef::from_encoded(term).hashed_bucket()) == wanted
             })
         };
         let (near, lost) = (in_shard(0).unwrap(), in_shard(1).unwrap());
@@ -164,7 +164,7 @@ fn a_replica_that_goes_back_in_time_leaves_no_entry_of_a_hub_behind() {
         let shard = cluster.layout().placement.shards().last().unwrap().id;
         let hub = (0..)
             .map(|number| format!("<o{number}"))
-            .find(|it| shard.contains(TermRef::from_encoded(it).bucket()));
+            .find(|it| shard.contains(TermRef::from_encoded(it).hashed_bucket()));
         let hub = hub.unwrap();
         voters.clone().for_each(|voter| world.cut(voter, behind));
         let triples: Vec<_> =

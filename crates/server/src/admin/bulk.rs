@@ -17,8 +17,8 @@ use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter, GetHistory,
     GetIntroducer, GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit,
-    SENT_AFTER_HEADER, TermsOf, Upload, WriteLoad, WriteQuads, addressee, append_for_admin, check_formats,
-    knows_introducer, wrong_version,
+    SENT_AFTER_HEADER, SetBands, TermsOf, Upload, WriteLoad, WriteQuads, addressee, append_for_admin,
+    check_formats, knows_introducer, wrong_version,
 };
 use hexad_runtime::{Pool, Reservation};
 use http_body::Body as _;
@@ -54,6 +54,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(CountTriples::PATH, post(answer::<CountTriples>))
         .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
+        .route(SetBands::PATH, post(answer::<SetBands>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
         .route(WriteQuads::PATH, post(write::<WriteQuads>))
         .route(WriteLoad::PATH, post(write::<WriteLoad>))

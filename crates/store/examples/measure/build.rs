@@ -42,7 +42,8 @@ pub fn build(env: &Env, store: &ShardStore) -> Result<()> {
         }));
     }
     let terms = numbers.iter().map(|(text, number)| (TermRef::from_encoded(text), *number as usize));
-    let mut terms: Vec<_> = terms.map(|(term, number)| (term.bucket(), term.kind(), term, number)).collect();
+    let mut terms: Vec<_> =
+        terms.map(|(term, number)| (term.hashed_bucket(), term.kind(), term, number)).collect();
     terms.sort_unstable();
     let mut ids = vec![Id(0); terms.len()];
     let mut counters = FxHashMap::<(u16, TermKind), u64>::default();

@@ -3,7 +3,7 @@
 
 use std::time::Instant;
 
-use hexad_model::{Id, Order, TermList};
+use hexad_model::{Bands, Id, Order, TermList};
 use hexad_store::{Cache, Matches, ShardStore, Snapshot};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -142,7 +142,9 @@ pub fn measure(store: &ShardStore, cache: &Cache) -> Result<()> {
     for size in [1, 200] {
         let draw =
             |random: &mut StdRng| (terms_of(&sample(&subjects, size, random).0).expect("as above"), size);
-        timer.case("ids_of", size, draw, |terms| Ok(snapshot.ids_of(&terms)?.iter().flatten().count()))?;
+        timer.case("ids_of", size, draw, |terms| {
+            Ok(snapshot.ids_of(&terms, &Bands::NONE)?.iter().flatten().count())
+        })?;
     }
     Ok(())
 }

@@ -42,8 +42,10 @@ pub fn write_to_copy(env: &Env, loaded: &ShardStore, cache: &Cache) -> Result<Sh
         let mut changes = ShardChanges::default();
         while changes.inserts.len() + changes.deletes.len() < 2 * TRIPLES_PER_COMMIT {
             let term = Term::iri(&format!("http://example.org/new/{}", random.random::<u64>()));
-            let Some(counter) = counters.get_mut(usize::from(term.as_ref().bucket())) else { continue };
-            let subject = Id::stored(TermKind::Iri, term.as_ref().bucket(), *counter);
+            let Some(counter) = counters.get_mut(usize::from(term.as_ref().hashed_bucket())) else {
+                continue;
+            };
+            let subject = Id::stored(TermKind::Iri, term.as_ref().hashed_bucket(), *counter);
             *counter += 1;
             changes.term_ids.push(subject);
             changes.terms.push(term.as_ref());

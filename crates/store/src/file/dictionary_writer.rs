@@ -50,8 +50,8 @@ impl<W: Write> DictionaryWriter<W> {
 
     /// As [`Self::push`], for a term that `commit` has added.
     pub(crate) fn push_committed(&mut self, commit: Commit, id: Id, term: TermRef<'_>) -> Result<()> {
-        let hash = hash_key(term.stable_hash());
-        if !id.is_stored() || id.bucket() != bucket_of_hash_key(hash) {
+        let hash = hash_key(id.bucket(), term.stable_hash());
+        if !id.is_stored() {
             return Err(Error::Internal(format!("{id:?} cannot be the id of {}", term.encoded())));
         }
         if self.bucket_hashes.last().is_some_and(|last| bucket_of_hash_key(last[0]) != id.bucket()) {

@@ -225,8 +225,8 @@ const HASH_BITS: u32 = 28;
 
 /// The first column of the table of ids by hash.
 #[inline]
-pub(crate) fn hash_key(stable_hash: u64) -> u64 {
-    (stable_hash % hexad_model::BUCKETS as u64) << HASH_BITS | stable_hash >> (64 - HASH_BITS)
+pub(crate) fn hash_key(bucket: u16, stable_hash: u64) -> u64 {
+    u64::from(bucket) << HASH_BITS | stable_hash >> (64 - HASH_BITS)
 }
 
 pub(crate) fn bucket_of_hash_key(key: u64) -> u16 {

@@ -58,7 +58,9 @@ impl Patch {
         for_each_readable_term(run, |_, id, term| {
             wanted.remove(&term_key(id));
             let hash = term.stable_hash();
-            unlisted.extend((is_within(&lost_hashes, hash_key(hash)) && has_room(0)).then_some((hash, id)));
+            unlisted.extend(
+                (is_within(&lost_hashes, hash_key(id.bucket(), hash)) && has_room(0)).then_some((hash, id)),
+            );
             term_count += 1;
             Ok(())
         })?;
@@ -70,17 +72,18 @@ impl Patch {
         if !wanted.is_empty() {
             offer_terms(&mut |commit, id, term| {
                 let (key, hash) = (term_key(id), term.stable_hash());
-                if wanted.get(&key) == Some(&hash_key(hash)) && has_room(term.encoded().len()) {
+                if wanted.get(&key) == Some(&hash_key(id.bucket(), hash)) && has_room(term.encoded().len()) {
                     wanted.remove(&key);
                     terms.insert(key, (commit, term.encoded().to_owned()));
-                    unlisted.extend(is_within(&lost_hashes, hash_key(hash)).then_some((hash, id)));
+                    unlisted
+                        .extend(is_within(&lost_hashes, hash_key(id.bucket(), hash)).then_some((hash, id)));
                 }
             })?;
         }
         // A bulk load can give a term a second id. Only the order of the two entries told which of them counts.
         unlisted.sort_unstable();
         let has_twins = unlisted.windows(2).any(|pair| pair[0].0 == pair[1].0);
-        let entries = unlisted.into_iter().map(|(hash, id)| hash_entry(hash_key(hash), id));
+        let entries = unlisted.into_iter().map(|(hash, id)| hash_entry(hash_key(id.bucket(), hash), id));
         let hashes = BTreeSet::from_iter(entries.filter(|entry| !listed.contains(entry)));
         let is_whole = wanted.is_empty() && hash_count + hashes.len() as u64 == run.hashes.end().entries;
         Ok((is_whole && !has_twins && has_room(0)).then_some(Self { terms, hashes }))

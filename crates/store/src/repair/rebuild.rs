@@ -77,7 +77,7 @@ impl Rebuild {
             if hashes.last().is_some_and(|(_, entry)| bucket_of_hash_key(entry[0]) != bucket) {
                 write_hashes(&mut writer, &mut hashes)?;
             }
-            let hash = hash_key(TermRef::from_encoded(term).stable_hash());
+            let hash = hash_key(bucket, TermRef::from_encoded(term).stable_hash());
             hashes.push((arrival.commit, hash_entry(hash, id_of_term_key(arrival.key))));
             writer.push_term(arrival, term)
         })?;
@@ -172,7 +172,7 @@ mod tests {
         let mut counters = BTreeMap::new();
         let number = |number: u64| {
             let text = format!("<urn:{number}");
-            let bucket = TermRef::from_encoded(&text).bucket();
+            let bucket = TermRef::from_encoded(&text).hashed_bucket();
             let counter = counters.entry(bucket).and_modify(|counter| *counter += 1).or_insert(0);
             (1 + number / 10, Id::stored(TermKind::Iri, bucket, *counter), text)
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hexad_model::{Error, Id, Order, Result, ShardId, TermList};
+use hexad_model::{Bands, Error, Id, Order, Result, ShardId, TermList};
 use hexad_runtime::{Env, sim};
 use hexad_store::{Cache, DictionaryWriter, MANIFEST_FILE, RunWriter, ShardStore, verify_file};
 use rand::rngs::StdRng;
@@ -56,7 +56,7 @@ fn a_bit_flipped_under_an_open_store_is_found_and_never_served() {
                 &changes.terms,
             );
             right_or_corrupt(
-                snapshot.ids_of(&changes.terms),
+                snapshot.ids_of(&changes.terms, &Bands::NONE),
                 changes.term_ids.iter().copied().map(Some).collect(),
             );
             assert!(matches!(store.verify(), Err(Error::Corrupt(_))), "seed {seed}");

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hexad_model::{
-    Commit, Format, GraphTarget, Id, Order, Quad, ShardChanges, ShardId, Side, Term, TermParts,
+    Bands, Commit, Format, GraphTarget, Id, Order, Quad, ShardChanges, ShardId, Side, Term, TermParts,
 };
 use hexad_runtime::sim::{self, World};
 use hexad_runtime::{Env, Pool};
@@ -247,7 +247,7 @@ impl History {
         self.check(&snapshot, &quads);
         check_terms(&snapshot, &self.terms(|id| child.contains(id.bucket())));
         let others = self.terms(|id| !child.contains(id.bucket())).keys().map(Term::as_ref).collect();
-        assert!(snapshot.ids_of(&others).unwrap().iter().all(Option::is_none));
+        assert!(snapshot.ids_of(&others, &Bands::NONE).unwrap().iter().all(Option::is_none));
     }
 
     /// Damages two files, and if the rest still holds everything, goes on with the store that is made from it.

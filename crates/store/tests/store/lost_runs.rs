@@ -33,7 +33,7 @@ impl Added {
 /// Terms of one bucket, so that their ids come from one counter.
 fn terms_of_a_bucket(count: usize) -> Vec<Term> {
     let terms = (0..).map(|number| Term::iri(&format!("urn:{number}")));
-    terms.filter(|term| term.as_ref().bucket() == 0).take(count).collect()
+    terms.filter(|term| term.as_ref().hashed_bucket() == 0).take(count).collect()
 }
 
 /// Writes, and loads that reserve their ids, and later bring their terms or are aborted. They often number the same term.
@@ -171,7 +171,7 @@ fn lost_runs_are_written_again_from_a_replica_that_is_ahead_whatever_loads_have_
 #[test]
 fn lost_pieces_are_written_again_one_by_one_or_taken_by_buckets() {
     let terms = (0..).map(|number| Term::iri(&format!("urn:{number}")));
-    let vocabulary = Vec::from_iter(terms.filter(|term| term.as_ref().bucket() % 512 == 0).take(120));
+    let vocabulary = Vec::from_iter(terms.filter(|term| term.as_ref().hashed_bucket() % 512 == 0).take(120));
     for seed in sim::seeds(0..200) {
         sim::run(seed, async |world| {
             let (env, random) = (&world.start(1), &mut StdRng::seed_from_u64(seed));
@@ -258,7 +258,7 @@ fn the_terms_of_a_load_that_was_open_are_left_out_however_many_later_ones_were_a
 fn interleaved_history(random: &mut StdRng, vocabulary: &[Term]) -> Vec<Added> {
     let (mut parts, mut counters) = (vec![Terms::new(); 8], BTreeMap::new());
     for term in vocabulary {
-        let counter = counters.entry(term.as_ref().bucket()).and_modify(|it| *it += 1).or_insert(0);
+        let counter = counters.entry(term.as_ref().hashed_bucket()).and_modify(|it| *it += 1).or_insert(0);
         parts[random.random_range(0..8)].push((id_for(term, *counter), term.clone()));
     }
     let added =

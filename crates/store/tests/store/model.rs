@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{BUCKETS, Bucket, Id, Order, Quad, Result, ShardChanges, ShardId, Side, Term, TermList};
+use hexad_model::{
+    BUCKETS, Bands, Bucket, Id, Order, Quad, Result, ShardChanges, ShardId, Side, Term, TermList,
+};
 use hexad_runtime::Env;
 use hexad_store::{Cache, DictionaryWriter, Matches, PIECES_SINCE, RunWriter, Snapshot};
 use rand::Rng;
@@ -170,7 +172,10 @@ pub fn check_terms(snapshot: &Snapshot, terms: &BTreeMap<Term, Id>) {
     let fits = |max_bytes| snapshot.terms_within(&ids, max_bytes, &mut TermList::default()).unwrap();
     assert!(fits(list.size_bytes()) && (list.is_empty() || !fits(list.size_bytes() / 2)));
     list.push(Term::iri("urn:never").as_ref());
-    assert!(snapshot.ids_of(&list).unwrap() == ids.into_iter().map(Some).chain([None]).collect::<Vec<_>>());
+    assert!(
+        snapshot.ids_of(&list, &Bands::NONE).unwrap()
+            == ids.into_iter().map(Some).chain([None]).collect::<Vec<_>>()
+    );
 }
 
 /// Writes the files of a bulk load, and returns their paths.
@@ -206,7 +211,7 @@ pub fn tiny_pieces(env: &Env) -> Cache {
 }
 
 pub fn id_for(term: &Term, counter: u64) -> Id {
-    Id::stored(term.as_ref().kind(), term.as_ref().bucket(), counter)
+    Id::stored(term.as_ref().kind(), term.as_ref().hashed_bucket(), counter)
 }
 
 /// A commit that inserts `count` quads on both sides, and as many terms, all made from `number`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hexad_model::{Error, GraphTarget, Id, Order, Quad, ShardChanges, Side, Term};
+use hexad_model::{Bands, Error, GraphTarget, Id, Order, Quad, ShardChanges, Side, Term};
 use hexad_runtime::{Env, Pool, sim};
 use hexad_store::{Cache, Matches, ShardStore};
 use rand::SeedableRng;
@@ -317,7 +317,7 @@ fn many_entries_of_one_hash_are_merged_and_looked_up_in_linear_time() {
         let merged = ShardStore::open(&env, "whole", WHOLE, &Cache::new(&env.memory)).unwrap();
         let wanted = std::iter::repeat_n(term.as_ref(), 50_000).collect();
         for store in [store, merged] {
-            let ids = store.snapshot(2).unwrap().ids_of(&wanted).unwrap();
+            let ids = store.snapshot(2).unwrap().ids_of(&wanted, &Bands::NONE).unwrap();
             assert!(ids.iter().all(|id| *id == Some(id_for(&term, REPEATS))));
         }
     });

@@ -164,14 +164,15 @@ impl<'a> Load<'a> {
         let wave = ShardId { start: shards[0].start, end: shards[shards.len() - 1].end };
         let terms = self.triples.iter().flatten().chain([&self.graph]);
         let mut terms: Vec<Term> =
-            terms.filter(|term| wave.contains(term.as_ref().bucket())).cloned().collect();
-        terms.sort_by_key(|term| (term.as_ref().bucket(), term.clone()));
+            terms.filter(|term| wave.contains(term.as_ref().hashed_bucket())).cloned().collect();
+        terms.sort_by_key(|term| (term.as_ref().hashed_bucket(), term.clone()));
         terms.dedup();
         let look_up = async |at| {
             let mut ids = Vec::new();
             for &shard in shards {
                 let call = |node: Arc<Node>| {
-                    let terms = terms.iter().map(Term::as_ref).filter(|term| shard.contains(term.bucket()));
+                    let terms =
+                        terms.iter().map(Term::as_ref).filter(|term| shard.contains(term.hashed_bucket()));
                     let call = IdsOf { shard, at, terms: terms.collect() };
                     async move { call.answer(&node).await }
                 };
@@ -186,7 +187,7 @@ impl<'a> Load<'a> {
         let new: Vec<usize> = (0..terms.len()).filter(|&index| ids[index].is_none()).collect();
         let mut counts = BTreeMap::new();
         for term in new.iter().map(|&index| terms[index].as_ref()) {
-            *counts.entry((term.kind(), term.bucket())).or_default() += 1;
+            *counts.entry((term.kind(), term.hashed_bucket())).or_default() += 1;
         }
         let counts =
             ShardCounters::new(wave, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
@@ -197,10 +198,11 @@ impl<'a> Load<'a> {
         for &shard in shards {
             let (mut bytes, mut is_empty) = (Vec::new(), true);
             let mut writer = ListWriter::new(&mut bytes, ListKind::Terms);
-            for &index in new.iter().filter(|&&index| shard.contains(terms[index].as_ref().bucket())) {
+            for &index in new.iter().filter(|&&index| shard.contains(terms[index].as_ref().hashed_bucket())) {
                 let term = terms[index].as_ref();
-                let counter = next.entry(term.bucket()).or_insert(first.get(term.kind(), term.bucket()));
-                ids[index] = Some(Id::stored(term.kind(), term.bucket(), *counter));
+                let counter =
+                    next.entry(term.hashed_bucket()).or_insert(first.get(term.kind(), term.hashed_bucket()));
+                ids[index] = Some(Id::stored(term.kind(), term.hashed_bucket(), *counter));
                 *counter += 1;
                 writer.push_term(term)?;
                 is_empty = false;

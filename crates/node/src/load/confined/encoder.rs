@@ -3,7 +3,9 @@
 use std::io::BufWriter;
 
 use hexad_log::ReservedIds;
-use hexad_model::{Bucket, Error, Format, Id, Inline, Order, Result, ShardId, Side, TermKind, TermRef};
+use hexad_model::{
+    Bands, Bucket, Error, Id, Inline, Layout, Order, Result, ShardId, Side, TermKind, TermRef,
+};
 use hexad_store::{DictionaryWriter, RunWriter};
 use sha2::{Digest, Sha256};
 
@@ -48,6 +50,7 @@ struct Terms {
     /// The reserved ids that have no term yet, in the dictionary's order.
     unused_ids: Box<dyn Iterator<Item = Id> + Send>,
     term_bytes_max: usize,
+    bands: Bands,
     previous_id: Option<Id>,
     previous_text: String,
 }
@@ -78,7 +81,7 @@ impl Encoder {
         shard: ShardId,
         ids: ReservedIds,
         term_bytes_max: usize,
-        format: Format,
+        layout: &Layout,
     ) -> Self {
         let places = (shard.start..shard.end).flat_map(|bucket| TermKind::ALL.map(|kind| (kind, bucket)));
         let unused_ids = places.flat_map(move |(kind, bucket): (TermKind, Bucket)| {
@@ -87,9 +90,10 @@ impl Encoder {
                 .map(move |counter| Id::stored(kind, bucket, counter))
         });
         let terms = Terms {
-            writer: DictionaryWriter::new(file).in_format(format),
+            writer: DictionaryWriter::new(file).in_format(layout.format),
             unused_ids: Box::new(unused_ids),
             term_bytes_max,
+            bands: layout.bands.clone(),
             previous_id: None,
             previous_text: String::new(),
         };
@@ -167,7 +171,7 @@ impl Terms {
             check_term(term)?;
             // A value that is held in its id must not get a second id.
             let fits = |id: &Id| {
-                id.bucket() == term.bucket()
+                id.bucket() == self.bands.bucket(term)
                     && id.kind() == Some(term.kind())
                     && Inline::id_of(term).is_none()
             };

@@ -55,7 +55,7 @@ fn find_false_id(snapshot: &Snapshot, mut ids: &[Id]) -> Result<Option<Id>> {
         return Ok(Some(id));
     }
     while !ids.is_empty() {
-        let true_ids = snapshot.ids_of(&first_terms(snapshot, ids, usize::MAX)?)?;
+        let true_ids = snapshot.first_ids(ids, &first_terms(snapshot, ids, usize::MAX)?)?;
         if let Some((id, _)) = ids.iter().zip(&true_ids).find(|(id, true_id)| Some(**id) != **true_id) {
             return Ok(Some(*id));
         }

@@ -135,9 +135,8 @@ impl ConfinedClient {
                 // The ids are large, so they are asked for again rather than held while the upload waits for memory.
                 let encoder_bytes = encoder::dictionary_bytes(shard, &ids().await?, longest_bytes);
                 let (upload, ids) = (begin(encoder_bytes).await?, ids().await?);
-                Ok(upload.encoded_by(|file| {
-                    Encoder::of_terms(file, name, shard, ids, longest_bytes, layout.format)
-                }))
+                Ok(upload
+                    .encoded_by(|file| Encoder::of_terms(file, name, shard, ids, longest_bytes, &layout)))
             }
             ListKind::Triples(order) => {
                 let too_early = || Error::Invalid("a load pins the hubs before it sends triples".into());
