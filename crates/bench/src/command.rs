@@ -9,10 +9,12 @@ use hyper::Uri;
 
 use crate::generate::parse_count;
 use crate::graph::Graph;
+use crate::oracle::Oracle;
+use crate::saved;
 use crate::scenario::Scenario;
 use crate::session::Session;
 use crate::traffic::{ClientArgs, Growth, Pace};
-use crate::workload::Mix;
+use crate::workload::{Mix, Record};
 
 /// The timetable is made in advance, and every query's outcome is kept: about 1 kB each.
 const QUERIES_MAX: f64 = 20_000_000.0;
@@ -114,6 +116,18 @@ pub struct BenchArgs {
     /// Checks this many answers of each class or template [default: all up to 10M triples, and 30 above]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(20..))]
     pub check: Option<u16>,
+    // Off by default. It keeps a cluster from idling while the oracle streams a graph of billions of triples, once for each
+    // run. It is off because a wrong answer is then found only later. Turn it on for such a graph. See
+    // journal/benchmark-oracle.md.
+    /// Adds the sampled answers to this file, unchecked, for --check-saved. Writes are still audited.
+    #[arg(long, value_name = "FILE", requires = "record")]
+    pub save_answers: Option<PathBuf>,
+    /// Checks the answers that --save-answers has put in this file, and sends nothing.
+    #[arg(long, value_name = "FILE", requires = "record", conflicts_with = "save_answers")]
+    pub check_saved: Option<PathBuf>,
+    /// Prints how many entities each class has at this commit, as CSV, and sends nothing.
+    #[arg(long, value_name = "COMMIT", requires = "record", conflicts_with = "check_saved")]
+    pub print_census: Option<u64>,
     // Off by default. It lets the answers of a store that respells numbers be checked, and has no gain to measure. It
     // is off because hexad must return each term as it was written. Turn it on for QLever. See
     // journal/benchmark-oracle.md.
@@ -147,6 +161,19 @@ impl BenchArgs {
             }
             return Ok(());
         }
+        if let Some(path) = &self.check_saved {
+            let verdict = saved::check(path, &graph, &self.existing_record(&graph)?)?;
+            verdict.faults.iter().for_each(|fault| println!("WRONG: {fault}"));
+            println!("{} answers checked, {} wrong", verdict.checked, verdict.wrong);
+            ensure!(verdict.wrong == 0, "the runs are void: the store gave wrong answers");
+            return Ok(());
+        }
+        if let Some(commit) = self.print_census {
+            let record = self.existing_record(&graph)?;
+            let census = Oracle::new(&graph, &record, &[])?.census(record.moment_of(commit));
+            census.iter().for_each(|(class, count)| println!("{class},{count}"));
+            return Ok(());
+        }
         ensure!(self.rate > 0.0, "--rate must be above 0; for writes alone, use --mode peak-writes");
         ensure!(!self.duration().is_zero() && self.rounds > 0, "--duration and --rounds must be above 0");
         let queries = self.rate * (self.warm_up() + self.duration()).as_secs_f64();
@@ -175,6 +202,11 @@ impl BenchArgs {
         }
         ensure!(!report.is_void, "the run is void: the store gave wrong answers");
         Ok(())
+    }
+
+    fn existing_record(&self, graph: &Graph) -> Result<Record> {
+        ensure!(self.record.as_ref().is_some_and(|path| path.exists()), "--record names no file");
+        Record::open(self.record.as_deref(), graph)
     }
 
     /// The seed of the templates, if the mix has any.

@@ -19,6 +19,7 @@ mod generate;
 pub mod graph;
 pub mod oracle;
 mod report;
+mod saved;
 mod scenario;
 mod session;
 mod shuffle;

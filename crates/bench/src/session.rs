@@ -11,6 +11,7 @@ use crate::dice::Dice;
 use crate::graph::{Entity, Graph, Kind};
 use crate::oracle::{Numbers, Oracle};
 use crate::report::{Measured, Report, Run};
+use crate::saved;
 use crate::traffic::{Asked, Client, Pace, Readers, Sampling, Window, Writers, watch_nodes};
 use crate::verdict::Verdict;
 use crate::workload::{Moment, Query, Record, Transaction, WRITTEN_KINDS};
@@ -300,7 +301,12 @@ impl Session {
     }
 
     fn check(&self, verdict: &mut Verdict, asked: &[Asked]) -> Result<()> {
-        verdict.check_answers(&self.graph, &self.writers.record(), asked, self.names_commits)
+        let record = self.writers.record();
+        let mut readings = verdict.check_freshness(&record, asked, self.names_commits);
+        if let Some(path) = self.args.save_answers.as_ref().filter(|_| self.names_commits) {
+            saved::save(path, self.args.template_seed(), &mut readings)?;
+        }
+        verdict.check_rows(&self.graph, &record, readings)
     }
 
     /// Looks up the last generated entities, the first that writes would add, and some that they did add
@@ -324,7 +330,7 @@ impl Session {
             }
         }
         let queries = entities.into_iter().chain(unwritten).map(|entity| Query::Lookup { entity }).collect();
-        let asked = self.readers.one_at_a_time(queries).await;
+        let asked = self.readers.several_at_a_time(queries).await;
         if let Some(why) = asked.iter().map(|asked| asked.answer.as_ref().err()).collect::<Option<Vec<_>>>() {
             return Err(anyhow!("{}", why[0]).context("the store does not answer"));
         }

@@ -48,15 +48,15 @@ impl Verdict {
         }
     }
 
-    /// If the store names no commits, nothing may have been written since the first of `asked`.
-    pub fn check_answers(
+    /// Gives the sampled answers, each with the moment that it must be right for. If the store names no commits, nothing
+    /// may have been written since the first of `asked`.
+    pub fn check_freshness<'a>(
         &mut self,
-        graph: &Graph,
         record: &Record,
-        asked: &[Asked],
+        asked: &'a [Asked],
         names_commits: bool,
-    ) -> Result<()> {
-        let mut readings: Vec<(&Reading, Moment)> = Vec::new();
+    ) -> Vec<(&'a Reading, Moment)> {
+        let mut readings = Vec::new();
         for (shape, answer) in
             asked.iter().filter_map(|asked| Some((asked.shape, asked.answer.as_ref().ok()?)))
         {
@@ -73,11 +73,20 @@ impl Verdict {
                 }
             }
         }
+        readings
+    }
+
+    pub fn check_rows(
+        &mut self,
+        graph: &Graph,
+        record: &Record,
+        readings: Vec<(&Reading, Moment)>,
+    ) -> Result<()> {
         let queries: Vec<_> = readings.iter().map(|(reading, _)| &reading.query).collect();
         let mut oracle = Oracle::new(graph, record, &queries)?;
         let asked: Vec<_> = readings.iter().map(|(reading, at)| (&reading.query, *at)).collect();
         let expected = oracle.expected_each(&asked);
-        for ((Reading { query, digest }, at), expected) in readings.into_iter().zip(expected) {
+        for ((Reading { query, digest, .. }, at), expected) in readings.into_iter().zip(expected) {
             self.checked += 1;
             *self.checked_by_shape.entry(query.shape()).or_default() += 1;
             let found = match digest {
@@ -86,7 +95,7 @@ impl Verdict {
                 Ok(digest) => digest.rows.to_string(),
                 Err(why) => format!("none that can be read ({why})"),
             };
-            let when = if names_commits { format!(" at commit {}", at.commit) } else { String::new() };
+            let when = if at == Moment::LATEST { String::new() } else { format!(" at commit {}", at.commit) };
             let (shape, rows) = (query.shape(), expected.rows);
             *self.wrong_by_shape.entry(shape).or_default() += 1;
             self.fault(format!(

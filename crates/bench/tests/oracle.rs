@@ -106,6 +106,30 @@ fn a_where_clause_sees_exactly_the_commits_before_its_own() {
 }
 
 #[test]
+fn its_census_of_classes_agrees_with_spareval_at_each_commit() {
+    let graph = Graph::new(100_000, 1).unwrap();
+    let (mut store, mut record) = (Reference::load(&graph), Record::open(None, &graph).unwrap());
+    let mut curator = Curator::new(&graph, &record, Dice::new(1));
+    let star = "SELECT ?c (COUNT(*) AS ?n) { ?x a <http://example.org/lifegraph/Entity>, ?c } GROUP BY ?c";
+    let mut answers = vec![store.query(star)];
+    for (commit, (transaction, _)) in (1..).zip([curator.change().unwrap(), curator.replace().unwrap()]) {
+        store.update(&transaction.text(&graph));
+        let write = record.sent(transaction).unwrap();
+        record.committed(write, commit).unwrap();
+        answers.push(store.query(star));
+    }
+    let oracle = Oracle::new(&graph, &record, &[]).unwrap();
+    for (commit, answer) in (0..).zip(answers) {
+        let answer: Value = serde_json::from_slice(&answer).unwrap();
+        let counts = answer["results"]["bindings"].as_array().unwrap().iter().map(|row| {
+            let [class, count] = ["c", "n"].map(|column| row[column]["value"].as_str().unwrap().to_owned());
+            (class, count.parse().unwrap())
+        });
+        assert_eq!(oracle.census(record.moment_of(commit)), counts.collect());
+    }
+}
+
+#[test]
 fn it_will_not_guess_at_a_write_whose_outcome_is_unknown() {
     let graph = Graph::new(100_000, 1).unwrap();
     let mut record = Record::open(None, &graph).unwrap();

@@ -313,6 +313,23 @@ fn one_missing_row_voids_the_run() {
 }
 
 #[test]
+fn saved_answers_of_several_runs_are_checked_later() {
+    let [saving, checking] =
+        ["--save-answers", "--check-saved"].map(|flag| format!("--record DIR/writes {flag} DIR/saved"));
+    let rig = Rig::start(Quirk::None);
+    let report = rig.run(&saving).unwrap();
+    rig.run(&format!("{saving} --mix varied --mix-seed 7 --only short")).unwrap();
+    let saved = std::fs::read_to_string(rig.folder.path().join("saved")).unwrap();
+    assert!(saved.lines().count() as f64 > number(&report, "/queries/count"));
+    rig.run(&checking).unwrap();
+    assert!(rig.run("--record DIR/absent --check-saved DIR/saved").unwrap_err().contains("names no file"));
+
+    let rig = Rig::start(Quirk::DropsARow);
+    rig.run(&saving).unwrap();
+    assert!(rig.run(&checking).unwrap_err().contains("void"));
+}
+
+#[test]
 fn an_old_snapshot_voids_the_run() {
     Rig::start(Quirk::ServesAnOldSnapshot).expect_void("had been seen before it was asked");
 }

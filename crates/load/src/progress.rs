@@ -1,12 +1,15 @@
 //! What a long job shows while it runs, and how it is told to stop.
 
 use std::sync::OnceLock;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use hexad_model::{Error, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::signals;
+
+const LINE_EVERY: Duration = Duration::from_secs(30);
 
 /// The first reason why the job cannot go on. Threads check it between pieces of work.
 #[derive(Default)]
@@ -43,7 +46,7 @@ pub(crate) enum Amount {
     Quads,
 }
 
-/// Shows one step at a time on standard error, if that is a terminal, and times each.
+/// Shows one step at a time on standard error, and times each. Where that is no terminal, a long step gets a line now and then.
 pub(crate) struct Steps {
     quiet: bool,
     pub times: Vec<(&'static str, Duration)>,
@@ -57,7 +60,20 @@ impl Steps {
     pub fn run<T>(&mut self, name: &'static str, amount: Amount, step: impl FnOnce(&ProgressBar) -> T) -> T {
         let bar = progress_bar(name, amount, self.quiet);
         let started = Instant::now();
-        let result = step(&bar);
+        let result = std::thread::scope(|scope| {
+            let (_running, ended) = mpsc::channel::<()>();
+            if !self.quiet && bar.is_hidden() {
+                let bar = &bar;
+                scope.spawn(move || {
+                    while ended.recv_timeout(LINE_EVERY) == Err(RecvTimeoutError::Timeout) {
+                        let done =
+                            bar.length().map(|all| format!(", {}%", 100 * bar.position() / all.max(1)));
+                        eprintln!("{name}: {} s{}", started.elapsed().as_secs(), done.unwrap_or_default());
+                    }
+                });
+            }
+            step(&bar)
+        });
         self.times.push((name, started.elapsed()));
         result
     }

@@ -176,6 +176,16 @@ impl Graph {
     fn describe_classes(&self, entity: Entity, out: &mut Speller<impl FnMut(Predicate, Value)>) {
         out.ours(Predicate::Type, "Entity");
         out.ours(Predicate::Type, entity.kind.name());
+        for class in self.numbered_classes(entity) {
+            out.iri(Predicate::Type, |text| {
+                text.extend([LG, entity.kind.name(), "Class"]);
+                push_number(class + 1, 0, text);
+            });
+        }
+    }
+
+    /// Each is below [`CLASSES_PER_KIND`].
+    pub fn numbered_classes(&self, entity: Entity) -> SmallVec<[u64; 8]> {
         let dice = &mut self.dice(entity, Field::Classes);
         // A mean of 4.35, which makes types 30% of all triples.
         let count = dice.between(2, 6) as usize + usize::from(dice.chance(7, 20));
@@ -184,12 +194,9 @@ impl Graph {
             let class = dice.zipf(CLASSES_PER_KIND);
             if !classes.contains(&class) {
                 classes.push(class);
-                out.iri(Predicate::Type, |text| {
-                    text.extend([LG, entity.kind.name(), "Class"]);
-                    push_number(class + 1, 0, text);
-                });
             }
         }
+        classes
     }
 
     fn describe_compound(

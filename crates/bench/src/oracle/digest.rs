@@ -10,7 +10,7 @@ use super::{Numbers, Row, results};
 use crate::graph::Value;
 use crate::workload::Layout;
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Digest {
     pub rows: u64,
     sum: u64,

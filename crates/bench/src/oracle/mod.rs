@@ -11,6 +11,7 @@
 
 mod answers;
 mod backward;
+mod census;
 mod digest;
 mod history;
 mod inbound;

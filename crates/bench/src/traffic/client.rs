@@ -7,12 +7,14 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
 use http_body_util::Full;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::UNTIMED_AT_ONCE;
 use super::connections::{Connections, Reply};
 use super::identities::{Identities, Identity, Token};
 use crate::command::parse_seconds;
@@ -185,14 +187,18 @@ impl Client {
             return Ok(());
         }
         let run = SystemTime::UNIX_EPOCH.elapsed()?.as_micros();
-        let mut tokens = Vec::new();
-        let making = async {
-            for client in 1..=clients {
-                tokens.push(self.make_token(format!("bench-{run:x}-{client}")).await?);
+        let (mut tokens, mut made) = (Vec::new(), Ok(()));
+        // Those under way are waited for after a failure, so that they can be revoked.
+        for batch in Vec::from_iter(1..=clients).chunks(UNTIMED_AT_ONCE) {
+            for token in
+                join_all(batch.iter().map(|client| self.make_token(format!("bench-{run:x}-{client}")))).await
+            {
+                made = made.and(token.map(|token| tokens.push(token)));
             }
-            anyhow::Ok(())
-        };
-        let made = making.await;
+            if made.is_err() {
+                break;
+            }
+        }
         self.readers.identities.get_or_init(|| Identities::Tokens(tokens));
         made.context("cannot make a token for each of --clients, which takes an administrator's --token")
     }
@@ -206,10 +212,13 @@ impl Client {
     /// Those that [`Client::query_as_many`] made.
     pub async fn revoke_tokens(&self) -> Result<()> {
         let Some(Identities::Tokens(tokens)) = self.readers.identities.get() else { return Ok(()) };
-        for Token { name, .. } in tokens {
-            let revoked = self.administer(Method::DELETE, &format!("/admin/tokens/{name}")).await;
-            revoked
-                .with_context(|| format!("the tokens from {name} on are left for `hexad token revoke`"))?;
+        for batch in tokens.chunks(UNTIMED_AT_ONCE) {
+            let revoke = async |token: &Token| {
+                self.administer(Method::DELETE, &format!("/admin/tokens/{}", token.name)).await
+            };
+            try_join_all(batch.iter().map(revoke)).await.with_context(|| {
+                format!("tokens from {} on are left for `hexad token revoke`", batch[0].name)
+            })?;
         }
         Ok(())
     }

@@ -16,6 +16,9 @@ pub use nodes::{NodeUse, sum_of, watch_nodes};
 pub use readers::{Answer, Asked, Readers, Reading, Sampling};
 pub use writers::{Growth, Pace, Writers, Written};
 
+/// Before and after a run there are hundreds of requests, each of which may have to open a connection.
+const UNTIMED_AT_ONCE: usize = 16;
+
 /// The measured part of a run. Traffic begins earlier, to warm up.
 #[derive(Debug, Clone, Copy)]
 pub struct Window {

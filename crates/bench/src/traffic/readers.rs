@@ -10,11 +10,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::stream::{self, StreamExt};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use super::connections::Reply;
-use super::{Client, QueryFailure, Window, milliseconds_since};
+use super::{Client, QueryFailure, UNTIMED_AT_ONCE, Window, milliseconds_since};
 use crate::dice::Dice;
 use crate::graph::Graph;
 use crate::oracle::{Digest, Numbers};
@@ -49,6 +50,8 @@ pub struct Answer {
 pub struct Reading {
     pub query: Query,
     pub digest: Result<Digest, String>,
+    /// What its shape drew it with, in the open loop.
+    pub drawn_with: Option<Dice>,
 }
 
 #[derive(Clone)]
@@ -149,7 +152,8 @@ impl Readers {
                 referee.hang_up.send_replace(());
                 return tasks;
             }
-            let query = self.mix.entries()[entry].draw(&self.graph, &mut dice.fork(index as u64));
+            let dice = dice.fork(index as u64);
+            let query = self.mix.entries()[entry].draw(&self.graph, &mut dice.clone());
             let shape = query.shape();
             let (readers, referee, mut hang_up) =
                 (self.clone(), referee.clone(), referee.hang_up.subscribe());
@@ -163,7 +167,7 @@ impl Readers {
                 };
                 let wait_ms = milliseconds_since(at);
                 referee.in_time[index].store(reply.is_ok() && at.elapsed() < referee.limit, Relaxed);
-                let answer = readers.read(query, reply, is_sampled).await;
+                let answer = readers.read(query, Some(dice), reply, is_sampled).await;
                 Asked { shape, scheduled_s: window.seconds_into(at), lag_ms, wait_ms, answer }
             })));
         }
@@ -187,7 +191,7 @@ impl Readers {
             let (shape, at) = (query.shape(), Instant::now());
             let reply = self.send(&query, true).await;
             let wait_ms = milliseconds_since(at);
-            let answer = self.read(query, reply, true).await;
+            let answer = self.read(query, None, reply, true).await;
             asked.push(Asked {
                 shape,
                 scheduled_s: (at - start).as_secs_f64(),
@@ -199,6 +203,12 @@ impl Readers {
         asked
     }
 
+    /// As [`Readers::one_at_a_time`], for queries that are not timed.
+    pub async fn several_at_a_time(&self, queries: Vec<Query>) -> Vec<Asked> {
+        let each = stream::iter(queries).map(|query| self.one_at_a_time(vec![query]));
+        each.buffered(UNTIMED_AT_ONCE).concat().await
+    }
+
     /// The reply, and its floor.
     async fn send(&self, query: &Query, keep_body: bool) -> Result<(Reply, u64), QueryFailure> {
         let floor = self.client.highest_commit();
@@ -208,6 +218,7 @@ impl Readers {
     async fn read(
         &self,
         query: Query,
+        drawn_with: Option<Dice>,
         reply: Result<(Reply, u64), QueryFailure>,
         is_sampled: bool,
     ) -> Result<Answer, QueryFailure> {
@@ -217,8 +228,8 @@ impl Readers {
             let ((done, reading), numbers) = (oneshot::channel(), self.numbers);
             rayon::spawn(move || {
                 let digest = Digest::of_json(&reply.body.concat(), &query.layout(), numbers);
-                let _ =
-                    done.send(Box::new(Reading { query, digest: digest.map_err(|why| format!("{why:#}")) }));
+                let digest = digest.map_err(|why| format!("{why:#}"));
+                let _ = done.send(Box::new(Reading { query, digest, drawn_with }));
             });
             answer.reading = Some(reading.await.expect("a panic in the thread pool aborts the process"));
         }

@@ -17,7 +17,7 @@ use crate::graph::Graph;
 
 /// A point in the store's history. Runs are counted too, because commit numbers may start again in a store
 /// that was restored from a backup, or that names no commits and has them counted for it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment {
     pub run: u32,
     pub commit: u64,
@@ -106,6 +106,15 @@ impl Record {
 
     pub fn moment(&self, commit: u64) -> Moment {
         Moment { run: self.run, commit }
+    }
+
+    /// Just after the last write that made `commit` or an earlier one.
+    pub fn moment_of(&self, commit: u64) -> Moment {
+        let moments = self.writes.iter().filter_map(|(_, outcome)| match outcome {
+            Outcome::Committed(moment) if moment.commit <= commit => Some(*moment),
+            _ => None,
+        });
+        moments.max().unwrap_or(Moment { run: 0, commit: 0 })
     }
 
     /// Everything committed so far comes before every commit from now on.

@@ -1,0 +1,49 @@
+"""What every phase needs: the kit, this machine's folders, and ways to reach the cluster."""
+
+import argparse
+import json
+import os
+import ssl
+import subprocess
+import tomllib
+import urllib.request
+from collections.abc import Callable
+from email.message import Message
+from pathlib import Path
+from typing import Any, TypeAlias
+
+Phases: TypeAlias = "argparse._SubParsersAction[argparse.ArgumentParser]"
+
+
+class Kit:
+    def __init__(self, folder: Path, work: Path, out: Path) -> None:
+        self.folder, self.work, self.out = folder.resolve(), work.resolve(), out.resolve()
+        for made in (self.work, self.out):
+            made.mkdir(parents=True, exist_ok=True)
+        run = json.loads((folder / "run.json").read_text())
+        self.triples: str = run["triples"]
+        self.machines: list[dict[str, Any]] = tomllib.loads((folder / "cluster.toml").read_text())["machines"]
+        self.urls = [f"https://{machine['host']}:{machine['port']}" for machine in self.machines]
+        authority = str(self.folder / "certificates/ca.pem")
+        hosts = ",".join(machine["host"] for machine in self.machines)
+        os.environ.update(HEXAD_TOKEN=run["token"], HEXAD_CA=authority, NO_PROXY=hosts, no_proxy=hosts)
+        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority))
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
+        self.opener.addheaders = [("Authorization", f"Bearer {run['token']}")]
+
+    def command(self, *words: object) -> list[str]:
+        return [str(self.folder / "hexad"), *map(str, words)]
+
+    def hexad(self, *words: object) -> None:
+        subprocess.run(self.command(*words), check=True)
+
+    def request(self, url: str, form: bytes | None = None, timeout: float = 5) -> tuple[str, Message]:
+        """Raises OSError unless it succeeds."""
+        with self.opener.open(url, form, timeout) as reply:
+            return reply.read().decode(), reply.headers
+
+
+def add_phase(phases: Phases, run: Callable[[Kit, argparse.Namespace], None]) -> argparse.ArgumentParser:
+    phase = phases.add_parser(run.__name__, help=run.__doc__)
+    phase.set_defaults(run=run)
+    return phase

@@ -1,0 +1,119 @@
+"""The phases on a machine that has a node."""
+
+import argparse
+import collections
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .kit import Kit, Phases, add_phase
+
+SAMPLE_SECONDS = 10
+LOG_KINDS_KEPT = 40
+PROFILE_LINES = 70
+
+
+def add_phases(phases: Phases) -> None:
+    for run in (start, load, kill, digest):
+        add_phase(phases, run)
+    add_phase(phases, sample).add_argument("--seconds", type=int, default=7200)
+    phase = add_phase(phases, profile)
+    phase.add_argument("name")
+    phase.add_argument("--seconds", type=int, default=10)
+
+
+def node_pid(kit: Kit, index: int) -> int:
+    return int((kit.work / f"cluster/run/{index + 1}.pid").read_text().split()[0])
+
+
+def start(kit: Kit, args: argparse.Namespace) -> None:
+    """Starts this machine's node, on the data that it has."""
+    host, config = kit.machines[args.index]["host"], kit.folder / "cluster.toml"
+    with (kit.out / "starts.txt").open("a") as log:
+        print(f"started at {time.time():.1f}", file=log, flush=True)
+        words = [f"--dir={kit.work / 'cluster'}", f"--config={config}", f"--host={host}", f"--only={args.index + 1}"]
+        subprocess.run(kit.command("cluster", "up", *words), check=True, stdout=log)
+
+
+def kill(kit: Kit, args: argparse.Namespace) -> None:
+    """Kills this machine's node."""
+    os.kill(node_pid(kit, args.index), signal.SIGKILL)
+
+
+def load(kit: Kit, args: argparse.Namespace) -> None:
+    """Generates and loads this machine's part of the graph. Words after -- go to `hexad load`."""
+    generate = kit.command("generate", f"--triples={kit.triples}", f"--part={args.index}/{len(kit.urls)}")
+    loader = kit.command("load", f"--endpoint={kit.urls[args.index]}", f"--temp-dir={kit.work}", *args.options, "-")
+    with (kit.out / "load.txt").open("a", buffering=1) as log:
+        print(f"began at {time.time():.1f}", file=log)
+        with subprocess.Popen(generate, stdout=subprocess.PIPE) as graph:
+            pid = subprocess.Popen(loader, stdin=graph.stdout, stdout=log, stderr=log).pid
+            _, status, used = os.wait4(pid, 0)
+        cost = f"{used.ru_utime + used.ru_stime:.0f} s of CPU, {used.ru_maxrss >> 10} MiB"
+        print(f"ended at {time.time():.1f} with status {status + graph.returncode}; {cost}", file=log)
+
+
+def read_node(kit: Kit, index: int) -> dict[str, float]:
+    folder = Path(f"/proc/{node_pid(kit, index)}")
+    stat = (folder / "stat").read_text().rpartition(")")[2].split()
+    anonymous = (folder / "status").read_text().partition("RssAnon:")[2].split()[0]
+    return {"node_s": (int(stat[11]) + int(stat[12])) / 100, "node_mib": int(anonymous) >> 10}
+
+
+def sample(kit: Kit, args: argparse.Namespace) -> None:
+    """Notes what the machine and its node use, every ten seconds."""
+    columns = ["time", "busy_s", "wait_s", "stolen_s", "read_mib", "written_mib", "free_gib", "node_s", "node_mib"]
+    with (kit.out / "samples.csv").open("a", buffering=1) as log:
+        for _sample in range(args.seconds // SAMPLE_SECONDS):
+            time.sleep(SAMPLE_SECONDS - time.time() % SAMPLE_SECONDS)
+            user, nice, system, _, wait, irq, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+            paging = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+            row: dict[str, float] = {
+                "time": int(time.time()),
+                "busy_s": (user + nice + system + irq + soft) / 100,
+                "wait_s": wait / 100,
+                "stolen_s": stolen / 100,
+                "read_mib": int(paging["pgpgin"]) >> 10,
+                "written_mib": int(paging["pgpgout"]) >> 10,
+                "free_gib": round(shutil.disk_usage(kit.work).free / 2**30, 1),
+            }
+            try:
+                row |= read_node(kit, args.index)
+            except (OSError, IndexError):
+                pass
+            if log.tell() == 0:
+                print(",".join(columns), file=log)
+            print(",".join(str(row.get(column, "")) for column in columns), file=log)
+
+
+def profile(kit: Kit, args: argparse.Namespace) -> None:
+    """Samples the whole machine with perf."""
+    data = kit.work / "perf.data"
+    record = ["perf", "record", "-qa", "-e", "cpu-clock", "-F499", f"-o{data}", "sleep", str(args.seconds)]
+    subprocess.run(record, check=True)
+    with (kit.out / f"profile-{args.name}.txt").open("w") as log:
+        for keys in ("comm,dso", "symbol"):
+            report = ["perf", "report", "-q", "--stdio", f"-i{data}", f"--sort={keys}", "--percent-limit=0.2"]
+            lines = subprocess.run(report, check=True, capture_output=True, text=True).stdout.splitlines()
+            log.writelines(" ".join(line.split())[:150] + "\n" for line in lines[:PROFILE_LINES])
+
+
+def digest(kit: Kit, args: argparse.Namespace) -> None:
+    """Keeps the count, the first and the last of each kind of line in the node's log."""
+    kinds = collections.defaultdict(list)
+    for path in sorted((kit.work / "cluster/logs").iterdir(), reverse=True):
+        for line in path.read_text(errors="replace").splitlines():
+            try:
+                entry = json.loads(line)
+                kind = f"{entry['level']} {entry.get('fields', entry).get('message')}"
+            except (ValueError, KeyError, TypeError):
+                kind = line
+            kinds[re.sub(r"\d+", "N", kind)[:100]].append(line[:700])
+    chosen = sorted(kinds.items(), key=lambda item: (item[0].startswith("INFO"), -len(item[1])))[:LOG_KINDS_KEPT]
+    kept = {kind: {"count": len(lines), "first": lines[0], "last": lines[-1]} for kind, lines in chosen}
+    (kit.out / "log.json").write_text(json.dumps(kept))
