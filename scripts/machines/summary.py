@@ -3,6 +3,7 @@
 import argparse
 import collections
 import csv
+import itertools
 import json
 import re
 import subprocess
@@ -12,7 +13,8 @@ from .kit import Kit, Phases, add_phase
 
 
 def add_phases(phases: Phases) -> None:
-    add_phase(phases, check).add_argument("folder", type=Path, help="the client's")
+    phase = add_phase(phases, check)
+    phase.add_argument("folder", type=Path, help="the client's")
     phase = add_phase(phases, summarise)
     phase.add_argument("folders", type=Path, nargs="+", help="the servers'")
     phase.add_argument("--period", type=int, default=60, help="in seconds")
@@ -27,7 +29,7 @@ def check(kit: Kit, args: argparse.Namespace) -> None:
         if sorted(census) != sorted((args.folder / f"star-{commit}.csv").read_text().split()[1:]):
             raise SystemExit(f"WRONG: the star at commit {commit}")
         print(f"the star's {sum(int(line.split(',')[1]) for line in census)} bindings are right at commit {commit}")
-    kit.hexad(*oracle, f"--check-saved={kit.work / 'answers'}")
+    kit.hexad(*oracle, f"--check-saved={kit.work / 'answers'}", "--edges-max=1M")
 
 
 def spread(values: list[float]) -> str:
@@ -57,7 +59,7 @@ def print_samples(paths: list[Path], period: int) -> None:
     periods: dict[int, dict[str, list[float]]] = collections.defaultdict(lambda: collections.defaultdict(list))
     for path in paths:
         rows = [row for row in csv.DictReader(path.read_text().splitlines()) if int(row["time"]) % period < 10]
-        for before, after in zip(rows, rows[1:], strict=False):
+        for before, after in itertools.pairwise(rows):
             figures, seconds = periods[int(before["time"]) // period * period], int(after["time"]) - int(before["time"])
             for name in ("busy_s", "node_s", "wait_s", "stolen_s", "read_mib", "written_mib"):
                 if before[name] and after[name] and float(after[name]) >= float(before[name]):

@@ -125,6 +125,9 @@ pub struct BenchArgs {
     /// Checks the answers that --save-answers has put in this file, and sends nothing.
     #[arg(long, value_name = "FILE", requires = "record", conflicts_with = "save_answers")]
     pub check_saved: Option<PathBuf>,
+    /// With --check-saved, leaves a query of the varied mix unchecked if it follows more edges than this.
+    #[arg(long, value_name = "N", requires = "check_saved", value_parser = parse_count)]
+    pub edges_max: Option<u64>,
     /// Prints how many entities each class has at this commit, as CSV, and sends nothing.
     #[arg(long, value_name = "COMMIT", requires = "record", conflicts_with = "check_saved")]
     pub print_census: Option<u64>,
@@ -162,7 +165,12 @@ impl BenchArgs {
             return Ok(());
         }
         if let Some(path) = &self.check_saved {
-            let verdict = saved::check(path, &graph, &self.existing_record(&graph)?)?;
+            let edges_max = self.edges_max.unwrap_or(u64::MAX);
+            let verdict = saved::check(path, &graph, &self.existing_record(&graph)?, edges_max)?;
+            verdict
+                .too_large
+                .iter()
+                .for_each(|(shape, count)| println!("{shape}: {count} too large to check"));
             verdict.faults.iter().for_each(|fault| println!("WRONG: {fault}"));
             println!("{} answers checked, {} wrong", verdict.checked, verdict.wrong);
             ensure!(verdict.wrong == 0, "the runs are void: the store gave wrong answers");

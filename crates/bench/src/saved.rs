@@ -42,7 +42,7 @@ pub fn save(path: &Path, mix_seed: Option<u64>, readings: &mut Vec<(&Reading, Mo
         .with_context(|| format!("cannot save answers in {}", path.display()))
 }
 
-pub fn check(path: &Path, graph: &Graph, record: &Record) -> Result<Verdict> {
+pub fn check(path: &Path, graph: &Graph, record: &Record, edges_max: u64) -> Result<Verdict> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let (mut mixes, mut readings) = (FxHashMap::default(), Vec::new());
     for (number, line) in (1..).zip(text.lines()) {
@@ -57,6 +57,11 @@ pub fn check(path: &Path, graph: &Graph, record: &Record) -> Result<Verdict> {
     }
     ensure!(!readings.is_empty(), "{} has no answers", path.display());
     let mut verdict = Verdict::default();
-    verdict.check_rows(graph, record, readings.iter().map(|(reading, at)| (reading, *at)).collect())?;
+    verdict.check_rows(
+        graph,
+        record,
+        readings.iter().map(|(reading, at)| (reading, *at)).collect(),
+        edges_max,
+    )?;
     Ok(verdict)
 }

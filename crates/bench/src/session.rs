@@ -306,7 +306,7 @@ impl Session {
         if let Some(path) = self.args.save_answers.as_ref().filter(|_| self.names_commits) {
             saved::save(path, self.args.template_seed(), &mut readings)?;
         }
-        verdict.check_rows(&self.graph, &record, readings)
+        verdict.check_rows(&self.graph, &record, readings, u64::MAX)
     }
 
     /// Looks up the last generated entities, the first that writes would add, and some that they did add

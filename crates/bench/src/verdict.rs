@@ -4,6 +4,8 @@
 //! read, that had been seen before the request was sent. Sampled answers are checked by the oracle at the
 //! commit they name. Together: each answer is one committed snapshot, with every acknowledged write in it.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -25,6 +27,9 @@ pub struct Verdict {
     pub wrong_by_shape: FxHashMap<Shape, usize>,
     pub checked: usize,
     pub wrong: usize,
+    /// How many answers of each shape the oracle gave up on.
+    #[serde(skip)]
+    pub too_large: BTreeMap<String, usize>,
     /// The first few, in words.
     pub faults: Vec<String>,
     /// The first few queries whose rows were wrong.
@@ -81,12 +86,17 @@ impl Verdict {
         graph: &Graph,
         record: &Record,
         readings: Vec<(&Reading, Moment)>,
+        edges_max: u64,
     ) -> Result<()> {
         let queries: Vec<_> = readings.iter().map(|(reading, _)| &reading.query).collect();
         let mut oracle = Oracle::new(graph, record, &queries)?;
         let asked: Vec<_> = readings.iter().map(|(reading, at)| (&reading.query, *at)).collect();
-        let expected = oracle.expected_each(&asked);
+        let expected = oracle.expected_within(&asked, edges_max);
         for ((Reading { query, digest, .. }, at), expected) in readings.into_iter().zip(expected) {
+            let Some(expected) = expected else {
+                *self.too_large.entry(query.shape().to_string()).or_default() += 1;
+                continue;
+            };
             self.checked += 1;
             *self.checked_by_shape.entry(query.shape()).or_default() += 1;
             let found = match digest {

@@ -28,6 +28,18 @@ fn is_long(query: &Query) -> bool {
 }
 
 #[test]
+fn the_oracle_gives_up_only_on_queries_that_follow_too_many_edges() {
+    let graph = Graph::new(100_000, 1).unwrap();
+    let queries =
+        Vec::from_iter(Mix::varied(3).entries().iter().map(|entry| entry.draw(&graph, &mut Dice::new(1))));
+    let asked = Vec::from_iter(queries.iter().map(|query| (query, Moment::LATEST)));
+    let mut oracle = Oracle::new(&graph, &Record::open(None, &graph).unwrap(), &[]).unwrap();
+    let (bounded, all) = (oracle.expected_within(&asked, 100), oracle.expected_each(&asked));
+    assert!((20..90).contains(&bounded.iter().flatten().count()));
+    assert!(bounded.iter().zip(all).all(|(bounded, right)| bounded.is_none_or(|it| it == right)));
+}
+
+#[test]
 fn every_seed_gives_its_own_hundred_templates_in_standard_sparql() {
     let graph = Graph::new(100_000, 1).unwrap();
     let texts =

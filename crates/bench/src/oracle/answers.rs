@@ -6,8 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::backward::Wanted;
-use super::{Oracle, Row, templates};
+use super::{Oracle, Row, Unanswered, templates};
 use crate::graph::{Entity, Kind, LATEST_YEAR, LG, Link, Predicate, Status, Value, YEARS};
 use crate::workload::{Edge, Moment, Query};
 
@@ -41,8 +40,8 @@ pub(super) struct Snapshot<'a> {
 }
 
 impl Oracle<'_> {
-    /// Fails, with no rows, for a query of the varied mix that needs more backward edges.
-    pub(super) fn answer(&self, query: &Query, at: Moment, emit: Emit) -> Result<(), Wanted> {
+    /// Fails, with no rows, for a query of the varied mix that needs more backward edges, or too many.
+    pub(super) fn answer(&self, query: &Query, at: Moment, emit: Emit) -> Result<(), Unanswered> {
         let graph = Snapshot { oracle: self, at };
         match *query {
             Query::CompoundStar { compound } => graph.compound_star(compound, emit),

@@ -47,6 +47,13 @@ pub struct Oracle<'a> {
     /// Papers by year and journal.
     volumes: Inbound,
     backward: Backward,
+    /// It gives up a query of the varied mix that follows more.
+    edges_max: u64,
+}
+
+enum Unanswered {
+    Wants(Wanted),
+    TooLarge,
 }
 
 impl<'a> Oracle<'a> {
@@ -99,7 +106,7 @@ impl<'a> Oracle<'a> {
             (Link::SubClassOf, children),
             (Link::Condition, conditions),
         ]);
-        Ok(Oracle { graph, history, inbound, volumes, backward: Backward::default() })
+        Ok(Oracle { graph, history, inbound, volumes, backward: Backward::default(), edges_max: u64::MAX })
     }
 
     /// The right answer to one query.
@@ -109,13 +116,22 @@ impl<'a> Oracle<'a> {
 
     /// The right answers to many queries, which share the passes over the generator.
     pub fn expected_each(&mut self, queries: &[(&Query, Moment)]) -> Vec<Digest> {
+        self.expected_within(queries, u64::MAX).into_iter().flatten().collect()
+    }
+
+    /// As [`Oracle::expected_each`], but with `None` for a query of the varied mix that follows over `edges_max` edges.
+    pub fn expected_within(&mut self, queries: &[(&Query, Moment)], edges_max: u64) -> Vec<Option<Digest>> {
+        self.edges_max = edges_max;
         let mut digests = vec![None; queries.len()];
         loop {
-            let try_one = |(digest, &(query, at)): (&mut Option<Digest>, &(&Query, Moment))| {
+            let try_one = |(digest, &(query, at)): (&mut Option<Option<Digest>>, &(&Query, Moment))| {
                 let mut digester = Digester::new(&query.layout());
-                let missing = self.answer(query, at, &mut |row| digester.add(row)).err();
-                *digest = missing.is_none().then(|| digester.finish());
-                missing
+                *digest = Some(match self.answer(query, at, &mut |row| digester.add(row)) {
+                    Ok(()) => Some(digester.finish()),
+                    Err(Unanswered::TooLarge) => None,
+                    Err(Unanswered::Wants(missing)) => return Some(missing),
+                });
+                None
             };
             let pending = digests.par_iter_mut().zip(queries).filter(|(digest, _)| digest.is_none());
             let wanted: Wanted = pending.filter_map(try_one).reduce(Wanted::default, |mut all, more| {
@@ -123,6 +139,7 @@ impl<'a> Oracle<'a> {
                 all
             });
             if wanted.is_empty() {
+                self.edges_max = u64::MAX;
                 return digests.into_iter().flatten().collect();
             }
             self.backward.gather(self.graph, &self.history, wanted);
@@ -139,7 +156,7 @@ impl<'a> Oracle<'a> {
     ) -> Result<Vec<String>> {
         let mut excess = BTreeMap::<String, i64>::new();
         let mut count = |row: &Row, times| *excess.entry(spell(row)).or_default() += times;
-        while let Err(wanted) = self.answer(query, at, &mut |row| count(row, -1)) {
+        while let Err(Unanswered::Wants(wanted)) = self.answer(query, at, &mut |row| count(row, -1)) {
             self.backward.gather(self.graph, &self.history, wanted);
         }
         results::read_rows(json, &query.layout().columns, numbers, &mut |row| count(row, 1))?;

@@ -2,11 +2,12 @@
 //!
 //! The solutions go to [`Table`], which applies the modifiers.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use rustc_hash::FxHashSet;
 
+use super::Unanswered;
 use super::answers::{Emit, Snapshot};
 use super::backward::Wanted;
 use super::table::Table;
@@ -22,12 +23,13 @@ type Next<'a> = &'a mut dyn FnMut(&mut Solution) -> ControlFlow<()>;
 struct Evaluator<'a> {
     snapshot: &'a Snapshot<'a>,
     missing: RefCell<Wanted>,
+    edges_followed: Cell<u64>,
 }
 
 /// Emits the answer's rows; a true `ASK` has one row with no columns. If the query needs backward edges that
 /// have not been gathered, it emits nothing and returns the ones that it came across.
-pub(super) fn answer(snapshot: &Snapshot, query: &Instance, emit: Emit) -> Result<(), Wanted> {
-    let evaluator = Evaluator { snapshot, missing: RefCell::default() };
+pub(super) fn answer(snapshot: &Snapshot, query: &Instance, emit: Emit) -> Result<(), Unanswered> {
+    let evaluator = Evaluator { snapshot, missing: RefCell::default(), edges_followed: Cell::new(0) };
     let (clauses, solution) = (&query.template.clauses, &mut query.constants.clone());
     match &query.template.form {
         Form::Ask => {
@@ -69,9 +71,16 @@ fn bound(solution: &Solution, var: Var) -> &Term {
 }
 
 impl Evaluator<'_> {
-    fn finish(self) -> Result<(), Wanted> {
+    fn has_given_up(&self) -> bool {
+        self.edges_followed.get() > self.snapshot.oracle.edges_max
+    }
+
+    fn finish(self) -> Result<(), Unanswered> {
+        if self.has_given_up() {
+            return Err(Unanswered::TooLarge);
+        }
         let missing = self.missing.into_inner();
-        if missing.is_empty() { Ok(()) } else { Err(missing) }
+        if missing.is_empty() { Ok(()) } else { Err(Unanswered::Wants(missing)) }
     }
 
     fn exists(&self, clauses: &[Clause], solution: &mut Solution) -> bool {
@@ -80,6 +89,9 @@ impl Evaluator<'_> {
 
     /// Calls `done` with every extension of `solution` that satisfies `clauses`.
     fn solve(&self, clauses: &[Clause], solution: &mut Solution, done: Next) -> ControlFlow<()> {
+        if self.has_given_up() {
+            return Break(());
+        }
         let Some((clause, rest)) = clauses.split_first() else { return done(solution) };
         let next: Next = &mut |solution| self.solve(rest, solution, done);
         let passes = match *clause {
@@ -123,12 +135,17 @@ impl Evaluator<'_> {
 
     /// The ends of the path, each as often as it is reached; a closure reaches each once.
     fn follow(&self, start: &Term, path: &Path) -> Vec<Term> {
+        let counted = |ends: Vec<Term>| {
+            self.edges_followed.update(|edges| edges + ends.len() as u64);
+            ends
+        };
         match path {
+            _ if self.has_given_up() => Vec::new(),
             Path::Forward(predicate) => match *start {
-                Term::Entity(entity) => self.objects(entity, *predicate),
+                Term::Entity(entity) => counted(self.objects(entity, *predicate)),
                 _ => Vec::new(),
             },
-            Path::Backward(predicate) => self.subjects(*predicate, start),
+            Path::Backward(predicate) => counted(self.subjects(*predicate, start)),
             Path::Sequence(first, second) => {
                 self.follow(start, first).iter().flat_map(|between| self.follow(between, second)).collect()
             }
