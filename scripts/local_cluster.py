@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -26,6 +27,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--store-cores", default=all_cores)
     parser.add_argument("--client-cores", default=all_cores)
     parser.add_argument("--port", default=7878)
+    parser.add_argument("--bands", action="store_true", help="sets bands from a sample of the graph")
     parser.add_argument("--before-load", help="a shell command to run on the empty cluster, whose URL is $ENDPOINT")
     parser.add_argument("--results", type=Path, help="a folder that keeps the reports")
 
@@ -77,6 +79,10 @@ def loaded_cluster(args: argparse.Namespace) -> Iterator[Cluster]:
             if args.before_load:
                 subprocess.run(args.before_load, shell=True, check=True, env={**os.environ, "ENDPOINT": cluster.urls[0]})
             generate = on_cores(args.client_cores, args.client, "generate", "--triples", args.triples)
+            if args.bands:
+                with subprocess.Popen([*generate, "--part=1/10"], stdout=subprocess.PIPE) as sample:
+                    bands = [*cluster.hexad, "cluster", "bands", f"--endpoint={cluster.urls[0]}", "-"]
+                    subprocess.run(bands, stdin=sample.stdout, stdout=sys.stderr, check=True)
             with subprocess.Popen(generate, stdout=subprocess.PIPE) as graph:
                 load = [*cluster.hexad, "load", "-q", f"--endpoint={cluster.urls[0]}", f"--temp-dir={folder}"]
                 subprocess.run(load, stdin=graph.stdout, check=True)

@@ -8,7 +8,7 @@ use hexad_model::{Term, TermRef};
 use rustc_hash::FxHashMap;
 
 /// An object is a hub if one quad in this many has it, so this is also the most hubs that a load declares.
-const HUB_ONE_IN: u64 = 4096;
+pub(crate) const HUB_ONE_IN: u64 = 4096;
 /// Fewer entries than this burden no shard.
 const HUB_QUADS_MIN: u64 = 2048;
 /// What goes uncounted is at most a quarter of a hub's threshold.

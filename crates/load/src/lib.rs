@@ -23,6 +23,7 @@
 #[macro_use]
 extern crate hexad_console;
 
+mod bands;
 mod cluster;
 mod command;
 mod export;
@@ -47,6 +48,7 @@ mod standard_output;
 mod term_table;
 mod terms;
 
+pub use bands::{BandsArgs, bands};
 pub use cluster::Connection;
 pub use command::{LoadArgs, OUTCOME_UNKNOWN, load};
 pub use export::backup::{BackupArgs, RestoreArgs, backup, restore};

@@ -10,6 +10,7 @@
 //! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
 //! and `stage` hands that to the [dispatcher](crate::dispatch).
 
+mod census;
 mod chain;
 mod closure;
 mod correlate;
@@ -51,12 +52,17 @@ use crate::worker::Context;
 /// What a node remembers from one query to the next: statistics and hints, never results.
 pub(crate) struct Caches {
     statistics: statistics::Cache,
+    census: census::Census,
     hints: closure::Hints,
 }
 
 impl Caches {
     pub fn new(env: &Env) -> Self {
-        Self { statistics: statistics::Cache::default(), hints: closure::Hints::new(env) }
+        Self {
+            statistics: statistics::Cache::default(),
+            census: census::Census::start(env),
+            hints: closure::Hints::new(env),
+        }
     }
 }
 
@@ -148,11 +154,17 @@ impl<'a> Planner<'a> {
         statistics::Statistics {
             context,
             cache: &caches.statistics,
+            census: self.census(),
             hubs: &layout.hubs,
             constants,
             anchor: self.dispatcher.anchor.as_deref(),
             near_shard: *near_shard,
         }
+    }
+
+    /// `None` where one shard is a fair sample of all.
+    fn census(&self) -> Option<&census::Census> {
+        (!self.layout.bands.is_empty() && self.shards() > 1).then_some(&self.caches.census)
     }
 
     fn tuned(&self, value: f64) -> f64 {

@@ -11,6 +11,7 @@ use hexad_plan::{Group, Slot, Triple};
 use hexad_sparql::{Expr, ranges_within};
 
 use super::Planner;
+use super::census::{Question, Tally};
 use crate::protocol::Estimate;
 
 /// If the group can start from this few rows, counting a range would cost more than it could save.
@@ -49,9 +50,7 @@ impl Planner<'_> {
             Some((triple, atom, self.constants[predicate], var, ranges))
         });
         for (triple, atom, predicate, var, ranges) in ranged.take(COUNTS_MAX).collect::<Vec<_>>() {
-            let entries = self.sample_objects(predicate, ranges.clone()).await?;
-            let rows = (entries as f64 / self.context.header.routes[usize::from(self.near_shard)].0.share())
-                .max(1.0);
+            let rows = self.count_objects(predicate, ranges.clone()).await?.max(1.0);
             if rows <= atom.rows * self.tuned(SOUGHT_SHARE_MAX) {
                 atom.rows = rows;
                 for column in &mut atom.columns {
@@ -64,10 +63,21 @@ impl Planner<'_> {
         Ok(seeks)
     }
 
-    /// About how many entries of the `predicate` the near shard has for some ranges of `objects`.
-    pub(super) async fn sample_objects(&self, predicate: Id, objects: Vec<Range<Id>>) -> Result<u64> {
-        let (target, prefixes) = (self.context.target(self.near_shard), vec![(Order::Pos, vec![predicate])]);
-        let request = Estimate { target, prefixes, within: Some(objects) };
-        Ok(self.context.call_alone(self.near_shard, request).await?.iter().map(|(entries, _)| entries).sum())
+    /// About how many entries the `predicate` has for some ranges of `objects`, judging by one shard.
+    pub(super) async fn count_objects(&self, predicate: Id, objects: Vec<Range<Id>>) -> Result<f64> {
+        let (shard, share) = match self.census() {
+            None => (self.near_shard, self.context.header.routes[usize::from(self.near_shard)].0.share()),
+            // Common values are hubs, whose entries are only in the band of their subjects.
+            Some(census) => {
+                let question = Question::about_objects(predicate, false);
+                let Tally { entries, densest, .. } =
+                    census.tallies(&self.context, vec![question]).await?[&question];
+                (self.context.router.owner(densest.0), densest.1.max(1) as f64 / entries.max(1) as f64)
+            }
+        };
+        let (target, prefixes) = (self.context.target(shard), vec![(Order::Pos, vec![predicate])]);
+        let estimates =
+            self.context.call_alone(shard, Estimate { target, prefixes, within: Some(objects) }).await?;
+        Ok(estimates.iter().map(|(entries, _)| entries).sum::<u64>() as f64 / share)
     }
 }

@@ -1,8 +1,9 @@
 //! What the planner knows about the data.
 //!
 //! Hashing makes every shard a fair sample of the whole. So a predicate's counts are read from the nearest
-//! shard's indexes and scaled up, and nothing has to be gathered or kept current. The count for a constant
-//! is on one shard only. It costs a round trip, and is fetched only if there is a choice of where to start.
+//! shard's indexes and scaled up, and nothing has to be gathered or kept current. With bands they come from the
+//! [census](super::census). The count for a constant is on one shard only. It costs a round trip, and is fetched only
+//! if there is a choice of where to start.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use super::census::{Census, Question};
 use super::star::centres_of_union;
 use crate::dispatch::Anchor;
 use crate::physical::ShardIndex;
@@ -59,6 +61,7 @@ struct Ranges {
 pub(super) struct Statistics<'a> {
     pub context: &'a Context,
     pub cache: &'a Cache,
+    pub census: Option<&'a Census>,
     pub hubs: &'a Hubs,
     /// The ids of the query's constants.
     pub constants: &'a [Id],
@@ -199,11 +202,22 @@ impl Statistics<'_> {
     }
 
     /// Each range is counted on the given shard or, without one, sampled.
-    async fn counts(&self, wanted: Vec<(Range, Option<ShardIndex>)>) -> Result<FxHashMap<Range, Count>> {
+    async fn counts(&self, mut wanted: Vec<(Range, Option<ShardIndex>)>) -> Result<FxHashMap<Range, Count>> {
         let (cache, now) = (&self.cache.0, Instant::now());
         let (mut counts, mut asked) =
             (FxHashMap::default(), BTreeMap::<ShardIndex, Vec<(Range, f64)>>::new());
         counts.reserve(wanted.len());
+        if let Some(census) = self.census {
+            let everywhere = wanted.extract_if(.., |(_, home)| home.is_none());
+            let questions =
+                everywhere.map(|((order, prefix), _)| Question { order, prefix, is_for_stored: false });
+            for (question, tally) in census.tallies(self.context, questions.collect()).await? {
+                let [entries, distinct] = [tally.entries, tally.distinct].map(|count| count.max(1) as f64);
+                if !question.is_for_stored {
+                    counts.insert((question.order, question.prefix), Count { entries, distinct });
+                }
+            }
+        }
         let sample_scale = 1.0 / self.context.header.routes[usize::from(self.near_shard)].0.share();
         for (range, home) in wanted {
             match cache.lock().get(&range).filter(|(_, read_at)| now < *read_at + KEEP) {

@@ -3,11 +3,12 @@
 //! A label lives on the shard of its own hash. So if each of n tasks tests a few hundred labels, they make n² calls, where
 //! a stage that takes the rows to their labels makes n.
 
-use hexad_model::{Id, Result, TermKind};
+use hexad_model::{Id, Result};
 use hexad_plan::order::{FILTER_SELECTIVITY, Site, shards_reached};
 use hexad_plan::{Group, Kind, Plan, Select, Slot, Triple, Var};
 use hexad_sparql::Expr;
 
+use super::census::{Question, stored_ids};
 use super::{Fragment, Planner, RequiredProperties};
 
 /// A further stage is a further wait, which is worth this many calls.
@@ -79,10 +80,15 @@ impl Planner<'_> {
     pub(super) async fn has_text(&self, triples: &[Triple], var: Var) -> Result<bool> {
         let binding = triples.iter().find(|triple| triple.object == Slot::Var(var));
         let Some(&Triple { predicate: Slot::Const(predicate), .. }) = binding else { return Ok(true) };
-        let first_unstored = Id::temporary(TermKind::Iri, 0, 0);
-        let mut entries = [0; 2];
-        for (entries, objects) in entries.iter_mut().zip([Id(0)..first_unstored, first_unstored..Id::MAX]) {
-            *entries = Box::pin(self.sample_objects(self.constants[predicate], vec![objects])).await?;
+        if let Some(census) = self.census() {
+            let [all, stored] =
+                [false, true].map(|it| Question::about_objects(self.constants[predicate], it));
+            let tallies = census.tallies(&self.context, vec![all, stored]).await?;
+            return Ok(2 * tallies[&stored].entries > tallies[&all].entries);
+        }
+        let mut entries = [0.0; 2];
+        for (entries, objects) in entries.iter_mut().zip([stored_ids(), stored_ids().end..Id::MAX]) {
+            *entries = Box::pin(self.count_objects(self.constants[predicate], vec![objects])).await?;
         }
         // Few different numbers may all be on other shards, whereas texts that are worth going to are on every one.
         Ok(entries[0] > entries[1])

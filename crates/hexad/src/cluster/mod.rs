@@ -58,6 +58,8 @@ pub enum Command {
         #[command(flatten)]
         endpoint: crate::client::Endpoint,
     },
+    /// Give each namespace of a sample a band of shards, so that queries wake fewer. The cluster must be new
+    Bands(crate::client::Bulk<hexad_load::BandsArgs>),
     /// Turn the new format on for good, once every node runs a version of hexad that has it
     Upgrade(crate::client::Endpoint),
     /// Stop all the nodes, and keep their data
@@ -78,6 +80,7 @@ impl Command {
             Self::Shards(endpoint) => shards::list(&endpoint).await,
             Self::Split { shard, endpoint } => shards::split(&endpoint, shard).await,
             Self::Copies { count, endpoint } => shards::set_copies(&endpoint, count).await,
+            Self::Bands(args) => Ok(args.run(hexad_load::bands).await??),
             Self::Upgrade(endpoint) => upgrade::run(&endpoint).await,
             Self::Down { dir } => {
                 let stopped = down(&Folder::new(&dir)?).await?;

@@ -246,13 +246,24 @@ impl Planner<'_> {
             buffer.push(batch.clone())?;
             return Ok((buffer.rows <= rows_max).then(|| Arc::new(buffer)));
         }
-        let tasks = fragment.shards(self.near_shard).len().max(1);
-        let task_rows_max = (2 * rows_max / tasks).max(TASK_ROWS_MIN).min(rows_max);
-        let fragment = fragment.project(required).then(Op::Truncate(task_rows_max as u64));
-        // Rows that are cut off here are not missing from the answer, because none of these is then used.
-        let was_truncated = std::mem::take(&mut self.truncated);
-        let buffer = self.collect(fragment).await?;
-        let is_whole = !std::mem::replace(&mut self.truncated, was_truncated) && buffer.rows <= rows_max;
-        Ok(is_whole.then_some(buffer))
+        let limit_among = |tasks: usize| (2 * rows_max / tasks.max(1)).max(TASK_ROWS_MIN).min(rows_max);
+        let mut task_rows_max = limit_among(fragment.shards(self.near_shard).len());
+        let mut next = Some(fragment.project(required));
+        while let Some(fragment) = next {
+            next = self.census().map(|_| fragment.clone());
+            // Rows that are cut off here are not missing from the answer, because none of these is then used.
+            let was_truncated = std::mem::take(&mut self.truncated);
+            let buffer = self.collect(fragment.then(Op::Truncate(task_rows_max as u64))).await?;
+            if !std::mem::replace(&mut self.truncated, was_truncated) {
+                return Ok((buffer.rows <= rows_max).then_some(buffer));
+            }
+            // With bands, a few of the tasks may have all the rows. No more than these can have been cut off.
+            let raised = limit_among(buffer.rows / task_rows_max.max(1));
+            if buffer.rows > rows_max || raised <= task_rows_max {
+                break;
+            }
+            task_rows_max = raised;
+        }
+        Ok(None)
     }
 }

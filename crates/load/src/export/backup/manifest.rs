@@ -1,6 +1,6 @@
 //! The manifest says what a whole backup consists of, and a restore believes it only after checking it.
 
-use hexad_model::Commit;
+use hexad_model::{Band, Commit};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +21,9 @@ pub(super) struct Manifest {
     /// Whether it took a token to read the cluster. Earlier versions did not say.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_token: bool,
+    /// The cluster's. The parts do not depend on them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bands: Vec<Band>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,8 +46,15 @@ impl Part {
 
 impl Manifest {
     pub fn new(commit: Commit, quads: u64, parts: Vec<Part>) -> Self {
-        let manifest =
-            Self { format_version: FORMAT_VERSION, commit, quads, parts, xxh3: None, needs_token: false };
+        let manifest = Self {
+            format_version: FORMAT_VERSION,
+            commit,
+            quads,
+            parts,
+            xxh3: None,
+            needs_token: false,
+            bands: Vec::new(),
+        };
         Self { xxh3: Some(manifest.checksum()), ..manifest }
     }
 

@@ -132,6 +132,7 @@ fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) ->
     put_part(last)?;
     let mut manifest = Manifest::new(commit, quads, parts.lock().clone());
     manifest.needs_token = needs_token;
+    manifest.bands = cluster.fetch_layout(commit)?.bands.list().to_vec();
     cluster.runtime.block_on(claim.finish(&manifest))?;
     Ok(manifest)
 }
@@ -198,7 +199,7 @@ fn restore_quads(
         }
         return files::Restore { cluster, settings, place, manifest, empty_at }.run(args.on_client);
     }
-    let Manifest { commit, quads, parts, needs_token, .. } =
+    let Manifest { commit, quads, parts, needs_token, bands, .. } =
         runtime.block_on(read_manifest(place)).map_err(refused)?;
     if args.at.is_some_and(|at| at != commit) {
         return Err(refused(Error::Invalid(format!(
@@ -207,6 +208,7 @@ fn restore_quads(
         ))));
     }
     let empty_at = Some(check_target(cluster, args, needs_token).map_err(refused)?);
+    crate::bands::restore(cluster, &bands).map_err(refused)?;
     let sources = parts.into_iter().map(|part| source(cluster, place.clone(), part)).collect();
     load(cluster, &Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at }, settings)
 }

@@ -3,7 +3,7 @@
 //! A manifest is named `backup-NUMBER-commit-COMMIT-ID.manifest`. The number orders them, since commits begin again
 //! in a restored cluster. The random id keeps two backups that begin together from sharing a name.
 
-use hexad_model::{BUCKETS, Commit, Error, Id, Result, Tokens};
+use hexad_model::{BUCKETS, Band, Commit, Error, Id, Result, Tokens};
 use hexad_node::backup::{MARKER, Place, ShardBackup};
 use hexad_stored::{Stored, Syntax, decode_record, encode_record};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,9 @@ pub struct FilesManifest {
     pub tokens: Tokens,
     /// Whether it took a token to read the cluster.
     pub needs_token: bool,
+    /// The ids mean nothing without them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bands: Vec<Band>,
 }
 
 impl Stored for FilesManifest {

@@ -64,6 +64,9 @@ fn prepare(
     progress: &ProgressBar,
 ) -> Result<Result<Vec<StageBackup>, Obstacle>> {
     let (manifest, layout) = (restore.manifest, session.fetch_layout(session.load)?);
+    if layout.bands.list() != manifest.bands {
+        return Ok(Err("this cluster has other bands than the backup"));
+    }
     let place = PlaceAddress::from_env(&restore.place.name)?;
     let calls = Vec::from_iter(layout.placement.shards().iter().map(|shard| StageBackup {
         load: session.load,

@@ -108,7 +108,8 @@ fn save_at(
         }
     }
     shards.sort_unstable_by_key(|saved| saved.shard);
-    Ok((FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token }, new_bytes))
+    let bands = layout.bands.list().to_vec();
+    Ok((FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token, bands }, new_bytes))
 }
 
 /// The replica that wrote a shard last time has the fewest new files. The other shards are spread over the nodes.

@@ -1,0 +1,106 @@
+//! `hexad cluster bands`: chooses [`Bands`] from a sample of the data, and gives them to an empty cluster.
+//!
+//! `sample` weighs the namespaces, and `choice` shares the buckets among them.
+
+mod choice;
+mod sample;
+
+use std::path::PathBuf;
+
+use hexad_model::{BUCKETS, Band, Bands, Error, Result};
+use hexad_node::load::{ReadCommit, SetBands};
+use indicatif::ProgressBar;
+use oxrdfio::RdfFormat;
+
+use self::sample::Sample;
+use crate::cluster::{Cluster, Connection};
+use crate::command::{Resources, interruptibly};
+use crate::input::source::{Source, parse_format};
+use crate::partitions::Partitions;
+use crate::scratch::ScratchSpace;
+use crate::settings::Settings;
+
+#[derive(Debug, clap::Args)]
+pub struct BandsArgs {
+    /// A sample of all that the cluster will hold, with each kind of thing in its true proportion; a million triples
+    /// are plenty. Files or folders, as for `hexad load`, or `-` for standard input
+    #[arg(value_name = "SAMPLE", required = true)]
+    files: Vec<PathBuf>,
+    /// The syntax: nt, nq, ttl, trig, rdf or jsonld [default: from each file's name; nq, which includes nt, for pipes]
+    #[arg(long, value_parser = parse_format)]
+    format: Option<RdfFormat>,
+    /// Only show the bands, which can never be changed once they are set
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    resources: Resources,
+}
+
+pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
+    // A sample is often cut out of a larger file, and a statement more or less changes nothing.
+    let settings = Settings { is_lenient: true, ..args.resources.settings() };
+    interruptibly(Cluster::connect(connection).await?, move |cluster| {
+        let list = choice::choose(&read_sample(cluster, &args, &settings)?)?;
+        if !args.dry_run {
+            cluster.layout().format.require(Bands::SINCE, "setting bands")?;
+            cluster.stop.check_signals()?;
+            cluster.ask_anyone(&SetBands(list.clone()))?;
+        }
+        if !settings.quiet {
+            print(&list, cluster.layout().placement.shards().len());
+            println!("Other terms are hashed over all shards.");
+            println!(
+                "{}",
+                if args.dry_run { "Nothing was changed." } else { "The bands are set. Now load the data." }
+            );
+        }
+        Ok(())
+    })
+    .await?
+}
+
+fn read_sample(cluster: &Cluster, args: &BandsArgs, settings: &Settings) -> Result<Sample> {
+    let mut sources = Vec::new();
+    for path in &args.files {
+        sources.extend(Source::all_at(path, args.format, None, false)?);
+    }
+    let (partitions, space) =
+        (Partitions::new(&cluster.layout()), ScratchSpace::new(settings.temp_dir.clone()));
+    Sample::of(&crate::input::parse(
+        &sources,
+        settings,
+        &partitions,
+        &space,
+        &ProgressBar::hidden(),
+        cluster,
+    )?)
+}
+
+fn print(list: &[Band], shards: usize) {
+    println!("buckets     shards  namespace");
+    for &Band { ref prefix, start, width } in list {
+        let (end, shards) = ((start + width - 1) % BUCKETS as u16 + 1, usize::from(width) * shards);
+        println!(
+            "{start:04}-{end:04} {:8.1}  {}",
+            shards as f64 / BUCKETS as f64,
+            prefix.trim_start_matches('<')
+        );
+    }
+}
+
+/// Gives a cluster that is about to be restored the bands of its backup, unless it has its own or can take none.
+pub(crate) fn restore(cluster: &Cluster, list: &[Band]) -> Result<()> {
+    if list.is_empty() || !cluster.layout().bands.is_empty() {
+        return Ok(());
+    }
+    match cluster
+        .layout()
+        .format
+        .require(Bands::SINCE, "that")
+        .and_then(|()| cluster.ask_anyone(&SetBands(list.to_vec())))
+    {
+        Err(Error::Invalid(reason)) => eprintln!("warning: the backup's bands are left out: {reason}."),
+        outcome => outcome?,
+    }
+    cluster.fetch_layout(cluster.ask_anyone(&ReadCommit)?).map(drop)
+}
