@@ -27,6 +27,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use generate::Generator;
+use hexad_model::Band;
+use hexad_node::load::{Call, SetBands};
 use hexad_tests::answers::{Answer, Endpoint, data_block};
 use hexad_tests::{Builder, Cluster};
 use libraries::Libraries;
@@ -67,6 +69,21 @@ fn twelve_nodes() -> Result<()> {
 fn cells() -> Result<()> {
     let builder = Cluster::builder().nodes(13).flag("--zones=1").set("scramble_plans", "true");
     Fuzzer::on(builder)?.run("cells", 5)
+}
+
+/// Each kind of term is on a few shards of its own, so no shard is a sample of the others.
+#[test]
+fn bands() -> Result<()> {
+    let mut fuzzer =
+        Fuzzer::on(Cluster::builder().nodes(6).flag("--shards=9").set("scramble_plans", "true"))?;
+    let namespaces = (0..200).map(|it| format!("<http://e/{it}/n"));
+    let prefixes = namespaces.chain(["_", "\"", "@en", "^"].map(String::from));
+    let band =
+        |(prefix, index): (String, u16)| Band { prefix, start: index * 301 % 4096, width: 32 << (index % 6) };
+    let call = postcard::to_stdvec(&SetBands(prefixes.zip(0..).map(band).collect()))?;
+    let cluster = fuzzer.cluster.as_ref().context("no cluster")?;
+    cluster.request(1, "POST", SetBands::PATH).bare_body(call).send().ok();
+    fuzzer.run("bands", 6)
 }
 
 /// Operators have room for a few rows, and batches hold four, so these small graphs spill and split.

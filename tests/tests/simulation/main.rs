@@ -16,6 +16,7 @@
 //!
 //! `plant-bugs.sh` shows that it can fail.
 
+mod bands;
 mod check;
 mod clients;
 mod cluster;
@@ -186,6 +187,14 @@ fn with_dead_nodes_in_several_zones_and_other_faults_the_loss_of_any_zone_loses_
 fn the_promises_hold_while_copies_are_added_and_removed() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| copies::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn with_bands_the_promises_hold_for_writes_loads_and_recoveries() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| bands::run(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
 }

@@ -36,7 +36,11 @@ pub fn start_clock() {
 /// With `has_unreadable_files`, reads fail and formats are unknown too, on top of the other faults.
 pub async fn run(world: World, seed: u64, has_unreadable_files: bool) -> History {
     start_clock();
-    let cluster = Cluster::found(world, seed);
+    run_on(Cluster::found(world, seed), has_unreadable_files).await
+}
+
+/// As [`run`], for a cluster that has just been founded.
+pub async fn run_on(cluster: Cluster, has_unreadable_files: bool) -> History {
     let failure = storm_and_recover(&cluster, has_unreadable_files).await.err();
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
     History { failure: panic.or(failure), ..cluster.history.take() }

@@ -330,10 +330,11 @@ async fn answer(env: Env, log: Log, replicas: Replicas, request: LookUp) -> Resu
 
 #[cfg(test)]
 mod tests {
-    use hexad_model::Cause;
+    use hexad_model::{Band, Cause, TermRef};
     use hexad_runtime::sim;
 
     use super::*;
+    use crate::load::{Call, SetBands};
     use crate::testing::{TestCluster, TestConfig};
 
     const PAUSE: Duration = Duration::from_secs(2);
@@ -359,6 +360,25 @@ mod tests {
                 let expected = [0..=0, 1..=2, 3..=3][behind as usize - 1].clone();
                 assert!(expected.contains(&paused_writers), "{paused_writers} paused, with {behind} behind");
             }
+        });
+    }
+
+    #[test]
+    fn a_shard_that_is_asked_by_hash_does_not_deny_a_term_of_another_band() {
+        sim::run(0, async |world| {
+            let config = TestConfig { shards: Some(2), ..TestConfig::new(3) };
+            let cluster = TestCluster::start_with(&world, config).await;
+            let (node, term) = (cluster.node(1), TermRef::from_encoded("<a/1"));
+            let placement = &cluster.layout().placement;
+            let by_hash = placement.shards()[placement.index_of(term.hashed_bucket())].id;
+            let band = Band { prefix: "<a/".into(), start: by_hash.end % 4096, width: 64 };
+            SetBands(vec![band]).answer(&node).await.unwrap();
+            let written = cluster.insert(2, &[["<a/1", "<p", "<o"]]).await.unwrap();
+
+            let request = LookUp { shard: by_hash, at_least: written, terms: [term].into_iter().collect() };
+            let found = answer(node.env().clone(), node.log().clone(), node.replicas().clone(), request);
+            let Found { ids, absent_at, .. } = found.await.unwrap();
+            assert!(ids == [None] && absent_at < written, "{ids:?} at {absent_at}");
         });
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
-use hexad_model::{Commit, Error, Format, Id, Layout, Order, Quad, Result, ShardId, Side, Term};
+use hexad_model::{Bands, Commit, Error, Format, Id, Layout, Order, Quad, Result, ShardId, Side, Term};
 use hexad_node::Node;
 use hexad_node::load::confined::{ConfinedClient, ListKind, ListWriter};
 use hexad_node::load::{Call, GetLayout, IdsOf};
@@ -118,7 +118,7 @@ impl<'a> Load<'a> {
         // Every other load speaks as in format 13, which later formats still take.
         let has_waves = self.id % 2 == 1 && opened.format >= Format::V14;
         let waves = shards.chunks(if has_waves { 2 + self.id as usize % 3 } else { 1 });
-        let ids = try_join_all(waves.map(|shards| self.number_terms(shards))).await?;
+        let ids = try_join_all(waves.map(|shards| self.number_terms(shards, &opened.bands))).await?;
         let ids: BTreeMap<Term, Id> = ids.into_iter().flatten().collect();
         let graph = ids[&self.graph];
         for step in [LoadStep::ClearAtCommit(graph), LoadStep::PinHubs(Vec::new())] {
@@ -160,19 +160,19 @@ impl<'a> Load<'a> {
         Ok(())
     }
 
-    async fn number_terms(&self, shards: &[ShardId]) -> Result<Vec<(Term, Id)>> {
+    async fn number_terms(&self, shards: &[ShardId], bands: &Bands) -> Result<Vec<(Term, Id)>> {
         let wave = ShardId { start: shards[0].start, end: shards[shards.len() - 1].end };
         let terms = self.triples.iter().flatten().chain([&self.graph]);
         let mut terms: Vec<Term> =
-            terms.filter(|term| wave.contains(term.as_ref().hashed_bucket())).cloned().collect();
-        terms.sort_by_key(|term| (term.as_ref().hashed_bucket(), term.clone()));
+            terms.filter(|term| wave.contains(bands.bucket(term.as_ref()))).cloned().collect();
+        terms.sort_by_key(|term| (bands.bucket(term.as_ref()), term.clone()));
         terms.dedup();
         let look_up = async |at| {
             let mut ids = Vec::new();
             for &shard in shards {
                 let call = |node: Arc<Node>| {
                     let terms =
-                        terms.iter().map(Term::as_ref).filter(|term| shard.contains(term.hashed_bucket()));
+                        terms.iter().map(Term::as_ref).filter(|term| shard.contains(bands.bucket(term)));
                     let call = IdsOf { shard, at, terms: terms.collect() };
                     async move { call.answer(&node).await }
                 };
@@ -187,7 +187,7 @@ impl<'a> Load<'a> {
         let new: Vec<usize> = (0..terms.len()).filter(|&index| ids[index].is_none()).collect();
         let mut counts = BTreeMap::new();
         for term in new.iter().map(|&index| terms[index].as_ref()) {
-            *counts.entry((term.kind(), term.hashed_bucket())).or_default() += 1;
+            *counts.entry((term.kind(), bands.bucket(term))).or_default() += 1;
         }
         let counts =
             ShardCounters::new(wave, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
@@ -198,11 +198,11 @@ impl<'a> Load<'a> {
         for &shard in shards {
             let (mut bytes, mut is_empty) = (Vec::new(), true);
             let mut writer = ListWriter::new(&mut bytes, ListKind::Terms);
-            for &index in new.iter().filter(|&&index| shard.contains(terms[index].as_ref().hashed_bucket())) {
+            for &index in new.iter().filter(|&&index| shard.contains(bands.bucket(terms[index].as_ref()))) {
                 let term = terms[index].as_ref();
                 let counter =
-                    next.entry(term.hashed_bucket()).or_insert(first.get(term.kind(), term.hashed_bucket()));
-                ids[index] = Some(Id::stored(term.kind(), term.hashed_bucket(), *counter));
+                    next.entry(bands.bucket(term)).or_insert(first.get(term.kind(), bands.bucket(term)));
+                ids[index] = Some(Id::stored(term.kind(), bands.bucket(term), *counter));
                 *counter += 1;
                 writer.push_term(term)?;
                 is_empty = false;
