@@ -21,7 +21,7 @@ const STORM: Duration = Duration::from_secs(3);
 pub async fn run(world: World, seed: u64) -> History {
     scenario::start_clock();
     let cluster = Cluster::found_with(world, seed, |config| config.shards = Some(2 + seed as usize % 5));
-    if let Err(failure) = set(&cluster, seed % 3 == 0).await {
+    if let Err(failure) = set(&cluster, seed.is_multiple_of(3)).await {
         return History { failure: Some(failure), ..cluster.history.take() };
     }
     match seed % 3 {
@@ -54,8 +54,12 @@ async fn set(cluster: &Cluster, has_rivals: bool) -> Result<(), String> {
     scenario::eventually(cluster, "come up", async || cluster.is_whole()).await?;
     let (faults, until) = (Faults::new(cluster), Instant::now() + STORM);
     let delay = || sleep(random.duration(Duration::ZERO, Duration::from_millis(100)));
-    let (outcome, ()) =
-        futures::join!(scenario::eventually(cluster, "answer the bands", try_to_set), async {
+    let (outcome, ()) = futures::join!(
+        async {
+            delay().await;
+            scenario::eventually(cluster, "answer the bands", try_to_set).await
+        },
+        async {
             if has_rivals {
                 let write = async || {
                     delay().await;
@@ -68,7 +72,8 @@ async fn set(cluster: &Cluster, has_rivals: bool) -> Result<(), String> {
                     clients::keep_reading(cluster, until)
                 );
             }
-        },);
+        },
+    );
     cluster.ids().into_iter().for_each(|id| cluster.start(id));
     outcome
 }

@@ -1,7 +1,7 @@
 //! Statistics for a cluster with bands, where no shard is a fair sample.
 //!
 //! A range is counted on every shard. That is too dear for each node to repeat, so the node that did it leaves the
-//! result with the *keeper*, its attempt's replica of the first shard. A node that lacks a count asks the keeper, and is
+//! result with the *keeper*, its attempt's replica of the middle shard. A node that lacks a count asks the keeper, and is
 //! then also given those that others have asked for most. A count only steers plans, so an old or lost one costs only time.
 
 use std::sync::Arc;
@@ -18,7 +18,6 @@ use crate::physical::ShardIndex;
 use crate::protocol::Estimate;
 use crate::worker::Context;
 
-const KEEPER: ShardIndex = 0;
 const KEPT_MAX: usize = 2_048;
 /// How many counts the keeper adds unasked, and how often a node takes those.
 const POPULAR_MAX: usize = 256;
@@ -205,15 +204,16 @@ impl Census {
 
 /// Asks the keeper, and counts what that lacks.
 async fn fetch(context: &Context, request: FetchTallies) -> Result<Tallies> {
-    let mut missing = request.wanted.clone();
-    let mut tallies = context.call(KEEPER, request).await?;
+    // The first shards are on the voters, which have enough to do.
+    let (keeper, mut missing) = ((context.shards() / 2) as ShardIndex, request.wanted.clone());
+    let mut tallies = context.call(keeper, request).await?;
     let mut known = Vec::from_iter(tallies.iter().map(|(question, _)| *question));
     known.sort_unstable();
     missing.retain(|question| known.binary_search(question).is_err());
     missing.sort_by_key(|question| question.is_for_stored);
     for questions in missing.chunk_by(|a, b| a.is_for_stored == b.is_for_stored) {
         let counted = count(context, questions).await?;
-        context.worker.env.net.send(context.header.node(KEEPER), OfferTallies(counted.clone()));
+        context.worker.env.net.send(context.header.node(keeper), OfferTallies(counted.clone()));
         tallies.extend(counted);
     }
     Ok(tallies)

@@ -18,6 +18,8 @@ const SUBJECT_SHARE_MIN: f64 = 0.05;
 const COVERED_SHARE_MIN: f64 = 0.8;
 /// A small namespace, such as an ontology, is asked far more often than its size suggests.
 const WIDTH_MIN: f64 = 128.0;
+/// The other bands are narrowed by at most about this share for the sake of small ones.
+const SPARE_SHARE_MAX: f64 = 0.1;
 
 pub(super) fn choose(sample: &Sample) -> Result<Vec<Band>> {
     if sample.quads < SAMPLE_QUADS_MIN {
@@ -41,28 +43,25 @@ pub(super) fn choose(sample: &Sample) -> Result<Vec<Band>> {
                 .into(),
         ));
     }
-    let var = |name: &str, default: f64| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let literal_buckets = var("LITERALS", 0.0);
-    let ring = BUCKETS as f64 - if var("APART", 0.0) > 0.0 { literal_buckets } else { 0.0 };
-    let buckets_per_size =
-        var("LAYERS", 1.0) * ring / chosen.iter().map(|(_, weight)| weight.size()).sum::<f64>();
+    Ok(lay_out(&chosen))
+}
+
+fn lay_out(namespaces: &[(&str, Weight)]) -> Vec<Band> {
+    let (ring, total) = (BUCKETS as f64, namespaces.iter().map(|(_, weight)| weight.size()).sum::<f64>());
+    let shares = Vec::from_iter(namespaces.iter().map(|(_, weight)| weight.size() / total * ring));
+    // The small ones get room for their least width, while that is little. Beyond that they overlap their neighbours.
+    let lack = |share: f64| (WIDTH_MIN - share).max(0.0);
+    let all_lack = shares.iter().copied().map(lack).sum::<f64>();
+    let granted = all_lack.min(ring * SPARE_SHARE_MAX);
     let mut position = 0.0;
-    let band = |(prefix, weight): (&str, Weight)| {
-        let share = weight.size() * buckets_per_size;
-        let width = share.clamp(var("WIDTH", WIDTH_MIN), BUCKETS as f64);
-        let start = (position + (share - width) / 2.0).round().rem_euclid(BUCKETS as f64);
-        position += share;
-        Band { prefix: prefix.to_owned(), start: start as Bucket, width: width.round() as Bucket }
+    let band = |((prefix, _), share): (&(&str, Weight), f64)| {
+        let room = (share + lack(share) * granted / all_lack.max(1.0)) * ring / (ring + granted);
+        let width = room.max(WIDTH_MIN);
+        let start = (position + (room - width) / 2.0).round().rem_euclid(ring);
+        position += room;
+        Band { prefix: (*prefix).to_owned(), start: start as Bucket, width: width.round() as Bucket }
     };
-    let mut list = Vec::from_iter(chosen.into_iter().map(band));
-    if literal_buckets > 0.0 {
-        list.extend(["\"", "@", "^"].map(|it| Band {
-            prefix: it.into(),
-            start: 4096 - literal_buckets as u16,
-            width: literal_buckets as u16,
-        }));
-    }
-    Ok(list)
+    namespaces.iter().zip(shares).map(band).collect()
 }
 
 /// Of some sorted prefixes, those that stand for one kind of thing each. None begins with another.
@@ -85,4 +84,59 @@ fn namespaces<'a>(mut prefixes: &[(&'a str, Weight)]) -> Vec<(&'a str, Weight)> 
 
 fn is_scheme(prefix: &str) -> bool {
     prefix.split_once(':').is_none_or(|(_, rest)| rest.bytes().all(|byte| byte == b'/'))
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_model::TermRef;
+
+    use super::*;
+
+    /// So many things of each namespace, each the subject of ten triples. Their objects are of `urn:elsewhere:`.
+    fn bands_for(namespaces: &[(String, u32)]) -> Vec<Band> {
+        let things =
+            namespaces.iter().flat_map(|(name, count)| (0..*count).map(move |it| format!("<{name}{it}")));
+        let things = Vec::from_iter(things);
+        let (count, objects) =
+            (things.len() as u32, (0..things.len()).map(|it| format!("<urn:elsewhere:{it}")));
+        let terms = Vec::from_iter(things.iter().cloned().chain(objects));
+        let quads = Vec::from_iter((0..10 * count).map(|it| [it % count, 0, count + it % count, 0]));
+        let mut sample = Sample::default();
+        sample.add(&Vec::from_iter(terms.iter().map(|term| TermRef::from_encoded(term))), &quads);
+        let list = choose(&sample).unwrap();
+        Bands::new(list.clone(), 1).unwrap();
+        list
+    }
+
+    #[test]
+    fn only_namespaces_that_the_sample_describes_well_get_bands() {
+        let sizes = [
+            ("http://a/obo/GO_", 3000),
+            ("http://a/obo/CHEBI_", 2000),
+            ("http://b/page/", 1000),
+            ("http://b/page/AC/", 110),
+            ("http://c/rare/", 50),
+        ];
+        let list = bands_for(&sizes.map(|(name, count)| (name.to_owned(), count)));
+        let prefixes = Vec::from_iter(list.iter().map(|band| band.prefix.as_str()));
+        assert_eq!(prefixes, ["<http://a/obo/GO_", "<http://a/obo/CHEBI_", "<http://b/page/"]);
+        assert_eq!(Vec::from_iter(list.iter().map(|band| band.width)), [2011, 1341, 744]);
+    }
+
+    #[test]
+    fn many_small_namespaces_overload_no_bucket() {
+        let sizes =
+            Vec::from_iter((0..150).map(|it| (format!("http://a/{it}/"), 110 + 20_000 / (1 + it * it))));
+        let (list, mut loads) = (bands_for(&sizes), vec![0.0; BUCKETS]);
+        assert_eq!(list.len(), sizes.len());
+        for Band { prefix, start, width } in list {
+            let (_, count) = sizes.iter().find(|(name, _)| *name == prefix[1..]).unwrap();
+            let buckets = (start..start + width).map(|bucket| usize::from(bucket) % BUCKETS);
+            buckets.for_each(|bucket| loads[bucket] += f64::from(*count) / f64::from(width));
+        }
+        // As 128 shards would have them.
+        let shards = Vec::from_iter(loads.chunks(32).map(|loads| loads.iter().sum::<f64>()));
+        let mean = shards.iter().sum::<f64>() / 128.0;
+        assert!(shards.iter().all(|&load| load < 1.4 * mean), "{shards:?}");
+    }
 }

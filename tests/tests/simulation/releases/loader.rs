@@ -172,7 +172,7 @@ impl<'a> Load<'a> {
             for &shard in shards {
                 let call = |node: Arc<Node>| {
                     let terms =
-                        terms.iter().map(Term::as_ref).filter(|term| shard.contains(bands.bucket(term)));
+                        terms.iter().map(Term::as_ref).filter(|term| shard.contains(bands.bucket(*term)));
                     let call = IdsOf { shard, at, terms: terms.collect() };
                     async move { call.answer(&node).await }
                 };
