@@ -27,6 +27,12 @@ pub(crate) enum PackedEvent<'a> {
         files: Cow<'a, [String]>,
         cleared_graph: Option<Id>,
     },
+    /// Only a large write clears more than one graph, so this is of its format.
+    AdoptClearing {
+        load: LoadId,
+        files: Cow<'a, [String]>,
+        clears: Cow<'a, [GraphTarget]>,
+    },
 }
 
 impl<'a> From<&'a ShardEvent> for PackedEvent<'a> {
@@ -44,8 +50,13 @@ impl<'a> From<&'a ShardEvent> for PackedEvent<'a> {
                 deletes: pack_all(&changes.deletes),
                 inserts: pack_all(&changes.inserts),
             },
-            ShardEvent::Adopt { load, files, cleared_graph } => {
-                Self::Adopt { load: *load, files: Cow::Borrowed(files), cleared_graph: *cleared_graph }
+            &ShardEvent::Adopt { load, ref files, ref clears } => {
+                let files = Cow::Borrowed(&**files);
+                match **clears {
+                    [] => Self::Adopt { load, files, cleared_graph: None },
+                    [GraphTarget::One(graph)] => Self::Adopt { load, files, cleared_graph: Some(graph) },
+                    _ => Self::AdoptClearing { load, files, clears: Cow::Borrowed(clears) },
+                }
             }
         }
     }
@@ -70,7 +81,11 @@ impl From<PackedEvent<'_>> for ShardEvent {
                 })
             }
             PackedEvent::Adopt { load, files, cleared_graph } => {
-                Self::Adopt { load, files: files.into_owned(), cleared_graph }
+                let clears = Vec::from_iter(cleared_graph.map(GraphTarget::One));
+                Self::Adopt { load, files: files.into_owned(), clears }
+            }
+            PackedEvent::AdoptClearing { load, files, clears } => {
+                Self::Adopt { load, files: files.into_owned(), clears: clears.into_owned() }
             }
         }
     }

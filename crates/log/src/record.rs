@@ -9,7 +9,7 @@ use hexad_model::{
 use hexad_stored::named;
 use serde::{Deserialize, Serialize};
 
-use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep};
+use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
 use crate::state::Key;
 
 /// A request for one commit.
@@ -63,6 +63,9 @@ pub enum Record {
     BoundedWrite(Write, SizeBound),
     /// Refused once a term has been numbered, and while a load is open. To set the same ones again changes nothing.
     SetBands(#[serde(with = "named")] Vec<Band>),
+    /// A write whose quads are in the files of a load, which it commits. It has no quads or terms of its own, and the
+    /// outcome of a load's commit unless it is a repeat or has a conflict.
+    LargeWrite(Write, StagedChanges),
 }
 
 impl Record {
@@ -103,6 +106,7 @@ impl Record {
                     | Step::ClearAtCommit(_),
                 ),
             ) => Format::FIRST,
+            Self::LargeWrite(..) => StagedChanges::SINCE,
             Self::Load(Load::Step(_, Step::AdoptWave { .. } | Step::Heartbeat)) => Format::V14,
             Self::SetBands(_) => Bands::SINCE,
             Self::BoundedWrite(..) | Self::Load(Load::Step(_, Step::CommitBounded { .. })) => {
@@ -119,7 +123,7 @@ impl Record {
     /// The client's idempotency key.
     pub(crate) fn key(&self) -> Option<IdempotencyKey> {
         match self {
-            Self::Write(write) | Self::BoundedWrite(write, _) => write.key,
+            Self::Write(write) | Self::BoundedWrite(write, _) | Self::LargeWrite(write, _) => write.key,
             Self::LookUpKey { key, .. } => Some(*key),
             _ => None,
         }
@@ -129,7 +133,7 @@ impl Record {
     /// none of those steps.
     pub(crate) fn adds_data(&self) -> bool {
         match self {
-            Self::Write(_) | Self::BoundedWrite(..) => true,
+            Self::Write(_) | Self::BoundedWrite(..) | Self::LargeWrite(..) => true,
             Self::Load(LoadRecord::Step(_, step)) => {
                 matches!(
                     step,
@@ -153,6 +157,10 @@ impl Record {
                     let patterns = write.reads.as_ref().map_or(0, |reads| size_of_val(&*reads.patterns));
                     let quads = size_of_val(&*write.deletes) + size_of_val(&*write.inserts);
                     write.terms.size_bytes() + size_of_val(&*write.clears) + quads + patterns
+                }
+                Self::LargeWrite(write, changes) => {
+                    let patterns = write.reads.as_ref().map_or(0, |reads| size_of_val(&*reads.patterns));
+                    size_of_val(&*write.clears) + patterns + named::size_bytes(changes)
                 }
                 Self::MoveHubEntries { quads, .. } => size_of_val(&**quads),
                 Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
@@ -205,6 +213,22 @@ pub struct Write {
     pub inserts: Vec<Quad>,
     pub reads: Option<Reads>,
     pub seen_graph: Option<SeenGraph>,
+}
+
+/// The deletes and inserts of a [`Record::LargeWrite`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StagedChanges {
+    pub load: LoadId,
+    pub staged: Vec<Staged>,
+    pub additions: Additions,
+    /// The graphs of its quads. Empty if they are more than [`Self::GRAPHS_MAX`].
+    pub graphs: Vec<Id>,
+}
+
+impl StagedChanges {
+    /// The first format in which the log takes them.
+    pub const SINCE: Format = Format::V14;
+    pub const GRAPHS_MAX: usize = 1024;
 }
 
 /// What the log remembers of an `Idempotency-Key`: which key it is, and which request it came with.
@@ -417,8 +441,8 @@ pub enum ShardEvent {
     Adopt {
         load: LoadId,
         files: Vec<String>,
-        /// What this graph held before is removed in the same commit.
-        cleared_graph: Option<Id>,
+        /// What these graphs held before is removed in the same commit.
+        clears: Vec<GraphTarget>,
     },
 }
 

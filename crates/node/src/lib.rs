@@ -35,6 +35,7 @@ mod write;
 
 pub use config::{NodeConfig, Settings};
 pub use hexad_exec::{AnswerSink, Explain, Federation};
+pub use hexad_store::ChangeCounts;
 pub use late_log::despite_overload;
 pub use lowering::Statement;
 pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade};
@@ -47,4 +48,4 @@ pub use update::{
     Existence, GraphDigest, GraphVersions, Precondition, UpdateRequest, Updated, check_rights, graph_name,
     writer_name,
 };
-pub use write::{Placeholders, WriteRequest};
+pub use write::{Part, Placeholders, Spool, StagedWrite, Step, WriteRequest};

@@ -30,6 +30,7 @@ pub struct Node {
     pub(crate) dictionary: Arc<Dictionary>,
     pub(crate) queries: Queries,
     pub(crate) backup_jobs: crate::backup::BackupJobs,
+    pub(crate) large_write_turn: Arc<tokio::sync::Semaphore>,
     pub(crate) load_quotas: crate::load::Quotas,
     pub(crate) load_turn: crate::load::CommitTurn,
     /// What a quorum said was committed, once this node had started and was a member.
@@ -81,6 +82,7 @@ impl Node {
         let dictionary = Dictionary::start(&env, zone, &log, &peers, &replicas);
         let node = Arc::new(Self {
             backup_jobs: crate::backup::BackupJobs::new(&env.memory),
+            large_write_turn: Arc::new(tokio::sync::Semaphore::new(1)),
             load_quotas: crate::load::Quotas::new(&env.memory),
             load_turn: crate::load::CommitTurn::default(),
             env,

@@ -28,6 +28,8 @@ use crate::sink::{Destination, Sink, Streamed};
 use crate::{Problem, Server, guard, negotiation, unsupported};
 
 const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
+const DELETES: HeaderName = HeaderName::from_static("hexad-deletes");
+const INSERTS: HeaderName = HeaderName::from_static("hexad-inserts");
 const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
 /// How many headers an answer has, with those that every response gets.
 const HEADERS_USUAL: usize = 12;
@@ -273,7 +275,8 @@ pub async fn write(
 impl IntoResponse for Written {
     fn into_response(self) -> Response {
         let status = if self.was_graph_absent { StatusCode::CREATED } else { StatusCode::NO_CONTENT };
-        (status, [(COMMIT, self.commit)]).into_response()
+        let counts = self.counts.map(|counts| [(DELETES, counts.deletes), (INSERTS, counts.inserts)]);
+        (status, [(COMMIT, self.commit)], counts, ()).into_response()
     }
 }
 

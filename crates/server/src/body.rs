@@ -26,7 +26,7 @@ use crate::limits::SpoolShare;
 use crate::parameters::header_text;
 use crate::room::Room;
 use crate::running::{DEADLINE_GRACE, Kind};
-use crate::spool::{SMALL_BYTES, Spool};
+use crate::spool::{Contents, SMALL_BYTES, Spool};
 use crate::{Problem, Role, Server};
 
 /// Deflate expands at most about 1,000-fold, so this bounds what is inflated before it is counted.
@@ -69,15 +69,37 @@ fn out_of_time() -> Error {
     Error::Timeout("before the body was read".into())
 }
 
+/// A body that has arrived whole, inflated if it was compressed.
+pub enum Received<'a> {
+    InRoom(Vec<u8>, Room),
+    /// It is too long for any room, and is counted for as long as its [`Text`] is kept.
+    Long(Contents, Box<Text<'a>>),
+}
+
 /// The whole body, inflated if it was compressed.
 pub async fn read(
     server: &Server,
     head: &Parts,
-    mut body: Body,
+    body: Body,
     deadline: Instant,
 ) -> Result<(Vec<u8>, Room), Problem> {
+    match receive(server, head, body, deadline, false).await? {
+        Received::InRoom(bytes, room) => Ok((bytes, room)),
+        Received::Long(..) => unreachable!("a long one is refused"),
+    }
+}
+
+/// As [`read`], for a body that `may_be_long`.
+pub async fn receive<'a>(
+    server: &'a Server,
+    head: &'a Parts,
+    mut body: Body,
+    deadline: Instant,
+    may_be_long: bool,
+) -> Result<Received<'a>, Problem> {
     // A spool on a stalled disk keeps no deadline. The other waits do, and their refusals say more.
-    let outcome = timeout_at(deadline + DEADLINE_GRACE, read_all(server, head, &mut body, deadline)).await;
+    let reading = read_all(server, head, &mut body, deadline, may_be_long);
+    let outcome = timeout_at(deadline + DEADLINE_GRACE, reading).await;
     let outcome = outcome.unwrap_or_else(|_| Err(out_of_time().into()));
     if outcome.as_ref().is_err_and(|problem| problem.status != StatusCode::REQUEST_TIMEOUT) {
         discard_meanwhile(server, &head.headers, body);
@@ -85,12 +107,13 @@ pub async fn read(
     outcome
 }
 
-async fn read_all(
-    server: &Server,
-    head: &Parts,
+async fn read_all<'a>(
+    server: &'a Server,
+    head: &'a Parts,
     body: &mut Body,
     deadline: Instant,
-) -> Result<(Vec<u8>, Room), Problem> {
+    may_be_long: bool,
+) -> Result<Received<'a>, Problem> {
     let headers = &head.headers;
     let mut inflater = match header_text(headers, header::CONTENT_ENCODING) {
         None | Some("identity") => None,
@@ -107,9 +130,9 @@ async fn read_all(
         // The node may have been the slow one.
         false => Problem::from(out_of_time()),
     };
-    server.rooms.check_length(usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX))?;
     let share = server.limits.spool_share(&Client::of(head).name);
-    let mut text = Text { server, head, share, spool: None, tail: Vec::new(), len_bytes: 0 };
+    let mut text = Text { server, head, share, spool: None, tail: Vec::new(), len_bytes: 0, may_be_long };
+    text.check_length(usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX))?;
     let mut gzip_header_bytes = 0;
     let next_deadline = || deadline.min(Instant::now() + server.settings.patience);
     while let Some(frame) = timeout_at(next_deadline(), body.frame()).await.map_err(too_slow)? {
@@ -136,11 +159,15 @@ async fn read_all(
     if let Some(inflater) = inflater {
         text.append(&inflater.finish().map_err(not_gzip)?).await?;
     }
-    text.into_room(deadline).await
+    if server.rooms.check_length(text.len_bytes).is_ok() {
+        return text.into_room(deadline).await.map(|(bytes, room)| Received::InRoom(bytes, room));
+    }
+    let contents = text.spool_tail().await?.take_contents();
+    Ok(Received::Long(contents, Box::new(text)))
 }
 
 /// As much of a body as has arrived.
-struct Text<'a> {
+pub struct Text<'a> {
     server: &'a Server,
     head: &'a Parts,
     spool: Option<Spool>,
@@ -148,21 +175,41 @@ struct Text<'a> {
     /// What follows the spool. Small pieces are gathered here, so that each does not cost an allocation or a write.
     tail: Vec<u8>,
     len_bytes: usize,
+    may_be_long: bool,
 }
 
 impl Text<'_> {
+    fn check_length(&self, len_bytes: usize) -> Result<(), Problem> {
+        let long_bytes_max = SpoolShare::bytes_max(&self.server.settings);
+        match self.server.rooms.check_length(len_bytes) {
+            Err(_) if self.may_be_long && len_bytes as u64 > long_bytes_max => {
+                let detail = format!(
+                    "this node takes documents of {long_bytes_max} bytes; send a compressed file, or use `hexad load`"
+                );
+                Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail))
+            }
+            Err(_) if self.may_be_long => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn spool_tail(&mut self) -> Result<&mut Spool, Problem> {
+        let spool = self.spool.get_or_insert_with(|| self.server.spools.open(&Connection::of(self.head)));
+        // Each chunk is written before the next is awaited, so that a client who stalls leaves none in memory.
+        spool.push(std::mem::take(&mut self.tail), true).await.map_err(|error| match error {
+            Error::OverBudget(_) | Error::Exhausted(_) => no_room(),
+            other => other,
+        })?;
+        self.share.grow_to(spool.file_bytes(), &self.server.settings)?;
+        Ok(spool)
+    }
+
     async fn append(&mut self, data: &[u8]) -> Result<(), Problem> {
         self.len_bytes += data.len();
-        self.server.rooms.check_length(self.len_bytes)?;
+        self.check_length(self.len_bytes)?;
         self.tail.extend_from_slice(data);
         if self.tail.len() >= TAIL_BYTES_MAX {
-            let spool = self.spool.get_or_insert_with(|| self.server.spools.open(&Connection::of(self.head)));
-            // Each chunk is written before the next is awaited, so that a client who stalls leaves none in memory.
-            spool.push(std::mem::take(&mut self.tail), true).await.map_err(|error| match error {
-                Error::OverBudget(_) | Error::Exhausted(_) => no_room(),
-                other => other,
-            })?;
-            self.share.grow_to(spool.file_bytes(), &self.server.settings)?;
+            self.spool_tail().await?;
         }
         // A little gzip can inflate to a lot of work.
         tokio::task::consume_budget().await;

@@ -28,7 +28,7 @@ const MAY_BE_LOST_INPUT: &str =
 const QUAD_BYTES: usize = 2 * size_of::<Quad>();
 const TERM_COPIES: usize = 2;
 /// The most that `zstd` and `xz` use with their default settings. `bzip2` uses less.
-const WINDOW_BYTES_MAX: usize = 8 << 20;
+pub const WINDOW_BYTES_MAX: usize = 8 << 20;
 const DECOMPRESS_STEP_BYTES: u64 = 256 << 10;
 /// The slowest input, which is empty bzip2 streams, takes about 10 ms for this much.
 const COMPRESSED_STEP_BYTES: usize = 4 << 10;
@@ -278,7 +278,7 @@ impl Collector {
             return Ok(stored);
         }
         self.reserve(WINDOW_BYTES_MAX)?;
-        let stored = UntilAbandoned { rest: &stored, abandoned: self.room.abandoned.clone() };
+        let stored = UntilAbandoned { rest: &stored[..], abandoned: self.room.abandoned.clone() };
         let mut reader = hexad_formats::decompress("", stored, WINDOW_BYTES_MAX).map_err(unreadable)?;
         let mut text = Vec::new();
         while reader.by_ref().take(DECOMPRESS_STEP_BYTES).read_to_end(&mut text).map_err(unreadable)? > 0 {
@@ -300,9 +300,7 @@ impl Collector {
 impl Sink for Collector {
     fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<(), Error> {
         if graph.is_some() {
-            return Err(Error::Invalid(
-                "the document names graphs of its own; use `hexad load` for it".into(),
-            ));
+            return Err(has_own_graphs());
         }
         let graph_bytes = if let GraphName::NamedNode(iri) = &self.graph { iri.as_str().len() } else { 0 };
         let text_bytes: usize = triple.map(TermParts::text_bytes).iter().sum();
@@ -339,12 +337,12 @@ impl Sink for Collector {
 }
 
 /// Compressed bytes, which stop coming when their request has ended. Any amount of them may give no text at all.
-struct UntilAbandoned<'a> {
-    rest: &'a [u8],
-    abandoned: CancellationToken,
+pub struct UntilAbandoned<R> {
+    pub rest: R,
+    pub abandoned: CancellationToken,
 }
 
-impl Read for UntilAbandoned<'_> {
+impl<R: Read> Read for UntilAbandoned<R> {
     fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
         if self.abandoned.is_cancelled() {
             return Err(std::io::Error::other(out_of_time()));
@@ -354,10 +352,14 @@ impl Read for UntilAbandoned<'_> {
     }
 }
 
-fn unreadable(error: std::io::Error) -> Error {
+pub fn has_own_graphs() -> Error {
+    Error::Invalid("the document names graphs of its own; use `hexad load` for it".into())
+}
+
+pub fn unreadable(error: std::io::Error) -> Error {
     Error::Invalid(format!("the document cannot be read: {error}"))
 }
 
-fn out_of_time() -> Error {
+pub fn out_of_time() -> Error {
     Error::Timeout("while the document was parsed; nothing changed".into())
 }

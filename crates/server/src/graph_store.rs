@@ -17,21 +17,24 @@ use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Error, GraphRights};
 use hexad_node::load::UNGUARDED_TRIPLES_MAX;
 use hexad_node::{
-    AnswerSink, Existence, Explain, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest, Updated,
-    despite_overload, graph_name, writer_name,
+    AnswerSink, Existence, Explain, Precondition, QueryRequest, ReadScope, SnapshotChoice, StagedWrite,
+    UpdateRequest, Updated, despite_overload, graph_name, writer_name,
 };
 use hexad_sparql::Update;
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
-use spargebra::term::GraphName;
+use spargebra::term::{GraphName, Quad};
 
 use crate::access::Client;
 use crate::answer::{self, Question};
+use crate::body::Received;
 use crate::documents::{Parsed, Stored};
 use crate::idempotency::{ClientKey, RequestKey, Written, write_once};
+use crate::long_documents::{self, LongDocument};
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
+use crate::spool::Contents;
 use crate::{Problem, Role, Server, body, conditions, documents, routes};
 
 struct Operation<'a> {
@@ -39,6 +42,12 @@ struct Operation<'a> {
     head: &'a Parts,
     job: Arc<Job>,
     graph: GraphName,
+}
+
+/// Those of a `PUT` or `POST`.
+enum Triples<'a> {
+    Parsed(Vec<Quad>, Room),
+    Staged(&'a StagedWrite),
 }
 
 pub async fn handle(server: &Arc<Server>, head: Parts, body: Body) -> Result<Response, Problem> {
@@ -94,15 +103,22 @@ async fn run_write(
 ) -> Result<Response, Problem> {
     let key = ClientKey::look_up(server, head, job.deadline);
     // Most clients do not hear a refusal until they have sent their body, so that is read first.
-    let (bytes, room) = match body::read(server, head, body, job.deadline).await {
-        Ok(read) => read,
-        Err(problem) => return Err(key.refuse_unread(problem).await),
-    };
+    let long_format = long_documents::format_of(&head.headers).filter(|_| head.method != Method::DELETE);
+    let (bytes, room, long, _spool) =
+        match body::receive(server, head, body, job.deadline, long_format.is_some()).await {
+            Ok(Received::InRoom(bytes, room)) => (bytes, room, None, None),
+            Ok(Received::Long(text, spool)) => {
+                (Vec::new(), server.rooms.empty(&job.client, job.deadline), Some(text), Some(spool))
+            }
+            Err(problem) => return Err(key.refuse_unread(problem).await),
+        };
     let named = named?;
     parameters.refuse_unknown("a write to /store")?;
     conditions::refuse_unsupported(&head.headers)?;
     let documents = if head.method != Method::DELETE {
-        body::refuse_missing(&head.headers, &bytes)?;
+        if long.is_none() {
+            body::refuse_missing(&head.headers, &bytes)?;
+        }
         documents::in_body(&head.headers, bytes.into()).await?
     } else if bytes.is_empty() {
         Vec::new()
@@ -111,7 +127,7 @@ async fn run_write(
             "DELETE removes a whole graph and takes no body; to remove triples, use DELETE DATA at /sparql";
         return Err(Problem::bad_request(detail));
     };
-    let key = request_key(key, head, named.as_ref(), &documents).await?;
+    let key = request_key(server, key, head, named.as_ref(), &documents, long.clone()).await?;
     let key = key.as_ref();
 
     let is_minted = named.is_none();
@@ -129,10 +145,24 @@ async fn run_write(
     let operation = Operation { server, head, job: job.clone(), graph };
     let write = async {
         if head.method == Method::DELETE {
-            operation.delete(key).await
-        } else {
-            operation.put_or_post(documents, room, key, is_minted).await
+            return operation.delete(key).await;
         }
+        let Some(format) = long_format else {
+            return operation.put_or_post(documents, room, key, is_minted).await;
+        };
+        let document = match long {
+            Some(text) => LongDocument { format, text, held_bytes: 0 },
+            None => {
+                let bytes = documents[0].bytes.clone();
+                match operation.put_or_post(documents, room, key, is_minted).await {
+                    // Its text fits in memory, and its triples do not.
+                    Err(problem) if problem.status == StatusCode::UNPROCESSABLE_ENTITY => {}
+                    outcome => return outcome,
+                }
+                LongDocument { format, held_bytes: bytes.len(), text: bytes.into() }
+            }
+        };
+        Box::pin(operation.put_or_post_long(document, key, is_minted)).await
     };
     let written = write_once(server, key, job.deadline, write).await?;
     if head.method == Method::DELETE && written.was_graph_absent {
@@ -166,11 +196,15 @@ fn no_graph_named() -> Problem {
 }
 
 /// The fingerprint covers the documents and not the body, since a form gets a new boundary each time it is sent.
+///
+/// A `long` text takes the place of the one document's bytes.
 async fn request_key(
+    server: &Server,
     key: ClientKey,
     head: &Parts,
     graph: Option<&GraphName>,
     documents: &[Stored],
+    long: Option<Contents>,
 ) -> Result<Option<RequestKey>, Problem> {
     let graph = graph.map(ToString::to_string).unwrap_or_default();
     let mut parts = vec![head.method.as_str().as_bytes(), graph.as_bytes()];
@@ -180,7 +214,8 @@ async fn request_key(
     parts.extend(documents.iter().flat_map(|Stored { format, charset, bytes }| {
         [format.media_type().as_bytes(), charset.as_deref().unwrap_or_default().as_bytes(), bytes]
     }));
-    key.for_request(&parts).await
+    parts.truncate(parts.len() - usize::from(long.is_some()));
+    key.for_request_with(&parts, long.map(|text| (text, &server.node.env().tasks))).await
 }
 
 impl Operation<'_> {
@@ -258,8 +293,8 @@ impl Operation<'_> {
         match self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await {
             Err(Error::PreconditionFailed) if may_refuse_early => Err(self.not_found()),
             Err(error) => Err(error.into()),
-            Ok(Updated { commit, was_graph_empty }) => {
-                Ok(Written { commit, was_graph_absent: was_graph_empty })
+            Ok(Updated { commit, was_graph_empty, .. }) => {
+                Ok(Written { commit, was_graph_absent: was_graph_empty, counts: None })
             }
         }
     }
@@ -273,11 +308,7 @@ impl Operation<'_> {
         is_minted: bool,
     ) -> Result<Written, Problem> {
         let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
-        let base = match &self.graph {
-            GraphName::NamedNode(iri) if !is_minted => iri.clone(),
-            _ => parameters::stable_iri(self.server, "/store")?,
-        };
-        let graph = self.graph.clone();
+        let (base, graph) = (self.base(is_minted)?, self.graph.clone());
         // Only XML can be RDF by chance, and only a compressed document can be empty unseen. So only those are worth a
         // further look at the graph.
         let is_doubtful = documents.iter().any(|document| {
@@ -290,25 +321,70 @@ impl Operation<'_> {
         let replaces_graph = is_put && is_doubtful && (!self.is_readable() || self.has_triples().await?);
         let Parsed { quads: data, room, doubt, .. } =
             documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
-
-        // A graph whose name we chose is always new.
-        let may_be_new = !is_minted && self.may_be_absent();
         // Another write may fill the graph after the look above.
         let doubt = doubt.filter(|_| is_put);
+        self.insert(Triples::Parsed(data, room), precondition, doubt, key, is_minted).await
+    }
+
+    async fn put_or_post_long(
+        &self,
+        document: LongDocument,
+        key: Option<&RequestKey>,
+        is_minted: bool,
+    ) -> Result<Written, Problem> {
+        let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
+        let (base, room) =
+            (self.base(is_minted)?, self.server.rooms.empty(&self.job.client, self.job.deadline));
+        let staged = long_documents::stage(self.server, document, &base, &self.graph, room).await?;
+        self.insert(Triples::Staged(&staged), precondition, None, key, is_minted).await
+    }
+
+    fn base(&self, is_minted: bool) -> Result<NamedNode, Problem> {
+        match &self.graph {
+            GraphName::NamedNode(iri) if !is_minted => Ok(iri.clone()),
+            _ => parameters::stable_iri(self.server, "/store"),
+        }
+    }
+
+    /// Commits a `PUT` or `POST`. With a `doubt`, that is refused unless the graph is empty.
+    async fn insert(
+        &self,
+        triples: Triples<'_>,
+        precondition: Option<Precondition>,
+        doubt: Option<&str>,
+        key: Option<&RequestKey>,
+        is_minted: bool,
+    ) -> Result<Written, Problem> {
+        // A graph whose name we chose is always new.
+        let may_be_new = !is_minted && self.may_be_absent();
         let existence = (may_be_new || doubt.is_some()).then(|| Existence {
             graph: self.graph.clone(),
             refusal_if_empty: None,
             refusal_unless_empty: doubt.map(|reason| Error::Invalid(reason.into())),
             key_if_empty: key.map(|key| key.for_log(may_be_new)),
         });
-        let replaced = is_put.then(|| self.drop_graph());
-        let operations = replaced.into_iter().chain([hexad_sparql::Operation::InsertData { data }]).collect();
-        let (rooms, key) = ([room], key.map(|key| key.for_log(is_minted)));
-        let request =
-            answer::update_request(&self.job, Client::of(self.head), Update { operations }, &rooms, key);
-        let Updated { commit, was_graph_empty } =
-            self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await?;
-        Ok(Written { commit, was_graph_absent: is_minted || may_be_new && was_graph_empty })
+        let request = |insertion, rooms: &[Room]| {
+            let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
+            let update = Update { operations: [replaced, insertion].into_iter().flatten().collect() };
+            let key = key.map(|key| key.for_log(is_minted));
+            UpdateRequest {
+                precondition,
+                ..answer::update_request(&self.job, Client::of(self.head), update, rooms, key)
+            }
+        };
+        let node = &self.server.node;
+        let Updated { commit, was_graph_empty, counts } = match triples {
+            Triples::Parsed(data, room) => {
+                let rooms = [room];
+                node.update_graph(
+                    request(Some(hexad_sparql::Operation::InsertData { data }), &rooms),
+                    existence,
+                )
+                .await?
+            }
+            Triples::Staged(staged) => node.put_document(request(None, &[]), existence, staged).await?,
+        };
+        Ok(Written { commit, was_graph_absent: is_minted || may_be_new && was_graph_empty, counts })
     }
 
     fn drop_graph(&self) -> hexad_sparql::Operation {

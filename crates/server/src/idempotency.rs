@@ -8,18 +8,23 @@
 //! The log is asked for a key as soon as its request arrives, so that a repeat gets the first answer whatever has changed
 //! since, and however long its body takes to come.
 
+use std::io::Read;
+
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use hexad_log::{IdempotencyKey, KeyState};
 use hexad_model::{Commit, Error, NEW_KEY_HEADER, Role};
-use hexad_runtime::Task;
+use hexad_node::ChangeCounts;
+use hexad_runtime::{Task, Tasks};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::access::Client;
 use crate::arrival::SentAfter;
+use crate::spool::Contents;
 use crate::{Problem, Server, token_hash};
 
+const HASHED_BYTES_AT_ONCE: usize = 64 << 10;
 const KEY_BYTES_MAX: usize = 255;
 /// This bit of a fingerprint is no part of the hash. It keeps [`Written::was_graph_absent`] for a repeat.
 const ABSENT_BIT: u64 = 1;
@@ -30,6 +35,8 @@ pub struct Written {
     pub commit: Commit,
     /// Whether its graph did not exist just before the commit. A `PUT` or `POST` then gets 201, and a `DELETE` 404.
     pub was_graph_absent: bool,
+    /// The log does not keep them for a repeat.
+    pub counts: Option<ChangeCounts>,
 }
 
 /// The key of a request that has yet to be read, if it has one.
@@ -61,11 +68,24 @@ impl ClientKey {
 
     /// Ties the key to its request. `parts` are its texts in a fixed order; each is hashed with its length.
     pub async fn for_request(self, parts: &[&[u8]]) -> Result<Option<RequestKey>, Problem> {
+        self.for_request_with(parts, None).await
+    }
+
+    /// As [`ClientKey::for_request`], with a `last` part that is not in memory, and the threads on which to read it.
+    pub async fn for_request_with(
+        self,
+        parts: &[&[u8]],
+        last: Option<(Contents, &Tasks)>,
+    ) -> Result<Option<RequestKey>, Problem> {
         let Some(LookUp { name, state }) = self.0? else { return Ok(None) };
         let mut hasher = Xxh3Default::new();
         for part in parts {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part);
+        }
+        if let Some((text, tasks)) = last {
+            hasher.update(&text.len_bytes().to_le_bytes());
+            hasher = *Box::pin(hash_on(tasks, Box::new(hasher), text)).await?;
         }
         Ok(Some(RequestKey { name, fingerprint: hasher.digest() & !ABSENT_BIT, state: state.await? }))
     }
@@ -92,6 +112,21 @@ impl ClientKey {
             Err(error) => error.into(),
         }
     }
+}
+
+async fn hash_on(
+    tasks: &Tasks,
+    mut hasher: Box<Xxh3Default>,
+    mut text: Contents,
+) -> Result<Box<Xxh3Default>, Error> {
+    let hash = move || {
+        let mut buffer = vec![0; HASHED_BYTES_AT_ONCE];
+        while let len @ 1.. = text.read(&mut buffer).map_err(|error| Error::Exhausted(error.to_string()))? {
+            hasher.update(&buffer[..len]);
+        }
+        Ok(hasher)
+    };
+    tasks.blocking(hash).await
 }
 
 fn key_name(head: &Parts) -> Result<Option<String>, Problem> {
@@ -133,7 +168,7 @@ impl RequestKey {
         match state {
             KeyState::Unused { .. } => Ok(None),
             KeyState::Used { commit, fingerprint } if fingerprint & !ABSENT_BIT == self.fingerprint => {
-                Ok(Some(Written { commit, was_graph_absent: fingerprint & ABSENT_BIT != 0 }))
+                Ok(Some(Written { commit, was_graph_absent: fingerprint & ABSENT_BIT != 0, counts: None }))
             }
             KeyState::Used { commit, .. } => Err(Error::KeyReused { commit }),
         }

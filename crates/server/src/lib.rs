@@ -22,6 +22,7 @@ mod hosts;
 mod idempotency;
 mod limits;
 mod listen;
+mod long_documents;
 mod metrics;
 mod negotiation;
 mod oidc;

@@ -82,10 +82,14 @@ impl Drop for Admitted<'_> {
 }
 
 impl SpoolShare<'_> {
+    pub fn bytes_max(settings: &Settings) -> u64 {
+        settings.spool_bytes_max / 4 * 3
+    }
+
     /// Fails if its client's bodies then take more than three quarters of the spools. That is more than the half
     /// at which slow senders make way, so they alone never cause a refusal.
     pub fn grow_to(&mut self, bytes: u64, settings: &Settings) -> Result<()> {
-        if self.resize(bytes) > settings.spool_bytes_max / 4 * 3 {
+        if self.resize(bytes) > Self::bytes_max(settings) {
             return Err(Error::Overloaded(format!("{} has too many long requests waiting", self.client)));
         }
         Ok(())

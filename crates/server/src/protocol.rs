@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use hexad_node::{UpdateRequest, check_rights};
+use hexad_node::{UpdateRequest, Updated, check_rights};
 use hexad_sparql::{Operation, Update, parse_update_within};
 use spargebra::algebra::QueryDataset;
 use tokio::time::Instant;
@@ -93,11 +93,9 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     let key = key.as_ref().map(|key| key.for_log(false));
                     let rooms = [room, loaded];
                     let request = answer::update_request(&job, &client, update, &rooms, key);
-                    let commit = server
-                        .node
-                        .update(UpdateRequest { union_default_graph: is_union, ..request })
-                        .await?;
-                    Ok(Written { commit, was_graph_absent: false })
+                    let request = UpdateRequest { union_default_graph: is_union, ..request };
+                    let Updated { commit, counts, .. } = server.node.update_graph(request, None).await?;
+                    Ok(Written { commit, was_graph_absent: false, counts })
                 };
                 Ok(write_once(&server, key.as_ref(), deadline, write).await?.into_response())
             };

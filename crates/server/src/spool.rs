@@ -6,6 +6,8 @@
 //! goes to a [`ScratchFile`]. Each chunk is written while the next is being made.
 
 use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -291,11 +293,61 @@ impl Spool {
         Ok(piece)
     }
 
+    /// All that has been pushed, to be read any number of times. The spool counts it for as long as it is kept.
+    pub fn take_contents(&mut self) -> Contents {
+        let written = self.checksums.as_ref().map_or(0, |checksums| checksums.written.digest());
+        Contents {
+            chunks: self.chunks.drain(..).map(Bytes::from).collect(),
+            file: self.file.clone().map(|file| (file, 0..self.file_bytes, written)),
+            checksum: Box::default(),
+        }
+    }
+
     /// Memory is given back as the client reads.
     pub fn into_body(self) -> Body {
         Body::from_stream(futures::stream::try_unfold(self, async |mut spool| {
             Ok::<_, Error>(spool.next_chunk().await?.map(|chunk| (Bytes::from(chunk), spool)))
         }))
+    }
+}
+
+/// The rest of a spool. Reading it blocks, and fails at the end if its file has changed.
+#[derive(Clone)]
+pub struct Contents {
+    chunks: VecDeque<Bytes>,
+    /// With what is left to read, and the checksum of it all.
+    file: Option<(Arc<ScratchFile>, Range<u64>, u64)>,
+    checksum: Box<Xxh3Default>,
+}
+
+impl Contents {
+    pub fn len_bytes(&self) -> u64 {
+        let in_file = self.file.as_ref().map_or(0, |(_, rest, _)| rest.end - rest.start);
+        in_file + self.chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>()
+    }
+}
+
+impl From<Bytes> for Contents {
+    fn from(bytes: Bytes) -> Self {
+        Self { chunks: [bytes].into(), file: None, checksum: Box::default() }
+    }
+}
+
+impl io::Read for Contents {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.chunks.pop_front_if(|chunk| chunk.is_empty()).is_some() {}
+        if let Some(chunk) = self.chunks.front_mut() {
+            return (&chunk.split_to(chunk.len().min(buffer.len()))[..]).read(buffer);
+        }
+        let Some((file, rest, written)) = &mut self.file else { return Ok(0) };
+        let len = (rest.end - rest.start).min(buffer.len() as u64) as usize;
+        file.read_at(rest.start, &mut buffer[..len]).map_err(io::Error::other)?;
+        self.checksum.update(&buffer[..len]);
+        rest.start += len as u64;
+        if rest.is_empty() && self.checksum.digest() != *written {
+            return Err(io::Error::other("this node's disk gave back other bytes than were written"));
+        }
+        Ok(len)
     }
 }
 

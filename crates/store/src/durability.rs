@@ -227,8 +227,13 @@ impl ShardStore {
     /// Applies a bulk load's commit: links its synced run and dictionary files in, durably. Does nothing if
     /// `commit` is applied already. The caller removes its own names for the files afterwards.
     ///
-    /// What `cleared_graph` held before is hidden by the same manifest, so a crash leaves both changes or neither.
-    pub fn adopt(&self, commit: Commit, files: &[impl AsRef<Path>], cleared_graph: Option<Id>) -> Result<()> {
+    /// What the graphs that it `clears` held before is hidden by the same manifest, so a crash leaves both changes or neither.
+    pub fn adopt(
+        &self,
+        commit: Commit,
+        files: &[impl AsRef<Path>],
+        clears: impl IntoIterator<Item = GraphTarget>,
+    ) -> Result<()> {
         let _applying = self.applying.lock();
         if commit <= self.applied() {
             return Ok(());
@@ -250,7 +255,7 @@ impl ShardStore {
             listed: Vec::new(),
             added,
             adopted_at: commit,
-            clears: cleared_graph.map(GraphTarget::One).into_iter().collect(),
+            clears: clears.into_iter().collect(),
         })
     }
 

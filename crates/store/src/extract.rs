@@ -9,6 +9,7 @@ use hexad_model::{Format, Id, Order, Result, ShardId, Side, TermList};
 
 use crate::compaction::for_each_id;
 use crate::copy::HighestIds;
+use crate::entry::{Entry, Key};
 use crate::piece::DictionaryPiece;
 use crate::{DictionaryWriter, Matches, RunWriter, Snapshot};
 
@@ -110,7 +111,7 @@ impl<F: ExtractedFiles> Extraction<F> {
 
     fn add_quads(&mut self, source: &Snapshot, order: Order) -> Result<()> {
         let (mut scan, mut matches) = (source.scan(order, 0, vec![[Id(0); 3]]), Matches::default());
-        let (mut writer, mut previous) = (None::<RunWriter<F::File>>, [Id(0); 4]);
+        let mut run = CutRun::new(order, self.format, self.piece_bytes);
         let takes_all = self.shard.covers(source.shard());
         while scan.next(&mut matches, BATCH_ROWS)? {
             for row in 0..matches.len() {
@@ -118,29 +119,52 @@ impl<F: ExtractedFiles> Extraction<F> {
                 if !takes_all && !self.holds(order, key) {
                     continue;
                 }
-                // Pieces make one run only if no triple spans two.
-                if let Some(full) =
-                    writer.take_if(|it| it.size_bytes() >= self.piece_bytes && key[..3] != previous[..3])
-                {
-                    self.files.finish(full.finish()?)?;
-                }
-                let writer = match &mut writer {
-                    Some(writer) => writer,
-                    None => writer.insert(
-                        RunWriter::new(self.files.create(Some(order))?, order).in_format(self.format),
-                    ),
-                };
-                writer.push(key)?;
-                previous = key;
+                run.push(&mut self.files, Entry::new(key.map(|id| id.0), 0, true))?;
                 self.entries[order as usize] += 1;
             }
         }
-        writer.map_or(Ok(()), |writer| self.files.finish(writer.finish()?))
+        run.finish(&mut self.files)
     }
 
     fn holds(&self, order: Order, key: [Id; 4]) -> bool {
         let quad = order.quad(key);
         let is_with_subject = order.side() == Side::Subject || self.hubs.binary_search(&quad.object).is_ok();
         self.shard.contains(if is_with_subject { quad.subject } else { quad.object }.bucket())
+    }
+}
+
+/// Writes sorted entries as files of about one size, which join into one run when they are adopted.
+pub(crate) struct CutRun<W> {
+    order: Order,
+    format: Format,
+    piece_bytes: u64,
+    writer: Option<RunWriter<W>>,
+    previous: Key,
+}
+
+impl<W: Write> CutRun<W> {
+    pub fn new(order: Order, format: Format, piece_bytes: u64) -> Self {
+        Self { order, format, piece_bytes, writer: None, previous: Key::default() }
+    }
+
+    #[inline]
+    pub fn push(&mut self, files: &mut impl ExtractedFiles<File = W>, entry: Entry) -> Result<()> {
+        // Pieces make one run only if no triple spans two.
+        let may_end =
+            |it: &mut RunWriter<W>| it.size_bytes() >= self.piece_bytes && entry.key() != self.previous;
+        if let Some(full) = self.writer.take_if(may_end) {
+            files.finish(full.finish()?)?;
+        }
+        let writer = match &mut self.writer {
+            Some(writer) => writer,
+            none => none
+                .insert(RunWriter::new(files.create(Some(self.order))?, self.order).in_format(self.format)),
+        };
+        self.previous = entry.key();
+        writer.push_entry(entry)
+    }
+
+    pub fn finish(self, files: &mut impl ExtractedFiles<File = W>) -> Result<()> {
+        self.writer.map_or(Ok(()), |writer| files.finish(writer.finish()?))
     }
 }

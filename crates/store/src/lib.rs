@@ -39,6 +39,7 @@ mod run;
 mod scan;
 mod scrub;
 mod snapshot;
+mod sort_changes;
 mod store;
 mod unlisted;
 
@@ -58,4 +59,5 @@ pub use repair::{
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
 pub use snapshot::Snapshot;
+pub use sort_changes::{ChangeCounts, ChangeSink, ChangeSort};
 pub use store::{ShardStore, Stats};

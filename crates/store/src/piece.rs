@@ -93,10 +93,11 @@ pub(crate) struct IndexPiece {
 }
 
 impl IndexPiece {
-    /// The stamp that all entries have in place of their stored one.
+    /// The stamp that all entries have in place of their stored one. An adopted file has only inserts, or only deletes.
     #[inline]
     pub fn adopted_stamp(&self) -> Option<u64> {
-        (self.file.name.adopted_at != 0).then_some(self.file.name.adopted_at << 1 | 1)
+        let adopted_at = self.file.name.adopted_at;
+        (adopted_at != 0).then(|| adopted_at << 1 | u64::from(self.summary.tombstones == 0))
     }
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::{Commit, Error, GraphTarget, Id, Result};
+use hexad_model::{Commit, Error, GraphTarget, Result};
 use hexad_runtime::{File, Pool};
 
 use crate::ShardStore;
@@ -39,7 +39,7 @@ impl ShardStore {
         &self,
         commit: Commit,
         files: &[impl AsRef<Path>],
-        cleared_graph: Option<Id>,
+        clears: impl IntoIterator<Item = GraphTarget>,
     ) -> Result<()> {
         let (_applying, _flushing) = (self.applying.lock(), self.flushing.lock());
         if commit <= self.applied() {
@@ -63,8 +63,8 @@ impl ShardStore {
         }
 
         let _arranging = self.arranging.lock();
-        let mut clears = self.layers().clears.clone();
-        clears.add(commit, cleared_graph.map(GraphTarget::One).as_slice());
+        let (cleared, mut clears) = (Vec::from_iter(clears), self.layers().clears.clone());
+        clears.add(commit, &cleared);
         self.change_layers(|layers, state| {
             Arc::make_mut(&mut layers.runs).extend(added.iter().filter_map(Unlisted::run));
             layers.unlisted.extend(added);

@@ -3,6 +3,7 @@
 //! The shards look up the text of the next rows while this node writes the last ones out.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_stream::try_stream;
 use futures::future::{BoxFuture, try_join};
@@ -23,16 +24,26 @@ const INLINE_TERM_BYTES: usize = 80;
 /// Takes an answer, in order.
 pub trait AnswerSink: Send {
     fn rows(&mut self, rows: AnswerRows) -> impl Future<Output = Result<()>> + Send;
+
+    /// Whether it would rather have the [ids](AnswerRows::ids) of the next rows than their text. It must still take either.
+    fn prefers_ids(&self) -> bool {
+        false
+    }
 }
 
 /// An [`AnswerSink`] of any type, so that an attempt is compiled once, and not once for each.
 pub(super) trait AnySink: Send {
     fn boxed_rows(&mut self, rows: AnswerRows) -> BoxFuture<'_, Result<()>>;
+    fn wants_ids(&self) -> bool;
 }
 
 impl<S: AnswerSink> AnySink for S {
     fn boxed_rows(&mut self, rows: AnswerRows) -> BoxFuture<'_, Result<()>> {
         Box::pin(self.rows(rows))
+    }
+
+    fn wants_ids(&self) -> bool {
+        self.prefers_ids()
     }
 }
 
@@ -40,9 +51,11 @@ pub(super) async fn answer(planner: &mut Planner<'_>, select: &Select, sink: &mu
     let (rows, ops) = planner.last_rows().await?;
     let context = planner.context();
     let batches = Driver::new(context, &ops, Feed::buffer(context, rows), usize::MAX)?;
-    let mut pieces = pin!(with_text(context, &select.columns, batches));
+    let wants_ids = AtomicBool::new(false);
+    let mut pieces = pin!(with_text(context, &select.columns, batches, &wants_ids));
     let mut next = pieces.try_next().await?;
     while let Some((rows, _terms)) = next {
+        wants_ids.store(sink.wants_ids(), Relaxed);
         (next, ()) = try_join(pieces.try_next(), sink.boxed_rows(rows)).await?;
     }
     Ok(())
@@ -53,6 +66,7 @@ fn with_text<'a>(
     context: &'a Context,
     columns: &'a [Var],
     mut batches: Driver<'a>,
+    wants_ids: &'a AtomicBool,
 ) -> impl Stream<Item = Result<(AnswerRows, Terms)>> {
     try_stream! {
         let mut inline_grant = context.grant();
@@ -61,11 +75,13 @@ fn with_text<'a>(
             let rows_max = reserve_inline_text(&mut inline_grant, &batch, columns, rows_max);
             for rows in batch.expand(rows_max) {
                 let mut start = 0;
+                let computed = wants_ids.load(Relaxed).then(|| computed_columns(&rows, columns));
                 while start < rows.len {
-                    let mut terms = context.terms(&rows, columns, start).await?;
+                    let mut terms = context.terms(&rows, computed.as_deref().unwrap_or(columns), start).await?;
                     start = terms.rows.end;
                     context.pace(4 * terms.rows.len()).await?;
-                    yield (answer_rows(&rows, columns, &mut terms), terms);
+                    let make = if computed.is_some() { id_rows } else { answer_rows };
+                    yield (make(&rows, columns, &mut terms), terms);
                 }
             }
         }
@@ -107,5 +123,27 @@ fn answer_rows(batch: &Batch, columns: &[Var], terms: &mut Terms) -> AnswerRows 
             };
         }
     }
-    AnswerRows { terms: list, rows, width, cells }
+    AnswerRows { terms: list, rows, width, cells, ids: Vec::new() }
+}
+
+/// Those with an id that means nothing outside the query.
+fn computed_columns(batch: &Batch, columns: &[Var]) -> Vec<Var> {
+    let is_computed = |var: &Var| batch.get(*var).is_some_and(|ids| ids.iter().any(|id| id.is_temporary()));
+    columns.iter().copied().filter(is_computed).collect()
+}
+
+fn id_rows(batch: &Batch, columns: &[Var], terms: &mut Terms) -> AnswerRows {
+    let (rows, width) = (terms.rows.len(), columns.len());
+    let (mut cells, mut ids) = (vec![AnswerRows::UNBOUND; rows * width], vec![Id::UNBOUND; rows * width]);
+    for (position, &var) in columns.iter().enumerate() {
+        let Some(column) = batch.get(var) else { continue };
+        let fetched = terms.columns.iter().find(|(name, _)| *name == var).map(|(_, cells)| cells);
+        for (row, &id) in column[terms.rows.clone()].iter().enumerate() {
+            match fetched.filter(|_| id.is_temporary()) {
+                Some(fetched) => cells[row * width + position] = fetched[row],
+                None => ids[row * width + position] = id,
+            }
+        }
+    }
+    AnswerRows { terms: std::mem::take(&mut terms.list), rows, width, cells, ids }
 }

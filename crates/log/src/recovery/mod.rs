@@ -293,7 +293,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
     // The other replicas are to copy a store that is rewritten. So that is recorded as the adoption of a file that no node
     // has, and a replica that gets to it by replaying is copied from a peer instead.
     let adoption =
-        ShardEvent::Adopt { load: layout.version, files: vec!["rolledback".into()], cleared_graph: None };
+        ShardEvent::Adopt { load: layout.version, files: vec!["rolledback".into()], clears: Vec::new() };
     let events: Vec<_> = rewritten.iter().map(|&shard| (shard, adoption.clone())).collect();
     let data = encode_payload(&effect, &events).into();
     let previous_term = opened.store.last().term;

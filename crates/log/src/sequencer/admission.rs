@@ -122,7 +122,7 @@ impl Sequencer {
     /// How many clears the record gives each shard. That of a graph whose name has no id yet is left out of the entry.
     fn count_clears(&self, record: &Record) -> usize {
         match record {
-            Record::Write(write) | Record::BoundedWrite(write, _) => {
+            Record::Write(write) | Record::BoundedWrite(write, _) | Record::LargeWrite(write, _) => {
                 let is_new_graph = |target: &&GraphTarget| {
                     matches!(target, GraphTarget::One(id) if id.is_temporary()
                         && id.counter() < write.terms.len() as u64

@@ -57,8 +57,8 @@ impl Growth {
         }
     }
 
-    pub fn record_load(&mut self, commit: Commit, cleared_graph: Option<Id>, additions: Additions) {
-        self.record_write(commit, cleared_graph.map(GraphTarget::One).as_slice(), &[]);
+    pub fn record_load(&mut self, commit: Commit, clears: &[GraphTarget], additions: Additions) {
+        self.record_write(commit, clears, &[]);
         self.push(commit, Change::Added(additions));
     }
 
@@ -130,13 +130,13 @@ mod tests {
             &[GraphTarget::One(other)],
             &[quads(3, own), quads(50, other), quads(1, own)].concat(),
         );
-        growth.record_load(3, Some(other), Additions { graph: Some(other), quads: 5000 });
-        growth.record_load(4, None, Additions { graph: Some(own), quads: 20 });
-        growth.record_load(5, None, Additions { graph: None, quads: 300 });
+        growth.record_load(3, &[GraphTarget::One(other)], Additions { graph: Some(other), quads: 5000 });
+        growth.record_load(4, &[], Additions { graph: Some(own), quads: 20 });
+        growth.record_load(5, &[], Additions { graph: None, quads: 300 });
         assert_eq!([0, 1, 2, 4, 5].map(|at| size_max(&growth, at)), [u64::MAX, 1324, 1320, 1300, 1000]);
-        growth.record_load(6, None, Additions::UNKNOWN);
+        growth.record_load(6, &[], Additions::UNKNOWN);
         assert_eq!(size_max(&growth, 5), u64::MAX);
-        growth.record_load(7, Some(own), Additions { graph: Some(own), quads: 7 });
+        growth.record_load(7, &[GraphTarget::One(own)], Additions { graph: Some(own), quads: 7 });
         assert_eq!([0, 5].map(|at| size_max(&growth, at)), [7, 7]);
     }
 

@@ -38,11 +38,11 @@ impl Sequencer {
             LoadRecord::Step(load, LoadStep::StartTerms(wave)) => {
                 match self.state.loads.obstacle_to_numbering(load, wave) {
                     Some(reason) => Err(Outcome::Load(LoadOutcome::Wait(reason))),
-                    None => self.enter_load(record, draft),
+                    None => self.enter_load(record, &[], draft),
                 }
             }
-            LoadRecord::Expire { idle_since } => self.enter_load(&self.expiry(idle_since), draft),
-            _ => self.enter_load(record, draft),
+            LoadRecord::Expire { idle_since } => self.enter_load(&self.expiry(idle_since), &[], draft),
+            _ => self.enter_load(record, &[], draft),
         }
     }
 
@@ -61,7 +61,13 @@ impl Sequencer {
         }
     }
 
-    fn enter_load(&mut self, record: &LoadRecord, draft: &mut Draft) -> Verdict {
+    /// If the record commits its load, that also `clears` these graphs.
+    pub(super) fn enter_load(
+        &mut self,
+        record: &LoadRecord,
+        clears: &[GraphTarget],
+        draft: &mut Draft,
+    ) -> Verdict {
         let mut added = Additions::UNKNOWN;
         if let &LoadRecord::Step(load, LoadStep::CommitBounded { additions, bound, .. }) = record {
             // One that has ended clears nothing, and is told how it ended.
@@ -74,10 +80,13 @@ impl Sequencer {
         }
         let (outcome, effects) = self.state.apply_load(draft.commit, record.clone());
         draft.effect.load = Some(record.clone());
-        if effects.changes_quads {
+        let clears = if outcome == LoadOutcome::Committed(draft.commit) { clears } else { &[] };
+        let clears =
+            Vec::from_iter(clears.iter().copied().chain(effects.cleared_graph.map(GraphTarget::One)));
+        if effects.changes_quads || !clears.is_empty() {
             draft.effect.is_write = true;
-            self.window.record_load(draft.commit, effects.cleared_graph);
-            self.growth.record_load(draft.commit, effects.cleared_graph, added);
+            self.window.record_load(draft.commit, clears.clone());
+            self.growth.record_load(draft.commit, &clears, added);
         }
         let (hubs, open) = (self.new_hubs(&effects.hubs, draft.commit), self.state.loads.open());
         if !hubs.is_empty() || open != self.state.layout.loads {
@@ -85,16 +94,18 @@ impl Sequencer {
             let change = LayoutChange::new(&self.state.layout, draft.commit);
             draft.effect.layout = Some(change.with_hubs(hubs).with_loads(open));
         }
-        let cleared_graph = effects.cleared_graph;
         let mut events = BTreeMap::new();
-        if let Some(graph) = cleared_graph {
+        if !clears.is_empty() {
             // A shard that gets no files may still hold some of the graph.
-            let clear = ShardChanges { clears: vec![GraphTarget::One(graph)], ..ShardChanges::default() };
+            let clear = ShardChanges { clears: clears.clone(), ..ShardChanges::default() };
             let shards = self.state.layout.placement.shards();
             events.extend(shards.iter().map(|shard| (shard.id, ShardEvent::Changes(clear.clone()))));
         }
         for (load, staged) in effects.adoptions {
-            events.insert(staged.shard, ShardEvent::Adopt { load, files: staged.files, cleared_graph });
+            events.insert(
+                staged.shard,
+                ShardEvent::Adopt { load, files: staged.files, clears: clears.clone() },
+            );
         }
         draft.events = events.into_iter().collect();
         Ok(Outcome::Load(outcome))

@@ -8,6 +8,7 @@
 
 mod admission;
 mod growth;
+mod large_write;
 mod layout;
 mod load;
 mod recall;
@@ -28,7 +29,7 @@ use self::window::Window;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::loads::LoadRecord;
-use crate::record::{KeyState, Outcome, Record, ShardEvent};
+use crate::record::{KeyState, Outcome, Record, ShardEvent, Write};
 use crate::state::{Key, KeyUse, State, ZoneChange};
 
 pub(crate) struct Sequencer {
@@ -156,19 +157,18 @@ impl Sequencer {
         draft.effect.key = record.key();
         let verdict = match record {
             Record::Write(write) | Record::BoundedWrite(write, _) => {
-                let unused_through = write.key.and_then(|key| key.unused_through);
-                if unused_through.is_some_and(|commit| commit < self.state.keys.expired_through()) {
-                    return Ok(Decision::Answer(Outcome::KeyTooOld));
-                }
-                if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.limits.filed_keys {
-                    let reason = "the commit log holds as many idempotency keys as its memory allows";
-                    return Err(Error::Exhausted(reason.into()));
+                if let Some(refusal) = self.refusal_of_key(write, time_ms)? {
+                    return Ok(Decision::Answer(refusal));
                 }
                 write::check(write)?;
                 draft.effect.is_write = !is_idempotent(record);
                 let bound = if let Record::BoundedWrite(_, bound) = record { Some(*bound) } else { None };
                 self.write(write, bound, &mut draft)
             }
+            Record::LargeWrite(write, changes) => match self.refusal_of_key(write, time_ms)? {
+                Some(refusal) => Err(refusal),
+                None => self.large_write(write, changes, &mut draft),
+            },
             Record::MoveHubEntries { read_at, quads } => self.move_hub_entries(*read_at, quads, &mut draft),
             Record::SetPlacement { layout_version, placement } => {
                 self.set_placement(*layout_version, placement, &mut draft)
@@ -198,6 +198,18 @@ impl Sequencer {
             Ok(outcome) => Decision::Propose(self.finish(draft), outcome),
             Err(outcome) => Decision::Answer(outcome),
         })
+    }
+
+    fn refusal_of_key(&self, write: &Write, time_ms: u64) -> Result<Option<Outcome>> {
+        let unused_through = write.key.and_then(|key| key.unused_through);
+        if unused_through.is_some_and(|commit| commit < self.state.keys.expired_through()) {
+            return Ok(Some(Outcome::KeyTooOld));
+        }
+        if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.limits.filed_keys {
+            let reason = "the commit log holds as many idempotency keys as its memory allows";
+            return Err(Error::Exhausted(reason.into()));
+        }
+        Ok(None)
     }
 
     /// An entry that lets every voter trim its log up to `through`.
@@ -245,7 +257,7 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
                 && write.deletes.is_empty()
                 && write.inserts.is_empty()
         }
-        Record::Load(_) | Record::LookUpKey { .. } => true,
+        Record::Load(_) | Record::LargeWrite(..) | Record::LookUpKey { .. } => true,
         _ => false,
     }
 }

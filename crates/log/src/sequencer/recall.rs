@@ -40,7 +40,7 @@ impl Sequencer {
         self.growth.record_write(entry.index, &clears, &inserts);
         // After the clears, which a load sends to the shards that get none of its files.
         if has_adoptions {
-            self.growth.record_load(entry.index, None, Additions::UNKNOWN);
+            self.growth.record_load(entry.index, &[], Additions::UNKNOWN);
         }
         self.window.record(entry.index, clears, deletes, inserts);
         Ok(())

@@ -82,15 +82,10 @@ impl Window {
         self.unknown_through = commit;
     }
 
-    /// Notes a bulk load, which removes no quad outside its `cleared_graph`.
-    pub fn record_load(&mut self, commit: Commit, cleared_graph: Option<Id>) {
+    /// Notes a bulk load, which removes no quad outside the graphs that it `clears`.
+    pub fn record_load(&mut self, commit: Commit, clears: Vec<GraphTarget>) {
         self.last_load = commit;
-        self.record(
-            commit,
-            cleared_graph.map(GraphTarget::One).into_iter().collect(),
-            Vec::new(),
-            Vec::new(),
-        );
+        self.record(commit, clears, Vec::new(), Vec::new());
     }
 
     pub fn record(
@@ -157,10 +152,17 @@ impl Window {
     pub fn may_have_changed(&self, snapshot: Commit, patterns: impl Iterator<Item = ReadPattern>) -> bool {
         let mut index = PatternIndex::default();
         for pattern in patterns {
-            let forgotten = pattern
+            let of_predicate = pattern
                 .predicate
                 .map_or(self.forgotten_write, |predicate| self.forgotten_predicates[slot(predicate)]);
-            if snapshot < forgotten.max(self.forgotten_clear).max(self.last_load).max(self.unknown_through) {
+            let of_graph = match pattern.graph {
+                GraphTarget::One(graph) => self.forgotten_graph_inserts[slot(graph)]
+                    .max(self.forgotten_graph_removals[slot(graph)])
+                    .max(self.forgotten_wide_clear),
+                GraphTarget::Named | GraphTarget::All => Commit::MAX,
+            };
+            let forgotten = of_predicate.max(self.forgotten_clear).min(of_graph);
+            if snapshot < forgotten.max(self.last_load).max(self.unknown_through) {
                 return true;
             }
             index.insert(pattern);

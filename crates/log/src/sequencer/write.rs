@@ -35,19 +35,13 @@ impl Sequencer {
             Some(&Some(known)) if id.is_temporary() => known,
             _ => id,
         };
-        if write.seen_graph.is_some_and(|seen| !self.window.is_still_as_seen(seen.map_ids(resolve))) {
+        if self.has_conflict(write, resolve) {
             return Err(Outcome::Conflict);
         }
         if let Some(bound) = bound
             && !matches!(*write.clears, [GraphTarget::One(graph)] if self.growth.is_within(resolve(graph), bound))
         {
             return Err(Outcome::Conflict);
-        }
-        if let Some(reads) = &write.reads {
-            let patterns = reads.patterns.iter().map(|pattern| pattern.map_ids(resolve));
-            if self.window.may_have_changed(reads.snapshot, patterns) {
-                return Err(Outcome::Conflict);
-            }
         }
 
         // A graph whose name has no id yet holds nothing. Every shard would keep its clear, and every snapshot
@@ -92,6 +86,15 @@ impl Sequencer {
         self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })
+    }
+
+    /// Whether anything may have changed that the write was computed from.
+    pub(super) fn has_conflict(&self, write: &Write, resolve: impl Fn(Id) -> Id + Copy) -> bool {
+        write.seen_graph.is_some_and(|seen| !self.window.is_still_as_seen(seen.map_ids(resolve)))
+            || write.reads.as_ref().is_some_and(|reads| {
+                let patterns = reads.patterns.iter().map(|pattern| pattern.map_ids(resolve));
+                self.window.may_have_changed(reads.snapshot, patterns)
+            })
     }
 
     /// Inserting a quad of a spreading hub again is what moves it. No snapshot's contents change.

@@ -314,7 +314,7 @@ impl Voter {
         }
         let is_bulky =
             matches!(record, Record::Write(_) | Record::BoundedWrite(..) | Record::MoveHubEntries { .. });
-        if is_bulky || matches!(record, Record::Load(_)) {
+        if is_bulky || matches!(record, Record::Load(_) | Record::LargeWrite(..)) {
             self.check_followers_disks()?;
         }
         if is_bulky && self.store.disk_bytes() >= self.shared.config.full_bytes {

@@ -104,7 +104,7 @@ pub(crate) fn report_backlog(node: &Arc<Node>) {
 }
 
 /// Lets a load with these files commit, or says why it should not yet. If it is given a turn, it notes its commit there.
-pub(super) async fn admit<'a>(
+pub(crate) async fn admit<'a>(
     node: &'a Node,
     staged: &[Staged],
 ) -> Result<Option<MutexGuard<'a, LastTurn>>, String> {

@@ -8,6 +8,7 @@
 //! ```text
 //! calls      what a client may ask
 //! staging    files on their way in, and their adoption
+//! writing    files that a node makes itself
 //! small      a load of a few quads, which is one ordinary write
 //! turns      keeps many of those from being written at once
 //! graph_size how many triples a load would replace
@@ -31,8 +32,9 @@ mod quotas;
 mod small;
 mod staging;
 mod turns;
+mod writing;
 
-pub(crate) use backlog::{CommitTurn, are_files_scarce, report_backlog};
+pub(crate) use backlog::{CommitTurn, admit as admit_commit, are_files_scarce, report_backlog};
 pub use bands::SetBands;
 pub use calls::{
     ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetDeadAfter, GetHistory, GetIntroducer,
@@ -49,6 +51,7 @@ pub use small::{SENT_AFTER_HEADER, WriteLoad, WriteQuads};
 pub use staging::Upload;
 pub(crate) use staging::{
     FOLDER, Partial, adopt, check_room, intact_files, list as list_staged, load_folder, open_staged,
-    remove_all_but, term_bytes_max,
+    remove_all_but,
 };
 pub(crate) use turns::give_turns;
+pub(crate) use writing::StagedFiles;

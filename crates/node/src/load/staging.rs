@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hexad_log::{LoadId, Log};
-use hexad_model::{Commit, Error, Id, Result, ShardId};
+use hexad_model::{Commit, Error, GraphTarget, Result, ShardId};
 use hexad_runtime::{Disk, Env, File, MESSAGE_BYTES_MAX};
 use hexad_store::ShardStore;
 
@@ -20,7 +20,7 @@ use crate::Node;
 pub(crate) const FOLDER: &str = "loads";
 
 const NAME_BYTES_MAX: usize = 64;
-const BUFFER_BYTES: usize = 256 << 10;
+pub(super) const BUFFER_BYTES: usize = 256 << 10;
 /// What the HTTP library holds of an upload, beside our own buffer.
 const CONNECTION_BYTES: usize = 512 << 10;
 /// The memory for any upload.
@@ -28,7 +28,7 @@ pub(super) const UPLOAD_BYTES: usize = BUFFER_BYTES + CONNECTION_BYTES;
 /// Far more than a loader has threads, each of which may send a dictionary. A folder is listed whole.
 const FILES_PER_SHARD_MAX: usize = 4096;
 /// Syncing as it goes keeps one huge sync from holding up the commit log's.
-const SYNC_EVERY_BYTES: u64 = 16 << 20;
+pub(super) const SYNC_EVERY_BYTES: u64 = 16 << 20;
 /// A load leaves this much of the disk to the log and to the writes that were acknowledged already.
 const FREE_BYTES_MIN: u64 = 64 << 20;
 /// A term is held whole, and a few times over, by whatever reads or merges it. So it may be only this part of
@@ -135,14 +135,16 @@ pub(crate) fn adopt(
     commit: Commit,
     load: LoadId,
     files: &[String],
-    cleared_graph: Option<Id>,
+    clears: &[GraphTarget],
 ) -> Result<()> {
     files.iter().try_for_each(|name| check_name(name))?;
     let folder = shard_folder(load, store.shard());
     let paths: Vec<PathBuf> = files.iter().map(|name| folder.join(name)).collect();
-    match store.adopt(commit, &paths, cleared_graph) {
+    match store.adopt(commit, &paths, clears.iter().copied()) {
         // The other replicas' disks may be as full as this one, and every read of the shard needs the commit.
-        Err(error @ Error::Disk(_)) => store.adopt_in_memory(commit, &paths, cleared_graph).or(Err(error)),
+        Err(error @ Error::Disk(_)) => {
+            store.adopt_in_memory(commit, &paths, clears.iter().copied()).or(Err(error))
+        }
         adopted => adopted,
     }
 }
@@ -228,7 +230,7 @@ impl Write for PartialWriter {
 
 /// The longest term that this node can hold. It is a little above [`hexad_model::TERM_BYTES_MAX`] at the least, and only
 /// the backup of an older version brings terms between the two.
-pub(crate) fn term_bytes_max(env: &Env) -> usize {
+pub(super) fn term_bytes_max(env: &Env) -> usize {
     (env.memory.budget() / TERM_BUDGET_PARTS).min(MESSAGE_BYTES_MAX / 4)
 }
 

@@ -82,6 +82,10 @@ impl<S: AnswerSink> AnswerSink for Exclusive<'_, S> {
         self.claim().await;
         self.sink.rows(rows).await
     }
+
+    fn prefers_ids(&self) -> bool {
+        self.sink.prefers_ids()
+    }
 }
 
 impl<S> Exclusive<'_, S> {

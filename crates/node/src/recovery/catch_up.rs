@@ -66,9 +66,9 @@ impl Replayer {
     pub fn follow(&self, route: &Route, store: &DamagedStore, copy: &OrderingCopy) -> Result<()> {
         let apply = |(commit, event): &(Commit, ShardEvent)| match event {
             ShardEvent::Changes(changes) => copy.apply(*commit, changes),
-            ShardEvent::Adopt { load, files, cleared_graph } => {
+            ShardEvent::Adopt { load, files, clears } => {
                 let open = |name: &String| load::open_staged(store.disk(), *load, store.shard(), name);
-                copy.adopt(*commit, files.iter().map(open), *cleared_graph)
+                copy.adopt(*commit, files.iter().map(open), clears)
             }
         };
         route.legs.iter().try_for_each(|(index, commits)| {

@@ -192,8 +192,8 @@ fn apply_through(store: &ShardStore, tick: &Tick, through: Commit) -> Applied {
     {
         let applied = match event {
             ShardEvent::Changes(changes) => store.apply(*commit, changes),
-            ShardEvent::Adopt { load, files, cleared_graph } => {
-                crate::load::adopt(store, *commit, *load, files, *cleared_graph)
+            ShardEvent::Adopt { load, files, clears } => {
+                crate::load::adopt(store, *commit, *load, files, clears)
             }
         };
         applied.map_err(|error| (*commit, error))?;

@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 
-use hexad_log::LoadId;
-use hexad_model::{Error, NodeId, Result};
+use hexad_log::{LoadId, StagedChanges};
+use hexad_model::{Error, Format, NodeId, Result, ShardId};
+use hexad_runtime::{Message, TrafficClass};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::copy::{UNSYNCED_BYTES_MAX, call, check_wanted, lenders};
@@ -19,6 +21,42 @@ use crate::load::{Partial, list_staged};
 pub(super) struct Adoption {
     pub load: LoadId,
     pub files: Vec<String>,
+}
+
+/// Has a replica fetch those staged files that it lacks from the sender, which has made them for a large write.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchStaged {
+    pub load: LoadId,
+    pub shard: ShardId,
+    pub files: Vec<String>,
+}
+
+impl Message for FetchStaged {
+    const NAME: &'static str = "node.fetch_staged";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
+    const CANCELLABLE: bool = true;
+    const SINCE: Format = StagedChanges::SINCE;
+    type Reply = ();
+}
+
+pub(super) fn serve(shared: &Arc<Shared>) {
+    let own_shared = shared.clone();
+    shared.env.net.handle(move |sender, FetchStaged { load, shard, files }| {
+        let shared = own_shared.clone();
+        async move {
+            if !shared.log.layout_at_least(load).await?.loads.contains(&load) {
+                return Err(Error::Unavailable(format!("load {load} has ended")));
+            }
+            let replica =
+                shared.replica(shard).ok_or_else(|| shared.cannot_serve(shard, "it has no replica"))?;
+            let disk = shared.env.disk.clone();
+            let held = shared.env.tasks.blocking(move || list_staged(&disk, load, shard)).await?;
+            for name in files.iter().filter(|name| !held.contains(name)) {
+                fetch_file(&shared, &replica, sender, load, name).await?;
+            }
+            Ok(())
+        }
+    });
 }
 
 /// Whether some of the files were missing here, and all are now staged. Only then is the commit worth another try.
@@ -81,7 +119,7 @@ async fn fetch_file(
             synced = offset;
         }
         if offset >= file_bytes {
-            // The load has committed, so its terms are as long as they are.
+            // Another node has taken the file, so its terms are as long as they are.
             return tasks.blocking(move || partial.finish(usize::MAX)).await;
         }
         chunk = read(offset).await?.chunk;

@@ -48,6 +48,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::follow::apply_tick;
+pub(crate) use self::missed_load::FetchStaged;
 use self::replica::{Replica, Role};
 use crate::{ReplicaState, ReplicaStatus, Settings};
 
@@ -144,6 +145,7 @@ impl Replicas {
             shared.hold(folder.shard, Role::Unconfirmed, Some(folder));
         }
         lend::serve(&shared);
+        missed_load::serve(&shared);
         env.tasks.spawn(assignment::follow_placement(shared.clone())).detach();
         env.tasks.spawn(standing::keep_reporting(shared.clone())).detach();
         Ok(Self(shared))

@@ -10,15 +10,19 @@ use hexad_sparql::{Operation, Transfer};
 use rustc_hash::FxHashSet;
 use spargebra::algebra::{self, GraphPattern};
 use spargebra::term::{GraphName, TriplePattern, Variable};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use super::changes::{Allowance, Changes};
+use super::filling::{self, Fill, Filled, Filling};
 use super::template::{self, Templates};
 use super::view::View;
-use super::{Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, transfer, union};
+use super::{
+    Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, spooled, transfer, union,
+};
 use crate::load::UNGUARDED_TRIPLES_MAX;
 use crate::lowering::CancelOnDrop;
-use crate::{Node, WriteRequest};
+use crate::{Node, StagedWrite, WriteRequest};
 
 /// Up to this many quads are converted without a change of thread.
 const INLINE_QUADS_MAX: usize = 2000;
@@ -37,6 +41,7 @@ pub(super) async fn run(
     node: &Arc<Node>,
     request: &Arc<UpdateRequest>,
     existence: Option<&Existence>,
+    document: Option<&StagedWrite>,
     conflicts: usize,
 ) -> Result<Updated> {
     let operations = &request.update.operations;
@@ -90,7 +95,7 @@ pub(super) async fn run(
         tokio::task::consume_budget().await;
     }
 
-    let Changes { terms, clears, deletes, inserts, allowance: _held_until_committed, .. } = changes;
+    let Changes { terms, clears, deletes, inserts, allowance, spooled, .. } = changes;
     let write = WriteRequest {
         key,
         terms,
@@ -103,7 +108,11 @@ pub(super) async fn run(
         deadline: request.deadline,
     };
     let was_graph_empty = seen_graph.is_some_and(|graph| graph.witness.is_none());
-    Ok(Updated { commit: node.write(write).await?, was_graph_empty })
+    let (commit, counts) = match document {
+        Some(staged) => (Box::pin(staged.commit(&write)).await?, staged.counts),
+        None => spooled::commit(node, write, spooled, allowance).await?,
+    };
+    Ok(Updated { commit, was_graph_empty, counts: Some(counts) })
 }
 
 /// Adds the operation at `index` to the `changes`, and returns the index of the next one to run.
@@ -200,23 +209,42 @@ async fn run_operation(
             }
         }
         Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
-            let templates = Templates::new(changes, delete, insert, reads::calls_service(pattern));
+            let templates = Templates::new(delete, insert, reads::calls_service(pattern));
             let reads = reads::reads_of(pattern, using.as_deref());
             let view = View::open(node, request, using.as_deref(), &reads, changes).await?;
             let view = view.with_base(base_iri.as_ref());
-            let (solutions, patterns) = futures::try_join!(
-                view.select(pattern, &templates.variables, !templates.counts_duplicates(), None),
+            let (room_bytes, spool) = (changes.allowance.room_bytes(), changes.spooled.spool.take());
+            let fill =
+                Fill { node, request, templates: &templates, room_bytes, spool: OnceCell::new_with(spool) };
+            let needs_distinct =
+                !templates.counts_duplicates() && !filling::are_distinct(pattern, &templates.variables);
+            let (filling, patterns) = futures::try_join!(
+                view.select_into(pattern, &templates.variables, needs_distinct, None, || Ok(Filling::new(
+                    &fill
+                ))),
                 view.read_patterns(&reads, changes),
             )?;
             seen.snapshot.get_or_insert(view.commit());
             seen.patterns.extend(patterns);
             // Its overlay takes memory that the new changes may need.
             drop(view);
+            let filled = filling.finish().await?;
+            changes.spooled.spool = fill.spool.into_inner();
+            let solutions = match filled {
+                Filled::Held(solutions) => solutions,
+                Filled::Streamed(step) => {
+                    let places = templates.places(changes);
+                    changes.spooled.note_places(places);
+                    changes.spooled.has_deletes |= templates.has_deletes();
+                    return Box::pin(changes.spool_with(step)).await.map(|()| index + 1);
+                }
+            };
             let (deadline, is_cancelled) = (request.deadline, cancel.flag());
             let must_stop = move || Instant::now() > deadline || is_cancelled.load(Relaxed);
             let writable = request.rights.write.clone();
             off_thread(node, changes, move |changes| {
-                templates.apply(changes, solutions.batches(), &writable, &must_stop)
+                let rows = solutions.batches().iter().map(|batch| (batch, 0..batch.rows));
+                templates.apply(changes, rows, &writable, &must_stop)
             })
             .await?;
         }
@@ -311,7 +339,8 @@ async fn is_empty_by_now(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    let has_removed = !changes.deletes.is_empty() || template::is_cleared(changes, graph);
+    let has_removed =
+        !changes.deletes.is_empty() || changes.spooled.has_deletes || template::is_cleared(changes, graph);
     Ok(has_removed && !has_solution(node, request, &any_triple_of(graph), changes, seen).await?)
 }
 
@@ -331,6 +360,9 @@ async fn emptied_before_load(
             if had_solution(node, request, &GraphPattern::Graph { name, inner }, changes, seen).await? {
                 return Ok(Some("a named graph".into()));
             }
+        }
+        if changes.spooled.has_deletes {
+            return Err(spooled::reads_too_much());
         }
         graphs.extend(changes.reduced_named_graphs().into_iter().map(GraphName::from));
     }

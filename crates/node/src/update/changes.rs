@@ -11,7 +11,9 @@ use rustc_hash::FxHashSet;
 use spargebra::term::{GroundTerm, NamedNode};
 
 use super::reads::{Graphs, Read};
-use crate::Placeholders;
+use super::spooled::Spooled;
+use super::template::Target;
+use crate::{Placeholders, Step};
 
 /// A quad is held in a set here, and is copied into a write, a record and a message. Until then, the same room
 /// serves for an overlay and its slices.
@@ -29,13 +31,11 @@ pub(super) struct Changes {
     pub allowance: Allowance,
     /// How much the narrowed reads of all operations add to the commit, at most.
     pub narrowed_bytes: usize,
-    /// Makes this request's blank nodes differ from all others.
-    blank_prefix: u128,
-    blank_count: u64,
+    pub spooled: Spooled,
+    blank_nodes: BlankNodes,
     read_count: usize,
     /// How many times an overlay holds each clear.
     clear_copies: usize,
-    encoded: String,
 }
 
 impl Changes {
@@ -47,16 +47,15 @@ impl Changes {
             inserts: FxHashSet::default(),
             allowance,
             narrowed_bytes: 0,
-            blank_prefix,
-            blank_count: 0,
+            spooled: Spooled::default(),
+            blank_nodes: BlankNodes::new(blank_prefix),
             read_count: 0,
             clear_copies: 0,
-            encoded: String::new(),
         }
     }
 
     pub fn id<'a>(&mut self, term: impl Into<oxrdf::TermRef<'a>>) -> Id {
-        self.id_of_parts(term.into().into())
+        self.terms.id_of_parts(term.into().into())
     }
 
     pub fn ground_id(&mut self, term: &GroundTerm) -> Id {
@@ -92,20 +91,28 @@ impl Changes {
         self.account()
     }
 
-    /// Numbers for blank nodes that nothing else uses.
-    pub fn new_blank_nodes(&mut self, count: usize) -> Range<u64> {
-        self.blank_count += count as u64;
-        self.blank_count - count as u64..self.blank_count
+    /// The most that so many quads take, with terms of this size.
+    pub fn bytes_for(quads: usize, terms_bytes: usize) -> usize {
+        quads * QUAD_BYTES + terms_bytes * TERM_COPIES
     }
 
-    pub fn blank_node(&mut self, number: u64) -> Id {
-        self.id_of_parts(TermParts::Blank(&format!("u{:032x}n{number}", self.blank_prefix)))
+    /// Moves the deletes and inserts to the spool, which must be open, and adds `step` after them.
+    pub async fn spool_with(&mut self, step: Step) -> Result<()> {
+        let [deletes, inserts] =
+            [&mut self.deletes, &mut self.inserts].map(|it| Vec::from_iter(std::mem::take(it)));
+        self.spooled.has_deletes |= !deletes.is_empty();
+        [&deletes, &inserts].into_iter().for_each(|quads| self.spooled.note_quads(quads));
+        let clears = std::mem::take(&mut self.spooled.later_clears);
+        let spool = self.spooled.spool.as_mut().expect("a step is of a spool");
+        spool.add_changes(self.terms.terms(), &clears, &deletes, &inserts).await?;
+        spool.add(step).await
     }
 
     pub fn clear(&mut self, target: GraphTarget) -> Result<()> {
         self.deletes.retain(|quad| !target.contains(quad.graph));
         self.inserts.retain(|quad| !target.contains(quad.graph));
         self.clears.insert(target);
+        self.spooled.later_clears.extend(self.spooled.spool.as_ref().map(|_| target));
         self.account()
     }
 
@@ -114,17 +121,9 @@ impl Changes {
         self.deletes.retain(|quad| !graphs.contains(&quad.graph));
         self.inserts.retain(|quad| !graphs.contains(&quad.graph));
         self.clears.extend(graphs.iter().copied().map(GraphTarget::One));
-        self.account()
-    }
-
-    pub fn delete(&mut self, quad: Quad) -> Result<()> {
-        self.inserts.remove(&quad);
-        self.deletes.insert(quad);
-        self.account()
-    }
-
-    pub fn insert(&mut self, quad: Quad) -> Result<()> {
-        self.inserts.insert(quad);
+        if self.spooled.spool.is_some() {
+            self.spooled.later_clears.extend(graphs.iter().copied().map(GraphTarget::One));
+        }
         self.account()
     }
 
@@ -144,17 +143,57 @@ impl Changes {
         graphs.into_iter().filter_map(name).collect()
     }
 
-    fn id_of_parts(&mut self, parts: TermParts<'_>) -> Id {
-        self.encoded.clear();
-        parts.encode_into(&mut self.encoded);
-        self.terms.id(TermRef::from_encoded(&self.encoded))
-    }
-
     fn account(&mut self) -> Result<()> {
         let quads = self.clears.len() + self.deletes.len() + self.inserts.len() + self.read_count;
         let copied_bytes = self.clears.len() * self.clear_copies * size_of::<GraphTarget>();
-        self.allowance
-            .cover(quads * QUAD_BYTES + copied_bytes + self.terms.terms().size_bytes() * TERM_COPIES)
+        self.allowance.cover(Self::bytes_for(quads, self.terms.terms().size_bytes()) + copied_bytes)
+    }
+}
+
+impl Target for Changes {
+    fn term(&mut self, term: TermRef<'_>) -> Id {
+        self.terms.id(term)
+    }
+
+    fn new_blank_nodes(&mut self, count: usize) -> Range<u64> {
+        self.blank_nodes.take(count)
+    }
+
+    fn blank_node(&mut self, number: u64) -> Id {
+        self.blank_nodes.id(number, &mut self.terms)
+    }
+
+    fn delete(&mut self, quad: Quad) -> Result<()> {
+        self.inserts.remove(&quad);
+        self.deletes.insert(quad);
+        self.account()
+    }
+
+    fn insert(&mut self, quad: Quad) -> Result<()> {
+        self.inserts.insert(quad);
+        self.account()
+    }
+}
+
+/// Makes blank nodes that nothing else uses.
+pub(super) struct BlankNodes {
+    /// It is random.
+    prefix: u128,
+    count: u64,
+}
+
+impl BlankNodes {
+    pub fn new(prefix: u128) -> Self {
+        Self { prefix, count: 0 }
+    }
+
+    pub fn take(&mut self, count: usize) -> Range<u64> {
+        self.count += count as u64;
+        self.count - count as u64..self.count
+    }
+
+    pub fn id(&self, number: u64, terms: &mut Placeholders) -> Id {
+        terms.id_of_parts(TermParts::Blank(&format!("u{:032x}n{number}", self.prefix)))
     }
 }
 
@@ -179,6 +218,16 @@ impl Allowance {
     /// How much of the pool the request holds, with this allowance.
     pub fn request_bytes(&self) -> usize {
         self.held_bytes + self.reservation.bytes()
+    }
+
+    /// How much more it may cover.
+    pub fn room_bytes(&self) -> usize {
+        self.bytes_max.saturating_sub(self.reservation.bytes())
+    }
+
+    /// Gives back the room for the record and the message of changes that need neither.
+    pub fn release_copies(&mut self) {
+        self.reservation.shrink(self.reservation.bytes() / 2);
     }
 
     /// Makes sure that `bytes` are reserved in all.

@@ -3,7 +3,8 @@
 //! Nothing is locked. The operations are run in order against a snapshot and folded into one set of
 //! `changes`, which later operations see as an overlay. The changes go to the log together with the patterns
 //! that were `reads`; the log commits them only if nothing that matches has changed since the snapshot, and
-//! otherwise the request is run again. So it takes effect as if all at once, at its commit.
+//! otherwise the request is run again. So it takes effect as if all at once, at its commit. Changes that outgrow memory
+//! are `spooled`, and committed as a load under the same check.
 //!
 //! `INSERT DATA`, `DELETE DATA`, `CLEAR` and `DROP` read nothing, so they need no snapshot and cannot
 //! conflict. A graph exists exactly while it has a triple: dropping one is clearing it, and costs the same
@@ -12,9 +13,11 @@
 mod attempt;
 mod changes;
 mod existence;
+mod filling;
 mod precondition;
 mod reads;
 mod rights;
+mod spooled;
 mod template;
 mod transfer;
 mod union;
@@ -33,7 +36,7 @@ use tokio::time::{Instant, sleep};
 pub use self::existence::Existence;
 pub use self::precondition::{GraphDigest, GraphVersions, Precondition};
 pub use self::rights::{check_rights, graph_name};
-use crate::{Node, WriteRequest};
+use crate::{ChangeCounts, Node, StagedWrite, WriteRequest};
 
 const ATTEMPTS_MAX: u32 = 40;
 /// Before attempt n, an update waits for up to 2^n ms, so that rivals for one entity fall out of step.
@@ -69,6 +72,8 @@ pub struct Updated {
     pub commit: Commit,
     /// Whether the graph of its [`Existence`], if it has one, was empty just before that commit.
     pub was_graph_empty: bool,
+    /// How many quads it asked to delete and to insert, apart from clears. Not known of an earlier sending's commit.
+    pub counts: Option<ChangeCounts>,
 }
 
 /// The name under which the queries of a client's writes are scheduled. They have a queue of their own, so that the
@@ -90,13 +95,24 @@ impl Node {
         existence: Option<Existence>,
     ) -> BoxFuture<'_, Result<Updated>> {
         // Boxed, or each crate that awaits it would compile it again.
-        Box::pin(self.update_despite_conflicts(request, existence))
+        Box::pin(self.update_despite_conflicts(request, existence, None))
+    }
+
+    /// As [`Node::update_graph`], for a request that inserts a long `document`, and at most drops its graph first.
+    pub fn put_document<'a>(
+        self: &'a Arc<Self>,
+        request: UpdateRequest,
+        existence: Option<Existence>,
+        document: &'a StagedWrite,
+    ) -> BoxFuture<'a, Result<Updated>> {
+        Box::pin(self.update_despite_conflicts(request, existence, Some(document)))
     }
 
     async fn update_despite_conflicts(
         self: &Arc<Self>,
         mut request: UpdateRequest,
         existence: Option<Existence>,
+        document: Option<&StagedWrite>,
     ) -> Result<Updated> {
         check_rights(&request.update, &request.rights)?;
         transfer::expand(&mut request.update);
@@ -125,7 +141,7 @@ impl Node {
                         .into(),
                 ))
             } else {
-                let outcome = attempt::run(self, &request, existence.as_ref(), conflicts).await;
+                let outcome = attempt::run(self, &request, existence.as_ref(), document, conflicts).await;
                 self.unless_log_is_late(outcome, request.deadline).await
             };
             let ran_out =
@@ -146,7 +162,7 @@ impl Node {
                     | Error::Forbidden(_)),
                 ) => {
                     let commit = self.earlier_commit(request.key, request.deadline).await?.ok_or(error)?;
-                    return Ok(Updated { commit, was_graph_empty: false });
+                    return Ok(Updated { commit, was_graph_empty: false, counts: None });
                 }
                 outcome => return outcome,
             }

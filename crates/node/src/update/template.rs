@@ -1,6 +1,8 @@
 //! From the quads and quad templates of an operation to changes.
 
-use hexad_model::{AllowedGraphs, AnswerRows, Error, GraphTarget, Id, Quad, Result, TermKind};
+use std::ops::Range;
+
+use hexad_model::{AllowedGraphs, AnswerRows, Error, GraphTarget, Id, Quad, Result, TermKind, TermRef};
 use rustc_hash::FxHashMap;
 use spargebra::algebra;
 use spargebra::term::{
@@ -9,6 +11,23 @@ use spargebra::term::{
 };
 
 use super::changes::Changes;
+use super::spooled::Place;
+use crate::Placeholders;
+
+/// Takes the quads that templates make.
+pub(super) trait Target {
+    /// An id or a placeholder.
+    fn term(&mut self, term: TermRef<'_>) -> Id;
+    /// Numbers for blank nodes that nothing else uses.
+    fn new_blank_nodes(&mut self, count: usize) -> Range<u64>;
+    fn blank_node(&mut self, number: u64) -> Id;
+    fn delete(&mut self, quad: Quad) -> Result<()>;
+    fn insert(&mut self, quad: Quad) -> Result<()>;
+}
+
+/// Some rows of each of some batches.
+pub(super) trait Rows<'a>: Iterator<Item = (&'a AnswerRows, Range<usize>)> + Clone {}
+impl<'a, T: Iterator<Item = (&'a AnswerRows, Range<usize>)> + Clone> Rows<'a> for T {}
 
 pub(super) fn insert_data(changes: &mut Changes, data: &[term::Quad]) -> Result<()> {
     let mut blank_nodes = FxHashMap::<&BlankNode, Id>::default();
@@ -69,6 +88,7 @@ fn graph_id(changes: &mut Changes, graph: &GraphName) -> Id {
 
 #[derive(Clone, Copy)]
 enum Slot {
+    /// A placeholder here is from the templates' own constants.
     Fixed(Id),
     Column(usize),
     /// The n-th of the blank nodes that are made for each solution.
@@ -80,6 +100,7 @@ enum Slot {
 pub(super) struct Templates {
     /// The columns that solutions must have.
     pub variables: Vec<Variable>,
+    constants: Placeholders,
     columns: FxHashMap<Variable, usize>,
     blank_nodes: FxHashMap<BlankNode, u64>,
     deletes: Vec<[Slot; 4]>,
@@ -89,12 +110,7 @@ pub(super) struct Templates {
 }
 
 impl Templates {
-    pub fn new(
-        changes: &mut Changes,
-        deletes: &[GroundQuadPattern],
-        inserts: &[QuadPattern],
-        has_remote_terms: bool,
-    ) -> Self {
+    pub fn new(deletes: &[GroundQuadPattern], inserts: &[QuadPattern], has_remote_terms: bool) -> Self {
         let mut templates = Self { has_remote_terms, ..Self::default() };
         for quad in deletes {
             let [subject, object] = [&quad.subject, &quad.object].map(|term| match term {
@@ -102,12 +118,11 @@ impl Templates {
                 GroundTermPattern::Literal(literal) => TermPattern::Literal(literal.clone()),
                 GroundTermPattern::Variable(variable) => TermPattern::Variable(variable.clone()),
             });
-            let slots = templates.slots(changes, &subject, &quad.predicate, &object, &quad.graph_name);
+            let slots = templates.slots(&subject, &quad.predicate, &object, &quad.graph_name);
             templates.deletes.push(slots);
         }
         for quad in inserts {
-            let slots =
-                templates.slots(changes, &quad.subject, &quad.predicate, &quad.object, &quad.graph_name);
+            let slots = templates.slots(&quad.subject, &quad.predicate, &quad.object, &quad.graph_name);
             templates.inserts.push(slots);
         }
         templates
@@ -118,37 +133,63 @@ impl Templates {
         !self.blank_nodes.is_empty()
     }
 
+    /// The most quads that one solution makes.
+    pub fn len(&self) -> usize {
+        self.deletes.len() + self.inserts.len()
+    }
+
+    pub fn has_deletes(&self) -> bool {
+        !self.deletes.is_empty()
+    }
+
+    pub fn has_variable_graph(&self) -> bool {
+        self.deletes.iter().chain(&self.inserts).any(|[.., graph]| matches!(graph, Slot::Column(_)))
+    }
+
+    /// Where its quads may be, in the placeholders of `changes`.
+    pub fn places(&self, changes: &mut Changes) -> Vec<Place> {
+        let mut fixed =
+            |slot| if let Slot::Fixed(id) = slot { Some(self.constant_in(changes, id)) } else { None };
+        let quads = self.deletes.iter().chain(&self.inserts);
+        quads.map(|&[_, predicate, _, graph]| (fixed(predicate), fixed(graph))).collect()
+    }
+
+    fn constant_in(&self, target: &mut impl Target, id: Id) -> Id {
+        if id.is_temporary() { target.term(self.constants.terms().get(id.counter() as usize)) } else { id }
+    }
+
     /// Deletes for every solution, and only then inserts.
-    pub fn apply(
+    pub fn apply<'a>(
         &self,
-        changes: &mut Changes,
-        solutions: &[AnswerRows],
+        target: &mut impl Target,
+        solutions: impl Rows<'a>,
         writable: &AllowedGraphs,
         must_stop: &impl Fn() -> bool,
     ) -> Result<()> {
-        if self.has_remote_terms {
-            self.check_inserted_terms(solutions)?;
+        if solutions.clone().all(|(_, rows)| rows.is_empty()) {
+            return Ok(());
         }
-        instantiate(changes, &self.deletes, 0, solutions, writable, must_stop, Changes::delete)?;
-        instantiate(
-            changes,
-            &self.inserts,
-            self.blank_nodes.len(),
-            solutions,
-            writable,
-            must_stop,
-            Changes::insert,
-        )
+        if self.has_remote_terms {
+            self.check_inserted_terms(solutions.clone())?;
+        }
+        let [deletes, inserts] = [&self.deletes, &self.inserts].map(|template| {
+            let mut in_target = |slot| {
+                if let Slot::Fixed(id) = slot { Slot::Fixed(self.constant_in(target, id)) } else { slot }
+            };
+            Vec::from_iter(template.iter().map(|slots| slots.map(&mut in_target)))
+        });
+        instantiate(target, &deletes, 0, solutions.clone(), writable, must_stop, Target::delete)?;
+        instantiate(target, &inserts, self.blank_nodes.len(), solutions, writable, must_stop, Target::insert)
     }
 
-    fn check_inserted_terms(&self, solutions: &[AnswerRows]) -> Result<()> {
+    fn check_inserted_terms<'a>(&self, solutions: impl Rows<'a>) -> Result<()> {
         let mut is_inserted = vec![false; self.variables.len()];
         for slot in self.inserts.iter().flatten() {
             if let Slot::Column(column) = *slot {
                 is_inserted[column] = true;
             }
         }
-        let rows = solutions.iter().flat_map(|batch| (0..batch.rows).map(|row| batch.row(row)));
+        let rows = solutions.flat_map(|(batch, rows)| rows.map(|row| batch.row(row)));
         let mut terms =
             rows.flat_map(|row| row.zip(&is_inserted).filter_map(|(term, &is)| term.filter(|_| is)));
         terms.try_for_each(|term| term.parts().check_remote()).map_err(|problem| {
@@ -161,31 +202,34 @@ impl Templates {
 
     fn slots(
         &mut self,
-        changes: &mut Changes,
         subject: &TermPattern,
         predicate: &NamedNodePattern,
         object: &TermPattern,
         graph: &GraphNamePattern,
     ) -> [Slot; 4] {
         let graph = match graph {
-            GraphNamePattern::NamedNode(iri) => Slot::Fixed(changes.id(iri)),
+            GraphNamePattern::NamedNode(iri) => self.constant(iri),
             GraphNamePattern::DefaultGraph => Slot::Fixed(Id::DEFAULT_GRAPH),
             GraphNamePattern::Variable(variable) => self.column(variable),
         };
-        let predicate = self.slot(changes, &predicate.clone().into());
-        [self.slot(changes, subject), predicate, self.slot(changes, object), graph]
+        let predicate = self.slot(&predicate.clone().into());
+        [self.slot(subject), predicate, self.slot(object), graph]
     }
 
-    fn slot(&mut self, changes: &mut Changes, term: &TermPattern) -> Slot {
+    fn slot(&mut self, term: &TermPattern) -> Slot {
         match term {
-            TermPattern::NamedNode(iri) => Slot::Fixed(changes.id(iri)),
-            TermPattern::Literal(literal) => Slot::Fixed(changes.id(literal)),
+            TermPattern::NamedNode(iri) => self.constant(iri),
+            TermPattern::Literal(literal) => self.constant(literal),
             TermPattern::Variable(variable) => self.column(variable),
             TermPattern::BlankNode(label) => {
                 let next = self.blank_nodes.len() as u64;
                 Slot::Blank(*self.blank_nodes.entry(label.clone()).or_insert(next))
             }
         }
+    }
+
+    fn constant<'a>(&mut self, term: impl Into<oxrdf::TermRef<'a>>) -> Slot {
+        Slot::Fixed(self.constants.id_of_parts(term.into().into()))
     }
 
     fn column(&mut self, variable: &Variable) -> Slot {
@@ -197,17 +241,17 @@ impl Templates {
 }
 
 /// A quad with an unbound variable, or one that RDF does not allow, is left out without an error.
-fn instantiate(
-    changes: &mut Changes,
+fn instantiate<'a, T: Target>(
+    changes: &mut T,
     template: &[[Slot; 4]],
     blank_nodes: usize,
-    solutions: &[AnswerRows],
+    solutions: impl Rows<'a>,
     writable: &AllowedGraphs,
     must_stop: &impl Fn() -> bool,
-    change: fn(&mut Changes, Quad) -> Result<()>,
+    change: impl Fn(&mut T, Quad) -> Result<()>,
 ) -> Result<()> {
-    for batch in solutions {
-        for row in 0..batch.rows {
+    for (batch, rows) in solutions.filter(|_| !template.is_empty()) {
+        for row in rows {
             // A long template over many solutions can take for ever without taking any more memory.
             if must_stop() {
                 return Err(Error::Timeout("the update ran out of time".into()));
@@ -216,12 +260,16 @@ fn instantiate(
             let term = |column: usize| {
                 (cells[column] != AnswerRows::UNBOUND).then(|| batch.terms.get(cells[column] as usize))
             };
+            let id =
+                |column: usize| batch.ids.get(row * batch.width + column).copied().filter(|id| id.is_bound());
             let first_blank = changes.new_blank_nodes(blank_nodes).start;
             for slots in template {
                 // This is decided first, since a term that has been given an id is held and committed.
                 let kinds = slots.map(|slot| match slot {
                     Slot::Fixed(id) => Some(id.kind()),
-                    Slot::Column(column) => term(column).map(|term| Some(term.kind())),
+                    Slot::Column(column) => {
+                        id(column).map(Id::kind).or_else(|| term(column).map(|it| Some(it.kind())))
+                    }
                     Slot::Blank(_) => Some(Some(TermKind::Blank)),
                 });
                 let [Some(subject), Some(Some(TermKind::Iri)), Some(_), Some(graph)] = kinds else {
@@ -231,6 +279,7 @@ fn instantiate(
                     continue;
                 }
                 if let Slot::Column(column) = slots[3]
+                    && !writable.is_all()
                     && !term(column).is_some_and(|name| writable.allows_term(name))
                 {
                     return Err(Error::Forbidden(
@@ -241,7 +290,9 @@ fn instantiate(
                 }
                 let [subject, predicate, object, graph] = slots.map(|slot| match slot {
                     Slot::Fixed(id) => id,
-                    Slot::Column(column) => changes.terms.id(term(column).expect("it is bound")),
+                    Slot::Column(column) => {
+                        id(column).unwrap_or_else(|| changes.term(term(column).expect("it is bound")))
+                    }
                     Slot::Blank(offset) => changes.blank_node(first_blank + offset),
                 });
                 change(changes, Quad { subject, predicate, object, graph })?;

@@ -77,11 +77,7 @@ impl<'a> View<'a> {
         is_distinct: bool,
         limit: Option<usize>,
     ) -> Result<Solutions> {
-        let memory = &self.node.env().memory;
-        let new_sink = || {
-            let allowance = Allowance::new(memory, Pool::Query, self.request.held_bytes);
-            Ok(Solutions { batches: Vec::new(), bytes: 0, allowance })
-        };
+        let new_sink = || Ok(Solutions::new(self.node, self.request));
         self.select_into(pattern, variables, is_distinct, limit, new_sink).await
     }
 
@@ -231,6 +227,7 @@ async fn overlay(
     // A clause of plain triple patterns can see only the quads that match one. Any other clause is shown every
     // change, so that its answer never rests on what we infer about paths or graphs.
     let is_plain = reads.len() <= FILTERED_READS_MAX && reads.iter().all(|read| read.is_written);
+    changes.spooled.check_unseen(&patterns, is_plain)?;
     let is_seen = |quad: &&Quad| !is_plain || patterns.iter().any(|read| matches(read, quad));
     let mut overlay = Overlay {
         clears: changes.clears.iter().copied().collect(),
@@ -283,6 +280,11 @@ pub(super) struct Solutions {
 }
 
 impl Solutions {
+    pub fn new(node: &Node, request: &UpdateRequest) -> Self {
+        let allowance = Allowance::new(&node.env().memory, Pool::Query, request.held_bytes);
+        Self { batches: Vec::new(), bytes: 0, allowance }
+    }
+
     pub fn batches(&self) -> &[AnswerRows] {
         &self.batches
     }

@@ -9,6 +9,7 @@
 
 mod cache;
 mod dictionary;
+mod large;
 mod request;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::dictionary::Dictionary;
 use self::dictionary::Found;
+pub use self::large::{Part, Spool, StagedWrite, Step};
 pub use self::request::{Placeholders, WriteRequest};
 use crate::Node;
 
@@ -51,7 +53,7 @@ impl Node {
     }
 
     /// The commit, and the ids of the request's terms unless it had been committed before.
-    async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Vec<Id>)> {
+    pub(crate) async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Vec<Id>)> {
         let terms = request.terms.terms();
         self.check_look_up_fits(terms)?;
         let (mut at_least, mut stale_look_ups) = (0, 0);
@@ -155,25 +157,29 @@ fn record(request: &WriteRequest, found: &Found) -> Record {
         })
     };
     let ids: Vec<Id> = request.terms.terms().iter().zip(&found.ids).map(id_or_slot).collect();
-    let resolved = |id| resolve(id, &ids);
+    let write = Write { looked_up_at: found.absent_at, terms: unknown, ..resolved_write(request, &ids) };
+    match request.size_bound {
+        Some(bound) => Record::BoundedWrite(write, bound),
+        None => Record::Write(write),
+    }
+}
+
+/// The request with `ids` in place of its placeholders, and without terms.
+fn resolved_write(request: &WriteRequest, ids: &[Id]) -> Write {
+    let resolved = |id| resolve(id, ids);
     let quads = |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolved)).collect();
     let mut reads = request.reads.clone();
     for pattern in reads.iter_mut().flat_map(|reads| &mut reads.patterns) {
         *pattern = pattern.map_ids(resolved);
     }
-    let write = Write {
+    Write {
         key: request.key,
-        looked_up_at: found.absent_at,
         clears: request.clears.iter().map(|target| target.map_ids(resolved)).collect(),
         deletes: quads(&request.deletes),
         inserts: quads(&request.inserts),
-        terms: unknown,
         reads,
         seen_graph: request.seen_graph.map(|seen| seen.map_ids(resolved)),
-    };
-    match request.size_bound {
-        Some(bound) => Record::BoundedWrite(write, bound),
-        None => Record::Write(write),
+        ..Write::default()
     }
 }
 

@@ -1,10 +1,11 @@
 //! A write before its terms have ids.
 
+use std::cell::RefCell;
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
 use hexad_log::{IdempotencyKey, Reads, SeenGraph, SizeBound};
-use hexad_model::{GraphTarget, Id, Inline, Quad, TermList, TermRef};
+use hexad_model::{GraphTarget, Id, Inline, Quad, TermList, TermParts, TermRef};
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 
@@ -43,6 +44,23 @@ impl WriteRequest {
             deadline,
         }
     }
+
+    /// Drops the terms that neither its clears nor its conditions use. It must have no quads.
+    pub(crate) fn without_unused_terms(self) -> Self {
+        assert!(self.deletes.is_empty() && self.inserts.is_empty());
+        let used = RefCell::new(Placeholders::default());
+        let keep = |id: Id| match id.is_temporary() {
+            true => used.borrow_mut().id(self.terms.terms().get(id.counter() as usize)),
+            false => id,
+        };
+        let clears = self.clears.iter().map(|target| target.map_ids(keep)).collect();
+        let reads = self.reads.map(|Reads { snapshot, patterns }| Reads {
+            snapshot,
+            patterns: patterns.into_iter().map(|pattern| pattern.map_ids(keep)).collect(),
+        });
+        let seen_graph = self.seen_graph.map(|seen| seen.map_ids(keep));
+        Self { terms: used.into_inner(), clears, reads, seen_graph, ..self }
+    }
 }
 
 /// The distinct terms of a write, each standing behind a temporary id whose counter is its position.
@@ -50,6 +68,8 @@ impl WriteRequest {
 pub struct Placeholders {
     terms: TermList,
     positions: HashTable<u32>,
+    /// Is used again for each term that comes in parts.
+    encoded: String,
 }
 
 impl Placeholders {
@@ -58,7 +78,7 @@ impl Placeholders {
         if let Some(id) = Inline::id_of(term) {
             return id;
         }
-        let Self { terms, positions } = self;
+        let Self { terms, positions, .. } = self;
         let hash = FxBuildHasher.hash_one(term);
         let position = match positions.find(hash, |&position| terms.get(position as usize) == term) {
             Some(&position) => position,
@@ -72,6 +92,15 @@ impl Placeholders {
             }
         };
         Id::temporary(term.kind(), 0, u64::from(position))
+    }
+
+    pub fn id_of_parts(&mut self, parts: TermParts<'_>) -> Id {
+        let mut encoded = std::mem::take(&mut self.encoded);
+        parts.encode_into(&mut encoded);
+        let id = self.id(TermRef::from_encoded(&encoded));
+        encoded.clear();
+        self.encoded = encoded;
+        id
     }
 
     /// The terms, in the order of their placeholders' counters.

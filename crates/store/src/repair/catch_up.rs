@@ -1,6 +1,6 @@
 //! Reading a donor at a commit that it has not synced. One of its orderings is copied, and the later commits are replayed into that.
 
-use hexad_model::{Commit, Id, Order, Result, ShardChanges};
+use hexad_model::{Commit, GraphTarget, Order, Result, ShardChanges};
 use hexad_runtime::{Disk, File};
 
 use super::side::write_quads;
@@ -29,7 +29,7 @@ impl OrderingCopy {
         &self,
         commit: Commit,
         files: impl Iterator<Item = Result<File>>,
-        cleared_graph: Option<Id>,
+        clears: &[GraphTarget],
     ) -> Result<()> {
         let mut paths = Vec::new();
         for file in files {
@@ -40,7 +40,7 @@ impl OrderingCopy {
                 paths.push(path);
             }
         }
-        self.store.adopt(commit, &paths, cleared_graph)
+        self.store.adopt(commit, &paths, clears.iter().copied())
     }
 }
 

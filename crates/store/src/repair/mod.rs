@@ -31,6 +31,7 @@ use self::patch::Patch;
 pub use self::patch::{TermVisitor, for_each_term_in};
 pub use self::rebuild::LoggedTerms;
 use self::rebuild::Rebuild;
+pub(crate) use self::sort::Sorter;
 use self::sort::sort;
 use crate::Cache;
 use crate::copy::HighestIds;

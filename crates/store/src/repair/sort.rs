@@ -22,10 +22,12 @@ const RESULT_PERCENT: u64 = 150;
 /// Runs that will be merged again have pieces this many times smaller, since a merge holds back one of each.
 const SCRATCH_PIECE_PARTS: u64 = 8;
 
-struct Sorter<'a, 'b> {
+pub(crate) struct Sorter<'a, 'b> {
     folder: &'a mut NewFolder<'b>,
     order: Order,
     scratch_piece_bytes: u64,
+    /// It is written as a run when it has reached its capacity.
+    batch: Vec<Entry>,
     /// The sorted runs so far, each with the number of merges behind it. Those numbers never rise along the list.
     runs: Vec<(u32, Run)>,
 }
@@ -64,17 +66,14 @@ pub(super) fn sort(
     let mut charge = env.memory.empty(Pool::Background);
     charge.force_grow(MERGE_MEMORY_BYTES + BATCH_ENTRIES * size_of::<Entry>());
 
-    let mut sorter = Sorter { folder, order, scratch_piece_bytes, runs: Vec::new() };
-    let (mut batch, mut expected) = (Vec::with_capacity(BATCH_ENTRIES), Digest::default());
+    let mut sorter = Sorter::new(folder, order, BATCH_ENTRIES, scratch_piece_bytes);
+    let mut expected = Digest::default();
     for_each_entry(source, |entry| {
         expected.add(source_order, entry);
         let columns = order.key(source_order.quad(entry.columns.map(Id))).map(|id| id.0);
-        batch.push(Entry { columns, ..entry });
-        if batch.len() == BATCH_ENTRIES { sorter.write_batch(&mut batch) } else { Ok(()) }
+        sorter.push(Entry { columns, ..entry })
     })?;
-    if !batch.is_empty() {
-        sorter.write_batch(&mut batch)?;
-    }
+    sorter.write_batch()?;
     while sorter.runs.len() > 1 {
         sorter.merge_last(if sorter.runs.len() > MERGE_WIDTH_MAX {
             scratch_piece_bytes
@@ -95,16 +94,50 @@ pub(super) fn sort(
     Ok(sorted)
 }
 
-impl Sorter<'_, '_> {
-    /// Empties `batch` into a run. Runs are merged once there are enough of a size, so few are ever open.
-    fn write_batch(&mut self, batch: &mut Vec<Entry>) -> Result<()> {
+impl<'a, 'b> Sorter<'a, 'b> {
+    pub fn new(
+        folder: &'a mut NewFolder<'b>,
+        order: Order,
+        batch_entries: usize,
+        scratch_piece_bytes: u64,
+    ) -> Self {
+        Self {
+            folder,
+            order,
+            scratch_piece_bytes,
+            batch: Vec::with_capacity(batch_entries),
+            runs: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, entry: Entry) -> Result<()> {
+        self.batch.push(entry);
+        if self.batch.len() == self.batch.capacity() { self.write_batch() } else { Ok(()) }
+    }
+
+    /// All the entries, in no more runs than one merge takes.
+    pub fn into_few_runs(mut self) -> Result<Runs> {
+        self.write_batch()?;
+        while self.runs.len() > MERGE_WIDTH_MAX {
+            self.merge_last(self.scratch_piece_bytes)?;
+        }
+        Ok(self.runs.into_iter().map(|(_, run)| run).collect())
+    }
+
+    /// Empties the batch into a run. Runs are merged once there are enough of a size, so few are ever open.
+    fn write_batch(&mut self) -> Result<()> {
+        if self.batch.is_empty() {
+            return Ok(());
+        }
         // Before the new run is added, so that no scratch run can end up as the result.
         while self.runs.last_chunk::<MERGE_WIDTH_MAX>().is_some_and(|[first, .., last]| first.0 == last.0) {
             self.merge_last(self.scratch_piece_bytes)?;
         }
-        batch.sort_unstable_by(Entry::order);
+        self.batch.sort_unstable_by(Entry::order);
+        self.batch.dedup();
         let mut writer = self.folder.create()?.into_run(self.order);
-        batch.drain(..).try_for_each(|entry| writer.push_entry(entry))?;
+        self.batch.drain(..).try_for_each(|entry| writer.push_entry(entry))?;
         writer.finish()?.finish()?;
         self.runs.extend(Run::of(self.folder.open_created(None)?).map(|run| (0, run)));
         Ok(())

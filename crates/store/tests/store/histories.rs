@@ -128,9 +128,9 @@ impl History {
     fn commit(&mut self, is_bulk: bool) -> hexad_model::Result<()> {
         let commit = self.store.applied() + self.random.random_range(1..3);
         let (mut changes, mut terms) = (self.changes(), self.draw_terms());
-        let cleared_graph = (is_bulk && self.replaces_graphs).then(|| self.quad().1.graph);
+        let cleared_graph = (is_bulk && self.replaces_graphs).then(|| GraphTarget::One(self.quad().1.graph));
         if is_bulk {
-            let clears = Vec::from_iter(cleared_graph.map(GraphTarget::One));
+            let clears = Vec::from_iter(cleared_graph);
             changes = ShardChanges { clears, inserts: changes.inserts, ..ShardChanges::default() };
         } else {
             terms.retain(|(_, term)| !self.terms.contains_key(term));
@@ -168,7 +168,7 @@ impl History {
         &mut self,
         commit: Commit,
         files: &[String],
-        cleared_graph: Option<Id>,
+        cleared_graph: Option<GraphTarget>,
     ) -> hexad_model::Result<()> {
         // The files must stay until a flush, and the next load would take their names.
         let kept = Vec::from_iter(files.iter().map(|file| format!("{file}-{}", self.next_counter)));

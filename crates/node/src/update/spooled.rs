@@ -1,0 +1,89 @@
+//! The part of an update's changes that has gone to a [`Spool`]. What is still in memory comes after it.
+//!
+//! No overlay can show those changes to a later operation. So one that might see them is refused.
+
+use std::sync::Arc;
+
+use hexad_log::ReadPattern;
+use hexad_model::{Commit, Error, GraphTarget, Id, Quad, Result};
+use hexad_store::ChangeCounts;
+use rustc_hash::FxHashSet;
+
+use super::changes::Allowance;
+use crate::{Node, Spool, WriteRequest};
+
+/// With more of them, the changes may be anywhere.
+const PLACES_MAX: usize = 1024;
+
+/// The predicate and the graph of some quads. `None` stands for any.
+pub(super) type Place = (Option<Id>, Option<Id>);
+
+#[derive(Default)]
+pub(super) struct Spooled {
+    pub spool: Option<Spool>,
+    /// Since the spool's last step.
+    pub later_clears: Vec<GraphTarget>,
+    pub has_deletes: bool,
+    places: FxHashSet<Place>,
+}
+
+impl Spooled {
+    pub fn note_places(&mut self, places: impl IntoIterator<Item = Place>) {
+        for place in places {
+            self.places.insert(if self.places.len() < PLACES_MAX { place } else { (None, None) });
+        }
+    }
+
+    pub fn note_quads(&mut self, quads: &[Quad]) {
+        self.note_places(quads.iter().map(|quad| (Some(quad.predicate), Some(quad.graph))));
+    }
+
+    /// Fails if a clause with these `reads` might see the changes. One that `is_plain` sees only what matches a read.
+    pub fn check_unseen(&self, reads: &[ReadPattern], is_plain: bool) -> Result<()> {
+        let may_match = |read: &ReadPattern, (predicate, graph): &Place| {
+            read.predicate.zip(*predicate).is_none_or(|(read, written)| read == written)
+                && graph.is_none_or(|graph| read.graph.contains(graph))
+        };
+        if self.places.iter().any(|place| !is_plain || reads.iter().any(|read| may_match(read, place))) {
+            return Err(reads_too_much());
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn reads_too_much() -> Error {
+    Error::OverBudget(
+        "an operation may read what earlier ones have changed, and that is too much for a node's memory; put the large \
+         operation last, or send two requests"
+            .into(),
+    )
+}
+
+/// Commits `write`, whose memory the `allowance` covers, after all that is `spooled`.
+pub(super) async fn commit(
+    node: &Arc<Node>,
+    mut write: WriteRequest,
+    spooled: Spooled,
+    mut allowance: Allowance,
+) -> Result<(Commit, ChangeCounts)> {
+    let counts = ChangeCounts { deletes: write.deletes.len() as u64, inserts: write.inserts.len() as u64 };
+    let mut spool = match spooled.spool {
+        Some(spool) => spool,
+        None => match node.commit(&write).await {
+            // It is too large for one record.
+            Err(error @ Error::OverBudget(_)) if counts != ChangeCounts::default() => {
+                allowance.release_copies();
+                if !Spool::may_open_beside(node, allowance.request_bytes()) {
+                    return Err(error);
+                }
+                Spool::open(node, write.deadline).await?
+            }
+            outcome => return outcome.map(|(commit, _)| (commit, counts)),
+        },
+    };
+    let (deletes, inserts) = (std::mem::take(&mut write.deletes), std::mem::take(&mut write.inserts));
+    spool.add_changes(write.terms.terms(), &spooled.later_clears, &deletes, &inserts).await?;
+    drop((deletes, inserts));
+    let staged = spool.stage().await?;
+    Ok((staged.commit(&write.without_unused_terms()).await?, staged.counts))
+}

@@ -1,0 +1,197 @@
+//! Writes that are too large for one record of the log.
+//!
+//! The node that takes one acts as a loader. It numbers the terms a part at a time, keeps the quads on its disk, sorts
+//! them into each shard's files, and has the replicas fetch those. One record then commits the load, under a write's
+//! conditions and with its key. Until then nothing has changed but that terms have ids.
+//!
+//! ```text
+//! session   the open load
+//! lists     the quads on disk
+//! staged    sorting them, and the commit
+//! ```
+//!
+//! A node runs one such write at a time, in a fixed part of its query memory.
+
+mod lists;
+mod session;
+mod staged;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hexad_log::StagedChanges;
+use hexad_model::{Error, GraphTarget, Id, Quad, Result, TermList};
+use hexad_runtime::{Pool, Task};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use self::lists::{Dealt, ListFile, Lists};
+use self::session::{AbortOnDrop, Session, pause};
+pub use self::staged::StagedWrite;
+use super::{Placeholders, resolve};
+use crate::Node;
+use crate::load::load_folder;
+
+/// How many parts of one step are on their way to the disk at once.
+const PARTS_AT_ONCE: usize = 4;
+/// A part is copied as it is dealt out and encoded, and two attempts of one query may each fill a step.
+const PART_COPIES: usize = 8;
+/// More would only put off the first work, and hold up other writers in the log for longer.
+const PART_BYTES_MAX: usize = 2 << 20;
+/// In a record, a term takes its text and about this much.
+const TERM_BYTES: usize = 16;
+
+/// A large write on its way to this node's disk. It is a sequence of steps and clears, of which later ones win.
+pub struct Spool {
+    session: AbortOnDrop,
+    file: Arc<ListFile>,
+    steps: Vec<Lists>,
+    /// Each with the number of steps before it.
+    clears: Vec<(usize, GraphTarget)>,
+}
+
+/// Some deletes and inserts, whose ids are real ones or placeholders from `terms`.
+#[derive(Default)]
+pub struct Part {
+    pub terms: Placeholders,
+    pub deletes: Vec<Quad>,
+    pub inserts: Vec<Quad>,
+}
+
+/// Deletes, and then inserts, in any number of parts. It has no effect unless it is [added](Spool::add).
+pub struct Step {
+    session: Arc<Session>,
+    file: Arc<ListFile>,
+    lists: Arc<Mutex<Lists>>,
+    writing: VecDeque<Task<Result<()>>>,
+}
+
+impl Spool {
+    /// False if [`Spool::open`] is bound to fail for a request that holds so much of the query memory.
+    pub fn may_open_beside(node: &Node, held_bytes: usize) -> bool {
+        let memory = &node.env().memory;
+        node.log().layout().format >= StagedChanges::SINCE
+            && held_bytes + session::memory_bytes(memory) < memory.limit(Pool::Query)
+    }
+
+    /// Waits for the node's turn, and opens a load.
+    pub async fn open(node: &Arc<Node>, deadline: Instant) -> Result<Self> {
+        let session = AbortOnDrop(Arc::new(Session::open(node, deadline).await?));
+        let (disk, path) = (node.env().disk.clone(), load_folder(session.0.load).join("lists"));
+        let bytes_max = node.settings().spill_bytes_max;
+        let create = move || ListFile::create(&disk, path, bytes_max);
+        let file = Arc::new(node.env().tasks.blocking(create).await.map_err(blame_node)?);
+        Ok(Self { session, file, steps: Vec::new(), clears: Vec::new() })
+    }
+
+    pub fn new_step(&self) -> Step {
+        let lists = Arc::new(Mutex::new(Lists::new(&self.session.0.layout)));
+        Step { session: self.session.0.clone(), file: self.file.clone(), lists, writing: VecDeque::new() }
+    }
+
+    pub async fn add(&mut self, mut step: Step) -> Result<()> {
+        step.leave_writing(0).await?;
+        self.steps.push(std::mem::replace(&mut step.lists.lock(), Lists::new(&step.session.layout)));
+        Ok(())
+    }
+
+    /// Adds changes that are in memory, and may have placeholders from `terms`. The `clears` leave out what earlier steps do
+    /// in their graphs, and must be among those of the [commit](StagedWrite::commit) too.
+    pub async fn add_changes(
+        &mut self,
+        terms: &TermList,
+        clears: &[GraphTarget],
+        deletes: &[Quad],
+        inserts: &[Quad],
+    ) -> Result<()> {
+        if clears.is_empty() && deletes.is_empty() && inserts.is_empty() {
+            return Ok(());
+        }
+        let (mut step, ids) = (self.new_step(), intern(&self.session.0, terms).await?);
+        let resolve = |id| resolve(id, &ids);
+        self.clears.extend(clears.iter().map(|target| (self.steps.len(), target.map_ids(resolve))));
+        let quads_max = step.part_bytes() / size_of::<Quad>();
+        let resolved = |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolve)).collect();
+        for quads in deletes.chunks(quads_max) {
+            step.push(Part { deletes: resolved(quads), ..Part::default() }).await?;
+        }
+        for quads in inserts.chunks(quads_max) {
+            step.push(Part { inserts: resolved(quads), ..Part::default() }).await?;
+        }
+        self.add(step).await
+    }
+}
+
+impl Part {
+    pub fn size_bytes(&self) -> usize {
+        let terms = self.terms.terms();
+        (self.deletes.len() + self.inserts.len()) * size_of::<Quad>()
+            + terms.size_bytes()
+            + terms.len() * TERM_BYTES
+    }
+}
+
+impl Step {
+    /// The size at which a part should be pushed.
+    pub fn part_bytes(&self) -> usize {
+        PART_BYTES_MAX.min(self.session.memory.bytes() / (PARTS_AT_ONCE + 1) / PART_COPIES)
+    }
+
+    /// Waits only while too many parts are on their way.
+    pub async fn push(&mut self, mut part: Part) -> Result<()> {
+        self.leave_writing(PARTS_AT_ONCE - 1).await?;
+        let (session, file, lists) = (self.session.clone(), self.file.clone(), self.lists.clone());
+        let write = async move {
+            let (ids, tasks) =
+                (intern(&session, part.terms.terms()).await?, session.node.env().tasks.clone());
+            let append = move || {
+                session.check_alive()?;
+                for quad in part.deletes.iter_mut().chain(&mut part.inserts) {
+                    *quad = quad.map_ids(|id| resolve(id, &ids));
+                }
+                file.append(&lists, Dealt::new(&session.layout, &part.deletes, &part.inserts))
+            };
+            tasks.blocking(append).await.map_err(blame_node)
+        };
+        self.writing.push_back(self.session.node.env().tasks.spawn(write));
+        Ok(())
+    }
+
+    async fn leave_writing(&mut self, parts: usize) -> Result<()> {
+        while self.writing.len() > parts {
+            self.writing.pop_front().expect("there is one").await?;
+        }
+        Ok(())
+    }
+}
+
+/// The ids of any number of terms, which are numbered if they are new.
+async fn intern(session: &Session, terms: &TermList) -> Result<Vec<Id>> {
+    let (node, deadline) = (&session.node, session.deadline);
+    let bytes_max = node.log().record_bytes_max() / (2 * PARTS_AT_ONCE);
+    let (mut ids, mut rest) = (Vec::with_capacity(terms.len()), terms.iter().peekable());
+    while let Some(first) = rest.next() {
+        let mut some = TermList::from_iter([first]);
+        while let Some(term) = rest.next_if(|term| some.size_bytes() + term.encoded().len() < bytes_max) {
+            some.push(term);
+        }
+        ids.extend(loop {
+            match node.intern(&some, deadline).await {
+                // To number terms twice does no harm.
+                Err(Error::Overloaded(reason) | Error::Timeout(reason)) => pause(&reason, deadline).await?,
+                outcome => break outcome?,
+            }
+        });
+    }
+    Ok(ids)
+}
+
+/// Another node may have a disk with room, or one that works.
+fn blame_node(error: Error) -> Error {
+    match error {
+        Error::Disk(reason) | Error::Corrupt(reason) => Error::Unavailable(format!(
+            "this node's disk cannot hold a large update ({reason}); try another node"
+        )),
+        error => error,
+    }
+}

@@ -1,0 +1,131 @@
+//! The load that a large write opens, and the memory and the turn that it holds meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, StagedChanges};
+use hexad_model::{Commit, Error, Layout, Result};
+use hexad_runtime::{Memory, Pool, Reservation, Task};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Node;
+use crate::load::Call;
+
+/// A large write holds one part in this many of the query memory.
+const MEMORY_PARTS: usize = 4;
+const HEARTBEAT: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// It stops waiting this long before its deadline, so that it can still say why, and that nothing changed.
+const LAST_TRY_MARGIN: Duration = Duration::from_secs(1);
+
+/// An open load, which is kept from expiring.
+pub(super) struct Session {
+    pub node: Arc<Node>,
+    pub load: LoadId,
+    /// Its shards and hubs stay as they are while the load is open.
+    pub layout: Arc<Layout>,
+    pub deadline: Instant,
+    pub memory: Reservation,
+    _heartbeat: Task<()>,
+    _turn: OwnedSemaphorePermit,
+}
+
+pub(super) fn memory_bytes(memory: &Memory) -> usize {
+    memory.limit(Pool::Query) / MEMORY_PARTS
+}
+
+impl Session {
+    pub async fn open(node: &Arc<Node>, deadline: Instant) -> Result<Self> {
+        let (env, log) = (node.env(), node.log());
+        let require = log.layout().format.require(StagedChanges::SINCE, "an update of this size");
+        require.map_err(|error| Error::OverBudget(error.to_string()))?;
+        let room = async {
+            let turn = node.large_write_turn.clone().acquire_owned().await.expect("it is never closed");
+            Ok::<_, Error>((turn, env.memory.reserve(Pool::Query, memory_bytes(&env.memory)).await?))
+        };
+        let busy = |_| {
+            Error::Overloaded("this node is busy with another large update, or has no memory for one".into())
+        };
+        let (_turn, memory) = timeout_at(deadline - LAST_TRY_MARGIN, room).await.map_err(busy)??;
+
+        let load = take(node, LoadRecord::Open { token: env.random.u64() }, deadline).await?;
+        let own_node = node.clone();
+        let _heartbeat = env.tasks.spawn(async move {
+            loop {
+                sleep(HEARTBEAT).await;
+                let _ = LoadRecord::Step(load, LoadStep::Heartbeat).answer(&own_node).await;
+            }
+        });
+        let mut session =
+            Self { node: node.clone(), load, layout: log.layout(), deadline, memory, _heartbeat, _turn };
+        take(node, LoadRecord::Step(load, LoadStep::PinHubs(Vec::new())), deadline).await?;
+        session.layout = session.current_layout().await?.1;
+        Ok(session)
+    }
+
+    /// A commit that has been made, and a layout with every change up to it.
+    pub async fn current_layout(&self) -> Result<(Commit, Arc<Layout>)> {
+        let point = self.node.read_commit(self.deadline).await?;
+        Ok((point.newest, self.node.log().layout_at_least(point.layout_version).await?))
+    }
+
+    /// Tells threads, which nothing else can stop, that the work is in vain.
+    pub fn check_alive(&self) -> Result<()> {
+        if self.node.log().layout().loads.contains(&self.load) { Ok(()) } else { Err(aborted()) }
+    }
+
+    /// Ends the load, and gives its commit if that came first.
+    pub async fn abort(&self) -> Result<Option<Commit>> {
+        let record = hexad_log::Record::Load(LoadRecord::Step(self.load, LoadStep::Abort));
+        match self.node.log().append(record, self.deadline).await {
+            Ok(hexad_log::Outcome::Load(LoadOutcome::Committed(commit))) => Ok(Some(commit)),
+            Ok(hexad_log::Outcome::Load(LoadOutcome::Aborted)) => Ok(None),
+            _ => Err(Error::Timeout(
+                "the commit log did not answer; the update may or may not have been committed".into(),
+            )),
+        }
+    }
+}
+
+/// Aborts a load that is still open when it is dropped. Threads may hold the [`Session`] for longer, until they notice that.
+pub(super) struct AbortOnDrop(pub Arc<Session>);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        let (node, record) = (self.0.node.clone(), LoadRecord::Step(self.0.load, LoadStep::Abort));
+        if self.0.check_alive().is_ok() {
+            // If this fails, the load expires.
+            self.0.node.env().tasks.spawn(async move { drop(record.answer(&node).await) }).detach();
+        }
+    }
+}
+
+/// Takes a step that may be repeated, as soon as the log allows it. Returns its commit.
+async fn take(node: &Node, record: LoadRecord, deadline: Instant) -> Result<Commit> {
+    loop {
+        match record.clone().answer(node).await {
+            Ok(LoadOutcome::Done(commit)) => return Ok(commit),
+            Ok(LoadOutcome::Wait(reason)) | Err(Error::Timeout(reason) | Error::Overloaded(reason)) => {
+                pause(&reason, deadline).await?
+            }
+            Ok(_) => return Err(aborted()),
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Waits before another try, or fails for this `reason` if no time is left for one.
+pub(super) async fn pause(reason: &str, deadline: Instant) -> Result<()> {
+    if Instant::now() + RETRY_PAUSE + LAST_TRY_MARGIN >= deadline {
+        return Err(Error::Unavailable(format!("a large update could not go on in time: {reason}")));
+    }
+    sleep(RETRY_PAUSE).await;
+    Ok(())
+}
+
+pub(super) fn aborted() -> Error {
+    Error::Unavailable(
+        "the commit log heard nothing of this large update for too long, and gave it up".into(),
+    )
+}
