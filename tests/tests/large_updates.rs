@@ -1,4 +1,4 @@
-//! Updates on a large graph and in heavy traffic. These print figures, and need a release build:
+//! Updates on a large graph and in heavy traffic. Those that are ignored print figures, and need a release build:
 //!
 //! `cargo test --release -p hexad-tests --test large_updates -- --ignored --nocapture --test-threads 1`
 
@@ -16,8 +16,51 @@ const TRIPLES_PER_SECOND: u32 = 50_000;
 const SLOW: &str = "{ SELECT (SUM(?x * ?y) AS ?sum) { <urn:other> <urn:is> ?x, ?y } }";
 
 #[test]
+fn a_document_that_is_too_long_for_memory_is_put_once_or_not_at_all() {
+    const TRIPLES: usize = 300_000;
+    let cluster = Cluster::builder().nodes(3).memory("128MiB").start();
+    let text =
+        String::from_iter((0..TRIPLES).map(|n| format!("_:b{} <urn:p{}> \"text {n}\" .\n", n / 3, n % 7)));
+    let put = |node, key: &str, body: &[u8]| {
+        let request = cluster.request(node, "PUT", "/store?graph=urn:g").header("Idempotency-Key", key);
+        request.body("application/n-triples", body).send()
+    };
+    let sizes = || {
+        let query = "SELECT (COUNT(*) AS ?n) (COUNT(DISTINCT ?s) AS ?m) { GRAPH <urn:g> { ?s ?p ?o } }";
+        Vec::from_iter(cluster.select(2, query).concat().iter().map(|count| count.parse::<usize>().unwrap()))
+    };
+    let first = put(1, "first", text.as_bytes());
+    assert_eq!(
+        (first.status, first.header("hexad-inserts")),
+        (201, Some(&*TRIPLES.to_string())),
+        "{}",
+        first.text()
+    );
+    let again = put(2, "first", text.as_bytes());
+    assert_eq!((again.status, again.header("hexad-commit")), (201, first.header("hexad-commit")));
+    assert_eq!(put(3, "first", text.replace("text 9", "text 8").as_bytes()).status, 422);
+
+    let broken = put(1, "broken", format!("{text}<urn:s> <urn:p> .\n").as_bytes());
+    assert_eq!((broken.status, &broken.json()["line"]), (400, &(TRIPLES + 1).into()));
+    assert_eq!(put(1, "blank", &vec![b'\n'; text.len()]).status, 400);
+    let compressed = zstd::encode_all(format!("{text}<urn:s> <urn:p> <urn:o> .\n").as_bytes(), 1).unwrap();
+    assert_eq!(put(1, "cut", &compressed[..compressed.len() - 9]).status, 400);
+    assert_eq!(sizes(), [TRIPLES, TRIPLES / 3]);
+
+    assert_eq!(put(3, "compressed", &compressed).status, 204);
+    assert_eq!(sizes(), [TRIPLES + 1, TRIPLES / 3 + 1]);
+    let deleted = cluster.update(1, "DELETE WHERE { GRAPH <urn:g> { ?s ?p ?o } }").ok();
+    assert_eq!(
+        [deleted.header("hexad-deletes"), deleted.header("hexad-inserts")],
+        [Some("300001"), Some("0")]
+    );
+    assert_eq!(sizes(), [0, 0]);
+    assert!(cluster.ids().into_iter().all(|node| cluster.peak_mib(node) < 128));
+}
+
+#[test]
 #[ignore = "loads 10 million triples"]
-fn a_graph_far_larger_than_memory_is_dropped_within_the_budget() {
+fn a_graph_far_larger_than_memory_is_copied_and_dropped_within_the_budget() {
     let cluster = Cluster::builder().memory("128MiB").start();
     let mut generator =
         hexad().args(["generate", "--triples", "10M"]).stdout(Stdio::piped()).spawn().unwrap();
@@ -28,9 +71,13 @@ fn a_graph_far_larger_than_memory_is_dropped_within_the_budget() {
     let count = || cluster.select(2, "SELECT (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } }").concat().concat();
     println!("{} triples", count());
 
-    assert_eq!(cluster.update(1, "COPY <urn:big> TO <urn:copy>").status, 422);
+    let (triples, began) = (count(), Instant::now());
+    let copied = cluster.update(1, "COPY <urn:big> TO <urn:copy>").ok();
+    println!("copied in {:?}", began.elapsed());
+    assert_eq!(copied.header("hexad-inserts"), Some(&*triples));
+    assert_eq!(count().parse(), Ok(2 * triples.parse::<u64>().unwrap()));
     let began = Instant::now();
-    cluster.update(1, "DROP GRAPH <urn:big> ; INSERT DATA { GRAPH <urn:big> { <urn:s> <urn:p> 1 } }").ok();
+    cluster.update(1, "DROP NAMED ; INSERT DATA { GRAPH <urn:big> { <urn:s> <urn:p> 1 } }").ok();
     println!("dropped in {:?}", began.elapsed());
     assert_eq!(count(), "1");
     for id in cluster.ids() {

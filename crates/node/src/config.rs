@@ -47,6 +47,10 @@ pub struct Settings {
     // journal/conformance.md.
     /// For tests: plans from random statistics and thresholds, so that small graphs meet the plans of large ones.
     pub scramble_plans: bool,
+    // Off by default. It lets the simulation and the fuzzer reach large updates with a few triples. It is off because a load
+    // takes ten times as long as a small write. Turn it on only in tests. See journal/large-updates.md.
+    /// For tests: an update of more quads than this is committed as a load, however well it fits in the log.
+    pub logged_quads_max: Option<usize>,
     /// The most disk space that queries may spill to, all together.
     pub spill_bytes_max: u64,
     /// An object with more entries than this becomes a hub. By default it grows with the number of shards.
@@ -92,6 +96,7 @@ impl Default for Settings {
             operator_bytes_max: 1 << 30,
             batch_rows_max: 64 << 10,
             scramble_plans: false,
+            logged_quads_max: None,
             spill_bytes_max: 4 << 30,
             hub_entries_min: None,
             dead_after: Duration::from_secs(120),

@@ -113,7 +113,7 @@ fn a_stream_of_writes_to_the_same_predicates_starves_only_what_reads_them() {
 }
 
 #[test]
-fn an_update_too_large_for_memory_is_refused_but_a_drop_is_never_too_large() {
+fn an_update_too_large_for_memory_commits_and_gives_its_memory_back() {
     sim::run(5, async |world| {
         let cluster =
             TestCluster::start_with(&world, TestConfig { memory_bytes: 128 << 20, ..TestConfig::new(1) })
@@ -124,8 +124,8 @@ fn an_update_too_large_for_memory_is_refused_but_a_drop_is_never_too_large() {
         let triples: String = (0..500).map(|number| format!("<s{number}> <p> {number} . ")).collect();
         update(cluster.node(1), &format!("INSERT DATA {{ GRAPH <g> {{ {triples} }} }}")).await.unwrap();
         let square = "INSERT { ?a <q> ?b } WHERE { GRAPH <g> { ?a <p> ?x . ?b <p> ?y } }";
-        assert!(matches!(update(cluster.node(1), square).await, Err(Error::OverBudget(_))));
-        assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, 0);
+        update(cluster.node(1), square).await.unwrap();
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, 500 * 500);
         update(cluster.node(1), "DROP GRAPH <g>").await.unwrap();
         assert_eq!(count_rows(&cluster.node(1), "GRAPH ?g { ?s ?p ?o }").await, 0);
         cluster.wait_until("memory is given back", || used() == standing).await;

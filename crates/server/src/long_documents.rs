@@ -2,7 +2,7 @@
 //!
 //! JSON-LD and RDF/XML are left out, since [`documents`](crate::documents) needs all of their text at hand.
 
-use std::io::BufReader;
+use std::io::{BufReader, Read};
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, header};
@@ -19,6 +19,11 @@ use crate::documents::{UntilAbandoned, WINDOW_BYTES_MAX, has_own_graphs, out_of_
 use crate::parameters::header_text;
 use crate::room::Room;
 use crate::spool::Contents;
+
+/// A document's text, and the text of its triples, may each be so many times as long as it is stored, and a little more.
+/// Real ones stay under a hundred. Others would keep a thread and the node's turn for as long as their timeout allows.
+const EXPANSION_MAX: u64 = 1000;
+const EXPANDED_BYTES_ALLOWED: u64 = 64 << 20;
 
 pub struct LongDocument {
     pub format: RdfFormat,
@@ -49,16 +54,26 @@ pub async fn stage(
     room.cover(held_bytes)?;
     let (mut step, (sender, mut parts)) = (spool.new_step(), mpsc::channel(1));
     let (abandoned, _abandon) = (room.abandoned.clone(), room.abandoned.clone().drop_guard());
+    let text_bytes_left = text.len_bytes() * EXPANSION_MAX + EXPANDED_BYTES_ALLOWED;
     let (part, part_bytes, graph) = (Part::default(), step.part_bytes(), graph.clone());
-    let mut parter =
-        Parter { part, part_bytes, graph, graph_id: Id::DEFAULT_GRAPH, sender, room, held_bytes };
+    let mut parter = Parter {
+        part,
+        part_bytes,
+        graph,
+        graph_id: Id::DEFAULT_GRAPH,
+        sender,
+        room,
+        held_bytes,
+        text_bytes_left,
+    };
     let document = Document::new(format, Some(base.as_str()), BlankNodes::Fresh(env.random.u128()))?;
     let parse = move || {
         let stored = UntilAbandoned { rest: BufReader::with_capacity(part_bytes, text), abandoned };
-        document.read(
-            hexad_formats::decompress("", stored, WINDOW_BYTES_MAX).map_err(unreadable)?,
-            &mut parter,
-        )?;
+        let mut text = hexad_formats::decompress("", stored, WINDOW_BYTES_MAX)
+            .map_err(unreadable)?
+            .take(text_bytes_left);
+        let outcome = document.read(&mut text, &mut parter);
+        if text.limit() == 0 { Err(expands_too_much()) } else { outcome }?;
         parter.send_part()
     };
     let push = async {
@@ -87,6 +102,7 @@ struct Parter {
     sender: mpsc::Sender<Part>,
     room: Room,
     held_bytes: usize,
+    text_bytes_left: u64,
 }
 
 impl Parter {
@@ -103,6 +119,9 @@ impl Sink for Parter {
         if let (true, GraphName::NamedNode(iri)) = (self.part.inserts.is_empty(), &self.graph) {
             self.graph_id = self.part.terms.id_of_parts(TermParts::Iri(iri.as_str()));
         }
+        let text_bytes: usize = triple.map(TermParts::text_bytes).iter().sum();
+        self.text_bytes_left =
+            self.text_bytes_left.checked_sub(text_bytes as u64).ok_or_else(expands_too_much)?;
         let [subject, predicate, object] = triple.map(|term| self.part.terms.id_of_parts(term));
         self.part.inserts.push(Quad { subject, predicate, object, graph: self.graph_id });
         if self.part.size_bytes() >= self.part_bytes { self.send_part() } else { Ok(()) }
@@ -111,4 +130,10 @@ impl Sink for Parter {
     fn reserve(&mut self, bytes: usize) -> Result<()> {
         self.room.cover(self.held_bytes.saturating_add(bytes))
     }
+}
+
+fn expands_too_much() -> Error {
+    Error::OverBudget(format!(
+        "the document expands to over {EXPANSION_MAX} times its size; use `hexad load` for it"
+    ))
 }

@@ -29,7 +29,16 @@ const CLUSTER_BASE: &str = "http://e/";
 
 #[test]
 fn requests_do_what_the_protocols_say() -> Result<()> {
-    let builder = Cluster::builder().nodes(3).flag("--shards=4").set("scramble_plans", "true");
+    fuzz_on(Cluster::builder())
+}
+
+#[test]
+fn requests_do_the_same_when_their_writes_commit_as_loads() -> Result<()> {
+    fuzz_on(Cluster::builder().set("logged_quads_max", "2"))
+}
+
+fn fuzz_on(builder: hexad_tests::Builder) -> Result<()> {
+    let builder = builder.nodes(3).flag("--shards=4").set("scramble_plans", "true");
     let builder =
         builder.set("hub_entries_min", "8").set("review_interval", "100ms").set("flush_interval", "200ms");
     let cluster = builder.set("http.base_iri", &format!("'{CLUSTER_BASE}'")).start();

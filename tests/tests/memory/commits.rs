@@ -101,7 +101,7 @@ fn a_node_that_goes_down_takes_none_of_the_room_that_is_kept_for_a_put() {
 }
 
 #[test]
-fn a_large_node_takes_no_write_that_a_small_one_could_not_hold() {
+fn a_write_that_a_small_node_could_not_hold_reaches_it_as_files() {
     let builder = Cluster::builder().nodes(4).memory("128MiB");
     let cluster = builder.set("voter_memory", "8GiB").set("voters_max", "3").start();
     let voter = cluster.status().iter().find(|node| node.voter).unwrap().id;
@@ -110,8 +110,11 @@ fn a_large_node_takes_no_write_that_a_small_one_could_not_hold() {
         let subjects = pieces(side, |n| format!("<urn:s{n}>"));
         format!("INSERT {{ ?s <urn:p> ?o }} WHERE {{ VALUES ?s {{ {subjects} }} VALUES ?o {{ {numbers} }} }}")
     };
-    let refusal = cluster.update(voter, &square(400));
-    assert!(refusal.status == 422 && refusal.text().contains("smallest node"), "{}", refusal.text());
+    cluster.update(voter, &square(400)).ok();
+    for node in cluster.status().iter().filter(|node| !node.voter) {
+        assert_eq!(cluster.select(node.id, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["160000"]]);
+        assert!(cluster.peak_mib(node.id) < 128, "{} MiB", cluster.peak_mib(node.id));
+    }
     cluster.update(voter, &square(200)).ok();
 }
 

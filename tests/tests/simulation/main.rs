@@ -122,6 +122,14 @@ fn the_promises_hold_when_files_cannot_be_read() {
 }
 
 #[test]
+fn the_promises_hold_for_updates_that_commit_as_loads() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| scenario::run_with_large_updates(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
 fn the_promises_hold_when_every_connection_takes_three_seconds_to_open() {
     async fn scenario(world: sim::World, seed: u64) -> History {
         world.set_dial_time(std::time::Duration::from_secs(3));

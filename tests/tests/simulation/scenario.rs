@@ -39,6 +39,17 @@ pub async fn run(world: World, seed: u64, has_unreadable_files: bool) -> History
     run_on(Cluster::found(world, seed), has_unreadable_files).await
 }
 
+/// As [`run`], but all updates of more than a few triples take the way of those that are too large for the log.
+pub async fn run_with_large_updates(world: World, seed: u64) -> History {
+    start_clock();
+    let cluster = Cluster::found_with(world, seed, |config| {
+        config.settings.logged_quads_max = Some([1, 2, 4][seed as usize % 3]);
+        // Their files go at the pace of copies, and a client waits only five seconds.
+        config.settings.copy_bytes_per_second = config.settings.copy_bytes_per_second.max(256 << 10);
+    });
+    run_on(cluster, false).await
+}
+
 /// As [`run`], for a cluster that has just been founded.
 pub async fn run_on(cluster: Cluster, has_unreadable_files: bool) -> History {
     let failure = storm_and_recover(&cluster, has_unreadable_files).await.err();

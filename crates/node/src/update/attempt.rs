@@ -213,7 +213,8 @@ async fn run_operation(
             let reads = reads::reads_of(pattern, using.as_deref());
             let view = View::open(node, request, using.as_deref(), &reads, changes).await?;
             let view = view.with_base(base_iri.as_ref());
-            let (room_bytes, spool) = (changes.allowance.room_bytes(), changes.spooled.spool.take());
+            let (room_bytes, spool) =
+                (room_bytes(node, request, index, changes), changes.spooled.spool.take());
             let fill =
                 Fill { node, request, templates: &templates, room_bytes, spool: OnceCell::new_with(spool) };
             let needs_distinct =
@@ -257,6 +258,22 @@ async fn run_operation(
         }
     }
     Ok(index + 1)
+}
+
+/// How much memory the changes of the operation at `index` may take before they are spooled.
+fn room_bytes(node: &Node, request: &UpdateRequest, index: usize, changes: &Changes) -> usize {
+    let is_blind = |operation: &Operation| {
+        matches!(
+            operation,
+            Operation::InsertData { .. } | Operation::DeleteData { .. } | Operation::Drop { .. }
+        )
+    };
+    match node.settings().logged_quads_max {
+        Some(quads) if request.update.operations[index + 1..].iter().all(is_blind) => {
+            Changes::bytes_for(quads, 0)
+        }
+        _ => changes.allowance.room_bytes(),
+    }
 }
 
 /// `CLEAR NAMED`, for a client to which some graphs do not exist.

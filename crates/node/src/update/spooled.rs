@@ -62,13 +62,20 @@ pub(super) fn reads_too_much() -> Error {
 /// Commits `write`, whose memory the `allowance` covers, after all that is `spooled`.
 pub(super) async fn commit(
     node: &Arc<Node>,
-    mut write: WriteRequest,
+    write: WriteRequest,
     spooled: Spooled,
     mut allowance: Allowance,
 ) -> Result<(Commit, ChangeCounts)> {
     let counts = ChangeCounts { deletes: write.deletes.len() as u64, inserts: write.inserts.len() as u64 };
-    let mut spool = match spooled.spool {
+    let spool = match spooled.spool {
         Some(spool) => spool,
+        None if node
+            .settings()
+            .logged_quads_max
+            .is_some_and(|max| write.deletes.len() + write.inserts.len() > max) =>
+        {
+            Box::pin(Spool::open(node, write.deadline)).await?
+        }
         None => match node.commit(&write).await {
             // It is too large for one record.
             Err(error @ Error::OverBudget(_)) if counts != ChangeCounts::default() => {
@@ -76,13 +83,22 @@ pub(super) async fn commit(
                 if !Spool::may_open_beside(node, allowance.request_bytes()) {
                     return Err(error);
                 }
-                Spool::open(node, write.deadline).await?
+                Box::pin(Spool::open(node, write.deadline)).await?
             }
             outcome => return outcome.map(|(commit, _)| (commit, counts)),
         },
     };
+    // Boxed, or every small update's future would be as large.
+    Box::pin(commit_as_load(spool, &spooled.later_clears, write)).await
+}
+
+async fn commit_as_load(
+    mut spool: Spool,
+    clears: &[GraphTarget],
+    mut write: WriteRequest,
+) -> Result<(Commit, ChangeCounts)> {
     let (deletes, inserts) = (std::mem::take(&mut write.deletes), std::mem::take(&mut write.inserts));
-    spool.add_changes(write.terms.terms(), &spooled.later_clears, &deletes, &inserts).await?;
+    spool.add_changes(write.terms.terms(), clears, &deletes, &inserts).await?;
     drop((deletes, inserts));
     let staged = spool.stage().await?;
     Ok((staged.commit(&write.without_unused_terms()).await?, staged.counts))
