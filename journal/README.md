@@ -27,6 +27,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Bringing commits to a thousand replicas](fan-out.md), and [the log when a machine falls silent](silent-machines.md)
 - [What a write costs among 325 shards](write-look-ups.md), and [on six nodes](write-costs.md)
 - [What an update has read](update-conflicts.md), [one copy of its earlier changes](overlays.md), and [idempotency keys](idempotency-keys.md)
+- [Updates of any size](large-updates.md)
 - [Writes that did something other than what was sent](misread-writes.md): keys, conditions, names and parameters
 
 **Queries**

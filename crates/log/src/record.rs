@@ -434,7 +434,7 @@ pub struct ReadPoint {
 }
 
 /// What one commit means for one shard.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ShardEvent {
     Changes(ShardChanges),
     /// These staged files of a bulk load become part of the shard.

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, header};
 use hexad_formats::{BlankNodes, Document, Sink};
 use hexad_model::{Error, Id, Quad, Result, TermParts};
 use hexad_node::{Part, Spool, StagedWrite};
+use hexad_runtime::Pool;
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
 use spargebra::term::GraphName;
@@ -55,6 +56,8 @@ pub async fn stage(
     let (mut step, (sender, mut parts)) = (spool.new_step(), mpsc::channel(1));
     let (abandoned, _abandon) = (room.abandoned.clone(), room.abandoned.clone().drop_guard());
     let text_bytes_left = text.len_bytes() * EXPANSION_MAX + EXPANDED_BYTES_ALLOWED;
+    // The spool has a part of that pool, and the text may have another.
+    let reader_bytes_max = env.memory.limit(Pool::Query) / 4;
     let (part, part_bytes, graph) = (Part::default(), step.part_bytes(), graph.clone());
     let mut parter = Parter {
         part,
@@ -64,6 +67,7 @@ pub async fn stage(
         sender,
         room,
         held_bytes,
+        reader_bytes_max,
         text_bytes_left,
     };
     let document = Document::new(format, Some(base.as_str()), BlankNodes::Fresh(env.random.u128()))?;
@@ -102,6 +106,7 @@ struct Parter {
     sender: mpsc::Sender<Part>,
     room: Room,
     held_bytes: usize,
+    reader_bytes_max: usize,
     text_bytes_left: u64,
 }
 
@@ -128,7 +133,12 @@ impl Sink for Parter {
     }
 
     fn reserve(&mut self, bytes: usize) -> Result<()> {
-        self.room.cover(self.held_bytes.saturating_add(bytes))
+        if bytes > self.reader_bytes_max {
+            return Err(Error::OverBudget(
+                "reading the document takes more memory than this node has for it".into(),
+            ));
+        }
+        self.room.cover(self.held_bytes + bytes)
     }
 }
 
