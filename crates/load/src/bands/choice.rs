@@ -10,9 +10,9 @@ use super::sample::{Sample, Weight};
 const SAMPLE_QUADS_MIN: u64 = 10_000;
 /// A namespace needs so many different terms, for its size to be known and for its load to be spread.
 const TERMS_MIN: u64 = 100;
-/// It needs an entry for each so many quads.
-const QUADS_PER_ENTRY_MAX: f64 = 1_000.0;
-/// If less of its entries are those of subjects, the sample may lack the files that describe it.
+/// It must be in this share of the quads.
+const SHARE_MIN: f64 = 0.001;
+/// If it is the subject in less of its quads, the sample may lack the files that describe it.
 const SUBJECT_SHARE_MIN: f64 = 0.05;
 /// A prefix gives way to longer ones if those have this share of it.
 const COVERED_SHARE_MIN: f64 = 0.8;
@@ -29,12 +29,12 @@ pub(super) fn choose(sample: &Sample) -> Result<Vec<Band>> {
         )));
     }
     let is_large = |(_, weight): &(&str, Weight)| {
-        weight.terms >= TERMS_MIN && weight.entries as f64 >= sample.quads as f64 / QUADS_PER_ENTRY_MAX
+        weight.terms >= TERMS_MIN && weight.quads() >= sample.quads as f64 * SHARE_MIN
     };
     let large =
         Vec::from_iter(sample.prefixes.iter().map(|(prefix, it)| (prefix.as_str(), *it)).filter(is_large));
     let mut chosen = namespaces(&large);
-    chosen.retain(|(_, weight)| weight.as_subject as f64 >= weight.entries as f64 * SUBJECT_SHARE_MIN);
+    chosen.retain(|(_, weight)| weight.as_subject as f64 >= weight.quads() * SUBJECT_SHARE_MIN);
     chosen.sort_by(|a, b| b.1.size().total_cmp(&a.1.size()));
     chosen.truncate(Bands::COUNT_MAX);
     if chosen.len() < 2 {

@@ -14,23 +14,29 @@ const SEPARATORS: [char; 4] = ['/', '#', '_', ':'];
 const SEPARATORS_MAX: usize = 12;
 /// A prefix with fewer terms in a chunk is forgotten. Most are part of one thing's name.
 const CHUNK_TERMS_MIN: u64 = 8;
-/// The same if it has less than one entry for so many of the chunk's quads. This bounds the memory.
-const CHUNK_QUADS_PER_ENTRY_MAX: u64 = 4096;
+/// The same if it is in less than this share of the chunk's quads. This bounds the memory.
+const CHUNK_SHARE_MIN: f64 = 0.000_25;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Weight {
     /// Different terms. One that is in several chunks is counted in each.
     pub terms: u64,
-    /// The quads that have one of them as their subject.
+    /// The quads that have one of them as their subject, and as an object that is no hub.
     pub as_subject: u64,
-    /// Each quad has an entry with its subject, and one with its object. That of a hub is with the subject too.
-    pub entries: u64,
+    pub as_object: u64,
+    /// Those of the former whose object is a hub, and so has its entries with the subject.
+    pub with_hub: u64,
 }
 
 impl Weight {
-    /// In entries. An IRI takes about as much of the dictionary as one entry takes of the indexes.
+    pub fn quads(self) -> f64 {
+        (self.as_subject + self.as_object) as f64
+    }
+
+    /// On disk, an object's entries take about 0.75 of a subject's. They count double, because a hop arrives there.
+    /// The dictionary is left out: it is small beside them, and in a sample most terms are only mentioned.
     pub fn size(self) -> f64 {
-        (self.entries + self.terms) as f64
+        self.as_subject as f64 + 1.5 * self.as_object as f64 + 0.3 * self.with_hub as f64
     }
 }
 
@@ -38,7 +44,8 @@ impl AddAssign for Weight {
     fn add_assign(&mut self, other: Self) {
         self.terms += other.terms;
         self.as_subject += other.as_subject;
-        self.entries += other.entries;
+        self.as_object += other.as_object;
+        self.with_hub += other.with_hub;
     }
 }
 
@@ -70,9 +77,12 @@ impl Sample {
         let hub_min = (quads.len() as u64 / HUB_ONE_IN).max(32);
         let mut weights = vec![Weight { terms: 1, ..Weight::default() }; count];
         for &[subject, _, object, _] in quads {
-            weights[subject as usize] += Weight { terms: 0, as_subject: 1, entries: 1 };
-            weights[if as_object[object as usize] >= hub_min { subject } else { object } as usize].entries +=
-                1;
+            weights[subject as usize].as_subject += 1;
+            if as_object[object as usize] >= hub_min {
+                weights[subject as usize].with_hub += 1;
+            } else {
+                weights[object as usize].as_object += 1;
+            }
         }
 
         let mut prefixes = FxHashMap::<&str, Weight>::default();
@@ -83,9 +93,9 @@ impl Sample {
                 *prefixes.entry(&text[..end]).or_default() += weight;
             }
         }
-        let entries_min = quads.len() as u64 / CHUNK_QUADS_PER_ENTRY_MAX;
+        let quads_min = quads.len() as f64 * CHUNK_SHARE_MIN;
         for (prefix, weight) in prefixes {
-            if weight.terms >= CHUNK_TERMS_MIN && weight.entries >= entries_min {
+            if weight.terms >= CHUNK_TERMS_MIN && weight.quads() >= quads_min {
                 *self.prefixes.entry(prefix.to_owned()).or_default() += weight;
             }
         }
