@@ -66,9 +66,15 @@ async fn tend_shard(node: &Node, layout: &Layout, shard: &Shard) -> Result<()> {
     if layout.placement.shards().len() == 1 || !layout.placement.splitting.is_empty() {
         return Ok(());
     }
+    // A band may be mostly of objects. With those counted too, the guess errs towards fewer hubs.
+    let mut objects_here = 0;
+    if !layout.bands.is_empty() {
+        let snapshot = node.replicas().latest_snapshot(shard.id, 0).await?;
+        objects_here = node.env().tasks.blocking(move || snapshot.estimate(Order::Osp, &[])).await?.entries;
+    }
     let entries_min = |quads_here: u64| {
         let (quads, shards) =
-            ((quads_here as f64 / shard.id.share()) as u64, layout.placement.shards().len());
+            (((quads_here + objects_here) as f64 / shard.id.share()) as u64, layout.placement.shards().len());
         let default = ENTRIES_MIN.max(ENTRIES_PER_SHARD_MIN * shards as u64).max(quads / QUADS_PER_HUB_ENTRY);
         node.settings().hub_entries_min.unwrap_or(default)
     };
