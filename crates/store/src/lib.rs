@@ -38,6 +38,7 @@ mod repair;
 mod run;
 mod scan;
 mod scrub;
+mod settled;
 mod snapshot;
 mod sort_changes;
 mod store;
@@ -58,6 +59,7 @@ pub use repair::{
 };
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
+pub use settled::RunsVersion;
 pub use snapshot::Snapshot;
 pub use sort_changes::{ChangeCounts, ChangeSink, ChangeSort};
 pub use store::{ShardStore, Stats};

@@ -8,7 +8,7 @@ use hexad_model::{Commit, Error, Id, Layout, Result, TermRef};
 use hexad_plan::Var;
 use hexad_store::Snapshot;
 
-use super::{Federation, GraphState, Terms, Verdicts, Workspace};
+use super::{Federation, GraphState, MemberSets, Terms, Verdicts, Workspace};
 use crate::physical::{Dataset, RelationId, ShardIndex};
 use crate::rows::{Batch, Buffer};
 
@@ -22,6 +22,7 @@ pub(crate) trait Site: Deref<Target = Workspace> + Sync {
     /// What outlives the task. Asking for it makes the node keep the attempt's state, and report its loss.
     fn graphs(&self) -> &GraphState;
     fn verdicts(&self) -> &Verdicts;
+    fn member_sets(&self) -> &MemberSets;
     fn federation(&self) -> Result<&dyn Federation>;
     /// On the whole node.
     fn tasks_running(&self) -> usize;

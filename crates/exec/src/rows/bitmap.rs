@@ -6,7 +6,7 @@
 use hexad_model::Id;
 
 /// A set of ids that lie within a range which is fixed beforehand.
-pub(crate) struct Bitmap {
+struct Bitmap {
     least: u64,
     /// The last word stays zero, and stands for every id beyond the range.
     words: Vec<u64>,
@@ -54,16 +54,23 @@ impl Bitmap {
 
     /// The positions of the ids that it has.
     pub fn select(&self, ids: &[Id]) -> Vec<u32> {
-        // Without a branch, which could not be predicted.
-        let (mut rows, mut kept) = (vec![0; ids.len()], 0);
-        for (row, &id) in ids.iter().enumerate() {
+        select(ids, |id| {
             let (word, bit) = self.place(id);
-            rows[kept] = row as u32;
-            kept += (self.words[word] >> bit & 1) as usize;
-        }
-        rows.truncate(kept);
-        rows
+            self.words[word] >> bit & 1 == 1
+        })
     }
+}
+
+/// The positions of the ids that pass a test. It has no branch, which could not be predicted.
+#[inline(always)]
+pub(crate) fn select(ids: &[Id], passes: impl Fn(Id) -> bool) -> Vec<u32> {
+    let (mut rows, mut kept) = (vec![0; ids.len()], 0);
+    for (row, &id) in ids.iter().enumerate() {
+        rows[kept] = row as u32;
+        kept += usize::from(passes(id));
+    }
+    rows.truncate(kept);
+    rows
 }
 
 /// A finished bitmap that numbers its ids in order, and so serves as a hash table without collisions.

@@ -8,7 +8,7 @@ mod order;
 mod table;
 
 pub(crate) use batch::{Batch, Notes, add};
-pub(crate) use bitmap::{Bitmap, Extent, RankedBitmap};
+pub(crate) use bitmap::{Extent, RankedBitmap, select};
 pub(crate) use buffer::{Buffer, SpillFile};
 pub(crate) use order::{distinct, sorted_rows};
 pub(crate) use table::{SievedTable, Table, hash_rows};

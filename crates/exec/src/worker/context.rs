@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use super::brought::BroughtText;
 use super::{AttemptState, Worker};
-use crate::operator::{Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
+use crate::operator::{Federation, GraphState, MemberSets, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{RelationId, ShardIndex};
 use crate::protocol::{Header, Input, Target, Transfer, Usage};
 use crate::rows::{Batch, Buffer};
@@ -108,6 +108,10 @@ impl Site for Context {
 
     fn verdicts(&self) -> &Verdicts {
         &self.worker.verdicts
+    }
+
+    fn member_sets(&self) -> &MemberSets {
+        &self.worker.member_sets
     }
 
     fn federation(&self) -> Result<&dyn Federation> {

@@ -44,7 +44,7 @@ pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::stalls::OnStall;
 use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
-use crate::operator::{Federation, Verdicts};
+use crate::operator::{Federation, MemberSets, Verdicts};
 use crate::protocol::{
     AttemptId, Call, CallWithTerm, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning,
     Push, Report, ReportStall, RunCell, RunTask, STATE_EPOCH_BITS, Target, TermsOf,
@@ -69,6 +69,7 @@ pub(crate) struct Worker {
     pub(crate) scheduler: Scheduler,
     pub(crate) texts: TextCache,
     verdicts: Verdicts,
+    member_sets: MemberSets,
     pub(crate) peers: Peers,
     /// Set by whoever speaks HTTP.
     pub federation: OnceLock<Box<dyn Federation>>,
@@ -96,6 +97,7 @@ impl Worker {
             scheduler: scheduler.clone(),
             texts: TextCache::new(&env.memory),
             verdicts: Verdicts::new(&env.memory),
+            member_sets: MemberSets::new(&env.memory),
             peers: peers.clone(),
             federation: OnceLock::new(),
             host: Box::new(host),
