@@ -7,11 +7,11 @@ use std::sync::{Arc, Weak};
 
 use hexad_model::{Commit, Id, Order};
 
-use crate::entry::{gallop, precedes};
+use crate::Snapshot;
+use crate::entry::{Entry, gallop, precedes};
 use crate::run::IndexRun;
 use crate::snapshot::View;
 use crate::store::Layers;
-use crate::Snapshot;
 
 /// Names some runs as one snapshot sees them. It keeps no file open.
 #[derive(Clone)]
@@ -49,16 +49,50 @@ impl Snapshot {
     /// The last columns of the triples under `prefix` about which [`Self::runs_alone`] may be wrong, in no order and perhaps
     /// repeated. `None` if there are more than `count_max`.
     pub fn unsettled(&self, order: Order, prefix: [Id; 2], count_max: usize) -> Option<Vec<Id>> {
-        let (mut ids, [first, second]) = (Vec::new(), prefix.map(|id| id.0));
-        for memtable in self.0.memtables() {
-            let entries = &memtable.indexes[order as usize];
-            let rest = &entries[entries.partition_point(|entry| precedes(&entry.key(), &[first, second, 0]))..];
-            let under = &rest[..gallop(rest, |entry| entry.columns[..2] == [first, second])];
-            if ids.len() + under.len() > count_max {
+        let mut ids = Vec::new();
+        for (entries, _) in self.0.young_entries(order, prefix) {
+            if ids.len() + entries.len() > count_max {
                 return None;
             }
-            ids.extend(under.iter().map(|entry| Id(entry.columns[2])));
+            ids.extend(entries.iter().map(|entry| Id(entry.columns[2])));
         }
         Some(ids)
+    }
+
+    /// What turns the last columns of the triples of one `graph` under `prefix` from those of [`Self::runs_alone`] into this
+    /// snapshot's: ids to add (true) and to remove, one after another. `None` if there may be more than `count_max`.
+    pub fn changes(
+        &self,
+        order: Order,
+        prefix: [Id; 2],
+        graph: Id,
+        count_max: usize,
+    ) -> Option<Vec<(Id, bool)>> {
+        let (mut changes, mut last_graph) = (Vec::new(), None);
+        for (entries, at) in self.0.young_entries(order, prefix) {
+            if changes.len() + entries.len() > count_max {
+                return None;
+            }
+            // The newest version of a quad is stored first.
+            for entry in entries.iter().rev().filter(|entry| entry.graph() == graph && entry.commit() <= at) {
+                let is_there = entry.is_insert() && !self.0.clears.hide(entry, &mut last_graph);
+                changes.push((Id(entry.columns[2]), is_there));
+            }
+        }
+        Some(changes)
+    }
+}
+
+impl View {
+    /// The entries under `prefix` of each memtable and overlay, oldest first, with the last commit that is visible there.
+    fn young_entries(&self, order: Order, prefix: [Id; 2]) -> impl Iterator<Item = (&[Entry], Commit)> {
+        let [first, second] = prefix.map(|id| id.0);
+        (0..self.memtable_count()).map(move |index| {
+            let (memtable, at) = self.memtable(index);
+            let entries = &memtable.indexes[order as usize];
+            let rest =
+                &entries[entries.partition_point(|entry| precedes(&entry.key(), &[first, second, 0]))..];
+            (&rest[..gallop(rest, |entry| entry.columns[..2] == [first, second])], at)
+        })
     }
 }

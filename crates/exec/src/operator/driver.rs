@@ -6,6 +6,7 @@
 
 use hexad_model::Result;
 
+use super::matching::join_index;
 use super::step::{BoxOperator, Input, Need, Step};
 use super::{Feed, Site};
 use crate::physical::Op;
@@ -30,7 +31,16 @@ impl<'a> Driver<'a> {
         }
         let (mut operators, mut rows_wanted) = (Vec::with_capacity(ops.len() + 1), last_rows);
         let mut add = |operator| operators.push((operator, Input::default()));
-        for op in ops.iter().rev() {
+        let mut rest = ops;
+        while let Some((op, before)) = rest.split_last() {
+            rest = before;
+            if let (Op::Test(test), Some((Op::Match(pattern), before))) = (op, before.split_last())
+                && pattern.can_apply(test)
+            {
+                add(join_index(site, pattern, Some(test), rows_wanted));
+                (rest, rows_wanted) = (before, usize::MAX);
+                continue;
+            }
             super::add_operators(site, op, rows_wanted, &mut add)?;
             if op.likes_large_batches() {
                 rows_wanted = usize::MAX;

@@ -15,7 +15,8 @@ use super::Site;
 use super::graph_filter::GraphFilter;
 use super::sift::Semijoin;
 use super::step::{BoxOperator, Input, Need, Operator, Step};
-use crate::physical::{GraphSet, Graphs, Match, Place};
+use super::test_here::Tester;
+use crate::physical::{GraphSet, Graphs, Match, Place, Test};
 use crate::rows::{Batch, add, sorted_rows};
 
 /// So many quads that a scan only counts take about as long as one that it reads.
@@ -31,6 +32,12 @@ impl Match {
             Graphs::Only(graph) if self.may_be_long => site.snapshot().for_graph(graph.unwrap_or(Id::MAX)),
             _ => site.snapshot().clone(),
         }
+    }
+
+    /// Whether it seeks rows, and finds for them the ids that are to be tested.
+    pub(super) fn can_apply(&self, test: &Test) -> bool {
+        self.places.contains(&Place::Free(test.var))
+            && self.places.iter().any(|place| matches!(place, Place::Bound(_)))
     }
 
     /// About how many entries it reads, if it has no bound variable.
@@ -59,7 +66,10 @@ pub(crate) fn estimate(
 
 struct IndexJoin<'a> {
     site: &'a dyn Site,
-    pattern: &'a Match,
+    pattern: Cow<'a, Match>,
+    tester: Option<Box<Tester<'a>>>,
+    /// Whether the `matches` are yet to be tested, and then counted or paired.
+    is_testing: bool,
     rows_wanted: usize,
     semijoin: Semijoin,
     filter: GraphFilter,
@@ -84,15 +94,25 @@ struct Sweep {
     pairs: Pairs,
 }
 
-/// It reads at most `rows_wanted` entries for each batch that it gives.
-pub(super) fn join_index<'a>(site: &'a dyn Site, pattern: &'a Match, rows_wanted: usize) -> BoxOperator<'a> {
-    let (semijoin, filter, matches, sweep) = Default::default();
-    Box::new(IndexJoin { site, pattern, rows_wanted, semijoin, filter, matches, sweep })
+/// It reads at most `rows_wanted` entries for each batch that it gives. It leaves out those that fail a `test` that it
+/// [can apply](Match::can_apply).
+pub(super) fn join_index<'a>(
+    site: &'a dyn Site,
+    pattern: &'a Match,
+    test: Option<&'a Test>,
+    rows_wanted: usize,
+) -> BoxOperator<'a> {
+    let (semijoin, filter, matches, sweep, is_testing) = Default::default();
+    let (mut pattern, tester) = (Cow::Borrowed(pattern), test.map(Tester::new).map(Box::new));
+    if let Some(test) = test {
+        pattern.to_mut().dropped.extend(&test.dropped);
+    }
+    Box::new(IndexJoin { site, pattern, tester, is_testing, rows_wanted, semijoin, filter, matches, sweep })
 }
 
 impl Operator for IndexJoin<'_> {
     fn step(&mut self, input: &mut Input) -> Result<Step> {
-        let Self { site, pattern, rows_wanted, ref mut matches, .. } = *self;
+        let (site, pattern, matches) = (self.site, &*self.pattern, &mut self.matches);
         let Some(sweep) = &mut self.sweep else {
             input.batch.take_if(|batch| batch.is_empty());
             if let Some(step) = self.semijoin.step(site, pattern, &mut self.filter, &mut input.batch)? {
@@ -102,25 +122,42 @@ impl Operator for IndexJoin<'_> {
             self.sweep = Some(Sweep::new(site, pattern, batch)?);
             return Ok(Step::Worked);
         };
-        if sweep.pairs.next < matches.len() && !self.filter.is_blocked() {
-            return sweep.next_pairs(site, pattern, matches).map(Step::Rows);
-        }
-        if self.filter.is_blocked() || sweep.read(site, pattern, rows_wanted, matches)? {
+        if !self.is_testing {
+            if sweep.pairs.next < matches.len() && !self.filter.is_blocked() {
+                return sweep.next_pairs(site, pattern, matches).map(Step::Rows);
+            }
+            if !self.filter.is_blocked() && !sweep.read(site, pattern, self.rows_wanted, matches)? {
+                let Some(Sweep { batch, groups, counts: Some(counts), .. }) = self.sweep.take() else {
+                    return Ok(Step::Worked);
+                };
+                return counted(batch, groups.as_ref(), pattern, &counts).map(Step::Rows);
+            }
             let Some(graphs) = self.filter.wanted(site, &pattern.graphs, &matches.columns[3]) else {
                 return Ok(Step::Blocked);
             };
-            sweep.accept(site, pattern, graphs, matches);
-            return Ok(Step::Worked);
+            let quads = matches.quads();
+            discard_misfits(matches, pattern, graphs, &mut sweep.previous);
+            if matches.len() < quads {
+                site.note_uneven();
+            }
         }
-        let Some(Sweep { batch, groups, counts: Some(counts), .. }) = self.sweep.take() else {
-            return Ok(Step::Worked);
-        };
-        counted(batch, groups.as_ref(), pattern, &counts).map(Step::Rows)
+        if let Some(tester) = &mut self.tester {
+            let column = pattern.places.iter().position(|place| *place == Place::Free(tester.test.var));
+            let kept = tester.select(site, &matches.columns[column.expect("it can apply the test")]);
+            self.is_testing = kept.is_none();
+            let Some(kept) = kept else { return Ok(Step::Blocked) };
+            keep_entries(matches, pattern.prefix_len(), &kept);
+        }
+        sweep.accept(pattern, matches);
+        Ok(Step::Worked)
     }
 
     fn need(&mut self) -> Need<'_> {
-        let Graphs::Allowed(allowed) = &self.pattern.graphs else { unreachable!("only names block a scan") };
-        Need::Work(Box::pin(self.filter.fetch_names(self.site, allowed)))
+        Need::Work(match (&mut self.tester, &self.pattern.graphs) {
+            (Some(tester), _) if self.is_testing => Box::pin(tester.fetch(self.site)),
+            (_, Graphs::Allowed(allowed)) => Box::pin(self.filter.fetch_names(self.site, allowed)),
+            _ => unreachable!("only a test and names block a scan"),
+        })
     }
 }
 
@@ -186,13 +223,8 @@ impl Sweep {
         Ok(true)
     }
 
-    /// Keeps or counts those of the `matches` that have just been read which fit the pattern.
-    fn accept(&mut self, site: &dyn Site, pattern: &Match, graphs: GraphSet<'_>, matches: &mut Matches) {
-        let quads = matches.quads();
-        discard_misfits(matches, pattern, graphs, &mut self.previous);
-        if matches.len() < quads {
-            site.note_uneven();
-        }
+    /// Counts the `matches` that have just been read and fit the pattern, or gets ready to pair them.
+    fn accept(&mut self, pattern: &Match, matches: &mut Matches) {
         if let Some(counts) = &mut self.counts {
             matches.key.iter().enumerate().for_each(|(row, &key)| counts[key as usize] += matches.times(row));
         } else {
@@ -428,6 +460,18 @@ fn merge_runs(matches: &mut Matches, pattern: &Match) {
     matches.key = starts.iter().map(|&entry| matches.key[entry]).collect();
     for column in &mut matches.columns[pattern.prefix_len()..] {
         *column = starts.iter().map(|&entry| column[entry]).collect();
+    }
+}
+
+/// Keeps the entries at these rising positions. None is a sum.
+fn keep_entries(matches: &mut Matches, prefix_len: usize, kept: &[u32]) {
+    fn keep<T: Copy>(values: &mut Vec<T>, kept: &[u32]) {
+        kept.iter().enumerate().for_each(|(to, &from)| values[to] = values[from as usize]);
+        values.truncate(kept.len());
+    }
+    if kept.len() < matches.len() {
+        keep(&mut matches.key, kept);
+        matches.columns[prefix_len..].iter_mut().for_each(|column| keep(column, kept));
     }
 }
 

@@ -3,6 +3,7 @@
 //! An operator is a [state machine](step) that never waits. The [`Driver`] runs them, on a [`Site`] that gives them the
 //! store, the dictionaries and their memory. They know nothing of tasks, messages or other nodes.
 
+mod classes;
 mod coroutine;
 mod cutoff;
 mod driver;
@@ -12,7 +13,6 @@ mod graph;
 mod graph_filter;
 mod join;
 mod matching;
-mod members;
 mod nested;
 mod parts;
 mod rank;
@@ -24,6 +24,7 @@ mod site;
 mod sort;
 mod sort_keys;
 mod step;
+mod test_here;
 mod text;
 mod ties;
 mod workspace;
@@ -31,6 +32,7 @@ mod workspace;
 use hexad_model::Result;
 use hexad_sparql::Expr;
 
+pub(crate) use self::classes::{Class, Classes, Found};
 use self::coroutine::coroutine;
 pub(crate) use self::coroutine::{Rows, paced};
 pub(crate) use self::driver::Driver;
@@ -38,10 +40,10 @@ pub(crate) use self::feed::{Feed, once, read, read_source};
 pub(crate) use self::graph::{GraphState, Loaded, read_visited};
 pub(crate) use self::graph_filter::{Verdicts, keep_allowed_graphs};
 pub(crate) use self::matching::estimate;
-pub(crate) use self::members::MemberSets;
 pub use self::service::Federation;
 pub(crate) use self::site::{Scope, Site};
 use self::step::{BoxOperator, flat_map, map};
+pub(crate) use self::test_here::Copies;
 pub(crate) use self::text::Terms;
 pub(crate) use self::workspace::Workspace;
 use crate::physical::Op;
@@ -54,7 +56,8 @@ fn add_operators<'a>(
     mut add: impl FnMut(BoxOperator<'a>),
 ) -> Result<()> {
     let first = match op {
-        Op::Match(pattern) => matching::join_index(site, pattern, rows_wanted),
+        Op::Match(pattern) => matching::join_index(site, pattern, None, rows_wanted),
+        Op::Test(test) => test_here::test_here(site, test),
         Op::Join(join) => join::join(site, join, site.take_input(join.build)?, 0),
         Op::Nested { ops, row, outcome } => nested::nested(site, ops, *row, *outcome),
         Op::Union(arms) => nested::union(site, arms, rows_wanted),

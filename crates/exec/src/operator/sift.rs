@@ -1,34 +1,27 @@
 //! A bitmap semijoin: tests many rows against one range of an index, as in `?x a :Trial`, without sorting or seeking them.
 //!
 //! The range is read into a [`MemberSet`], and each row is then one look-up. If it can, the set is made of the runs alone, and
-//! left in the node's cache for later queries. The few rows that the memtables mention are then left to the merge join.
+//! left in [the node's cache](super::Classes) for later queries. Rows of which a set cannot speak, such as the few that the
+//! memtables mention, are left to the merge join.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use hexad_model::{Id, Result};
+use hexad_model::{Id, Result, ShardId};
 use hexad_plan::Var;
-use hexad_store::{Matches, RunsVersion, Scan};
 
 use super::Site;
+use super::classes::{BITMAP_BYTES_PER_ROW_MAX, Class, ENTRIES_PER_ROW_MAX, Found, Making, ROWS_MIN};
 use super::graph_filter::GraphFilter;
-use super::members::{Class, Domain, Lookup, MemberSet};
 use super::step::Step;
 use crate::budget::Grant;
 use crate::physical::{GraphSet, Graphs, Match, Place};
-use crate::rows::{Batch, Extent, SievedTable, Table};
+use crate::rows::{Batch, Domain, Extent, MemberSet, SievedTable, Table, select};
 
-/// Fewer rows are sought as quickly as a set is found in the cache, and as a set is made for them.
+/// Fewer rows are sought as quickly as a set is found in the cache.
 const CACHED_ROWS_MIN: f64 = 24.0;
-const ROWS_MIN: f64 = 512.0;
-/// Reading an entry in passing costs about this many times less than sorting and seeking a row.
-const ENTRIES_PER_ROW_MAX: u64 = 16;
-const BITMAP_BYTES_PER_ROW_MAX: u64 = 256;
-/// For the sake of later queries, a task reads this many entries, which takes some milliseconds, or this many for each
-/// of its own rows.
-const SHARED_ENTRIES_MAX: u64 = 4 << 20;
-const SHARED_ENTRIES_PER_OWN_ROW_MAX: u64 = 256;
-const READ_ROWS: usize = 2_048;
+/// So many ids of a batch decide which buckets its set is of.
+const SAMPLED_IDS: usize = 32;
 /// The id, and its place in a table and in a sieve.
 const UNSETTLED_BYTES: usize = 64;
 
@@ -42,22 +35,14 @@ pub(super) struct Semijoin {
 
 /// The ids within a range that match the pattern.
 struct Members {
+    /// It means nothing while there is a `making`.
     set: Arc<MemberSet>,
+    making: Option<Box<Making>>,
     range: Range<Id>,
     /// The ids about which the set may be wrong.
-    unsettled: Option<SievedTable>,
-    making: Option<Making>,
+    unsettled: Option<(SievedTable, Grant)>,
+    has_served: bool,
     grant: Grant,
-}
-
-struct Making {
-    scan: Scan,
-    matches: Matches,
-    /// How many rows it is being made for.
-    rows: u64,
-    /// What the grant has for the unsettled ids.
-    other_bytes: usize,
-    for_cache: Option<(Class, RunsVersion)>,
 }
 
 impl Semijoin {
@@ -77,40 +62,31 @@ impl Semijoin {
         if std::mem::take(&mut self.is_passing) {
             return Ok(None);
         }
-        if let Some(members) = self.members.as_mut().filter(|members| members.making.is_some()) {
-            let step = members.read(site, pattern, filter)?;
-            if step.is_none() {
-                self.members = None;
+        if self.members.is_none() {
+            let is_one_graph =
+                matches!(pattern.graphs.within(site.scope().dataset), Some(GraphSet::Among([_])));
+            if (is_one_graph || pattern.merged) && batch.len as f64 >= site.tuned(CACHED_ROWS_MIN) {
+                self.members =
+                    Members::find(site, pattern, [first, second], var, &batch.column(var))?.map(Box::new);
             }
-            return Ok(step);
         }
-        let is_one_graph = matches!(pattern.graphs.within(site.scope().dataset), Some(GraphSet::Among([_])));
-        let is_large = batch.len as f64 >= site.tuned(CACHED_ROWS_MIN);
-        if !(is_large || self.members.is_some()) || !(is_one_graph || pattern.merged) {
-            return Ok(None);
-        }
-        let ids = batch.column(var);
-        if !self.members.as_ref().is_some_and(|members| members.covers(&ids)) {
-            self.members = None;
-            self.members = Members::find(site, pattern, [first, second], var, &ids)?.map(Box::new);
-        }
-        let Some(members) = &self.members else { return Ok(None) };
+        let Some(members) = &mut self.members else { return Ok(None) };
         if members.making.is_some() {
-            return Ok(Some(Step::Worked));
+            let step = members.read(site, pattern, filter)?;
+            self.members.take_if(|_| step.is_none());
+            return Ok(step);
         }
 
         site.spend(batch.len / 4);
-        let mut kept = members.set.select(&ids);
-        let unsettled: Vec<u32> =
-            members.unsettled.iter().flat_map(|table| table.find(batch)).map(|(row, _)| row).collect();
+        let (kept, unknown) = members.test(batch, var);
+        let has_served = std::mem::replace(&mut members.has_served, true);
         let mut batch = input.take().expect("it has been looked at");
-        if !unsettled.is_empty() {
-            let mut rest = unsettled.iter().peekable();
-            kept.retain(|row| {
-                while rest.next_if(|other| *other < row).is_some() {}
-                rest.peek() != Some(&row)
-            });
-            (*input, self.is_passing) = (Some(batch.take(&unsettled)), true);
+        if !unknown.is_empty() {
+            // Rows that have moved on to other ids may be worth a set of their own. A new one is always tried once.
+            let has_moved_on = has_served && 2 * unknown.len() > batch.len;
+            self.members.take_if(|_| has_moved_on);
+            self.is_passing = !has_moved_on;
+            *input = Some(batch.take(&unknown));
         }
         batch.columns.retain(|(var, _)| !pattern.dropped.contains(var));
         // A test of a type often removes nothing.
@@ -121,117 +97,99 @@ impl Semijoin {
 impl Members {
     /// A set for `ids`, which may be yet to be made. `None` if they are better sought.
     fn find(site: &dyn Site, pattern: &Match, prefix: [Id; 2], var: Var, ids: &[Id]) -> Result<Option<Self>> {
-        let Some(domain) = Domain::of(ids, site.snapshot().shard()) else { return Ok(None) };
-        let graph = match pattern.graphs {
-            Graphs::Only(Some(graph)) => Some(Some(graph)),
-            Graphs::All => Some(None),
+        let (shard, mut sample) = (site.snapshot().shard(), ids.iter().step_by(ids.len() / SAMPLED_IDS + 1));
+        let buckets = if sample.all(|id| shard.contains(id.bucket())) { shard } else { ShardId::ALL };
+        let domain = Domain { tag: ids[ids.len() / 2].tag(), buckets };
+        let class = |graph| Class { shard, order: pattern.order, prefix, graph, domain };
+        let rows = site.tuned(ids.len() as f64) as u64;
+        let shared = match pattern.graphs {
+            Graphs::Only(Some(graph)) => Self::shared(site, class(Some(graph)), var, rows)?,
+            Graphs::All => Self::shared(site, class(None), var, rows)?,
             _ => None,
         };
-        let Some((graph, version)) = graph.and_then(|it| Some((it, site.snapshot().runs_version(pattern.order)?)))
-        else {
-            return Self::for_task(site, pattern, prefix, domain, ids);
-        };
-        let class = Class { shard: site.snapshot().shard(), order: pattern.order, prefix, graph, domain };
-        match Self::shared(site, class, version, var, site.tuned(ids.len() as f64) as u64)? {
-            None => Self::for_task(site, pattern, prefix, domain, ids),
-            found => Ok(found),
+        if shared.is_some() || rows < ROWS_MIN {
+            return Ok(shared);
         }
+        Self::for_task(site, class(None), ids, rows)
     }
 
     /// The cache's set, or one that is to be made for the cache.
-    fn shared(site: &dyn Site, class: Class, version: RunsVersion, var: Var, rows: u64) -> Result<Option<Self>> {
-        let (sets, snapshot, mut grant) = (site.member_sets(), site.snapshot(), site.grant());
-        let lookup = sets.look_up(class, &version, rows);
-        if matches!(lookup, Lookup::NotDue) {
+    fn shared(site: &dyn Site, class: Class, var: Var, rows: u64) -> Result<Option<Self>> {
+        let (snapshot, mut grant, mut unsettled_grant) = (site.snapshot(), site.grant(), site.grant());
+        let unsettled = snapshot.unsettled(class.order, class.prefix, (rows * ENTRIES_PER_ROW_MAX) as usize);
+        let Some(unsettled) =
+            unsettled.filter(|ids| unsettled_grant.try_reserve_spillable(ids.len() * UNSETTLED_BYTES))
+        else {
             return Ok(None);
-        }
-        let unsettled_max = usize::try_from(rows * ENTRIES_PER_ROW_MAX).unwrap_or(usize::MAX);
-        let Some(unsettled) = snapshot.unsettled(class.order, class.prefix, unsettled_max) else { return Ok(None) };
-        let other_bytes = unsettled.len() * UNSETTLED_BYTES;
-        if !grant.try_reserve_spillable(other_bytes) {
-            return Ok(None);
-        }
-        let range = class.domain.ids();
-        let (set, making) = match lookup {
+        };
+        let (set, making) = match site.classes().find(class, snapshot, rows)? {
             // The cache may let go of it while the task still has it.
-            Lookup::Found(set) if !grant.try_reserve_spillable(other_bytes + set.size_bytes()) => return Ok(None),
-            Lookup::Found(set) => (set, None),
-            Lookup::NotDue => unreachable!("it has returned"),
-            Lookup::Due(sought_rows) => {
-                let runs = snapshot.runs_alone();
-                let entries = runs.estimate_range(class.order, &class.prefix, range.clone())?.entries;
-                let due_rows = (entries / ENTRIES_PER_ROW_MAX).max(site.tuned(ROWS_MIN) as u64);
-                sets.postpone(class, due_rows);
-                if sought_rows < due_rows || entries > SHARED_ENTRIES_MAX.max(rows * SHARED_ENTRIES_PER_OWN_ROW_MAX) {
-                    return Ok(None);
-                }
-                sets.begin(class);
-                let (scan, matches) = (runs.scan_range(class.order, &class.prefix, range.clone()), Matches::default());
-                let making = Making { scan, matches, rows: sought_rows, other_bytes, for_cache: Some((class, version)) };
-                (Arc::new(MemberSet::new(class.domain)), Some(making))
-            }
+            Some(Found::Set(set)) if grant.try_reserve_spillable(set.size_bytes()) => (set, None),
+            Some(Found::ToMake(making)) => (Arc::new(MemberSet::new(Domain::EMPTY)), Some(making)),
+            _ => return Ok(None),
         };
         let unsettled = (!unsettled.is_empty()).then(|| {
             let mut table = Table::new(&[var]);
             table.insert(&Batch::blank(unsettled.len()).bind([(var, unsettled)]));
-            SievedTable::new(table)
+            (SievedTable::new(table), unsettled_grant)
         });
-        Ok(Some(Self { set, range, unsettled, making, grant }))
+        Ok(Some(Self { set, making, range: class.domain.ids(), unsettled, has_served: false, grant }))
     }
 
-    /// A set that is to be made of the whole snapshot, for the ids around `ids`, if those alone are worth it.
-    fn for_task(site: &dyn Site, pattern: &Match, prefix: [Id; 2], domain: Domain, ids: &[Id]) -> Result<Option<Self>> {
-        if (ids.len() as f64) < site.tuned(ROWS_MIN) {
-            return Ok(None);
-        }
+    /// A set that is to be made of the whole snapshot, for the ids around `ids`, if so many `rows` alone are worth it.
+    fn for_task(site: &dyn Site, class: Class, ids: &[Id], rows: u64) -> Result<Option<Self>> {
+        let (Class { order, prefix, domain, .. }, snapshot) = (class, site.snapshot());
         let Extent { least, most } = Extent::of(ids).expect("a batch has rows");
         // Later batches are likely to have ids just beyond those of this one.
         let margin = (most.0 - least.0) / 16;
         let range = Id(least.0.saturating_sub(margin))..Id(most.0.saturating_add(margin + 1));
-        let (rows, snapshot) = (site.tuned(ids.len() as f64) as u64, site.snapshot());
-        if domain.bitmap_bytes(least, most) > rows * BITMAP_BYTES_PER_ROW_MAX
-            || snapshot.estimate_range(pattern.order, &prefix, range.clone())?.entries > rows * ENTRIES_PER_ROW_MAX
+        if !(domain.contains(least) && domain.contains(most))
+            || (domain.position(most) - domain.position(least)) / 8 > rows * BITMAP_BYTES_PER_ROW_MAX
+            || snapshot.estimate_range(order, &prefix, range.clone())?.entries > rows * ENTRIES_PER_ROW_MAX
         {
             return Ok(None);
         }
-        let (scan, matches) = (snapshot.scan_range(pattern.order, &prefix, range.clone()), Matches::default());
-        let making = Some(Making { scan, matches, rows, other_bytes: 0, for_cache: None });
-        Ok(Some(Self { set: Arc::new(MemberSet::new(domain)), range, unsettled: None, making, grant: site.grant() }))
+        let making = Some(Box::new(Making::new(snapshot, order, prefix, domain, range.clone(), rows)));
+        let set = Arc::new(MemberSet::new(Domain::EMPTY));
+        Ok(Some(Self { set, making, range, unsettled: None, has_served: false, grant: site.grant() }))
     }
 
-    fn covers(&self, ids: &[Id]) -> bool {
-        let (domain, Range { start, end }) = (self.set.domain, self.range.clone());
-        ids.iter().fold(true, |all, &id| all & domain.contains(id) & (start <= id) & (id < end))
-    }
-
-    /// Adds the next entries that are in the pattern's graphs. `None` if the set turns out too sparse, or too large.
+    /// Takes the making a step further. `None` if it must be given up.
     fn read(&mut self, site: &dyn Site, pattern: &Match, filter: &mut GraphFilter) -> Result<Option<Step>> {
-        let Making { scan, matches, rows, other_bytes, for_cache } = self.making.as_mut().expect("it is being made");
-        if !filter.is_blocked() && !scan.next(matches, READ_ROWS)? {
-            if let Some((class, version)) = for_cache.take() {
-                site.member_sets().keep(class, version, &self.set);
-            }
-            self.making = None;
+        let mut making = self.making.take().expect("it is being made");
+        if !filter.is_blocked() && !making.read()? {
+            self.set = making.finish(site.classes());
             return Ok(Some(Step::Worked));
         }
-        let [_, _, found, graphs] = &mut matches.columns;
-        let Some(wanted) = filter.wanted(site, &pattern.graphs, graphs) else {
+        let making = self.making.insert(making);
+        let Some(wanted) = filter.wanted(site, &pattern.graphs, making.graphs()) else {
             return Ok(Some(Step::Blocked));
         };
-        site.spend(found.len() / 4);
-        if !wanted.contains_all(graphs) {
-            let mut graphs = graphs.iter();
-            found.retain(|_| graphs.next().is_some_and(|graph| wanted.contains(*graph)));
+        site.spend(making.graphs().len() / 4);
+        let fits = making.add(site.classes(), wanted, |bytes| self.grant.try_reserve_spillable(bytes));
+        Ok(fits.then_some(Step::Worked))
+    }
+
+    /// The rows that surely match, and those of which it cannot tell.
+    fn test(&self, batch: &Batch, var: Var) -> (Vec<u32>, Vec<u32>) {
+        let (set, ids, Range { start, end }) = (&*self.set, batch.column(var), self.range.clone());
+        let covers = |id: Id| set.domain.contains(id) & (start <= id) & (id < end);
+        let mut covers_all = true;
+        let mut kept = select(&ids, |id| {
+            covers_all &= covers(id);
+            set.contains(id)
+        });
+        let mut unknown = if covers_all { Vec::new() } else { select(&ids, |id| !covers(id)) };
+        unknown.extend(self.unsettled.iter().flat_map(|(table, _)| table.find(batch)).map(|(row, _)| row));
+        if !unknown.is_empty() {
+            unknown.sort_unstable();
+            unknown.dedup();
+            let mut rest = unknown.iter().peekable();
+            kept.retain(|row| {
+                while rest.next_if(|other| *other < row).is_some() {}
+                rest.peek() != Some(&row)
+            });
         }
-        let reserve = |bytes: usize| {
-            bytes as u64 <= 2 * *rows * BITMAP_BYTES_PER_ROW_MAX && self.grant.try_reserve_spillable(*other_bytes + bytes)
-        };
-        if Arc::get_mut(&mut self.set).expect("nobody else has it yet").extend(found, reserve) {
-            return Ok(Some(Step::Worked));
-        }
-        if let Some((class, _)) = for_cache {
-            site.member_sets().postpone(*class, rows.saturating_mul(4));
-        }
-        Ok(None)
+        (kept, unknown)
     }
 }

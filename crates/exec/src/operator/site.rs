@@ -8,8 +8,8 @@ use hexad_model::{Commit, Error, Id, Layout, Result, TermRef};
 use hexad_plan::Var;
 use hexad_store::Snapshot;
 
-use super::{Federation, GraphState, MemberSets, Terms, Verdicts, Workspace};
-use crate::physical::{Dataset, RelationId, ShardIndex};
+use super::{Classes, Copies, Federation, GraphState, Terms, Verdicts, Workspace};
+use crate::physical::{Dataset, RelationId, ShardIndex, Test};
 use crate::rows::{Batch, Buffer};
 
 /// One task, as its operators see it: the store, the dictionaries, a core, and the memory of its [`Workspace`].
@@ -22,7 +22,7 @@ pub(crate) trait Site: Deref<Target = Workspace> + Sync {
     /// What outlives the task. Asking for it makes the node keep the attempt's state, and report its loss.
     fn graphs(&self) -> &GraphState;
     fn verdicts(&self) -> &Verdicts;
-    fn member_sets(&self) -> &MemberSets;
+    fn classes(&self) -> &Classes;
     fn federation(&self) -> Result<&dyn Federation>;
     /// On the whole node.
     fn tasks_running(&self) -> usize;
@@ -38,6 +38,10 @@ pub(crate) trait Site: Deref<Target = Workspace> + Sync {
     -> BoxFuture<'a, Result<Terms>>;
     /// An id for each term, with a commit by which every replica knows it if it is a stored one.
     fn ids_of<'a>(&'a self, terms: &'a [TermRef<'a>]) -> BoxFuture<'a, Result<Vec<(Id, Commit)>>>;
+    /// Every shard's members of a class, as far as their ids have this `tag`.
+    fn copies_of<'a>(&'a self, test: &'a Test, tag: u64) -> BoxFuture<'a, Result<Copies>>;
+    /// Those of `ids` that pass the test, sorted.
+    fn members_among<'a>(&'a self, test: &'a Test, ids: Vec<Id>) -> BoxFuture<'a, Result<Vec<Id>>>;
     /// A layout that is no older than the attempt's.
     fn layout(&self) -> BoxFuture<'_, Result<Arc<Layout>>>;
 }

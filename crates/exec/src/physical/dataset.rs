@@ -96,6 +96,7 @@ impl GraphSet<'_> {
     /// Whether `graphs` are all the same one of these.
     pub fn contains_all(self, graphs: &[Id]) -> bool {
         let Some(&first) = graphs.first() else { return true };
-        self.contains(first) && graphs.iter().fold(true, |same, graph| same & (*graph == first))
+        // Every x86-64 has vector instructions for these, which it lacks for comparing 64 bits.
+        self.contains(first) && graphs.iter().fold(0, |bits, graph| bits | (graph.0 ^ first.0)) == 0
     }
 }

@@ -5,7 +5,7 @@ use hexad_plan::{Remote, TieBreakers, Var};
 use hexad_sparql::Expr;
 use serde::{Deserialize, Serialize};
 
-use super::{Fold, Function, GraphOp, Match, Place, Reduce, RelationId};
+use super::{Fold, Function, GraphOp, Match, Place, Reduce, RelationId, Test};
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Operand {
@@ -87,6 +87,8 @@ pub(crate) enum Op {
         triples: Vec<[Operand; 3]>,
         output: [Var; 3],
     },
+    /// Only a cluster of format 14 is sent this.
+    Test(Test),
 }
 
 impl Op {
@@ -121,6 +123,7 @@ impl Op {
     pub fn scratch_ids(&self) -> usize {
         match self {
             Self::Match(_) => 8,
+            Self::Test(_) => 4,
             Self::Rank(_) => 5,
             Self::SortKeys { distinct: Some(vars), .. } => 4 + vars.len(),
             Self::Nested { ops, .. } => ops.iter().map(|op| op.scratch_ids() + 4).sum(),
@@ -140,6 +143,7 @@ impl Op {
             Self::Nested { .. }
             | Self::Union(_)
             | Self::Filter(_)
+            | Self::Test(_)
             | Self::KeepIf { .. }
             | Self::Call(_)
             | Self::Rank(_)
@@ -179,7 +183,7 @@ impl Op {
     pub fn runs_anywhere(&self) -> bool {
         match self {
             // Which rows share a request to an endpoint is planned by tasks.
-            Self::Match(_) | Self::Graph(_) | Self::Call(_) => false,
+            Self::Match(_) | Self::Test(_) | Self::Graph(_) | Self::Call(_) => false,
             Self::Nested { ops, .. } => ops.iter().all(Self::runs_anywhere),
             Self::Union(arms) => arms.iter().flatten().all(Self::runs_anywhere),
             _ => true,
@@ -191,6 +195,7 @@ impl Op {
         !matches!(
             self,
             Self::Join(_)
+                | Self::Test(_)
                 | Self::Project { .. }
                 | Self::Assign { .. }
                 | Self::KeepIf { .. }

@@ -34,6 +34,19 @@ pub(crate) enum Place {
     Free(Var),
 }
 
+/// Keeps the rows whose `var` is the subject of a triple in `graph`. Unlike a [`Match`], it may run on any shard.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Test {
+    pub var: Var,
+    /// The predicate, and an object that is a hub and has spread.
+    pub prefix: [Id; 2],
+    pub graph: Id,
+    /// Variables that nothing reads afterwards.
+    pub dropped: Vec<Var>,
+    /// How many rows the whole stage is expected to test.
+    pub rows: u32,
+}
+
 impl Match {
     pub fn prefix_len(&self) -> usize {
         self.places.iter().take_while(|place| !matches!(place, Place::Free(_))).count()

@@ -4,7 +4,7 @@ use hexad_model::Id;
 use hexad_plan::{Program, Var};
 
 use super::Fragment;
-use crate::physical::{ENTRY, JoinKind, Op, Place, Route};
+use crate::physical::{ENTRY, JoinKind, Op, Place, Route, Test};
 
 /// A stage's steps are listed up to this much text, and a name in them up to this many characters.
 const STEPS_BYTES_MAX: usize = 64 << 10;
@@ -61,6 +61,10 @@ impl Describer<'_> {
             Op::Match(pattern) => {
                 let verb = if pattern.within.is_some() { "seek a range of" } else { "merge" };
                 format!("{verb} {:?} {}", pattern.order, pattern.places.map(place_text).join(" "))
+            }
+            Op::Test(Test { var, prefix, .. }) => {
+                let places = [Place::Bound(*var), Place::Const(prefix[0]), Place::Const(prefix[1])];
+                format!("test here {}", places.map(place_text).join(" "))
             }
             Op::Join(join) => {
                 let kind = match join.kind {

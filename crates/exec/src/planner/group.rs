@@ -24,6 +24,8 @@ const SURPRISE_ROWS_MIN: f64 = 100.0;
 const POSTPONING_SELECTIVITY: f64 = 0.7;
 /// Trying an `OPTIONAL` for this many rows costs about as much as a stage.
 const WASTED_ROWS_MAX: f64 = 500.0;
+/// A test that keeps more than this share of the rows saves little shipping.
+const EARLY_SELECTIVITY_MAX: f64 = 0.5;
 
 /// When a member of a group is joined.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -382,6 +384,17 @@ impl Planner<'_> {
             let fragment =
                 Fragment { rows: step.rows, ..self.match_triple(fragment, triple, step.side, &after).await? };
             progress.put(step.fragment, fragment, part);
+            return Ok(true);
+        }
+
+        // Rows that must go to the subject's shard anyway gain from an earlier test only if it removes many.
+        let goes_there =
+            progress.triples().any(|(_, other)| other.vars().any(|var| Some(var) == triple.subject.var()));
+        if (fan_out < EARLY_SELECTIVITY_MAX || !goes_there)
+            && let Some(test) = self.test_here(&fragment, triple, progress.atoms[part].rows, &after)
+        {
+            let rows = fragment.rows * fan_out;
+            progress.put(step.fragment, fragment.tested(test, rows, &after), part);
             return Ok(true);
         }
 

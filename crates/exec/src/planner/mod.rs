@@ -32,6 +32,7 @@ mod stage;
 mod star;
 mod statistics;
 mod summary;
+mod test_here;
 mod text;
 mod triple;
 

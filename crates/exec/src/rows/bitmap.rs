@@ -63,7 +63,7 @@ impl Bitmap {
 
 /// The positions of the ids that pass a test. It has no branch, which could not be predicted.
 #[inline(always)]
-pub(crate) fn select(ids: &[Id], passes: impl Fn(Id) -> bool) -> Vec<u32> {
+pub(crate) fn select(ids: &[Id], mut passes: impl FnMut(Id) -> bool) -> Vec<u32> {
     let (mut rows, mut kept) = (vec![0; ids.len()], 0);
     for (row, &id) in ids.iter().enumerate() {
         rows[kept] = row as u32;

@@ -17,8 +17,8 @@ use smallvec::SmallVec;
 
 use super::brought::BroughtText;
 use super::{AttemptState, Worker};
-use crate::operator::{Federation, GraphState, MemberSets, Scope, Site, Terms, Verdicts, Workspace};
-use crate::physical::{RelationId, ShardIndex};
+use crate::operator::{Classes, Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
+use crate::physical::{RelationId, ShardIndex, Test};
 use crate::protocol::{Header, Input, Target, Transfer, Usage};
 use crate::rows::{Batch, Buffer};
 
@@ -110,8 +110,8 @@ impl Site for Context {
         &self.worker.verdicts
     }
 
-    fn member_sets(&self) -> &MemberSets {
-        &self.worker.member_sets
+    fn classes(&self) -> &Classes {
+        &self.worker.classes
     }
 
     fn federation(&self) -> Result<&dyn Federation> {
@@ -152,6 +152,14 @@ impl Site for Context {
 
     fn ids_of<'a>(&'a self, terms: &'a [TermRef<'a>]) -> BoxFuture<'a, Result<Vec<(Id, Commit)>>> {
         Box::pin(self.intern(terms))
+    }
+
+    fn copies_of<'a>(&'a self, test: &'a Test, tag: u64) -> BoxFuture<'a, Result<Copies>> {
+        Box::pin(self.copy_class(test, tag))
+    }
+
+    fn members_among<'a>(&'a self, test: &'a Test, ids: Vec<Id>) -> BoxFuture<'a, Result<Vec<Id>>> {
+        Box::pin(self.seek_members(test, ids))
     }
 
     fn layout(&self) -> BoxFuture<'_, Result<Arc<Layout>>> {

@@ -4,6 +4,7 @@ mod address;
 mod attempts;
 mod brought;
 mod calls;
+mod class_copies;
 mod context;
 mod dictionary;
 mod direct;
@@ -35,6 +36,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::address::Addressed;
 use self::attempts::{Attempts, Tidy};
+pub(crate) use self::class_copies::CopyClass;
 pub(crate) use self::context::Context;
 pub(crate) use self::edge_copies::{EdgeCopy, EdgeSet, FetchEdges, OfferEdges, SHARED_EDGES_MAX};
 pub(crate) use self::head::hand_out;
@@ -44,7 +46,7 @@ pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::stalls::OnStall;
 use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
-use crate::operator::{Federation, MemberSets, Verdicts};
+use crate::operator::{Classes, Federation, Verdicts};
 use crate::protocol::{
     AttemptId, Call, CallWithTerm, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning,
     Push, Report, ReportStall, RunCell, RunTask, STATE_EPOCH_BITS, Target, TermsOf,
@@ -69,7 +71,7 @@ pub(crate) struct Worker {
     pub(crate) scheduler: Scheduler,
     pub(crate) texts: TextCache,
     verdicts: Verdicts,
-    member_sets: MemberSets,
+    classes: Classes,
     pub(crate) peers: Peers,
     /// Set by whoever speaks HTTP.
     pub federation: OnceLock<Box<dyn Federation>>,
@@ -97,7 +99,7 @@ impl Worker {
             scheduler: scheduler.clone(),
             texts: TextCache::new(&env.memory),
             verdicts: Verdicts::new(&env.memory),
-            member_sets: MemberSets::new(&env.memory),
+            classes: Classes::new(&env.memory),
             peers: peers.clone(),
             federation: OnceLock::new(),
             host: Box::new(host),
@@ -174,6 +176,7 @@ impl Worker {
             worker.free(&message);
             Ok(())
         });
+        class_copies::serve(&worker);
         edge_copies::serve(env);
         env.tasks.spawn(worker.clone().sweep()).detach();
         Ok(worker)

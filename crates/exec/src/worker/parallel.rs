@@ -115,6 +115,7 @@ fn takes_any_part(context: &Context, op: &Op) -> bool {
     match op {
         Op::Match(_) | Op::Nested { .. } | Op::Filter(_) | Op::Extend { .. } | Op::Assign { .. } => true,
         Op::KeepIf { .. }
+        | Op::Test(_)
         | Op::Project { .. }
         | Op::Rank(_)
         | Op::SortKeys { .. }

@@ -210,7 +210,11 @@ impl Column {
         if range.is_empty() {
             return (range.start, false);
         }
-        let [(index, value)] = self.search(bytes, range).run([target]);
+        // Most blocks have one predicate, and need no search for it.
+        let [(index, value)] = match range.len() {
+            1 => [(range.start, self.get(bytes, range.start))],
+            _ => self.search(bytes, range).run([target]),
+        };
         (index + usize::from(value < target), value == target)
     }
 

@@ -1,0 +1,70 @@
+//! Decides whether rows go to a class's shards to be tested, or [the class comes to them](crate::physical::Test).
+
+use hexad_model::{HubState, Side};
+use hexad_plan::Triple;
+use hexad_plan::order::Site;
+use hexad_runtime::Message;
+
+use super::{Fragment, Location, Planner, RequiredProperties};
+use crate::physical::{Graphs, Match, Op, Place, Test};
+use crate::worker::CopyClass;
+
+/// Every task calls every shard, and a call costs as much as shipping this many rows.
+const ROWS_PER_CALL: f64 = 6_000.0;
+const SHARDS_MAX: usize = 8;
+/// A larger class takes too long to read again after a flush.
+const MEMBERS_PER_ROW_MAX: f64 = 64.0;
+
+impl Planner<'_> {
+    /// The step that tests the rows where they are, if `triple` is a class of so many `members` and that is cheaper. `required`
+    /// is what is needed afterwards.
+    pub(super) fn test_here(
+        &self,
+        fragment: &Fragment,
+        triple: &Triple,
+        members: f64,
+        required: &RequiredProperties,
+    ) -> Option<Test> {
+        let (shards, var, header) = (self.shards(), triple.subject.var()?, &self.context.header);
+        let calls = fragment.shards(self.near_shard).len() * fragment.branches.len() * (shards - 1);
+        let is_cheaper = (2..=SHARDS_MAX).contains(&shards)
+            && fragment.rows >= self.tuned(ROWS_PER_CALL) * calls as f64
+            && members <= fragment.rows * MEMBERS_PER_ROW_MAX
+            && fragment.site() != Site::Home(var)
+            && fragment.location != Location::Unplaced
+            && required.cap.is_none();
+        // A shard answers from what is committed, which is not what an update's later operations see.
+        let may_ask =
+            self.context.worker.env.net.format().get() >= CopyClass::SINCE && header.id.overlay.is_none();
+        if !(is_cheaper && may_ask) {
+            return None;
+        }
+        let Match {
+            places: [Place::Const(predicate), Place::Const(object), Place::Bound(_)],
+            graphs: Graphs::Only(Some(graph)),
+            graph: None,
+            ..
+        } = self.pattern(triple, Side::Object, &fragment.certain)
+        else {
+            return None;
+        };
+        // Only then is each member's entry on its own shard. A constant that is yet to be found could not be replaced.
+        let is_spread = self.layout.hubs.state(object, header.commit) == HubState::Spread;
+        let is_known = |id| self.dispatcher.anchor.as_ref().is_none_or(|anchor| anchor.placeholder != id);
+        let (dropped, rows) =
+            (fragment.vars.difference(&required.vars).to_vec(), self.tuned(fragment.rows) as u32);
+        (is_spread && is_known(predicate)).then_some(Test {
+            var,
+            prefix: [predicate, object],
+            graph,
+            dropped,
+            rows,
+        })
+    }
+}
+
+impl Fragment {
+    pub(super) fn tested(self, test: Test, rows: f64, required: &RequiredProperties) -> Self {
+        Self { rows, ..self.then(Op::Test(test)).narrowed(&required.vars) }
+    }
+}
