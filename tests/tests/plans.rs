@@ -273,3 +273,74 @@ fn a_look_up_takes_its_constant_along_and_so_is_one_call() {
     }
     assert_eq!(numbers(&cluster, "SELECT ?i { :i77 :value ?v . ?i :value ?v FILTER(?i = :i77) }"), [77]);
 }
+
+/// Members come and go in memtables, in runs and by a clear, so every copy of the class is out of date at some point.
+#[test]
+fn a_class_is_tested_exactly_at_each_snapshot_of_a_graph_that_is_being_written() {
+    const ITEMS: usize = 3_000;
+    const GROUPS: usize = 400;
+    let builder = Cluster::builder().nodes(2).flag("--zones=1").set("hub_entries_min", "400");
+    let cluster = builder.set("review_interval", "100ms").set("flush_interval", "300ms").start();
+    let update = |text: String| cluster.update(2, &[PROLOGUE, &text].concat()).ok();
+    let items_of = |group: usize| (0..150).map(move |step| (group * 37 + step * 19) % ITEMS);
+    // No copy speaks of blank nodes, so they are sought.
+    let name = |item: usize| format!("{}:i{item}", if item % 50 == 3 { "_" } else { "" });
+    let mut members: BTreeSet<usize> = (0..ITEMS).filter(|item| item % 3 == 0).collect();
+    let graph = |members: &BTreeSet<usize>| {
+        let links = (0..GROUPS).flat_map(|group| items_of(group).map(move |item| (group, item)));
+        let triples = links.map(|(group, item)| format!(":g{group} :has {} .\n", name(item)));
+        triples
+            .chain((0..GROUPS).map(|group| format!(":root :group :g{group} .\n")))
+            .chain((0..ITEMS).map(|item| format!("{} :number {item} .\n", name(item))))
+            .chain(members.iter().map(|&item| format!("{} a :Member .\n", name(item))))
+            .collect::<String>()
+    };
+    // Other groups and members make it too costly to start from the class.
+    let others = |group: usize| {
+        (0..100).map(move |step| format!(":y{group} :has :x{} .\n", (group * 100 + step) % 20_000))
+    };
+    let others = (0..1_200).flat_map(|group| others(group).chain([format!(":z :group :y{group} .\n")]));
+    let others: String = others.chain((0..20_000).map(|item| format!(":x{item} a :Member .\n"))).collect();
+    load(&cluster, graph(&members) + &others);
+    update("INSERT { GRAPH :other { ?i a :Member } } WHERE { ?i :number ?n FILTER(?n < 900) }".into());
+
+    let chain = ":root :group ?g . ?g :has ?i . ?i a :Member";
+    let counts = format!("SELECT (COUNT(*) AS ?n) {{ {chain} }} GROUP BY ?g");
+    let filtered = format!("SELECT ?g {{ {chain} FILTER(?i != ?g) }}");
+    let listed = format!("SELECT (COUNT(DISTINCT ?i) AS ?n) {{ {chain} }}");
+    let tests_here =
+        |query: &str| stages(&cluster, query).iter().any(|(steps, _)| steps.contains("test here"));
+    hexad_tests::wait_until("the class is a hub", || tests_here(&counts));
+    for query in [&filtered, &listed] {
+        assert!(tests_here(query), "{:?}", stages(&cluster, query));
+    }
+
+    for round in 0..9 {
+        let paths = |group| items_of(group).filter(|item| members.contains(item));
+        assert_eq!(
+            sorted(numbers(&cluster, &counts)),
+            sorted((0..GROUPS).map(|it| paths(it).count()).collect())
+        );
+        let groups = (0..GROUPS).flat_map(|group| paths(group).map(move |_| group));
+        assert_eq!(sorted(numbers(&cluster, &filtered)), Vec::from_iter(groups));
+        assert_eq!(numbers(&cluster, &listed), [BTreeSet::from_iter((0..GROUPS).flat_map(paths)).len()]);
+        // These rows are on their own shards already.
+        let at_home = "SELECT ?n { ?i :number ?n FILTER EXISTS { ?i a :Member } }";
+        assert_eq!(sorted(numbers(&cluster, at_home)), Vec::from_iter(members.iter().copied()));
+
+        let (gone, new) = (round * 90..round * 90 + 200, round * 130..round * 130 + 100);
+        members.retain(|item| !gone.contains(item));
+        members.extend(new.clone());
+        let within = |items: std::ops::Range<_>| {
+            format!("?i :number ?n FILTER(?n >= {} && ?n < {})", items.start, items.end)
+        };
+        update(match round {
+            7 => format!("CLEAR DEFAULT; INSERT DATA {{ {} }}", graph(&members)),
+            _ => format!(
+                "DELETE {{ ?i a :Member }} WHERE {{ {} }}; INSERT {{ ?i a :Member }} WHERE {{ {} }}",
+                within(gone),
+                within(new)
+            ),
+        });
+    }
+}

@@ -10,18 +10,19 @@ use hexad_model::{
 };
 use hexad_runtime::sim::{self, World};
 use hexad_runtime::{Env, Pool};
-use hexad_store::{Cache, DamagedStore, IsUpper, Separation, ShardStore, Snapshot, Unreadable};
+use hexad_store::{Cache, DamagedStore, IsUpper, RunsVersion, Separation, ShardStore, Snapshot, Unreadable};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::model::{
-    Quads, WHOLE, check_each_graph, check_graphs, check_order, check_page, check_terms, id_for, scan, stage,
-    tiny_pieces,
+    Quads, WHOLE, check_classes, check_each_graph, check_graphs, check_order, check_page, check_terms,
+    id_for, scan, stage, tiny_pieces,
 };
 
 const STEPS: usize = 70;
 
 struct History {
+    settled: Option<(RunsVersion, Vec<[Id; 4]>)>,
     world: World,
     env: Env,
     store: ShardStore,
@@ -56,6 +57,7 @@ impl History {
         let states = BTreeMap::from([(0, Quads::default())]);
         let (store, terms, held) = (store.unwrap(), BTreeMap::new(), Vec::new());
         Self {
+            settled: None,
             world,
             env,
             store,
@@ -216,6 +218,7 @@ impl History {
         check_order(snapshot, quads, order, &mut self.random);
         check_each_graph(snapshot, quads, order);
         check_graphs(snapshot, quads);
+        check_classes(snapshot, quads, &mut self.settled);
         check_page(snapshot, quads, &mut self.random);
     }
 

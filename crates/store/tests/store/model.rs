@@ -6,7 +6,7 @@ use hexad_model::{
     BUCKETS, Bands, Bucket, Id, Order, Quad, Result, ShardChanges, ShardId, Side, Term, TermList,
 };
 use hexad_runtime::Env;
-use hexad_store::{Cache, DictionaryWriter, Matches, PIECES_SINCE, RunWriter, Snapshot};
+use hexad_store::{Cache, DictionaryWriter, Matches, PIECES_SINCE, RunWriter, RunsVersion, Snapshot};
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -123,6 +123,33 @@ fn check_ranges(snapshot: &Snapshot, rows: &[[Id; 4]], order: Order, random: &mu
         let cuts = [vec![Id(0)], snapshot.split_points(order, prefix, 4).unwrap(), vec![Id::MAX]].concat();
         assert!(cuts.windows(2).flat_map(|cut| read(cut[0]..cut[1])).eq(of_prefix));
     }
+}
+
+/// The runs alone, with what the memtables change, have each graph's members of some classes. Where two snapshots name the same
+/// runs, they are given the same: `seen` has the last.
+pub fn check_classes(snapshot: &Snapshot, quads: &Quads, seen: &mut Option<(RunsVersion, Vec<[Id; 4]>)>) {
+    let Some(version) = snapshot.runs_version(Order::Pos) else { return };
+    let (rows, settled) =
+        (quads.sorted(Order::Pos), scan(&snapshot.runs_alone(), Order::Pos, 0, &[[Id(0); 3]], 700).unwrap());
+    let samples =
+        rows.iter().step_by(rows.len() / 8 + 1).chain(settled.iter().step_by(settled.len() / 8 + 1));
+    for &[first, second, _, graph] in samples {
+        let members = |rows: &[[Id; 4]]| -> BTreeSet<Id> {
+            rows.iter()
+                .filter(|row| [row[0], row[1], row[3]] == [first, second, graph])
+                .map(|row| row[2])
+                .collect()
+        };
+        let (expected, mut found) = (members(&rows), members(&settled));
+        let unsettled = snapshot.unsettled(Order::Pos, [first, second], usize::MAX).unwrap();
+        assert!(expected.symmetric_difference(&found).all(|id| unsettled.contains(id)));
+        for (id, adds) in snapshot.changes(Order::Pos, [first, second], graph, usize::MAX).unwrap() {
+            _ = if adds { found.insert(id) } else { found.remove(&id) };
+        }
+        assert_eq!(found, expected);
+    }
+    assert!(seen.as_ref().is_none_or(|(named, rows)| *named != version || *rows == settled));
+    *seen = Some((version, settled));
 }
 
 pub fn check_page(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {
