@@ -112,7 +112,7 @@ fn add_node(page: &mut Page, server: &Server) {
     }
     page.gauges(
         "hexad_shards_not_rebuilt",
-        "Lost replicas that nobody is rebuilding. Only the leader says.",
+        "Lost replicas that nobody is rebuilding. Only the leader counts them.",
         "cause",
         server.node.stalled_shard_counts(),
     );

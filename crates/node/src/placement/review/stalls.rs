@@ -44,7 +44,8 @@ pub struct StalledRepair {
 impl StalledRepair {
     /// How many shards wait for each cause, by its label in the metrics. One that two zones lack counts twice.
     pub fn count_by_cause(stalls: &[Self]) -> BTreeMap<String, u64> {
-        let mut counts = BTreeMap::new();
+        let causes = [Cause::NoReadyNode, Cause::NoSource, Cause::NoRoom, Cause::NeedsSplit, Cause::Queued];
+        let mut counts = BTreeMap::from(causes.map(|cause| (cause.label().to_owned(), 0)));
         for stall in stalls {
             *counts.entry(stall.cause.label().to_owned()).or_default() += stall.shard_count as u64;
         }
