@@ -7,6 +7,8 @@
 use hexad_model::{Error, Result};
 use oxttl::NQuadsParser;
 
+use crate::document::without_byte_order_marks;
+
 /// What the lines so far have left open.
 #[derive(Default)]
 pub(crate) struct BrokenStatements {
@@ -34,7 +36,7 @@ impl BrokenStatements {
     pub fn check(&mut self, text: &[u8], lines_before: u64) -> Result<()> {
         let mut start = 0;
         for end in memchr::memchr2_iter(b'\n', b'\r', text).chain([text.len()]) {
-            if let Err(message) = self.check_line(text[start..end].trim_ascii()) {
+            if let Err(message) = self.check_line(without_byte_order_marks(&text[start..end]).trim_ascii()) {
                 let line = lines_before + memchr::memchr_iter(b'\n', &text[..start]).count() as u64 + 1;
                 return Err(Error::Syntax { message: message.into(), line, column: 1 });
             }

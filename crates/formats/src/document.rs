@@ -22,6 +22,14 @@ const BLOCK_BYTES: usize = 32 << 10;
 /// Editors on Windows put this at the start of UTF-8 text.
 pub(crate) const BYTE_ORDER_MARK: &[u8] = &[0xef, 0xbb, 0xbf];
 
+/// Files that are joined end to end leave a mark at the start of any line.
+pub(crate) fn without_byte_order_marks(mut line: &[u8]) -> &[u8] {
+    while let Some(rest) = line.strip_prefix(BYTE_ORDER_MARK) {
+        line = rest;
+    }
+    line
+}
+
 /// Takes what a reader finds. An error from any method ends the reading, and is returned unchanged.
 pub trait Sink {
     /// Takes a subject, a predicate and an object, and the graph unless it is the default one.
@@ -147,6 +155,9 @@ impl Document {
         let mut start = Vec::new();
         text.by_ref().take(foreign::START_BYTES as u64).read_to_end(&mut start).map_err(unreadable)?;
         foreign::refuse_by_start(&start)?;
+        if self.format != RdfFormat::RdfXml {
+            foreign::refuse_wide_encoding(&start)?;
+        }
         let text = start.as_slice().chain(text);
         let mut sink = Scoped { prefix: &self.blank_prefix, sink };
         let (meter, base) = (Meter::new(&mut sink), self.base.clone());
@@ -164,8 +175,7 @@ impl Document {
     /// Reads some lines of N-Triples or N-Quads. Blocks may be read in any order, and on any thread.
     pub fn read_block(&self, block: &Block, sink: &mut impl Sink) -> Result<()> {
         let sink = &mut Scoped { prefix: &self.blank_prefix, sink };
-        let bytes = block.text.strip_prefix(BYTE_ORDER_MARK).filter(|_| block.lines_before == 0);
-        let bytes = bytes.unwrap_or(&block.text);
+        let bytes = &block.text[..];
         if block.lines_before == 0 {
             foreign::refuse_by_start(bytes)?;
         }
@@ -199,7 +209,9 @@ impl Document {
 
     /// `text` has no line feed. It is one line, unless the document's lines end in carriage returns alone.
     fn read_with_library(&self, text: &[u8], lines_before: u64, sink: &mut impl Sink) -> Result<()> {
-        for (lines_before, line) in (lines_before..).zip(text.split(|&byte| byte == b'\r')) {
+        for (lines_before, line) in
+            (lines_before..).zip(text.split(|&byte| byte == b'\r').map(without_byte_order_marks))
+        {
             // The parser gives a quad out before it has seen the end of the line, which may yet be at fault.
             let quads: Result<Vec<Quad>, _> = match (self.format, self.is_backup) {
                 _ if line.is_empty() => continue,
@@ -238,6 +250,7 @@ impl Document {
 /// Whether a block ends inside a statement. Only a document's last block can end without a line break.
 fn is_cut_off(block: &[u8]) -> bool {
     let last_line = &block[memchr::memrchr2(b'\n', b'\r', block).map_or(0, |line_break| line_break + 1)..];
+    let last_line = without_byte_order_marks(last_line);
     !ends_with_final_dot(last_line) && NQuadsParser::new().for_slice(last_line).any(|quad| quad.is_err())
 }
 

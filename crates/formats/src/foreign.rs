@@ -98,6 +98,20 @@ pub(crate) fn has_hole(line: &[u8]) -> bool {
     memchr::memmem::find(line, &[0; HOLE_BYTES_MIN]).is_some()
 }
 
+/// Fails if a text begins as UTF-16 or UTF-32 does: with its mark, or with two characters of ASCII.
+pub(crate) fn refuse_wide_encoding(text: &[u8]) -> Result<()> {
+    let encoding = match text {
+        [0xFF, 0xFE, 0, 0, ..] | [0, 0, 0xFE, 0xFF, ..] => "UTF-32",
+        [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..] => "UTF-16",
+        [1..=127, 0, 1..=127, 0, ..] => "UTF-16LE",
+        [0, 1..=127, 0, 1..=127, ..] => "UTF-16BE",
+        _ => return Ok(()),
+    };
+    Err(Error::Invalid(format!(
+        "this text is in {encoding}, and must be in UTF-8; convert it with `iconv -f {encoding} -t UTF-8`"
+    )))
+}
+
 /// Fails if a text begins as one of those formats does. Files called `.owl` come in most of them.
 pub(crate) fn refuse_by_start(text: &[u8]) -> Result<()> {
     let start = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);

@@ -6,6 +6,7 @@ use std::io::Read;
 use hexad_model::Result;
 
 use crate::broken_statements::BrokenStatements;
+use crate::foreign::refuse_wide_encoding;
 use crate::meter::{fill, unreadable};
 
 /// A line is held in its block, and once more as parsed terms.
@@ -68,6 +69,9 @@ impl<R: Read> Blocks<R> {
         self.rest.extend_from_slice(&text[end..filled]);
         text.truncate(end);
         let lines_before = self.lines;
+        if lines_before == 0 {
+            refuse_wide_encoding(&text)?;
+        }
         if let Some(broken_statements) = &mut self.broken_statements {
             broken_statements.check(&text, lines_before)?;
         }

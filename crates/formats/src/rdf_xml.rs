@@ -233,7 +233,7 @@ impl<R: Read> Parser<'_, R> {
             return Err(self.xml.error("a node cannot have rdf:resource, rdf:datatype or rdf:parseType"));
         };
         let subject = match (id, node_id, about) {
-            (Some(id), None, None) => Term::iri(&self.id(&id, scope)?),
+            (Some(id), None, None) => Term::iri(&self.id(&id, scope, "both describe one resource")?.0),
             (None, Some(label), None) => self.labelled_node(&label)?,
             (None, None, Some(about)) => Term::iri(&self.resolve(&about, scope)?),
             (None, None, None) => self.new_node(),
@@ -278,7 +278,9 @@ impl<R: Read> Parser<'_, R> {
         else {
             return Err(self.xml.error("a property cannot have rdf:about; rdf:resource names its object"));
         };
-        let statement = Statement { subject, predicate, id: id.map(|id| self.id(&id, scope)).transpose()? };
+        let id = id.map(|id| self.id(&id, scope, "this statement is not reified")).transpose()?;
+        let statement =
+            Statement { subject, predicate, id: id.and_then(|(id, is_new)| is_new.then_some(id)) };
         let is_bare = properties.is_empty();
         let object = match (parse_type.as_deref(), datatype, resource, node_id) {
             (Some("Resource"), None, None, None) if is_bare => {
@@ -449,21 +451,23 @@ impl<R: Read> Parser<'_, R> {
         Ok(Some(tag.into()))
     }
 
-    /// The IRI that an `rdf:ID` stands for.
-    fn id(&mut self, id: &str, scope: &Scope) -> Result<String> {
+    /// The IRI that an `rdf:ID` stands for, and whether it is new. A lenient reader reports the `effect` of a repeat.
+    fn id(&mut self, id: &str, scope: &Scope, effect: &str) -> Result<(String, bool)> {
         if !is_xml_name(id) {
             return Err(self.xml.error(format!("rdf:ID cannot be {id:?}")));
         }
         let iri = self.resolve(&format!("#{id}"), scope)?;
         let hash = xxh3_128(iri.as_bytes());
         if self.ids.contains(&hash) {
-            return Err(self.xml.error(format!("the rdf:ID {id} is used twice")));
+            let effect = if self.is_lenient { format!(", so {effect}") } else { String::new() };
+            let problem = self.xml.error(format!("the rdf:ID {id} is used twice{effect}"));
+            return self.xml.meter().leave_out(problem).map(|()| (iri, false));
         }
         if self.ids.len() < IDS_REMEMBERED_MAX {
             self.xml.meter().hold(REMEMBERED_ID_BYTES)?;
             self.ids.insert(hash);
         }
-        Ok(iri)
+        Ok((iri, true))
     }
 
     fn labelled_node(&mut self, name: &str) -> Result<Term> {

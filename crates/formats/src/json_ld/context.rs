@@ -376,7 +376,10 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
                 }
                 _ => {
                     self.refuse_rdf_1_2(key)?;
-                    return Err(self.unsupported(format_args!("{key:.200} in a context")));
+                    // The specification ignores what only looks like a keyword.
+                    if keyword(key).is_some() || !has_form_of_keyword(key) {
+                        return Err(self.unsupported(format_args!("{key:.200} in a context")));
+                    }
                 }
             }
         }
@@ -419,10 +422,7 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
     /// [Expands](https://www.w3.org/TR/json-ld11-api/#iri-expansion) `text` to a keyword, an IRI that may be relative or
     /// invalid, or the identifier of a blank node. `None` if it stands for nothing.
     pub fn expand(&mut self, text: &Rc<str>, relative_to: RelativeTo) -> Result<Option<Rc<str>>> {
-        if text
-            .strip_prefix('@')
-            .is_some_and(|name| !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphabetic()))
-        {
+        if has_form_of_keyword(text) {
             self.meter.work(text.len())?;
             return Ok(keyword(text).map(|_| text.clone()));
         }
@@ -479,6 +479,11 @@ pub(super) struct Scope {
 /// `text`, if it is one of JSON-LD's keywords.
 pub(super) fn keyword(text: &str) -> Option<&'static str> {
     text.starts_with('@').then(|| KEYWORDS.into_iter().find(|&keyword| keyword == text))?
+}
+
+fn has_form_of_keyword(text: &str) -> bool {
+    text.strip_prefix('@')
+        .is_some_and(|name| !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphabetic()))
 }
 
 /// The two parts of what may be a [compact IRI](https://www.w3.org/TR/json-ld11/#compact-iris).

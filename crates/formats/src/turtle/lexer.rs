@@ -97,10 +97,6 @@ impl<'a, R: Read> Lexer<'a, R> {
             position,
             dump_marks: DumpMarks::default(),
         };
-        lexer.refill()?;
-        if lexer.buffer.starts_with(BYTE_ORDER_MARK) {
-            lexer.offset = BYTE_ORDER_MARK.len();
-        }
         lexer.advance()?;
         Ok(lexer)
     }
@@ -143,6 +139,15 @@ impl<'a, R: Read> Lexer<'a, R> {
                 Some(b'\n') => self.next_position = Position { line: self.next_position.line + 1, column: 0 },
                 Some(b'#') => {
                     self.skip_comment()?;
+                    continue;
+                }
+                // Files that are joined end to end leave a mark between two statements.
+                Some(0xEF) if self.buffer.len() < self.offset + BYTE_ORDER_MARK.len() && !self.is_at_end => {
+                    self.refill()?;
+                    continue;
+                }
+                Some(0xEF) if self.buffer[self.offset..].starts_with(BYTE_ORDER_MARK) => {
+                    self.offset += BYTE_ORDER_MARK.len();
                     continue;
                 }
                 Some(b' ' | b'\t' | b'\r') => {}

@@ -273,3 +273,52 @@ fn a_bad_term_in_rdf_xml_or_json_ld_costs_its_triple() {
     check(RdfFormat::RdfXml, xml, 2, &[2, 3]);
     check(JSON_LD, r#"{"@id": "e:s", "e:p": [{"@id": "e:1"}, {"@id": "e:a b"}, {"@id": "e:2"}]}"#, 2, &[1]);
 }
+
+#[test]
+fn a_repeated_id_costs_only_its_reification() {
+    let text = "<rdf:Description xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns='e:' rdf:about='e:s' xml:base='e:d'>
+                <q rdf:ID='n'>a</q>
+                <q rdf:ID='n'>b</q></rdf:Description>";
+    assert!(read(RdfFormat::RdfXml, text).is_err());
+    let (quads, left_out) = read_leniently(RdfFormat::RdfXml, text).unwrap();
+    assert_eq!((quads.len(), left_out), (6, vec![3]));
+    assert_eq!(quads.iter().filter(|quad| quad.contains("\"b\"")).count(), 1);
+}
+
+#[test]
+fn files_that_are_joined_with_their_byte_order_marks_read_as_one() {
+    // Long enough for a mark to lie across every kind of boundary between reads.
+    let parts = (0..30_000).map(|n| format!("\u{FEFF}<e:s> <e:p> \"\u{FEFF}{n}\" .\n"));
+    let text = parts.collect::<String>() + "\u{FEFF}\u{FEFF}# empty\n\u{FEFF}";
+    for format in [RdfFormat::NTriples, RdfFormat::NQuads, RdfFormat::Turtle, RdfFormat::TriG] {
+        let quads = read(format, &text).unwrap();
+        assert_eq!(
+            quads,
+            read(format, text.replace("\n\u{FEFF}\u{FEFF}", "\n").replace("\n\u{FEFF}", "\n")).unwrap()
+        );
+        assert!(quads.len() == 30_000 && quads[7].contains("\u{FEFF}7"));
+        assert_eq!(read_leniently(format, &text).unwrap(), (quads, vec![]));
+    }
+}
+
+#[test]
+fn a_wide_encoding_is_named() {
+    for text in ["\u{FEFF}<e:s> <e:p> <e:o> .\r\n", "<e:s> <e:p> <e:o> .\n"] {
+        for bytes_of in [u16::to_le_bytes, u16::to_be_bytes] {
+            let text: Vec<u8> = text.encode_utf16().flat_map(bytes_of).collect();
+            for format in [RdfFormat::NTriples, RdfFormat::Turtle, JSON_LD] {
+                for error in [read(format, &text).unwrap_err(), read_leniently(format, &text).unwrap_err()] {
+                    assert!(error.to_string().contains("is in UTF-16"), "{error}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn what_only_looks_like_a_keyword_in_a_context_is_ignored() {
+    let document =
+        |key| format!(r#"{{"@context": {{"{key}": "2020-01-01", "p": "e:p"}}, "@id": "e:s", "p": "a"}}"#);
+    assert_eq!(read(JSON_LD, document("@edited")).unwrap().len(), 1);
+    assert!(read(JSON_LD, document("@import")).is_err());
+}
