@@ -21,6 +21,8 @@ fn remote_endpoint() -> (String, Receiver<String>) {
         paths.send(path.clone()).unwrap();
         let reply = match path.as_str() {
             "/open/moved" => "307 Moved\nLocation: /private\n\n",
+            "/open/refused" => "400 Bad Request\n\nParse error:\n  unknown function",
+            "/open/closed" => return,
             "/open/cut" => &ONE_BLANK_NODE[..ONE_BLANK_NODE.len() - 3],
             _ => ONE_BLANK_NODE,
         };
@@ -61,6 +63,26 @@ fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
     // Each answer has blank nodes of its own.
     let call = format!("{{ SERVICE <{web}/open> {{ ?b ?p ?o }} }}");
     assert_eq!(cluster.select(1, &format!("SELECT DISTINCT ?b {{ {call} UNION {call} }}")).len(), 2);
+}
+
+#[test]
+fn a_failure_names_its_cause() {
+    let (web, _paths) = remote_endpoint();
+    let causes = [
+        ("refused", "Parse error: unknown function"),
+        ("moved", "redirects to /private"),
+        ("closed", "connection"),
+    ];
+    let allowed = format!("{:?}", causes.map(|(path, _)| format!("{web}/open/{path}")));
+    let cluster =
+        Cluster::builder().nodes(1).set("http.services", &allowed).set("http.load_from", &allowed).start();
+    for (path, cause) in causes {
+        let url = format!("<{web}/open/{path}>");
+        let service = cluster.query(1, &format!("ASK {{ SERVICE {url} {{ ?s ?p ?o }} }}")).text();
+        assert!(service.contains(cause), "{service}");
+        let load = cluster.update(1, &format!("LOAD {url}")).text();
+        assert!(load.contains(if path == "moved" { "a place that is not allowed" } else { cause }), "{load}");
+    }
 }
 
 #[test]

@@ -14,8 +14,8 @@ use spargebra::term::{GraphName, NamedNode};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Places;
 use super::service::is_marked_as_partial;
+use super::{Places, cause_of, refusal_of};
 use crate::documents::{Parsed, Stored};
 use crate::parameters::header_text;
 use crate::room::Room;
@@ -218,7 +218,7 @@ impl<'a> Document<'a> {
         accept: &str,
         places: &Places,
     ) -> Result<Option<RdfFormat>, Problem> {
-        let failed = |error| cannot_load(self.source, error);
+        let failed = |error| cannot_load(self.source, cause_of(&error));
         url.set_fragment(None);
         let allowed = places.clone();
         let redirects = redirect::Policy::custom(move |attempt| {
@@ -234,7 +234,10 @@ impl<'a> Document<'a> {
         let mut response = response.map_err(failed)?;
         // Any other success, such as 206 or 202, does not carry the whole document.
         if response.status() != StatusCode::OK {
-            return Err(cannot_load(self.source, format_args!("its server answered {}", response.status())));
+            return Err(cannot_load(
+                self.source,
+                format!("its server answered {}", refusal_of(response).await),
+            ));
         }
         self.moved_to = Some(response.url().clone()).filter(|last| *last != url);
         self.is_end_marked = is_end_marked(&response);

@@ -14,14 +14,20 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use hexad_runtime::Names;
 pub use load::{fetch_context, load_documents};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Client, ClientBuilder, Url, redirect};
+use reqwest::{Client, ClientBuilder, Response, Url, header, redirect};
 use serde::Deserialize;
 pub use service::Endpoints;
 
+use crate::parameters::header_text;
+
+/// How much of the reason for a refusal is passed on, and how long it is waited for.
+const REASON_CHARS_MAX: usize = 300;
+const REASON_WAIT: Duration = Duration::from_secs(1);
 const DATASET_PARAMETERS: [&str; 2] = ["default-graph-uri", "named-graph-uri"];
 
 /// URLs that an operator has allowed. `LOAD` may also read all that is below them.
@@ -91,6 +97,29 @@ pub fn client(redirects: redirect::Policy, uses_tls: bool) -> ClientBuilder {
         .user_agent(concat!("hexad/", env!("CARGO_PKG_VERSION")));
     // The system's authorities take long to read, and may be missing.
     if uses_tls { builder } else { builder.tls_certs_only([]) }
+}
+
+/// Why a request failed. The error itself says only that it did.
+fn cause_of(error: &reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
+    causes.last().unwrap_or(error).to_string()
+}
+
+/// The status of a response that is of no use, with where it redirects to, or the reason that it gives.
+async fn refusal_of(mut response: Response) -> String {
+    let status = response.status();
+    if status.is_redirection()
+        && let Some(place) = header_text(response.headers(), header::LOCATION)
+    {
+        return format!("{status}, and redirects to {place:.REASON_CHARS_MAX$}, which is not followed");
+    }
+    match tokio::time::timeout(REASON_WAIT, response.chunk()).await {
+        Ok(Ok(Some(start))) if !status.is_success() => {
+            let reason = Vec::from_iter(String::from_utf8_lossy(&start).split_whitespace()).join(" ");
+            format!("{status}: {reason:.REASON_CHARS_MAX$}")
+        }
+        _ => status.to_string(),
+    }
 }
 
 /// A look-up outlives a request that times out. The usual resolver gives each a thread of the node's, until none is left.

@@ -15,8 +15,8 @@ use hexad_runtime::Env;
 use reqwest::{Client, Response, Url, redirect};
 use sparesults::QueryResultsFormat;
 
-use super::Places;
 use super::parser_thread::{self, Step, THREAD_BYTES};
+use super::{Places, cause_of, refusal_of};
 use crate::parameters::header_text;
 
 const ACCEPT: &str = "application/sparql-results+json, application/sparql-results+xml;q=0.8";
@@ -64,7 +64,7 @@ impl Endpoints {
             }
             response => response,
         };
-        response.map_err(|error| failed(endpoint, &error))
+        response.map_err(|error| failed(endpoint, &cause_of(&error)))
     }
 
     /// Sends the query, and checks all that the headers of the response tell.
@@ -85,7 +85,7 @@ impl Endpoints {
         reserve(form.len())?;
         let response = self.post(endpoint, url, form.into()).await?;
         if !response.status().is_success() || response.status() == StatusCode::PARTIAL_CONTENT {
-            return Err(failed(&format_args!("it answered {}", response.status())));
+            return Err(failed(&format!("it answered {}", refusal_of(response).await)));
         }
         if header_text(response.headers(), SQL_STATE) == Some(SQL_STATE_TIMED_OUT) {
             return Err(failed(&"it ran out of time, and sent only a part of its answer"));
@@ -116,7 +116,7 @@ impl Federation for Endpoints {
             let mut rows = 0;
             let last_piece = loop {
                 let reply = match steps.recv().await.expect("the parser's last step is its end") {
-                    Step::Read => next_chunk(&mut response).await.map_err(|error| failed(endpoint, &error))?,
+                    Step::Read => next_chunk(&mut response).await.map_err(|error| failed(endpoint, &cause_of(&error)))?,
                     Step::Reserve(bytes) => reserve(bytes).map(|()| Bytes::new())?,
                     Step::Piece(piece) => {
                         rows += piece.rows;
