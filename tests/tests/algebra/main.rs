@@ -217,3 +217,13 @@ fn having_and_order_by_sample_a_variable_that_is_not_grouped() {
     assert_eq!(visits("HAVING (BOUND(?age) && !BOUND(?other) && ?n > 1) ORDER BY ?age"), ["3", "2"]);
     assert_eq!(cluster.query(1, &format!("SELECT ?age {grouped} ORDER BY ?age")).status, 400);
 }
+
+#[test]
+fn a_description_follows_blank_nodes_and_no_iris() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=4").start();
+    let data = "<r> <code> [ <value> [ <text> 'a' ] ; <shared> _:ring ] ; <list> (1 2) ; <link> <other> .
+                _:ring <next> [ <next> _:ring ] . <other> <code> [ <shared> _:ring ] . [] <about> <r>";
+    cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    assert_eq!(triple_count(&cluster, "DESCRIBE <r>"), 12);
+    assert_eq!(triple_count(&cluster, "DESCRIBE <r> <other> <absent>"), 14);
+}

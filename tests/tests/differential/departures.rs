@@ -109,7 +109,7 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
         (Jena, SignOfDuration, "SELECT (-?o AS ?d) { ?s :p ?o } ON :a :p 'PT5H'^^xsd:dayTimeDuration"),
         (Spareval, DigitsOfQuotient, "SELECT (1 / 3000000000 AS ?n) {} ON "),
         (Jena, DigitsOfQuotient, "SELECT (1 / 3000000000 AS ?n) {} ON "),
-        (Spareval, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
+        (Spareval, Describe, "DESCRIBE :a ?s { ?s :q 1 } ON :a :p 1"),
         (
             Spareval,
             MinusInExists,
@@ -132,7 +132,7 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
             "ASK { ?s :p ?o FILTER EXISTS { SELECT * { FILTER(?o = 1) } } } ON :a :p 1",
         ),
         (Jena, ZeroStepsFromAbsentValue, "SELECT * { :b :p* ?x . ?x :p* ?y } ON :a :p 1"),
-        (Jena, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
+        (Jena, Describe, "DESCRIBE :a ON GRAPH :g { :a :p 1 }"),
         (Jena, TruthOfUnusualTerm, "SELECT (IF(?s, 1, 2) AS ?n) { ?s :p ?o } ON [] :p 1"),
         (Jena, BooleanOrderOrNaN, "ASK { ?s :p ?o FILTER(?o = ?o) } ON :a :p 'NaN'^^xsd:double"),
         (Jena, OrderOfEqualTerms, "ASK { ?s :p ?o FILTER(?o <= ?o) } ON :a :p 'a'^^:type"),

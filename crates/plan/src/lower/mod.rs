@@ -79,7 +79,7 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         }
         Query::Ask { .. } => select = Select { limit: Some(1), ..plain_select(subquery(select), Vec::new()) },
         Query::Construct { template, .. } => select = lowering.construct(subquery(select), template)?,
-        Query::Describe { .. } => select = lowering.describe(select),
+        Query::Describe { .. } => select = lowering.describe(select)?,
     }
     let dataset = dataset.as_ref().map_or_else(Dataset::default, |dataset| {
         let mut numbers =
@@ -334,16 +334,18 @@ impl Lowering {
     }
 
     /// A resource is described by the triples that have it as their subject.
-    fn describe(&mut self, select: Select) -> Select {
-        let [resource, predicate, object] = [self.fresh(), self.fresh(), self.fresh()];
+    fn describe(&mut self, select: Select) -> Result<Select> {
+        let [resource, subject, predicate, object] = [(); 4].map(|()| self.fresh());
         // The template keeps only valid triples, which drops unbound and literal resources.
         let any_iri = Slot::Const(self.constant(oxrdf::vocab::rdf::TYPE));
         let triples = select.columns.iter().map(|&column| [Slot::Var(column), any_iri, any_iri]).collect();
         let template = Template { triples, output: [resource, self.fresh(), self.fresh()] };
         let resources = Plan::new(Kind::Construct { input: Box::new(subquery(select)), template });
         let resources = subquery(Select { distinct: true, ..plain_select(resources, vec![resource]) });
-        let triples = self.triple([resource, predicate, object].map(Slot::Var));
-        plain_select(rewrite::join(resources, triples), vec![resource, predicate, object])
+        let reached = rewrite::join(resources, self.through_blank_nodes(resource, subject)?);
+        let subjects = subquery(Select { distinct: true, ..plain_select(reached, vec![subject]) });
+        let triples = self.triple([subject, predicate, object].map(Slot::Var));
+        Ok(plain_select(rewrite::join(subjects, triples), vec![subject, predicate, object]))
     }
 
     fn triple(&self, [subject, predicate, object]: [Slot; 3]) -> Plan {

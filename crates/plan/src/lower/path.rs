@@ -2,10 +2,10 @@
 
 use hexad_model::Result;
 use oxrdf::Variable;
-use spargebra::algebra::{Expression, PropertyPathExpression as Path};
+use spargebra::algebra::{Expression, Function, PropertyPathExpression as Path};
 
 use super::{Lowering, rewrite};
-use crate::{Closure, Kind, Plan, Slot};
+use crate::{Closure, Kind, Plan, Slot, Var};
 
 impl Lowering {
     pub(super) fn path(&mut self, subject: Slot, path: &Path, object: Slot) -> Result<Plan> {
@@ -46,6 +46,25 @@ impl Lowering {
                 })))
             }
         })
+    }
+
+    /// Any number of steps, along any predicate, each of which ends at a blank node.
+    pub(super) fn through_blank_nodes(&mut self, subject: Var, object: Var) -> Result<Plan> {
+        let name = Variable::new_unchecked(format!("blank node {}", self.names.len()));
+        let (to, from, predicate) = (self.variable(&name), self.fresh(), self.fresh());
+        let is_blank = Expression::FunctionCall(Function::IsBlank, vec![name.into()]);
+        Ok(Plan::new(Kind::Closure(Box::new(Closure {
+            subject: Slot::Var(subject),
+            object: Slot::Var(object),
+            graph: self.graph,
+            step: self.filter(self.triple([from, predicate, to].map(Slot::Var)), &is_blank)?,
+            from,
+            to,
+            zero_steps: true,
+            // One that is not has no triples to give.
+            ends_are_nodes: true,
+            many_steps: true,
+        }))))
     }
 }
 

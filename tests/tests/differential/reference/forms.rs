@@ -38,11 +38,19 @@ impl Expected {
                     template.iter().map(|t| (t.clone(), GraphNamePattern::DefaultGraph)).collect();
                 (Some(Answer::of_quads(instantiate(&template, &reference.solve(pattern)?))), None)
             }
-            // What a description holds is up to the store. In this one it is the triples of which it is the subject.
+            // What a description holds is up to the store. In this one it is the triples of which it is the subject,
+            // and the descriptions of their blank objects.
             Query::Describe { pattern, .. } => {
                 reference.note(Departure::Describe);
                 let found = reference.solve(pattern)?.into_iter().flat_map(Solution::into_values);
-                let subjects: HashSet<Term> = found.chain(described_iris(pattern)).collect();
+                let mut subjects: HashSet<Term> = found.chain(described_iris(pattern)).collect();
+                while let Some(link) = reference.default.iter().find(|t| {
+                    t.object.is_blank_node()
+                        && subjects.contains(&t.subject.into_owned().into())
+                        && !subjects.contains(&t.object.into_owned())
+                }) {
+                    subjects.insert(link.object.into_owned());
+                }
                 let triples =
                     reference.default.iter().filter(|t| subjects.contains(&t.subject.into_owned().into()));
                 (
