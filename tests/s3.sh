@@ -60,7 +60,7 @@ JSON
 start_server
 up 0 6
 "$hexad" generate --triples 300000 | "$hexad" load --quiet "${source[@]}"
-for _ in {1..120}; do s3 backups --request PUT && break || sleep 0.5; done
+for _ in {1..120}; do if s3 backups --request PUT; then break; fi; sleep 0.5; done
 s3 backups --head || { cat "$dir/s3.log"; exit 1; }
 
 AWS_SECRET_ACCESS_KEY=wrong refused 403 backup "${source[@]}" --files s3://backups/files

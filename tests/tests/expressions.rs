@@ -56,3 +56,22 @@ fn a_call_that_can_never_work_is_refused_even_if_no_row_reaches_it() {
     }
     assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["0"]]);
 }
+
+#[test]
+fn what_published_queries_use_beyond_the_standard_works() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=4").start();
+    cluster.update(1, "INSERT DATA { <e:ab> <e:name> 'CLDN18'@en . <e:c> <e:name> 'TP53' }").ok();
+    for (query, expected) in [
+        ("SELECT ?s { ?s :name ?n FILTER REGEX(?n, '^CLDN'@en) }", "<e:ab>"),
+        ("SELECT (REPLACE(?n, '[0-9]'@en, '') AS ?r) { :c :name ?n }", "\"TP\""),
+        ("SELECT (fn:substring(?n, 3) AS ?r) { :c :name ?n }", "\"53\""),
+        ("SELECT (fn:concat(fn:lower-case(?n), 1) AS ?r) { :c :name ?n }", "\"tp531\""),
+        (r"SELECT (:a\u0062 AS ?o) {}", "<e:ab>"),
+        (r"SELECT ?\u0073 { ?s :\U0000006Eame 'TP\u00353' FILTER('\\u0041' != 'A') } # \u000A}", "<e:c>"),
+    ] {
+        let query = format!("PREFIX : <e:> PREFIX fn: <http://www.w3.org/2005/xpath-functions#> {query}");
+        assert_eq!(cluster.select(1, &query), [[expected]], "{query}");
+    }
+    let refusal = cluster.query(1, "ASK { FILTER(<http://www.w3.org/2005/xpath-functions#substring>('a')) }");
+    assert!(refusal.text().contains("cannot take 1 argument"), "{}", refusal.text());
+}

@@ -56,6 +56,9 @@ enum Command {
     /// Make, list and revoke the tokens that let clients read, write and administer
     #[command(subcommand)]
     Token(client::token::Command),
+    /// Set, list and delete the prefixes that requests need not declare
+    #[command(subcommand)]
+    Prefix(client::prefix::Command),
     /// Make the certificates for TLS, to clients and between nodes
     Certificates(certificates::Args),
     /// Print a script that completes these commands, as in `source <(hexad completions bash)`
@@ -118,6 +121,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Generate(args) => args.run()?,
         Command::Bench(args) => args.run()?,
         Command::Token(command) => block_on(command.run())?,
+        Command::Prefix(command) => block_on(command.run())?,
         Command::Certificates(args) => certificates::run(args)?,
         Command::Completions { shell } => {
             // Into memory first, because the generator panics if it cannot write.

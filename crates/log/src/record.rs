@@ -66,6 +66,11 @@ pub enum Record {
     /// A write whose quads are in the files of a load, which it commits. It has no quads or terms of its own, and the
     /// outcome of a load's commit unless it is a repeat or has a conflict.
     LargeWrite(Write, StagedChanges),
+    /// Gives a stored prefix its IRI, or with `None` deletes it.
+    SetPrefix {
+        name: String,
+        iri: Option<String>,
+    },
 }
 
 impl Record {
@@ -75,6 +80,7 @@ impl Record {
         use {LoadRecord as Load, LoadStep as Step};
         // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
         match self {
+            Self::SetPrefix { .. } => Format::V14,
             Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
             Self::SetToken { token: Some(token), .. } if token.has_limits() => Format::V14,
             Self::Write(_)
@@ -169,6 +175,7 @@ impl Record {
                     name.len() + token.as_ref().map_or(0, |token| token.graphs.size_bytes())
                 }
                 Self::SetBands(bands) => named::size_bytes(bands),
+                Self::SetPrefix { name, iri } => name.len() + iri.as_ref().map_or(0, String::len),
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,

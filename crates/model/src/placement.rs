@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Tokens};
+use crate::{AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Prefixes, Tokens};
 
 pub type NodeId = u32;
 
@@ -249,6 +249,8 @@ pub struct Layout {
     /// They never change once they are set, or once a term has an id.
     #[serde(default, skip_serializing_if = "Bands::is_empty")]
     pub bands: Bands,
+    #[serde(default, skip_serializing_if = "Prefixes::are_initial")]
+    pub prefixes: Arc<Prefixes>,
 }
 
 impl Layout {
@@ -265,6 +267,7 @@ impl Layout {
             access: None,
             format: Format::FIRST,
             bands: Bands::NONE,
+            prefixes: Arc::default(),
         }
     }
 

@@ -155,6 +155,16 @@ impl Client {
         (Connection::of(head).received_bytes() == received_bytes).then_some(point)
     }
 
+    /// A layout that holds every change made before its request began.
+    pub async fn current_layout(&self, server: &Server, deadline: Instant) -> Result<Arc<Layout>, Error> {
+        if self.confirmation.is_some() {
+            return Ok(server.node.log().layout());
+        }
+        let late = |_| server.node.out_of_time("the commit log did not answer in time; nothing was changed");
+        let layout = timeout_at(deadline, server.confirmed_layout()).await.map_err(late)?;
+        server.node.unless_log_is_late(layout, deadline).await
+    }
+
     /// For a request whose answer depends on all graphs. `reason` says why, or what to do instead.
     pub fn require_all_graphs(&self, reason: &str) -> Result<(), Error> {
         if self.graphs.read.is_all() {

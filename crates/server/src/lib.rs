@@ -32,6 +32,7 @@ mod pace_clock;
 mod parameters;
 mod patience;
 mod plans;
+mod prefixes;
 mod probes;
 mod problem;
 mod protocol;
@@ -61,6 +62,7 @@ pub use admin::ORDER_STUCK;
 pub use admin::tokens::{check_token_name, new_token, parse_token_lifetime, token_hash};
 pub use listen::Listener;
 pub use oidc::check_provider;
+pub use prefixes::PREFIXES_USED_MAX;
 pub use probes::Readiness;
 pub(crate) use problem::Problem;
 pub use resident::resident_bytes;
@@ -143,6 +145,16 @@ impl Server {
     /// It never lies beyond the time for which old versions are kept.
     fn deadline(&self, arrived: Instant, timeout: Option<Duration>) -> Instant {
         arrived + timeout.unwrap_or(self.settings.timeout).min(self.node.settings().query_time_max)
+    }
+
+    /// Commits an administrator's change to the layout.
+    async fn commit(&self, record: hexad_log::Record) -> Result<()> {
+        use hexad_log::Outcome;
+        match self.node.log().append(record, self.deadline(Instant::now(), None)).await? {
+            Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(()),
+            Outcome::Refused(reason) => Err(hexad_model::Error::Invalid(reason)),
+            other => Err(hexad_model::Error::Internal(format!("the log answered a setting with {other:?}"))),
+        }
     }
 
     /// A layout that holds every change made before the call.

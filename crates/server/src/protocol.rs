@@ -17,7 +17,7 @@ use crate::idempotency::{ClientKey, Written, write_once};
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, body, conditions, description, outbound};
+use crate::{Problem, Role, Server, body, conditions, description, outbound, prefixes};
 
 pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Response, Problem> {
     let client = Client::of(head);
@@ -44,12 +44,10 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
             let job = job(Kind::Query, &text);
             let dataset = take_dataset(&mut parameters, "default-graph-uri", "named-graph-uri")?;
             let shared = server.clone();
-            let parse = move |room: &mut Room| {
-                Ok(shared
-                    .plans
-                    .parse(&text, &shared.sparql_iri, dataset, &mut |bytes| room.cover(text.len() + bytes))?)
-            };
-            let (query, room) = body::parse(server, room, parse).await?;
+            let (query, room) = prefixes::parse(server, client, (text, room), move |text, reserve| {
+                shared.plans.parse(text, &shared.sparql_iri, dataset.clone(), reserve)
+            })
+            .await?;
             let question = Question::new(server, job, query, Some(room), head, &mut parameters)?;
             let (response, _digest) = question.answer(server).await;
             Ok(response)
@@ -77,12 +75,11 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                 let key = key.for_request(&["update", &graphs, &text].map(str::as_bytes)).await?;
                 let write = async {
                     let base = server.sparql_iri.clone();
-                    let parse = move |room: &mut Room| {
-                        Ok(parse_update_within(&text, Some(base.as_str()), &mut |bytes| {
-                            room.cover(text.len() + bytes)
-                        })?)
-                    };
-                    let (mut update, room) = body::parse(&server, room, parse).await?;
+                    let (mut update, room) =
+                        prefixes::parse(&server, &client, (text, room), move |text, reserve| {
+                            parse_update_within(text, Some(base.as_str()), reserve)
+                        })
+                        .await?;
                     if let Some(dataset) = dataset {
                         set_update_dataset(&mut update, &Arc::new(dataset))?;
                     }

@@ -10,6 +10,7 @@ use spargebra::algebra::{self, Expression, GraphPattern};
 
 use crate::eval::{Math, check_regex, is_cast, math};
 use crate::value::{Arithmetic, XSD};
+use crate::xpath;
 
 /// The expressions directly inside a parsed expression. Those in the pattern of an `EXISTS` are not among them.
 pub fn operands(expression: &Expression) -> Vec<&Expression> {
@@ -148,17 +149,28 @@ impl Expr {
         Inline::id_of(term.as_ref()).map_or(Self::Constant(term), Self::Inline)
     }
 
-    fn call(function: &algebra::Function, arguments: Vec<Self>) -> Result<Self> {
+    fn call(function: &algebra::Function, mut arguments: Vec<Self>) -> Result<Self> {
         let algebra::Function::Custom(name) = function else {
             let unsupported = || Error::Invalid(format!("{function} is not a SPARQL 1.1 function"));
             let function = Function::built_in(function).ok_or_else(unsupported)?;
             match function {
-                Function::Regex => check_constant_regex(arguments.get(1), arguments.get(2))?,
-                Function::Replace => check_constant_regex(arguments.get(1), arguments.get(3))?,
+                Function::Regex => check_constant_regex(&mut arguments, 2)?,
+                Function::Replace => check_constant_regex(&mut arguments, 3)?,
                 _ => {}
             }
             return Ok(Self::Call(function, arguments));
         };
+        if let Some((function, expected)) = xpath::built_in(name.as_str()) {
+            if !expected.contains(&arguments.len()) {
+                let given = arguments.len();
+                return Err(Error::Invalid(format!("the function {name} cannot take {given} argument(s)")));
+            }
+            // Unlike SPARQL's, it takes values of any type.
+            if function == algebra::Function::Concat {
+                arguments = arguments.into_iter().map(|it| Self::Call(Function::Str, vec![it])).collect();
+            }
+            return Self::call(&function, arguments);
+        }
         let (function, expected) =
             match (name.as_str().strip_prefix(XSD), name.as_str().strip_prefix(math::NAMESPACE)) {
                 (Some(datatype), _) if is_cast(datatype) => (Function::Cast(datatype.to_owned()), 1),
@@ -311,7 +323,15 @@ impl Expr {
 
 /// An invalid pattern is an error in each row, which gives an empty answer and no hint of the reason. So if the
 /// pattern or its flags are written in the query, and are invalid, the query is refused.
-fn check_constant_regex(pattern: Option<&Expr>, flags: Option<&Expr>) -> Result<()> {
+///
+/// The standard gives a pattern with a language no meaning. Published queries have them, so there the language is dropped.
+fn check_constant_regex(arguments: &mut [Expr], flags_at: usize) -> Result<()> {
+    if let Some(Expr::Constant(term)) = arguments.get(1)
+        && let TermParts::Tagged { value, .. } = term.as_ref().parts()
+    {
+        arguments[1] = Expr::constant(Term::new(TermParts::Simple(value)));
+    }
+    let (pattern, flags) = (arguments.get(1), arguments.get(flags_at));
     let (pattern, constant_flags) = (constant_string(pattern)?, constant_string(flags)?);
     match (pattern, constant_flags) {
         // Flags that come from the row could include `q`, under which every pattern is valid.
@@ -324,7 +344,7 @@ fn constant_string(argument: Option<&Expr>) -> Result<Option<&str>> {
     match argument {
         Some(Expr::Constant(term)) if let TermParts::Simple(text) = term.as_ref().parts() => Ok(Some(text)),
         Some(Expr::Constant(_) | Expr::Inline(_)) => Err(Error::Invalid(
-            "a regular expression and its flags must be strings without a language".into(),
+            "a regular expression must be a string, and its flags a string without a language".into(),
         )),
         _ => Ok(None),
     }

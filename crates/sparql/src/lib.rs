@@ -13,14 +13,16 @@ mod parse;
 mod sort_key;
 mod update;
 mod value;
+mod xpath;
 
 pub use aggregate::{Accumulator, AggregateKind};
 pub use eval::{Context, Evaluator, Math, Row, Toll};
 pub use expr::{Comparison, Expr, Function, Scope, operands};
 pub use ordinal::{compare_ids, ordinal, ranges_within};
 pub use parse::{
-    DEPTH_MAX, Parameterised, Reserve, check_graph_name, parameterise, parse_parameterised, parse_query,
-    parse_query_within, parse_update, parse_update_within, placeholder, service_text, variables,
+    DEPTH_MAX, Declarations, Parameterised, Reserve, check_graph_name, check_prefix_name, parameterise,
+    parse_parameterised, parse_query, parse_query_within, parse_update, parse_update_within, placeholder,
+    service_text, undeclared_prefixes, variables,
 };
 pub use sort_key::sort_key;
 pub use update::{Operation, Transfer, Update};

@@ -411,7 +411,8 @@ fn an_invalid_constant_regular_expression_is_refused_with_the_reason() {
         (r"REGEX(?iri, '(a\\1)')", "not been closed"),
         (r"REGEX(?iri, '\\y')", "not an escape"),
         ("REGEX(?iri, ?iri, 'g')", "'g'"),
-        ("REGEX(?iri, 'a'@en)", "without a language"),
+        ("REGEX(?iri, '['@en)", "not closed"),
+        ("REGEX(?iri, 'a', 'i'@en)", "without a language"),
         ("COALESCE(REPLACE(?iri, '[', ''), 1)", "not closed"),
         ("REPLACE(?iri, 'a', '', 'G')", "'G'"),
     ] {

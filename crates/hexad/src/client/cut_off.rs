@@ -4,13 +4,22 @@
 //! requests that replace a graph.
 
 use anyhow::{Result, ensure};
-use hexad_sparql::{Operation, parse_update};
+use hexad_server::PREFIXES_USED_MAX;
+use hexad_sparql::{Declarations, Operation, parse_update, undeclared_prefixes};
+
+/// Stands in for the base and the stored prefixes, which only the node knows.
+const ANY_IRI: &str = "http://localhost/";
 
 /// Fails if the text ends in a `;`, after an operation that only removes a graph's triples, or those of a pattern.
 pub fn check(text: &str) -> Result<()> {
     // Only after a `;` can another operation follow, whatever comments and prefixes stand between. A text that is
     // invalid for another reason is the node's to explain.
-    let Ok(longer) = parse_update(&format!("{text}\nINSERT DATA {{}}"), Some("http://localhost/")) else {
+    let stored = Declarations::new(
+        undeclared_prefixes(text, PREFIXES_USED_MAX).into_iter().map(|name| (name, ANY_IRI)),
+    );
+    let Ok(longer) =
+        stored.parse(format!("{text}\nINSERT DATA {{}}"), |text| parse_update(text, Some(ANY_IRI)))
+    else {
         return Ok(());
     };
     // A `CREATE` adds no triple, and often stands between the removal and the new data.

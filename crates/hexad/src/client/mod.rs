@@ -2,6 +2,7 @@
 
 mod bulk;
 mod cut_off;
+pub mod prefix;
 pub mod query;
 mod rows;
 mod text;

@@ -334,6 +334,7 @@ impl Layouts {
             && layout.hubs == saved.hubs
             && layout.tokens == saved.tokens
             && layout.access == saved.access
+            && layout.prefixes == saved.prefixes
             && layout.placement.members() == saved.placement.members()
             && layout.placement.given_up == saved.placement.given_up
     }

@@ -279,6 +279,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         .with_retired(layout.retired.clone())
         .with_hubs(layout.hubs.iter().collect())
         .with_access(layout.access.clone())
+        .with_prefixes((layout.format >= hexad_model::Format::V14).then(|| layout.prefixes.clone()))
         .with_format(layout.format)
         .with_bands(layout.bands.clone())
         .with_loads(Vec::new());

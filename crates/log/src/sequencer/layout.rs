@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Band, Bands, Commit, Format, Hub, Id, NodeId, Placement, TOKEN_RULES_BYTES_MAX, TOKENS_MAX,
-    Token,
+    AccessPolicy, Band, Bands, Commit, Format, Hub, Id, NodeId, PREFIX_BYTES_MAX, PREFIXES_BYTES_MAX,
+    Placement, Prefixes, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Token,
 };
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
@@ -140,6 +140,27 @@ impl Sequencer {
             _ => {}
         }
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_token(name, token.cloned()));
+        Ok(draft.committed())
+    }
+
+    pub(super) fn set_prefix(&mut self, name: &str, iri: Option<&str>, draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        let mut prefixes = Prefixes::clone(&layout.prefixes);
+        match iri {
+            Some(iri) if name.len() + iri.len() > PREFIX_BYTES_MAX => {
+                return refuse("this prefix is too long");
+            }
+            Some(iri) => drop(prefixes.0.insert(name.into(), iri.into())),
+            None if prefixes.0.remove(name).is_none() => {
+                return refuse(format!("there is no prefix {name}:"));
+            }
+            None => {}
+        }
+        if prefixes.size_bytes() > PREFIXES_BYTES_MAX {
+            return refuse(format!("the prefixes would take over {PREFIXES_BYTES_MAX} bytes; delete some"));
+        }
+        draft.effect.layout =
+            Some(LayoutChange::new(layout, draft.commit).with_prefixes(Some(prefixes.into())));
         Ok(draft.committed())
     }
 

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Bands, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId,
-    Token,
+    AccessPolicy, Bands, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Prefixes, Shard,
+    ShardId, Token,
 };
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,9 @@ pub(crate) struct LayoutChange {
     /// Empty unless it sets them.
     #[serde(default, skip_serializing_if = "is_default")]
     bands: Bands,
+    /// Set only if they have changed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    prefixes: Option<Arc<Prefixes>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,7 @@ impl LayoutChange {
             access: None,
             format: None,
             bands: Bands::NONE,
+            prefixes: None,
         }
     }
 
@@ -88,6 +92,10 @@ impl LayoutChange {
 
     pub fn with_access(self, access: Option<Arc<AccessPolicy>>) -> Self {
         Self { access, ..self }
+    }
+
+    pub fn with_prefixes(self, prefixes: Option<Arc<Prefixes>>) -> Self {
+        Self { prefixes, ..self }
     }
 
     pub fn with_format(self, format: Format) -> Self {
@@ -128,6 +136,7 @@ impl LayoutChange {
                 None => tokens.remove(&name),
             };
         }
+        layout.prefixes = self.prefixes.clone().unwrap_or(layout.prefixes);
         layout.access = self.access.clone().or(layout.access);
         layout.format = layout.format.max(self.format.unwrap_or_default());
         if !self.bands.is_empty() {

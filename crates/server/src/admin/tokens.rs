@@ -10,12 +10,11 @@ use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use hexad_log::{Outcome, Record};
+use hexad_log::Record;
 use hexad_model::{AllowedGraphs, Error, Format, GraphRights, GraphRule, Layout, Result, Role, Token};
 use humantime_serde::re::humantime;
 use ring::rand::{SecureRandom, SystemRandom};
 use serde_json::{Value, json};
-use tokio::time::Instant;
 
 use crate::access::Subject;
 use crate::parameters::Parameters;
@@ -110,7 +109,7 @@ async fn create(
     if token.has_limits() {
         server.confirmed_layout().await?.format.require(Format::V14, "a token with limits")?;
     }
-    commit(&server, name, Some(token)).await?;
+    server.commit(Record::SetToken { name, token: Some(token) }).await?;
     Ok((StatusCode::CREATED, Json(json!({ "token": secret }))))
 }
 
@@ -140,15 +139,6 @@ pub fn parse_token_lifetime(text: &str) -> Result<Duration> {
 
 /// Once it returns, no node accepts the token for a new request.
 async fn revoke(State(server): State<Arc<Server>>, Path(name): Path<String>) -> Result<StatusCode, Problem> {
-    commit(&server, name, None).await?;
+    server.commit(Record::SetToken { name, token: None }).await?;
     Ok(StatusCode::NO_CONTENT)
-}
-
-async fn commit(server: &Server, name: String, token: Option<Token>) -> Result<()> {
-    let deadline = server.deadline(Instant::now(), None);
-    match server.node.log().append(Record::SetToken { name, token }, deadline).await? {
-        Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(()),
-        Outcome::Refused(reason) => Err(Error::Invalid(reason)),
-        other => Err(Error::Internal(format!("the log answered a token with {other:?}"))),
-    }
 }

@@ -14,6 +14,7 @@ mod limits;
 mod magic;
 mod parameters;
 mod pattern;
+mod prefixes;
 mod query;
 mod special_graphs;
 mod terms;
@@ -32,6 +33,7 @@ use self::limits::Limits;
 pub use self::limits::{DEPTH_MAX, Reserve};
 pub use self::parameters::{Parameterised, parameterise, parse_parameterised, placeholder};
 pub use self::pattern::service_text;
+pub use self::prefixes::{Declarations, check_prefix_name, undeclared_prefixes};
 use self::query::Level;
 use self::special_graphs::GraphVariables;
 pub use self::special_graphs::check_graph_name;
@@ -60,12 +62,27 @@ fn default_reserve(bytes: usize) -> Result<()> {
 
 /// Like [`parse_query`], but asks `reserve` for the memory that the result takes.
 pub fn parse_query_within(text: &str, base: Option<&str>, reserve: Reserve<'_>) -> Result<Query> {
-    Parser::new(text, base, reserve)?.whole_query()
+    despite_escapes(text, reserve, |text, reserve| Parser::new(text, base, reserve)?.whole_query())
 }
 
 /// Like [`parse_update`], but asks `reserve` for the memory that the result takes.
 pub fn parse_update_within(text: &str, base: Option<&str>, reserve: Reserve<'_>) -> Result<Update> {
-    Parser::new(text, base, reserve)?.update()
+    despite_escapes(text, reserve, |text, reserve| Parser::new(text, base, reserve)?.update())
+}
+
+/// A `\u` escape outside a string or an IRI is so rare that it is looked for only once parsing has failed.
+fn despite_escapes<T>(
+    text: &str,
+    reserve: Reserve<'_>,
+    parse: impl Fn(&str, Reserve<'_>) -> Result<T>,
+) -> Result<T> {
+    match parse(text, reserve) {
+        Err(Error::Syntax { .. }) if token::bare_escapes(text).next().is_some() => {
+            reserve(text.len())?;
+            parse(&token::without_bare_escapes(text), &mut |bytes| reserve(text.len() + bytes))
+        }
+        parsed => parsed,
+    }
 }
 
 /// The columns of a `SELECT`, in order. Other forms have none.

@@ -9,7 +9,7 @@ use oxrdf::{Literal, NamedNode, TermRef, Variable};
 use spargebra::term::NamedNodePattern;
 
 use super::limits::NODE_BYTES;
-use super::token::{Kind, Token};
+use super::token::{Kind, Token, code_point};
 use super::{Parser, magic};
 
 impl<'a> Parser<'a, '_> {
@@ -165,13 +165,10 @@ fn is_plain_web_iri(text: &str) -> bool {
 fn unescape(mut rest: &str, is_string: bool) -> Option<Cow<'_, str>> {
     let mut unescaped = String::new();
     while let Some((before, after)) = rest.split_once('\\') {
-        let code_point = |digits: usize| {
-            let hex = after.get(1..=digits).filter(|hex| !hex.starts_with('+'))?;
-            Some((char::from_u32(u32::from_str_radix(hex, 16).ok()?)?, digits + 1))
-        };
         let (character, bytes) = match after.chars().next()? {
-            'u' => code_point(4)?,
-            'U' => code_point(8)?,
+            'u' | 'U' => {
+                code_point(&rest[before.len()..]).map(|(character, bytes)| (character, bytes - 1))?
+            }
             _ if !is_string => return None,
             't' => ('\t', 1),
             'b' => ('\u{8}', 1),

@@ -1,6 +1,8 @@
 //! The [terminals](https://www.w3.org/TR/sparql11-query/#sparqlGrammar) of SPARQL. The longest match wins.
 //!
-//! `\u` escapes count only in strings and IRIs, as in Turtle and the W3C's tests.
+//! In strings and IRIs, `\u` escapes are read as in Turtle and the W3C's tests. Those elsewhere are replaced beforehand.
+
+use std::ops::Range;
 
 use hexad_model::{Error, Result, rdf_1_2};
 
@@ -195,6 +197,46 @@ impl<'a> Tokens<'a> {
             [at, at.saturating_sub(1)].into_iter().find_map(|start| rdf_1_2::symbol_at(&bytes[start..]));
         symbol.or(keyword.copied())
     }
+}
+
+/// The character for which the `\u` or `\U` escape at the start of `text` stands, and the escape's length.
+pub(super) fn code_point(text: &str) -> Option<(char, usize)> {
+    let end = match text.as_bytes() {
+        [b'\\', b'u', ..] => 6,
+        [b'\\', b'U', ..] => 10,
+        _ => return None,
+    };
+    let hex = text.get(2..end).filter(|hex| !hex.starts_with('+'))?;
+    Some((char::from_u32(u32::from_str_radix(hex, 16).ok()?)?, end))
+}
+
+/// The [escapes](https://www.w3.org/TR/sparql11-query/#codepointEscape) outside strings, IRIs and comments.
+pub(super) fn bare_escapes(text: &str) -> impl Iterator<Item = (Range<usize>, char)> {
+    let mut at = 0;
+    std::iter::from_fn(move || {
+        loop {
+            at += match *text.as_bytes().get(at)? {
+                b'\\' if let Some((character, bytes)) = code_point(&text[at..]) => {
+                    at += bytes;
+                    return Some((at - bytes..at, character));
+                }
+                b'\\' => 2,
+                b'#' => space_bytes(&text[at..]),
+                b'<' | b'"' | b'\'' => scan(&text[at..]).ok()?.1,
+                _ => 1,
+            };
+        }
+    })
+}
+
+pub(super) fn without_bare_escapes(text: &str) -> String {
+    let (mut plain, mut copied_to) = (String::with_capacity(text.len()), 0);
+    for (escape, character) in bare_escapes(text) {
+        plain.push_str(&text[copied_to..escape.start]);
+        plain.push(character);
+        copied_to = escape.end;
+    }
+    plain + &text[copied_to..]
 }
 
 fn space_bytes(text: &str) -> usize {
