@@ -58,6 +58,12 @@ My wrong guess: the first such run showed waits of 5 s, and I suspected the clie
 using under two cores; the canned server was evaluating its lookups for real. With that removed, the waits
 fell to the figures above.
 
+## Checking later
+
+At 40 billion triples the passes over the generator take 9 minutes of CPU for the main mix, and more for the varied one, whatever the number of queries. A rented cluster would idle for that after each step.
+Spreading the passes over its machines would need a round of messages for each hop. So `--save-answers` keeps each sample's dice, commit and digest, and `--check-saved` shares one set of passes among all runs.
+Freshness and the audit of writes need no pass, and are still checked at once. A few templates follow millions of edges in nested loops, and took most of the time; `--edges-max` leaves those answers unchecked, and counts them.
+
 ## What it found
 
 - **Virtuoso 7.2.5 counts some diseases twice.** Of 600 "disease subtree" answers at 100 million triples, two

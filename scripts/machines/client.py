@@ -14,6 +14,7 @@ from .kit import Kit, Phases, add_phase
 LG = "http://example.org/lifegraph/"
 LABEL = "http://www.w3.org/2000/01/rdf-schema#label"
 SMALL_GRAPH_TRIPLES = 1000
+FOUNDING_TRIES = 20
 PROBES = {
     "count": "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }",
     "small-graph": "SELECT * { GRAPH <urn:small> { ?s ?p ?o } }",
@@ -40,7 +41,7 @@ def ask_all(kit: Kit, path: str) -> dict[str, str]:
 
     def ask(url: str) -> str | None:
         try:
-            return kit.request(url + path, timeout=3)[0]
+            return kit.request(url + path, timeout=5)[0]
         except OSError:
             return None
 
@@ -50,7 +51,10 @@ def ask_all(kit: Kit, path: str) -> dict[str, str]:
 
 def found(kit: Kit, args: argparse.Namespace) -> None:
     """Founds the cluster, and gives it bands from a sample of the graph."""
-    kit.hexad("cluster", "init", f"--endpoint={kit.urls[0]}")
+    init = kit.command("cluster", "init", f"--endpoint={kit.urls[0]}")
+    # It is refused while any node is slow to answer.
+    if not any(subprocess.run(init, check=False).returncode == 0 for _ in range(FOUNDING_TRIES)):
+        raise SystemExit(1)
     while len(ask_all(kit, "/ready")) < len(kit.urls):
         time.sleep(1)
     if not args.no_bands:

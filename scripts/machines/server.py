@@ -14,6 +14,8 @@ from pathlib import Path
 from .kit import Kit, Phases, add_phase
 
 SAMPLE_SECONDS = 10
+# A failure is reported, but the later phases need the whole graph.
+LOAD_TRIES = 3
 LOG_KINDS_KEPT = 40
 PROFILE_LINES = 70
 
@@ -50,12 +52,17 @@ def load(kit: Kit, args: argparse.Namespace) -> None:
     generate = kit.command("generate", f"--triples={kit.triples}", f"--part={args.index}/{len(kit.urls)}")
     loader = kit.command("load", f"--endpoint={kit.urls[args.index]}", f"--temp-dir={kit.work}", *args.options, "-")
     with (kit.out / "load.txt").open("a", buffering=1) as log:
-        print(f"began at {time.time():.1f}", file=log)
-        with subprocess.Popen(generate, stdout=subprocess.PIPE) as graph:
-            pid = subprocess.Popen(loader, stdin=graph.stdout, stdout=log, stderr=log).pid
-            _, status, used = os.wait4(pid, 0)
-        cost = f"{used.ru_utime + used.ru_stime:.0f} s of CPU, {used.ru_maxrss >> 10} MiB"
-        print(f"ended at {time.time():.1f} with status {status + graph.returncode}; {cost}", file=log)
+        for _try in range(LOAD_TRIES):
+            print(f"began at {time.time():.1f}", file=log)
+            with subprocess.Popen(generate, stdout=subprocess.PIPE) as graph:
+                pid = subprocess.Popen(loader, stdin=graph.stdout, stdout=log, stderr=log).pid
+                _, status, used = os.wait4(pid, 0)
+            outcome = "FAILED" if status or graph.returncode else "done"
+            cost = f"{used.ru_utime + used.ru_stime:.0f} s of CPU, {used.ru_maxrss >> 10} MiB"
+            print(f"ended at {time.time():.1f}, {outcome}; {cost}", file=log)
+            if outcome == "done":
+                return
+        raise SystemExit(1)
 
 
 def read_node(kit: Kit, index: int) -> dict[str, float]:

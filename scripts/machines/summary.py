@@ -48,6 +48,7 @@ def print_loads(texts: list[str]) -> None:
     times = [float(time) for time in re.findall(r"(?:began|ended) at ([\d.]+)", everything)]
     triples = [int(count) for count in re.findall(r"Loaded (\d+) triples", everything)]
     print(f"{len(triples)} of {len(texts)} loaders committed {sum(triples)} triples in {max(times) - min(times):.0f} s")
+    print(f"{everything.count('FAILED')} tries failed")
     for name, values in figures.items():
         print(f"{name}: {spread(values)}")
     lines = (re.sub(r"\d[\d.]*", "N", line)[:200] for line in everything.splitlines())
