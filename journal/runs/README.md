@@ -10,4 +10,5 @@ Give a new run a file of its own, and a line here.
 - [The promises, checked after format 13 and the safe defaults](check-of-format-13.md), and [after the new query path](check-of-the-new-query-path.md)
 - [Looking for wrong answers in the caches, direct calls and new operators](review-of-caches-and-direct-calls.md)
 - [What a query costs after direct calls](cost-after-direct-calls.md), on 399 nodes and on six
+- [40 billion triples on 399 machines](forty-billion.md)
 - [The raw reports and plots](results)

@@ -42,7 +42,7 @@ def print_loads(texts: list[str]) -> None:
     for text in texts:
         for step, seconds in re.findall(r"(?:  |, )(\w+) ([\d.]+) s\b", text):
             figures[f"{step}, s"].append(float(seconds))
-        for value, name in re.findall(r"([\d.]+) (s of CPU|MiB$|\w+ of temporary|more terms|new terms)", text, re.M):
+        for value, name in re.findall(r"([\d.]+) (s of CPU|MiB(?=\n)|\w+ of temporary|more terms|new terms)", text):
             figures[name].append(float(value))
     everything = "".join(texts)
     times = [float(time) for time in re.findall(r"(?:began|ended) at ([\d.]+)", everything)]
