@@ -58,9 +58,10 @@ def found(kit: Kit, args: argparse.Namespace) -> None:
     while len(ask_all(kit, "/ready")) < len(kit.urls):
         time.sleep(1)
     if not args.no_bands:
-        with (kit.work / "sample.nt").open("w") as sample:
-            subprocess.run(kit.command("generate", "--triples=2M"), stdout=sample, check=True)
-        kit.hexad("cluster", "bands", f"--endpoint={kit.urls[0]}", sample.name)
+        # About a hundredth of one machine's part.
+        sample = kit.command("generate", f"--triples={kit.triples}", f"--part=1/{100 * len(kit.urls)}")
+        bands = kit.command("cluster", "bands", f"--endpoint={kit.urls[0]}", "-")
+        subprocess.run(bands, input=subprocess.check_output(sample), check=True)
 
 
 def ready(kit: Kit, _: argparse.Namespace) -> None:
