@@ -82,6 +82,8 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 **Tried, and still open in part**
 - [N1: slow connections gave a false 503](bugs/n1-slow-connections.md)
 - [I1: on busy cores, a fault stops reads for more than 2 s](bugs/i1-fault-on-busy-cores.md)
+- [Other clients are refused beside huge queries, a flood or a fault](bugs/others-refused-beside-hogs.md)
+- [A load that begins during a cold start does not wait](bugs/load-at-a-cold-start.md)
 - [L5: a voter that was left behind on a full disk cannot help to replace the leader](bugs/voter-left-behind-on-a-full-disk.md)
 - [Replicas come back too slowly after a recovery that kept only one](bugs/slow-copying-after-a-recovery.md)
 

@@ -100,4 +100,4 @@ Quiet machine, as below, with the others at half the top rate and the flood at t
 The price is that cores stay idle which the flood could have used. Twelve floods at once, each only twenty queries a second on a node, are not told from the others, and 9% of the others' queries were refused in the simulation.
 A lower threshold would take the larger clients of a Zipf distribution for floods.
 
-RESULTS
+[An independent run](runs/check-of-format-14.md#overload-and-faults-under-load) has the figures of the whole, on six nodes and on 99.

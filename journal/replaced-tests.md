@@ -370,3 +370,22 @@ The test of overwritten ends now stops at the first of its two cases.
 `a_folder_that_is_moved_while_in_use_fails_as_a_disk_until_it_is_back` has the same faults, and demands that every call by name fails. For a removed folder the error is now one of the disk, and not damage.
 A second reader found the old test wrong and the new one stricter for a move, but not as strict for a removal: that error was what took the replicas out of service. It was a bug, which is fixed.
 `a_zone_does_not_count_while_a_node_without_a_vote_lacks_its_whole_folder` (recover) now makes that demand of a whole cluster. A third reader ran its steps on real processes, and found that it closes the gap.
+
+## Tests that changed between 6b40646 and c7846567
+
+Each was read beside its old form, by somebody who did not change it.
+
+| commit | test | verdict |
+| --- | --- | --- |
+| 17743893 | overload: `so_do_twelve_after_two_seconds` | **Weaker.** It was deleted, with nothing in its place, when the threshold for floods rose. It is back unchanged. We expected it to fail, and it passes with today's rules. |
+| | overload: `streamed_queries_are_refused_like_any_others` | As strict. `Fixed` is the `at: Some(…)` that it had before the tokens' limits. |
+| a7ff0b21 | log, `faults.rs` | As strict: the same faults, seeds and demands. The flag goes only to nodes whose disks were emptied, which is what the manual asks of an operator, though such a node keeps it for its later restarts. That a running majority lets an empty voter in without it is left to the checker's `wipe`. |
+| | replicas: `a_power_cut_just_as_a_member_is_added_takes_no_flag` | Stricter. The newcomer still has no flag, and is no longer the only empty folder. |
+| | load: `a_load_that_only_one_zone_could_hold_…` | As strict. It must not commit in 35 s, which is longer than the old refusal took, and must leave nothing. A new test has the loader give up. |
+| | recover: four tests send `Hexad-New-Key` | As strict. Only first sendings have it, and repeats must still get their first commit. |
+| ba7f5a90 | replicas: `lost_runs.rs`, `parents.rs` and one of `damage.rs` keep whole runs | As strict as before. They do not try those recoveries on runs of pieces. |
+| | store: `lost_runs.rs` counts terms after merging | Slightly weaker: in format 14 the count before the merge is not checked. Every term and id still is. |
+| | placement: `the_leader_says_why_…` | As strict. The old case can now be split, and has two new lines. |
+| 6e8dccf9 | backup: `a_backup_whose_prefix_was_emptied_…` | As strict. A second claim now succeeds by design, and the loser must also fail to finish. |
+| c6ab2e91 | replicas: `loads_wait_for_the_merging_of_their_runs` | As strict for its old node, with two more cases. |
+| | the checker's settings and doors, and the simulations' pieces, waves and cold starts | Stricter. Each old door is tried a fifth less often. |

@@ -8,6 +8,7 @@ Give a new run a file of its own, and a line here.
 - [Hubs, long chains, slow shards, hogs and overload](stress.md)
 - [The verdicts on each promise](verdicts.md), from 3cbfda1 to ddd9dbb, and [the checker's earlier runs](checker.md)
 - [The promises, checked after format 13 and the safe defaults](check-of-format-13.md), and [after the new query path](check-of-the-new-query-path.md)
+- [The promises, checked after format 14](check-of-format-14.md), with overload and failover on six nodes and on 99
 - [Looking for wrong answers in the caches, direct calls and new operators](review-of-caches-and-direct-calls.md)
 - [What a query costs after direct calls](cost-after-direct-calls.md), on 399 nodes and on six
 - [40 billion triples on 399 machines](forty-billion.md)

@@ -386,6 +386,20 @@ mod many_clients {
         flood_beside_others(6);
     }
 
+    /// So many are a crowd, until each has sent enough to be told from the others.
+    #[test]
+    fn so_do_twelve_after_two_seconds() {
+        sim::run(8, async |world| {
+            let cluster = loaded(&world).await;
+            let (capacity, flooder) =
+                (capacity(&cluster).await, || format!("flooding-{}", any_of(&world, 12)()));
+            let flood = offer_as(&cluster, 3 * capacity, SECONDS, flooder);
+            let others = offer_as(&cluster, capacity / 4, SECONDS, any_of(&world, CLIENTS));
+            let others = tokio::join!(biased; flood, others).1;
+            assert_eq!(refusals(&others[others.len() / 2..]), 0);
+        });
+    }
+
     #[test]
     fn a_flood_leaves_the_others_most_of_the_cores_if_they_need_them() {
         sim::run(9, async |world| {
