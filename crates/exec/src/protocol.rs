@@ -11,6 +11,8 @@ use hexad_model::{AllowedGraphs, Commit, Format, Id, NodeId, Order, ShardChanges
 use hexad_plan::Var;
 use hexad_runtime::{Message, TrafficClass};
 use hexad_scheduler::{Expense, Priority};
+use hexad_store::SearchEstimate;
+use hexad_text::Word;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Growth;
@@ -302,6 +304,8 @@ pub(crate) enum Source {
     Graphs(Var),
     /// Those of them that are [allowed](physical::Graphs::Allowed).
     AllowedGraphs(Var, AllowedGraphs),
+    /// The shard's literals that may have all these words. It came with format 14.
+    Candidates(Var, Vec<Word>),
 }
 
 impl Source {
@@ -309,6 +313,7 @@ impl Source {
         match self {
             Self::Rows(rows) => rows.size_bytes(),
             Self::AllowedGraphs(_, allowed) => allowed.size_bytes(),
+            Self::Candidates(_, words) => words.iter().map(|word| size_of::<Word>() + word.text.len()).sum(),
             _ => 0,
         }
     }
@@ -488,6 +493,21 @@ pub(crate) struct Estimate {
     pub prefixes: Vec<(Order, Vec<Id>)>,
     /// If set, only the entries whose next column is in one of these ranges count.
     pub within: Option<Vec<std::ops::Range<Id>>>,
+}
+
+/// Asks what a search of one shard would give and cost.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct EstimateSearch {
+    pub target: Target,
+    pub words: Vec<Word>,
+}
+
+impl Message for EstimateSearch {
+    const NAME: &'static str = "query.EstimateSearch";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    const CANCELLABLE: bool = true;
+    const SINCE: Format = Format::V14;
+    type Reply = SearchEstimate;
 }
 
 /// Calls for a head to make within its cell.

@@ -29,8 +29,16 @@ impl Prepared {
     /// Gives `None` if an argument equals another constant. That query must be lowered by itself.
     pub fn bind(&self, arguments: Vec<Term>) -> Option<Program> {
         assert_eq!(arguments.len(), self.parameters.len(), "one text has one number of placeholders");
-        let Program { select, constants, constant_numbers: _, names, dataset, base_iri, text_bytes } =
-            &self.program;
+        let Program {
+            select,
+            constants,
+            constant_numbers: _,
+            names,
+            dataset,
+            base_iri,
+            text_bytes,
+            has_search,
+        } = &self.program;
         let (mut constants, mut text_bytes) = (constants.clone(), *text_bytes);
         for (&number, argument) in self.parameters.iter().zip(arguments) {
             text_bytes += argument.as_ref().encoded().len();
@@ -45,6 +53,7 @@ impl Prepared {
             dataset: dataset.clone(),
             base_iri: base_iri.clone(),
             text_bytes,
+            has_search: *has_search,
         })
     }
 }

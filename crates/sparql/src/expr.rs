@@ -102,7 +102,14 @@ functions! {
     /// To the XSD datatype with this local name.
     Cast(String),
     Math(Math),
+    /// Whether a string has all the words of a [search](hexad_text::Search). This and the next came with format 14.
+    HasWords,
+    WordsScore,
 }
+
+/// What the parser calls [`Function::HasWords`] and [`Function::WordsScore`]. No query can, since these are not IRIs.
+pub(crate) const HAS_WORDS: &str = "%%hasWords";
+pub(crate) const WORDS_SCORE: &str = "%%wordsScore";
 
 /// What the variables and subpatterns of an expression mean where it stands.
 pub trait Scope {
@@ -177,6 +184,8 @@ impl Expr {
                 (_, Some(name)) if let Some((function, expected)) = Math::named(name) => {
                     (Function::Math(function), expected)
                 }
+                _ if name.as_str() == HAS_WORDS => (Function::HasWords, 2),
+                _ if name.as_str() == WORDS_SCORE => (Function::WordsScore, 2),
                 // Treating it as an error in each row would give an empty answer and no hint of the reason.
                 _ => return Err(Error::Invalid(format!("the function {name} is not supported"))),
             };
@@ -301,6 +310,14 @@ impl Expr {
     pub fn size_bytes(&self) -> usize {
         let text_bytes = if let Self::Constant(term) = self { term.as_ref().encoded().len() } else { 0 };
         size_of::<Self>() + text_bytes + self.operands().map(Self::size_bytes).sum::<usize>()
+    }
+
+    /// The column and the words, if it is the test that a search becomes.
+    pub fn as_search(&self) -> Option<(usize, &str)> {
+        let Self::Call(Function::HasWords, arguments) = self else { return None };
+        let [Self::Column(column), Self::Constant(words)] = &arguments[..] else { return None };
+        let TermParts::Simple(words) = words.as_ref().parts() else { return None };
+        Some((*column, words))
     }
 
     pub(crate) fn is_regex_call(&self) -> bool {

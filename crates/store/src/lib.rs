@@ -39,6 +39,7 @@ mod run;
 mod scan;
 mod scrub;
 mod settled;
+mod search;
 mod snapshot;
 mod sort_changes;
 mod store;
@@ -60,6 +61,7 @@ pub use repair::{
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
 pub use settled::RunsVersion;
+pub use search::{Candidates, Indexing, SearchEstimate};
 pub use snapshot::Snapshot;
 pub use sort_changes::{ChangeCounts, ChangeSink, ChangeSort};
 pub use store::{ShardStore, Stats};

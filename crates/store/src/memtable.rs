@@ -3,6 +3,7 @@
 //! A memtable never changes, so readers take no lock. Each commit makes a new one, and neighbours of like size
 //! are merged, which keeps their number logarithmic.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::{Commit, Id, Order, ShardChanges, Side, TermList, TermRef};
@@ -186,6 +187,10 @@ impl MemtableTerms {
     pub fn iter(&self) -> impl Iterator<Item = (Commit, Id, TermRef<'_>)> {
         let positions = self.by_id.iter().map(|&(_, position)| position as usize);
         positions.map(|position| (self.commits[position], self.ids[position], self.terms.get(position)))
+    }
+
+    pub fn in_order_of_arrival(&self, positions: Range<usize>) -> impl Iterator<Item = (Id, TermRef<'_>)> {
+        positions.map(|position| (self.ids[position], self.terms.get(position)))
     }
 
     pub fn term(&self, term_key: u64) -> Option<TermRef<'_>> {

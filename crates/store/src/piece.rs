@@ -15,6 +15,7 @@ use crate::codec::{IndexBlock, TermBlock};
 use crate::entry::Key;
 use crate::file::{Arrival, Directory, Inventory, Root, Summary, Table, bucket_of_term_key, unseal};
 use crate::gauge::Share;
+use crate::search::WordFileSlot;
 
 /// In earlier formats a run is one file, however large.
 pub const PIECES_SINCE: Format = Format::V14;
@@ -107,6 +108,7 @@ pub(crate) struct DictionaryPiece {
     pub hashes: Table<IndexBlock>,
     /// That of its last term.
     pub last_bucket: Bucket,
+    pub word_file: WordFileSlot,
 }
 
 impl DictionaryPiece {
@@ -195,6 +197,7 @@ impl Piece {
                 last_bucket: terms.last().map_or(0, |[key, ..]| bucket_of_term_key(key)),
                 terms: Table::new(file.clone(), terms, cache),
                 hashes: Table::new(file, hashes, cache),
+                word_file: WordFileSlot::default(),
             })),
         })
     }

@@ -9,6 +9,7 @@ use super::fragment::FILTER_CAP_FACTOR;
 use super::progress::{Part, Progress};
 use super::pushdown::{Pushdown, Reach};
 use super::range::Seeks;
+use super::search::Searches;
 use super::statistics::defer_graphs_that_are_named;
 use super::triple::side_of;
 use super::{Fragment, Planner, RequiredProperties};
@@ -145,9 +146,14 @@ impl Planner<'_> {
         } else {
             Seeks::default()
         };
+        let searches = if input.is_unit() && self.program.has_search {
+            Box::pin(self.estimate_searches(group, &mut atoms)).await?
+        } else {
+            Searches::default()
+        };
         let parts =
             group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
-        let mut progress = Progress::new(parts, atoms, filters, seeks);
+        let mut progress = Progress::new(parts, atoms, filters, seeks, searches);
         if !input.is_unit() || progress.parts.is_empty() {
             Box::pin(self.weigh_listed_hubs(&mut progress, &input)).await?;
             progress.atoms.push(Atom::given(input.rows, &input.vars.to_vec()));
@@ -366,6 +372,16 @@ impl Planner<'_> {
             }
             _ => unreachable!("a step names an atom that is still to be joined"),
         };
+        if fragment.is_unit()
+            && self.program.has_search
+            && let Some(literals) = Box::pin(self.candidates(&progress.searches, triple)).await?
+        {
+            let found =
+                self.match_triple(literals, triple, Side::Object, &progress.required(required)).await?;
+            let found = progress.apply_filters(Fragment { rows: step.rows, ..found }, |_| true);
+            progress.put(step.fragment, found, part);
+            return Ok(true);
+        }
         let closing = self.closing_patterns(&fragment, triple, step.rows, progress.triples());
         if !closing.is_empty() {
             let (mut joined, mut triples) = (vec![step.fragment, part], vec![triple]);

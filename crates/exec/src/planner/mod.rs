@@ -27,6 +27,7 @@ mod progress;
 mod pushdown;
 mod range;
 mod replicate;
+mod search;
 mod service;
 mod stage;
 mod star;

@@ -5,6 +5,7 @@ use hexad_plan::{Plan, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
 use super::range::Seeks;
+use super::search::Searches;
 use super::{Fragment, RequiredProperties};
 use crate::physical::Op;
 
@@ -28,6 +29,7 @@ pub(super) struct Progress<'a> {
     /// All that the `filters` read.
     pub filtered: VarSet,
     pub seeks: Seeks,
+    pub searches: Searches,
     /// In a very large group: the parts that the planner has not been shown yet, with the next one last. So the
     /// cost of a step does not grow with the group.
     backlog: Vec<(Part<'a>, Atom)>,
@@ -52,9 +54,19 @@ impl<'a> Progress<'a> {
         atoms: Vec<Atom>,
         filters: Vec<(&'a Expr, VarSet)>,
         seeks: Seeks,
+        searches: Searches,
     ) -> Self {
         let filtered = read_by(&filters);
-        Self { parts, atoms, filters, filtered, seeks, backlog: Vec::new(), backlog_vars: Vec::new() }
+        Self {
+            parts,
+            atoms,
+            filters,
+            filtered,
+            seeks,
+            searches,
+            backlog: Vec::new(),
+            backlog_vars: Vec::new(),
+        }
     }
 
     /// Moves all the parts to the backlog, if there are more than can be planned together.

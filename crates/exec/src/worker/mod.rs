@@ -48,8 +48,8 @@ use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
 use crate::operator::{Classes, Federation, Verdicts};
 use crate::protocol::{
-    AttemptId, Call, CallWithTerm, Copied, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning,
-    Push, Report, ReportStall, RunCell, RunTask, STATE_EPOCH_BITS, Target, TermsOf,
+    AttemptId, Call, CallWithTerm, Copied, Estimate, EstimateSearch, FetchSlice, FindTerms, Finish, Free,
+    Intern, IsRunning, Push, Report, ReportStall, RunCell, RunTask, STATE_EPOCH_BITS, Target, TermsOf,
 };
 
 /// What the worker needs from the node around it.
@@ -152,6 +152,12 @@ impl Worker {
         });
         worker.serve(|worker, call: Estimate| {
             worker.clone().run_call(call.target.priority, task::estimate(worker, call))
+        });
+        worker.serve(|worker, EstimateSearch { target, words }| {
+            let (priority, reader) = (target.priority, worker.clone());
+            worker.run_call(priority, async move {
+                reader.read(target, |it| Ok(it.estimate_search(&words))).await
+            })
         });
         worker.serve(|worker, call: FetchSlice| async move { worker.offered_slice(call) });
         worker.serve(calls::pass_on::<Push>);

@@ -119,6 +119,7 @@ fn open(context: &Context, source: Source) -> Result<Feed<'_>> {
             let keep = move |batch| operator::keep_allowed_graphs(context, allowed.clone(), batch);
             Feed::stream(stream::iter(named_graphs(context, var)?).and_then(keep).boxed())
         }
+        Source::Candidates(var, words) => Feed::stream(operator::candidates(context, var, words)?),
         Source::Seen(set) => Feed::stream(operator::read_visited(context, set)?),
     })
 }

@@ -20,6 +20,7 @@ pub(crate) mod clear_room;
 mod copy;
 pub(crate) mod folders;
 mod follow;
+mod indexing;
 mod lend;
 mod life;
 mod missed_load;
@@ -91,6 +92,8 @@ struct Shared {
     kept_failing_at: Mutex<Option<Instant>>,
     compactions: Semaphore,
     builds: Semaphore,
+    /// One replica at a time has the memory to build word files.
+    indexing: Semaphore,
     scrub_pace: pace::Pace,
     /// See [`copy::give_way`].
     busy_copy_pace: pace::Pace,
@@ -135,6 +138,7 @@ impl Replicas {
             kept_failing_at: Mutex::default(),
             compactions: Semaphore::new(COMPACTIONS_MAX),
             builds: Semaphore::new(BUILDS_MAX),
+            indexing: Semaphore::new(1),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
             busy_copy_pace: pace::Pace::new(copy::BUSY_BYTES_PER_SECOND),
             copy_syncs: Semaphore::new(1),

@@ -33,6 +33,7 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
         never = keep_compacting(shared, replica, store) => never,
         never = keep_moving_horizon(shared, replica, store) => never,
         never = keep_scrubbing(shared, replica, store) => never,
+        never = super::indexing::keep_indexing(shared, replica, store) => never,
     }
 }
 

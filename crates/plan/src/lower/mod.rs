@@ -65,6 +65,7 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         tested_row: None,
         ranks: None,
         slicing: Slicing::Whole,
+        has_search: false,
     };
     let (Query::Select { dataset, pattern, base_iri }
     | Query::Ask { dataset, pattern, base_iri }
@@ -87,7 +88,7 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         Dataset { default: Some(numbers(&dataset.default)), named: dataset.named.as_deref().map(numbers) }
     });
     lowering.check_size()?;
-    let Lowering { constants, constant_numbers, names, .. } = lowering;
+    let Lowering { constants, constant_numbers, names, has_search, .. } = lowering;
     Ok(Program {
         select: Arc::new(select),
         constants,
@@ -96,6 +97,7 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         dataset,
         base_iri: base_iri.as_ref().map(|iri| iri.to_string()),
         text_bytes,
+        has_search,
     })
 }
 
@@ -114,6 +116,7 @@ struct Lowering {
     ranks: Option<Vec<Var>>,
     /// The strictest among the queries around the pattern that is being lowered.
     slicing: Slicing,
+    has_search: bool,
 }
 
 /// How much of its solutions a query takes, which says how far they must be the same in every run.
@@ -240,6 +243,7 @@ impl Lowering {
         let mut scope = FormulaScope { lowering: self, tests: Vec::new(), row_tag: None };
         let expr = Expr::compile(expression, &mut scope)?;
         let mut formula = Formula { expr, tests: scope.tests, row_tag: scope.row_tag, outer_tag: None };
+        self.has_search |= formula.expr.as_search().is_some();
         if formula.is_volatile()
             && let Some(TestedRow { tag }) = self.tested_row
         {

@@ -66,6 +66,9 @@ impl State {
                 let doubles: Option<Vec<_>> = arguments.iter().map(|a| a.meaning().to_double()).collect();
                 Value::Number(Number::Double(function.apply(&doubles?)?))
             }
+            (F::HasWords | F::WordsScore, [text, words]) => {
+                self.search(function, text, words.as_simple()?)?
+            }
             (F::Cast(datatype), [a]) => cast::cast(a, datatype)?,
             _ => self.call_on_strings(function, arguments)?,
         })

@@ -8,6 +8,7 @@ mod cast;
 mod functions;
 pub(crate) mod math;
 mod regex;
+mod search;
 mod strings;
 mod work;
 
@@ -54,6 +55,8 @@ struct State {
     /// What `BNODE("label")` derives its nodes from in the current row, once it has been called.
     row_nonce: Option<u128>,
     patterns: regex::Cache,
+    /// The last search, with its text.
+    search: Option<(String, Box<hexad_text::Search>)>,
     work: work::Work,
     /// What a row costs even without text.
     fixed_steps: usize,
@@ -73,6 +76,7 @@ impl<'e> Evaluator<'e> {
             draws: 0,
             row_nonce: None,
             patterns: regex::Cache::new(expr.count(Expr::is_regex_call)),
+            search: None,
             work: work::Work::default(),
             fixed_steps: STEPS_PER_OPERATOR * expr.count(|_| true),
             exceeded: None,

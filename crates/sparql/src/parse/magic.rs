@@ -6,8 +6,6 @@ const MAGIC_PREDICATES: &[(&str, &str)] = &[
     ("bif:", "Virtuoso"),
     ("http://www.openlinksw.com/schemas/bif#", "Virtuoso"),
     ("http://www.openlinksw.com/schema/sparql/extensions#", "Virtuoso"),
-    // The rest of this namespace is an ordinary vocabulary, for configuration files.
-    ("http://jena.apache.org/text#query", "Jena"),
     ("http://jena.apache.org/spatial#", "Jena"),
     ("http://jena.apache.org/ARQ/property#", "Jena"),
     ("http://jena.apache.org/ARQ/list#", "Jena"),

@@ -16,6 +16,7 @@ mod parameters;
 mod pattern;
 mod prefixes;
 mod query;
+mod search;
 mod special_graphs;
 mod terms;
 mod token;

@@ -30,6 +30,8 @@ pub(super) struct Level<'a> {
     pub aggregate_indexes: HashMap<&'a str, usize>,
     /// The variables that have been read where an aggregate could have stood.
     pub unaggregated: Vec<Token<'a>>,
+    /// The scores of its searches, which order its solutions if nothing else does.
+    pub scores: Vec<OrderExpression>,
 }
 
 /// What a query form takes from its solutions.
@@ -323,6 +325,9 @@ impl<'a> Parser<'a, '_> {
         mut clauses: Box<Clauses<'a>>,
     ) -> Result<GraphPattern> {
         let is_grouped = !clauses.keys.is_empty() || !self.level.aggregates.is_empty();
+        if !is_grouped && clauses.order.is_empty() {
+            clauses.order = take(&mut self.level.scores);
+        }
         if is_grouped {
             if let Some(star) = selection.star {
                 return Err(self

@@ -8,6 +8,7 @@ use spargebra::algebra::{GraphPattern, PropertyPathExpression as Path};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 use super::limits::NODE_BYTES;
+use super::search::TEXT_QUERY;
 use super::token::{Kind, Token};
 use super::{Parser, magic};
 
@@ -43,7 +44,7 @@ impl Usage {
 pub(super) struct Triples {
     usage: Usage,
     pub triples: Vec<TriplePattern>,
-    /// The paths that are more than a sequence of triples, each with the number of `triples` that precede it.
+    /// The searches, and the paths that are more than a sequence of triples, each with the number of `triples` that precede it.
     pub paths: Vec<(usize, GraphPattern)>,
 }
 
@@ -104,7 +105,11 @@ impl<'a> Parser<'a, '_> {
     pub(super) fn statement(&mut self, output: &mut Triples) -> Result<()> {
         let start = self.tokens.peek()?;
         let (count, spent_bytes) = (output.triples.len() + output.paths.len(), self.limits.spent_bytes);
+        let first_triple = output.triples.len();
         let subject = self.node(output)?;
+        if start.is("(") && self.is_at_search(output.usage)? {
+            return self.search_after_list(first_triple, output);
+        }
         if output.usage.is_data() && matches!(subject, TermPattern::Literal(_)) {
             return Err(self.tokens.error(start.at, "a literal cannot be the subject of a stored triple"));
         }
@@ -130,18 +135,11 @@ impl<'a> Parser<'a, '_> {
         output: &mut Triples,
     ) -> Result<()> {
         loop {
-            let (spent_bytes, operators) = (self.limits.spent_bytes, self.limits.operators);
-            let verb = self.verb(output.usage)?;
-            let verb_bytes = self.limits.spent_bytes - spent_bytes;
-            let verb_operators = self.limits.operators - operators;
-            let mut object = self.node(output)?;
-            while self.tokens.take(",")? {
-                self.limits.spend(subject_bytes + verb_bytes)?;
-                self.limits.count_operators(verb_operators)?;
-                self.push_triple(subject.clone(), verb.clone(), object, output)?;
-                object = self.node(output)?;
+            if self.is_at_search(output.usage)? {
+                self.search(vec![subject.clone()], output)?;
+            } else {
+                self.property(subject, subject_bytes, output)?;
             }
-            self.push_triple(subject.clone(), verb, object, output)?;
             if !self.tokens.take(";")? {
                 return Ok(());
             }
@@ -151,6 +149,22 @@ impl<'a> Parser<'a, '_> {
             }
             self.limits.spend(subject_bytes)?;
         }
+    }
+
+    /// Reads one verb with its objects.
+    fn property(&mut self, subject: &TermPattern, subject_bytes: usize, output: &mut Triples) -> Result<()> {
+        let (spent_bytes, operators) = (self.limits.spent_bytes, self.limits.operators);
+        let verb = self.verb(output.usage)?;
+        let verb_bytes = self.limits.spent_bytes - spent_bytes;
+        let verb_operators = self.limits.operators - operators;
+        let mut object = self.node(output)?;
+        while self.tokens.take(",")? {
+            self.limits.spend(subject_bytes + verb_bytes)?;
+            self.limits.count_operators(verb_operators)?;
+            self.push_triple(subject.clone(), verb.clone(), object, output)?;
+            object = self.node(output)?;
+        }
+        self.push_triple(subject.clone(), verb, object, output)
     }
 
     fn push_triple(
@@ -269,6 +283,10 @@ impl<'a> Parser<'a, '_> {
             return Err(self.tokens.unexpected(token, "a predicate"));
         }
         let iri = self.iri_of(token)?;
+        if usage.is_matched() && !self.is_in_service && iri.as_str() == TEXT_QUERY {
+            let message = "text:query cannot be part of a path, of DELETE WHERE or of CONSTRUCT WHERE";
+            return Err(self.tokens.error(token.at, message));
+        }
         if usage.is_matched()
             && !self.is_in_service
             && let Some(store) = magic::store_of_predicate(iri.as_str())

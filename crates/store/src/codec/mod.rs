@@ -11,12 +11,14 @@ mod column_encoder;
 mod frequent;
 mod index_block;
 mod term_block;
+mod word_block;
 
 use hexad_model::{Error, Id, Result};
 
 pub(crate) use column::repeat;
 pub(crate) use index_block::{BLOCK_ENTRIES_MAX, IndexBlock, IndexEncoder};
 pub(crate) use term_block::{Symbols, TermBlock, TermEncoder, Text};
+pub(crate) use word_block::{WordBlock, WordEncoder, WordKey, word_key};
 
 use crate::entry::{Key, key_of};
 
@@ -107,6 +109,9 @@ pub fn exercise_decoders(bytes: &[u8]) {
                 block.read(prefix_len, found, &mut columns);
             });
         }
+    }
+    if let Ok(block) = WordBlock::decode(bytes.to_vec()) {
+        block.read([0, WordKey::MAX], |_| Ok(())).ok();
     }
     if let (Ok(block), Ok(symbols)) = (TermBlock::decode(bytes.to_vec()), TermBlock::decode_shared(bytes)) {
         let mut text = Text::default();

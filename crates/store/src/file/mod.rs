@@ -34,6 +34,7 @@ pub use run_writer::RunWriter;
 pub(crate) use sink::Sink;
 pub(crate) use sweep::{GROUP_BLOCKS, Sweep, Visit};
 pub(crate) use table::{Directory, Rank, Stream, Table};
+pub(crate) use table_writer::{INDEX_PAGE_BLOCKS_MAX, Output, TableWriter};
 
 use crate::entry::Key;
 
@@ -139,7 +140,7 @@ fn corrupt(path: &Path, what: &str) -> Error {
 }
 
 /// Serialises a run's root, and adds the footer of a cluster in `format`.
-pub(crate) fn seal(root: &Root, format: Format) -> Vec<u8> {
+pub(crate) fn seal(root: &impl Serialize, format: Format) -> Vec<u8> {
     let (_, version) = VERSIONS.iter().rfind(|&&(since, _)| since <= format).expect("every format has runs");
     let mut bytes = postcard::to_stdvec(root).expect("plain data serialises");
     let (len, checksum) = (bytes.len(), checksum_of(&bytes));
@@ -158,6 +159,11 @@ fn checksum_in(footer: &[u8; FOOTER_BYTES]) -> u64 {
 
 /// Reads what [`seal`] put at the end of a file. Also returns its checksum, which covers the whole file.
 pub(crate) fn unseal(file: &File) -> Result<(Root, u64)> {
+    unseal_as(file)
+}
+
+/// As [`unseal`], for a file with another kind of root.
+pub(crate) fn unseal_as<T: serde::de::DeserializeOwned>(file: &File) -> Result<(T, u64)> {
     let extent = body_extent(file, file.len()?)?;
     let unknown =
         || Error::UnknownFormat(format!("{} passes its checksum but does not decode", file.path().display()));

@@ -342,6 +342,11 @@ impl<B: Block> Stream<B> {
         self.last_key_and_len().filter(|&(_, entries)| entries == 1).map(|(key, _)| key)
     }
 
+    /// The block's last key, without reading it.
+    pub fn last_key(&self) -> Option<&Key> {
+        self.last_key_and_len().map(|(key, _)| key)
+    }
+
     /// The block's last key and its number of entries, without reading it.
     fn last_key_and_len(&self) -> Option<(&Key, u64)> {
         let (index_page, index) = self.index_page.as_ref()?;

@@ -5,14 +5,14 @@ use std::io::Write;
 use hexad_model::{Error, Format, Order, Result};
 
 use super::table::Rank;
-use super::{Directory, Extent, Root, checksum_of, seal};
+use super::{Directory, Extent, checksum_of, seal};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexEncoder};
 use crate::entry::{Entry, Key};
 
-pub(super) const INDEX_PAGE_BLOCKS_MAX: usize = 128;
+pub(crate) const INDEX_PAGE_BLOCKS_MAX: usize = 128;
 
 /// The file that one or two tables are written to. Their pages may interleave.
-pub(super) struct Output<W> {
+pub(crate) struct Output<W> {
     sink: W,
     pub offset: u64,
     pub format: Format,
@@ -30,7 +30,7 @@ impl<W: Write> Output<W> {
         Ok(Extent { offset: self.offset - u64::from(len), len, checksum: checksum_of(bytes) })
     }
 
-    pub fn finish(mut self, root: &Root) -> Result<W> {
+    pub fn finish(mut self, root: &impl serde::Serialize) -> Result<W> {
         self.sink.write_all(&seal(root, self.format))?;
         self.sink.flush()?;
         Ok(self.sink)
@@ -38,12 +38,17 @@ impl<W: Write> Output<W> {
 }
 
 #[derive(Default)]
-pub(super) struct TableWriter {
+pub(crate) struct TableWriter {
     pub index_pages: Directory,
     blocks: Directory,
 }
 
 impl TableWriter {
+    /// How many blocks the next index page has so far.
+    pub fn unlisted_blocks(&self) -> usize {
+        self.blocks.len()
+    }
+
     pub fn write_block(
         &mut self,
         output: &mut Output<impl Write>,

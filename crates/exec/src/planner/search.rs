@@ -1,0 +1,82 @@
+//! Turns `?s :p ?o FILTER(hasWords(?o, "…"))` into a search of the dictionaries, and a seek for each literal that it finds.
+//!
+//! A literal is on the same shard as the triples that have it as their object, so both steps are one task's. The search gives
+//! only candidates, and the filter still decides.
+
+use hexad_model::{Result, TermKind};
+use hexad_plan::order::Atom;
+use hexad_plan::{Group, Triple, Var, VarSet};
+use hexad_sparql::Expr;
+use hexad_text::{Search, Word};
+
+use super::{Fragment, Location, Planner};
+use crate::dispatch::Start;
+use crate::physical::ShardIndex;
+use crate::protocol::{EstimateSearch, Source};
+
+/// A pattern with fewer matches is as soon read whole.
+const ROWS_MIN: f64 = 2_000.0;
+/// What a candidate costs, and a term that no word file covers, beside one row that is read and tested.
+const CANDIDATE_COST: f64 = 2.0;
+const SCANNED_TERM_COST: f64 = 0.2;
+/// Each estimate takes a call, so only this many of a group's patterns are tried.
+const ESTIMATES_MAX: usize = 4;
+
+/// The patterns whose objects are best found by a search, if the group starts from them.
+#[derive(Default)]
+pub(super) struct Searches(Vec<(Triple, Var, Vec<Word>, f64)>);
+
+impl Planner<'_> {
+    /// Estimates the group's searches, and corrects the first `atoms`, which are its triples'.
+    pub(super) async fn estimate_searches(&self, group: &Group, atoms: &mut [Atom]) -> Result<Searches> {
+        let mut searches = Searches::default();
+        // The new terms of an update's earlier operations are in no dictionary yet.
+        if self.context.header.id.overlay.is_some() {
+            return Ok(searches);
+        }
+        let searched = group.triples.iter().zip(atoms).filter_map(|(triple, atom)| {
+            let var = triple.object.var().filter(|_| triple.subject.var().is_some())?;
+            let (_, words) =
+                group.filters.iter().filter_map(Expr::as_search).find(|(column, _)| *column == var)?;
+            let words =
+                (atom.rows >= self.tuned(ROWS_MIN)).then(|| Search::parse(words).ok())??.words().to_vec();
+            Some((triple, atom, var, words))
+        });
+        for (triple, atom, var, words) in searched.take(ESTIMATES_MAX).collect::<Vec<_>>() {
+            let request =
+                EstimateSearch { target: self.context.target(self.near_shard), words: words.clone() };
+            let sample = self.context.call_alone(self.near_shard, request).await?;
+            let share = self.context.header.routes[usize::from(self.near_shard)].0.share();
+            let [candidates, scanned] = [sample.candidates, sample.scanned_terms].map(|it| it as f64 / share);
+            if self.tuned(candidates * CANDIDATE_COST + scanned * SCANNED_TERM_COST) <= atom.rows {
+                // Every shard is asked, so a search is never as good a start as a constant.
+                atom.rows = atom.rows.min(candidates + self.shards() as f64);
+                for column in &mut atom.columns {
+                    column.distinct = column.distinct.min(atom.rows);
+                    column.filtered &= column.var != var;
+                }
+                searches.0.push((*triple, var, words, atom.rows));
+            }
+        }
+        Ok(searches)
+    }
+
+    /// The candidates for the object of `triple`, each once, if it is among the `searches`.
+    pub(super) async fn candidates(
+        &mut self,
+        searches: &Searches,
+        triple: &Triple,
+    ) -> Result<Option<Fragment>> {
+        let Some(&(_, var, ref words, rows)) = searches.0.iter().find(|(searched, ..)| searched == triple)
+        else {
+            return Ok(None);
+        };
+        let shards = 0..self.shards() as ShardIndex;
+        let sources = shards.map(|shard| (shard, Source::Candidates(var, words.clone()))).collect();
+        let hub_free =
+            self.layout.hubs.iter().all(|(hub, _)| hub.is_inline() || hub.kind() != Some(TermKind::Literal));
+        let found =
+            Fragment::new(Start::Given(sources), VarSet::of(var), Location::Home { var, hub_free }, rows);
+        self.distinct(found, &VarSet::of(var)).await.map(Some)
+    }
+}

@@ -1,0 +1,35 @@
+//! The two functions that [`text:query`](crate::parse) becomes.
+
+use hexad_model::Inline;
+use hexad_text::{SCORE_DIGITS, Search};
+
+use super::State;
+use crate::Function;
+use crate::value::Value;
+
+/// Cutting a text into words takes about this long, and comparing them with two words of the search one step more.
+const STEPS_PER_BYTE_CUT: usize = 4;
+
+impl State {
+    /// Only a string has words.
+    pub(super) fn search(
+        &mut self,
+        function: &Function,
+        text: &Value<'_>,
+        words: &str,
+    ) -> Option<Value<'static>> {
+        let (text, _) = text.as_string()?;
+        // The parser gives each call an expression of its own, so one is enough to remember.
+        if self.search.as_ref().is_none_or(|(known, _)| known != words) {
+            self.search = Some((words.to_owned(), Box::new(Search::parse(words).ok()?)));
+        }
+        let steps_per_byte = STEPS_PER_BYTE_CUT + self.search.as_ref()?.1.words().len() / 2;
+        let spent = self.work.spend(text.len() * steps_per_byte);
+        self.within_limits(spent)?;
+        let (_, search) = self.search.as_mut()?;
+        if *function == Function::HasWords {
+            return Some(Value::Boolean(search.matches(text)));
+        }
+        Inline::Decimal { digits: search.score(text)? as i64, scale: SCORE_DIGITS }.id().map(Value::Inline)
+    }
+}

@@ -1,0 +1,229 @@
+//! [Jena's `text:query`](https://jena.apache.org/documentation/query/text-query.html), translated to plain algebra.
+//!
+//! ```sparql
+//! (?s ?score ?literal) text:query (rdfs:label "words" 10)
+//! # is
+//! { SELECT ?s ?score ?literal { ?s rdfs:label ?literal FILTER(hasWords(?literal, "words")) BIND(score(?literal, "words") AS ?score) }
+//!   ORDER BY DESC(?score) LIMIT 10 }
+//! ```
+//!
+//! So a search reads graphs, snapshots and rights as any triple pattern does, and an update that searches conflicts like one. That
+//! an index can find the literals is a matter for the planner.
+
+use hexad_model::Result;
+use hexad_text::Search;
+use oxrdf::vocab::{rdf, xsd};
+use oxrdf::{Literal, NamedNode, Variable};
+use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
+use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
+
+use super::Parser;
+use super::limits::NODE_BYTES;
+use super::token::Kind;
+use super::triples::{Triples, Usage};
+use crate::expr::{HAS_WORDS, WORDS_SCORE};
+
+pub(super) const TEXT_QUERY: &str = "http://jena.apache.org/text#query";
+/// The most operators that a search becomes, each with a few variables.
+const OPERATORS: usize = 6;
+/// The filter, the score, and the order of the query around it.
+const COPIES_OF_WORDS: usize = 3;
+
+/// What follows `text:query`.
+struct Arguments {
+    predicates: Vec<NamedNode>,
+    words: String,
+    language: Option<String>,
+    limit: Option<usize>,
+}
+
+/// What comes before it.
+struct Results {
+    subject: TermPattern,
+    score: Option<Variable>,
+    literal: Option<Variable>,
+}
+
+impl Parser<'_, '_> {
+    /// Whether the next verb is `text:query`, in a place where that searches.
+    pub(super) fn is_at_search(&mut self, usage: Usage) -> Result<bool> {
+        let token = self.tokens.peek()?;
+        Ok(usage == Usage::Pattern
+            && !self.is_in_service
+            && token.is_iri()
+            && token.text.trim_end_matches('>').ends_with("query")
+            && self.iri_of(token)?.as_str() == TEXT_QUERY)
+    }
+
+    /// As [`Self::search`], after a collection. Its triples are those of `output` from `first` on.
+    pub(super) fn search_after_list(&mut self, first: usize, output: &mut Triples) -> Result<()> {
+        let items = output.triples.drain(first..).filter(|it| it.predicate == rdf::FIRST.into_owned().into());
+        let items: Vec<TermPattern> = items.map(|triple| triple.object).collect();
+        if items.iter().any(|item| matches!(item, TermPattern::BlankNode(_))) {
+            let at = self.tokens.peek()?.at;
+            return Err(self
+                .tokens
+                .error(at, "text:query is malformed: the list before it cannot hold blank nodes"));
+        }
+        self.search(items, output)
+    }
+
+    /// Reads `text:query` and its arguments. `results` are the subject, and perhaps the score and the literal.
+    pub(super) fn search(&mut self, results: Vec<TermPattern>, output: &mut Triples) -> Result<()> {
+        let (at, spent_bytes) = (self.tokens.next()?.at, self.limits.spent_bytes);
+        let items = self.search_items()?;
+        let (results, arguments) = Results::of(results)
+            .and_then(|results| Ok((results, Arguments::of(items)?)))
+            .and_then(|(results, arguments)| match (&results.subject, arguments.limit) {
+                (TermPattern::BlankNode(_), Some(_)) => {
+                    Err("with a limit, its subject cannot be a blank node".into())
+                }
+                _ => Ok((results, arguments)),
+            })
+            .map_err(|reason| self.tokens.error(at, format!("text:query is malformed: {reason}")))?;
+        self.limits
+            .spend(COPIES_OF_WORDS * (self.limits.spent_bytes - spent_bytes + results.text_bytes()))?;
+        let pattern = self.subtree(|parser| {
+            (0..OPERATORS).try_for_each(|_| parser.limits.stack_operator())?;
+            Ok(parser.search_pattern(results, arguments))
+        })?;
+        output.paths.push((output.triples.len(), pattern));
+        Ok(())
+    }
+
+    fn search_items(&mut self) -> Result<Vec<oxrdf::Term>> {
+        if !self.tokens.take("(")? {
+            return Ok(vec![self.search_item()?]);
+        }
+        let mut items = Vec::new();
+        while !self.tokens.take(")")? {
+            items.push(self.search_item()?);
+        }
+        Ok(items)
+    }
+
+    fn search_item(&mut self) -> Result<oxrdf::Term> {
+        self.limits.spend(NODE_BYTES)?;
+        match self.tokens.next()? {
+            token if token.kind == Kind::Variable => Err(self.tokens.error(
+                token.at,
+                format!("text:query is malformed: its arguments are constants, not {}", token.describe()),
+            )),
+            token if token.is_iri() => Ok(self.iri_of(token)?.into()),
+            token => Ok(self.literal_of(token, "a predicate, words or a limit for text:query")?.into()),
+        }
+    }
+
+    fn search_pattern(&mut self, results: Results, arguments: Arguments) -> GraphPattern {
+        let Arguments { mut predicates, words, language, limit } = arguments;
+        let literal = results.literal.unwrap_or_else(|| self.hidden_variable("literal"));
+        let call = |name: &str| {
+            let function = Function::Custom(NamedNode::new_unchecked(name));
+            Expression::FunctionCall(function, vec![literal.clone().into(), Literal::from(&*words).into()])
+        };
+        let mut expr = call(HAS_WORDS);
+        let mut require = |test| expr = Expression::And(Box::new(expr.clone()), Box::new(test));
+        if let Some(language) = language {
+            let tag = Expression::FunctionCall(Function::Lang, vec![literal.clone().into()]);
+            require(Expression::FunctionCall(
+                Function::LangMatches,
+                vec![tag, Literal::from(language).into()],
+            ));
+        }
+        let predicate: NamedNodePattern = if predicates.len() == 1 {
+            predicates.remove(0).into()
+        } else {
+            let variable = self.hidden_variable("predicate");
+            if !predicates.is_empty() {
+                let listed = predicates.into_iter().map(Expression::from).collect();
+                require(Expression::In(Box::new(variable.clone().into()), listed));
+            }
+            variable.into()
+        };
+        let triple =
+            TriplePattern { subject: results.subject.clone(), predicate, object: literal.clone().into() };
+        let mut pattern =
+            GraphPattern::Filter { expr, inner: Box::new(GraphPattern::Bgp { patterns: vec![triple] }) };
+        let mut score = call(WORDS_SCORE);
+        if let Some(variable) = results.score.clone() {
+            let expression = std::mem::replace(&mut score, variable.clone().into());
+            pattern = GraphPattern::Extend { inner: Box::new(pattern), variable, expression };
+        }
+        self.level.scores.push(OrderExpression::Desc(score.clone()));
+        if limit.is_none() {
+            return pattern;
+        }
+        let subject =
+            if let TermPattern::Variable(variable) = results.subject { Some(variable) } else { None };
+        let variables = subject.into_iter().chain(results.score).chain([literal]).collect();
+        let inner = GraphPattern::OrderBy {
+            inner: Box::new(pattern),
+            expression: vec![OrderExpression::Desc(score)],
+        };
+        let inner = GraphPattern::Project { inner: Box::new(inner), variables };
+        GraphPattern::Slice { inner: Box::new(inner), start: 0, length: limit }
+    }
+}
+
+impl Results {
+    fn of(terms: Vec<TermPattern>) -> Result<Self, String> {
+        if terms.len() > 3 {
+            return Err(
+                "it gives at most (?subject ?score ?literal); for the graph, put it in GRAPH ?g { }".into()
+            );
+        }
+        if (1..terms.len()).any(|index| terms[..index].contains(&terms[index])) {
+            return Err("its subject, score and literal must be different variables".into());
+        }
+        let mut terms = terms.into_iter();
+        let subject = terms.next().filter(|term| !matches!(term, TermPattern::Literal(_)));
+        let mut variable = || match terms.next() {
+            Some(TermPattern::Variable(variable)) => Ok(Some(variable)),
+            Some(_) => Err("its score and its literal must be variables"),
+            None => Ok(None),
+        };
+        let subject = subject.ok_or("its subject must be a variable or an IRI")?;
+        Ok(Self { subject, score: variable()?, literal: variable()? })
+    }
+
+    fn text_bytes(&self) -> usize {
+        let variables = self.score.iter().chain(&self.literal).map(|variable| variable.as_str().len());
+        self.subject.to_string().len() + variables.sum::<usize>()
+    }
+}
+
+impl Arguments {
+    fn of(items: Vec<oxrdf::Term>) -> Result<Self, String> {
+        const USAGE: &str =
+            "it takes (predicate \"words\" limit \"lang:en\"), of which only the words are needed";
+        let (mut predicates, mut literals) = (Vec::new(), Vec::new());
+        for item in items {
+            match item {
+                oxrdf::Term::NamedNode(iri) if literals.is_empty() => predicates.push(iri),
+                oxrdf::Term::Literal(literal) => literals.push(literal),
+                _ => return Err(USAGE.into()),
+            }
+        }
+        let mut literals = literals.into_iter().peekable();
+        let is_string = |literal: &Literal| literal.language().is_some() || literal.datatype() == xsd::STRING;
+        let words = literals.next_if(is_string).ok_or(USAGE)?;
+        Search::parse(words.value()).map_err(|error| error.to_string())?;
+        let limit = literals.next_if(|literal| literal.datatype() == xsd::INTEGER).map(|literal| {
+            let is_whole = |digits: &&str| !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit());
+            let digits =
+                Some(literal.value()).filter(is_whole).ok_or("its limit is a whole number without a sign");
+            // Only overflow can fail here, and no answer has that many rows.
+            digits.map(|digits| digits.parse().unwrap_or(usize::MAX))
+        });
+        let option = literals.next();
+        let language = match &option {
+            Some(option) => Some(option.value().strip_prefix("lang:").ok_or(USAGE)?),
+            None => words.language(),
+        };
+        if literals.next().is_some() {
+            return Err(USAGE.into());
+        }
+        let (language, limit) = (language.map(str::to_owned), limit.transpose()?);
+        Ok(Self { predicates, words: words.value().to_owned(), language, limit })
+    }
+}

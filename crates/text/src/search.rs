@@ -1,0 +1,183 @@
+//! A search: some words that a text must all have, in any order.
+//!
+//! A score depends on nothing but the search and the text. Weighing words by their rarity would make it differ between
+//! replicas and between snapshots, and tell a client about graphs that it may not read.
+
+use memchr::memmem::Finder;
+use serde::{Deserialize, Serialize};
+
+use crate::Words;
+
+/// A score is a whole number of units with this many decimal places.
+pub const SCORE_DIGITS: u8 = 6;
+/// Each has a bit in a `u64`.
+const WORDS_MAX: usize = 64;
+const TEXT_BYTES_MAX: usize = 4 << 10;
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Word {
+    /// Folded, in UTF-8.
+    pub text: Vec<u8>,
+    /// Whether a word that only begins like this will do.
+    pub is_prefix: bool,
+}
+
+impl Word {
+    #[inline]
+    fn matches(&self, word: &[u8]) -> bool {
+        let len = self.text.len();
+        (word.len() == len || (self.is_prefix && word.len() > len))
+            && word[..len].eq_ignore_ascii_case(&self.text)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SearchError {
+    #[error("it has no word to search for")]
+    Empty,
+    #[error("it has more than {WORDS_MAX} words, or more than {TEXT_BYTES_MAX} bytes")]
+    TooLong,
+    #[error("`*` can stand only at the end of a word")]
+    Wildcard,
+    /// Lucene would take it for an operator, and so find something else.
+    #[error("`{0}` is not supported: a search finds all its words in any order, and `word*` finds a prefix")]
+    Operator(&'static str),
+}
+
+pub struct Search {
+    words: Vec<Word>,
+    /// Finds the longest word.
+    longest: Finder<'static>,
+    cutter: Words,
+    lowered: Vec<u8>,
+}
+
+impl Search {
+    pub fn parse(text: &str) -> Result<Self, SearchError> {
+        if text.len() > TEXT_BYTES_MAX {
+            return Err(SearchError::TooLong);
+        }
+        let (mut words, mut cutter) = (Vec::new(), Words::default());
+        for piece in text.split_whitespace().filter(|piece| *piece != "AND") {
+            if let Some(operator) = operator_in(piece) {
+                return Err(SearchError::Operator(operator));
+            }
+            let mut parts = piece.split('*').peekable();
+            while let Some(part) = parts.next() {
+                let before = words.len();
+                cutter.for_each(part, |word| {
+                    words.push(Word { text: word.to_ascii_lowercase(), is_prefix: false })
+                });
+                if let Some(next) = parts.peek() {
+                    let last =
+                        words[before..].last_mut().filter(|_| !next.starts_with(char::is_alphanumeric));
+                    last.ok_or(SearchError::Wildcard)?.is_prefix = true;
+                }
+            }
+        }
+        Self::of(words)
+    }
+
+    pub fn of(mut words: Vec<Word>) -> Result<Self, SearchError> {
+        // Longest first, which is likely to be rarest first.
+        words.sort_unstable_by(|a, b| b.text.len().cmp(&a.text.len()).then_with(|| a.cmp(b)));
+        words.dedup();
+        if words.len() > WORDS_MAX {
+            return Err(SearchError::TooLong);
+        }
+        let longest = Finder::new(&words.first().ok_or(SearchError::Empty)?.text).into_owned();
+        Ok(Self { words, longest, cutter: Words::default(), lowered: Vec::new() })
+    }
+
+    pub fn words(&self) -> &[Word] {
+        &self.words
+    }
+
+    /// Whether `text` has all the words.
+    pub fn matches(&mut self, text: &str) -> bool {
+        self.may_match(text) && self.score(text).is_some()
+    }
+
+    /// Rules most texts out several times as fast as they could be cut into words.
+    fn may_match(&mut self, text: &str) -> bool {
+        const LOWERED_BYTES_MAX: usize = 32 << 10;
+        if text.len() > LOWERED_BYTES_MAX || !text.is_ascii() {
+            return true;
+        }
+        self.lowered.clear();
+        self.lowered.extend(text.bytes().map(|byte| byte.to_ascii_lowercase()));
+        self.longest.find(&self.lowered).is_some()
+    }
+
+    /// The share of the letters in `text` that the search accounts for, above 0 and up to 1, or `None` if a word is missing.
+    /// A word that occurs again counts half, so only a text that is nothing but the words gets 1.
+    pub fn score(&mut self, text: &str) -> Option<u64> {
+        let (mut found, mut all_halves, mut matched_halves) = (0u64, 0, 0);
+        self.cutter.for_each(text, |word| {
+            let mut best = 0;
+            for (index, wanted) in self.words.iter().enumerate().filter(|(_, wanted)| wanted.matches(word)) {
+                best = best.max(letters(&wanted.text) * if found & 1 << index == 0 { 2 } else { 1 });
+                found |= 1 << index;
+            }
+            (all_halves, matched_halves) = (all_halves + 2 * letters(word), matched_halves + best);
+        });
+        let has_all = found.count_ones() as usize == self.words.len();
+        has_all.then(|| (matched_halves * 10u64.pow(SCORE_DIGITS.into())).div_ceil(all_halves))
+    }
+}
+
+#[inline]
+fn letters(word: &[u8]) -> u64 {
+    word.iter().filter(|byte| **byte & 0xC0 != 0x80).count() as u64
+}
+
+fn operator_in(piece: &str) -> Option<&'static str> {
+    let is_negated = piece.strip_prefix('-').is_some_and(|rest| rest.starts_with(char::is_alphabetic));
+    let whole = ["OR", "NOT", "||"].into_iter().find(|operator| piece == *operator);
+    whole
+        .or(["\"", "~"].into_iter().find(|operator| piece.contains(operator)))
+        .or(is_negated.then_some("-word"))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn score(search: &str, text: &str) -> Option<u64> {
+        Search::parse(search).unwrap().score(text)
+    }
+
+    #[test]
+    fn a_text_scores_by_how_much_of_it_was_asked_for() {
+        assert_eq!(score("syndrome AND SJÖGREN", "Sjogren syndrome"), Some(1_000_000));
+        assert_eq!(score("sjogren", "Sjögren's syndrome"), Some(437_500));
+        assert_eq!(score("sjog*", "Sjögren's syndrome"), Some(250_000));
+        assert_eq!(score("ab", "ab ab"), Some(750_000));
+        assert_eq!(score("a* ab", "ab"), Some(1_000_000));
+        assert_eq!(score("sjog", "Sjögren"), None);
+        assert_eq!(score("sjogren disease", "Sjögren syndrome"), None);
+    }
+
+    #[test]
+    fn what_lucene_would_read_differently_is_refused() {
+        let many = Vec::from_iter((0..65).map(|number| number.to_string())).join(" ");
+        for search in
+            ["", " - ", "*", "*itis", "a*b", "a**", "a OR b", "NOT a", "a -b", "\"a b\"", "a~2", &many]
+        {
+            assert!(Search::parse(search).is_err(), "{search}");
+        }
+        for search in ["HIV-1 (type A)", "+a +b", "(sjo*)", "or not", "-5", "MONDO:0010030"] {
+            assert!(Search::parse(search).is_ok(), "{search}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn the_quick_test_rules_out_no_match(search in "[abÄ]{1,2}\\*?( [aB]{1,2})?", text in "[abABä -]{0,10}") {
+            let mut search = Search::parse(&search).unwrap();
+            prop_assert_eq!(search.matches(&text), search.score(&text).is_some());
+        }
+    }
+}
