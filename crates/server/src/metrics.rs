@@ -131,6 +131,17 @@ fn add_node(page: &mut Page, server: &Server) {
     });
     each_replica("hexad_replica_durable_commit", "The last commit that it has synced.", &|it| it.durable);
     each_replica("hexad_replica_disk_bytes", "The size of its files.", &|it| it.disk_bytes);
+    let (unindexed_bytes, word_bytes) = server.node.replicas().unindexed_and_word_bytes();
+    page.gauge(
+        "hexad_search_index_bytes",
+        "The size of the word files, which speed up text:query.",
+        word_bytes,
+    );
+    page.gauge(
+        "hexad_search_unindexed_bytes",
+        "Terms that wait for those, and are scanned.",
+        unindexed_bytes,
+    );
 }
 
 fn add_resources(page: &mut Page, server: &Server) {

@@ -109,7 +109,6 @@ fn an_update_keeps_its_transfers_and_the_base_of_each_operation() {
 fn magic_predicates_are_refused_where_they_would_match_nothing() {
     let text = "PREFIX text: <http://jena.apache.org/text#>";
     for (pattern, store) in [
-        ("?s text:query 'a'", "Jena"),
         ("?s <p>/<http://jena.apache.org/ARQ/list#member> ?o", "Jena"),
         ("FILTER EXISTS { ?s <bif:contains> 'a' }", "Virtuoso"),
         ("?s bif:contains 'a'", "Virtuoso"),

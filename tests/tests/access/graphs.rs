@@ -311,3 +311,22 @@ fn a_prefix_finds_its_graphs_among_100_000_on_the_smallest_nodes() {
     assert_eq!(site.select(&all, 1, count), format!("{} 4", 100_001 - dropped));
     assert!((1..=3).all(|node| site.cluster.resident_mib(node) <= 128));
 }
+
+#[test]
+fn a_search_neither_finds_nor_is_ranked_by_hidden_graphs() {
+    let site = Site::start(|builder| builder.set("scramble_plans", "true"));
+    site.insert("GRAPH <urn:public> { <urn:b> <urn:p> 'open secret' }");
+    let token = site.token("curator", CURATOR);
+    let search = "(?s ?score ?literal) <http://jena.apache.org/text#query> ('secret' 1)";
+    let queries = [
+        format!("SELECT ?s ?score FROM <urn:public> FROM <urn:donors> {{ {search} }}"),
+        format!("SELECT ?s ?score {{ {{ {search} }} UNION {{ GRAPH ?g {{ {search} }} }} }}"),
+    ];
+    for hidden in ["", HIDDEN] {
+        site.insert(hidden);
+        for query in queries.iter().cycle().take(40) {
+            assert_eq!(site.select(&token, 1, query), "<urn:b> 0.600000", "{query}");
+        }
+    }
+    assert_eq!(site.select(&site.admin, 1, &queries[0]), "<urn:c> 1.000000");
+}

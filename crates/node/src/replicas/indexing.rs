@@ -8,7 +8,7 @@ use hexad_model::{Error, Result};
 use hexad_store::{Indexing, ShardStore};
 use tokio::time::{Instant, sleep};
 
-use super::{Replica, Shared};
+use super::{Replica, Replicas, Shared};
 
 /// How often it looks for work.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -17,6 +17,17 @@ const MERGE_WAIT_MAX: Duration = Duration::from_secs(20);
 /// A bulk load needs the cores and the disk, and is followed by merges.
 const LOAD_WAIT_MAX: Duration = Duration::from_secs(600);
 const RETRY_GAP: Duration = Duration::from_secs(30);
+
+impl Replicas {
+    /// [`ShardStore::unindexed_and_word_bytes`], for all of this node's stores.
+    pub fn unindexed_and_word_bytes(&self) -> (u64, u64) {
+        let stores = Vec::from_iter(self.0.held.read().values().filter_map(|held| held.replica.store()));
+        stores
+            .iter()
+            .map(|store| store.unindexed_and_word_bytes())
+            .fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1))
+    }
+}
 
 pub(super) async fn keep_indexing(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
     let (mut indexing, mut wanted_since) = (Indexing::default(), None);

@@ -72,6 +72,11 @@ impl Parser<'_, '_> {
     pub(super) fn search(&mut self, results: Vec<TermPattern>, output: &mut Triples) -> Result<()> {
         let (at, spent_bytes) = (self.tokens.next()?.at, self.limits.spent_bytes);
         let items = self.search_items()?;
+        if self.tokens.peek()?.is(",") {
+            return Err(self
+                .tokens
+                .error(at, "text:query is malformed: each search needs a text:query of its own"));
+        }
         let (results, arguments) = Results::of(results)
             .and_then(|results| Ok((results, Arguments::of(items)?)))
             .and_then(|(results, arguments)| match (&results.subject, arguments.limit) {

@@ -6,4 +6,5 @@ mod lost_runs;
 mod model;
 mod pieces;
 mod repair;
+mod search;
 mod sizes;

@@ -1,0 +1,290 @@
+//! `text:query` on real nodes, against a plain reference.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use hexad_tests::{Cluster, Request, contents, wait_until};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+const PREFIXES: &str = "PREFIX text: <http://jena.apache.org/text#> PREFIX : <urn:x:>";
+/// Each spelling, and what it folds to.
+const SYLLABLES: [(&str, &str); 12] = [
+    ("sjö", "sjo"),
+    ("SJO", "sjo"),
+    ("gren", "gren"),
+    ("GRE\u{301}N", "gren"),
+    ("straß", "strass"),
+    ("strass", "strass"),
+    ("ka", "ka"),
+    ("Ká", "ka"),
+    ("7", "7"),
+    ("Ж", "ж"),
+    ("ø", "o"),
+    ("immunoglobulin", "immunoglobulin"),
+];
+
+fn select(cluster: &Cluster, query: &str) -> Vec<String> {
+    cluster.select(1, &format!("{PREFIXES} {query}")).iter().map(|row| row.join(" ")).collect()
+}
+
+fn update(cluster: &Cluster, update: &str) {
+    Request::send_until_admitted(|| cluster.update_request(2, &format!("{PREFIXES} {update}"))).ok();
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Quad {
+    /// 0 is the default graph.
+    graph: u32,
+    subject: String,
+    predicate: u32,
+    literal: String,
+    words: Vec<String>,
+}
+
+impl Quad {
+    fn line(&self) -> String {
+        let graph = if self.graph == 0 { String::new() } else { format!("<urn:x:g{}>", self.graph) };
+        format!("{} <urn:x:p{}> {} {graph} .\n", self.subject, self.predicate, self.literal)
+    }
+
+    fn pattern(&self) -> String {
+        let triple = format!("{} :p{} {} . ", self.subject, self.predicate, self.literal);
+        if self.graph == 0 { triple } else { format!("GRAPH :g{} {{ {triple} }} ", self.graph) }
+    }
+}
+
+struct Trial {
+    cluster: Cluster,
+    random: StdRng,
+    quads: BTreeSet<Quad>,
+    rows_found: usize,
+}
+
+impl Trial {
+    fn word(&mut self) -> (String, String) {
+        (0..self.random.random_range(1..=3)).map(|_| *SYLLABLES.choose(&mut self.random).unwrap()).unzip()
+    }
+
+    fn new_quads(&mut self, count: usize) -> Vec<Quad> {
+        let mut quads = Vec::<Quad>::new();
+        while quads.len() < count {
+            let (mut spelled, mut words): (Vec<_>, Vec<_>) =
+                (0..self.random.random_range(1..6)).map(|_| self.word()).unzip();
+            // One literal becomes a hub, whose triples are with their subjects.
+            if self.random.random_ratio(1, 8) {
+                (spelled, words) = (vec!["Kaka".into()], vec!["kaka".into()]);
+            }
+            let text = spelled.join([" ", "-", "’ ("].choose(&mut self.random).unwrap());
+            let suffix = ["", "", "@de", "^^<urn:x:code>"].choose(&mut self.random).unwrap();
+            words.retain(|_| !suffix.starts_with('^'));
+            let subject = format!("<urn:x:s{}>", self.random.random_range(0..900));
+            let (graph, predicate) = (self.random.random_range(0..3), self.random.random_range(0..2));
+            quads.push(Quad { graph, subject, predicate, literal: format!("\"{text}\"{suffix}"), words });
+            let copy = quads.last().cloned().filter(|_| self.random.random_ratio(1, 5));
+            quads.extend(copy.map(|quad| Quad { graph: (graph + 1) % 3, ..quad }));
+        }
+        self.quads.extend(quads.iter().cloned());
+        quads
+    }
+
+    fn load(&mut self, count: usize) {
+        let path = self.cluster.dir().join("input.nq");
+        std::fs::write(&path, String::from_iter(self.new_quads(count).iter().map(Quad::line))).unwrap();
+        let output = self.cluster.hexad(&["load", path.to_str().unwrap()]);
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    fn write(&mut self) {
+        let deleted = self.quads.iter().cloned().choose_multiple(&mut self.random, 150);
+        deleted.iter().for_each(|quad| _ = self.quads.remove(quad));
+        let [deleted, inserted] =
+            [deleted, self.new_quads(150)].map(|it| String::from_iter(it.iter().map(Quad::pattern)));
+        update(&self.cluster, &format!("DELETE DATA {{ {deleted} }} ; INSERT DATA {{ {inserted} }}"));
+    }
+
+    fn check(&mut self) {
+        let (mut text, mut wanted) = (String::new(), Vec::new());
+        for _ in 0..self.random.random_range(1..=2) {
+            let ((spelled, folded), is_prefix) = (self.word(), self.random.random_ratio(1, 3));
+            text += &format!("{spelled}{} ", if is_prefix { "*" } else { "" });
+            wanted.push((folded, is_prefix));
+        }
+        let predicate = self.random.random_range(0..3);
+        let named = if predicate < 2 { format!(":p{predicate}") } else { String::new() };
+        let search = |limit: &str| format!("(?s ?score ?literal) text:query ({named} '{text}' {limit})");
+        let (dataset, graphs, is_column) =
+            *[("", 0..1, false), ("FROM :g1 FROM :g2", 1..3, false), ("", 1..3, true)]
+                .each_ref()
+                .choose(&mut self.random)
+                .unwrap();
+        let fits = |quad: &&Quad| {
+            let has = |(wanted, is_prefix): &(String, bool)| {
+                quad.words.iter().any(|word| word == wanted || *is_prefix && word.starts_with(wanted))
+            };
+            graphs.contains(&quad.graph)
+                && (predicate == 2 || predicate == quad.predicate)
+                && wanted.iter().all(has)
+        };
+        let triples = self
+            .quads
+            .iter()
+            .filter(fits)
+            .map(|it| (&it.subject, &it.literal, it.predicate, is_column.then_some(it.graph)));
+        let row = |(subject, literal, _, graph): (_, _, _, Option<u32>)| {
+            format!("{subject} {literal} {}", graph.map_or(String::new(), |it| format!("<urn:x:g{it}>")))
+        };
+        let mut expected = Vec::from_iter(BTreeSet::from_iter(triples).into_iter().map(row));
+
+        let pattern = if *is_column { format!("GRAPH ?g {{ {} }}", search("")) } else { search("") };
+        let query = format!("SELECT ?score ?s ?literal ?g {dataset} {{ {pattern} }}");
+        let split = |row: &String| {
+            row.split_once(' ').map(|(score, rest)| (score.parse::<f64>().unwrap(), rest.to_owned())).unwrap()
+        };
+        let (scores, mut found): (Vec<_>, Vec<_>) = select(&self.cluster, &query).iter().map(split).unzip();
+        assert!(
+            scores.is_sorted_by(|a, b| a >= b) && scores.iter().all(|it| *it > 0.0 && *it <= 1.0),
+            "{query}"
+        );
+        found.sort();
+        expected.sort();
+        assert_eq!(found, expected, "{query}");
+        self.rows_found += found.len();
+        if !is_column {
+            let query = format!("SELECT ?score ?s ?literal ?g {dataset} {{ {} }}", search("5"));
+            let (best, rows): (Vec<_>, Vec<_>) = select(&self.cluster, &query).iter().map(split).unzip();
+            assert!(
+                best == scores[..scores.len().min(5)] && rows.iter().all(|row| found.contains(row)),
+                "{query}"
+            );
+        }
+    }
+
+    fn write_and_check(&mut self) {
+        for _ in 0..3 {
+            self.write();
+            (0..15).for_each(|_| self.check());
+        }
+    }
+
+    fn word_files(&self) -> Vec<PathBuf> {
+        let cluster = &self.cluster;
+        wait_until("every piece has its word file", || {
+            cluster.ids().into_iter().all(|id| cluster.metric(id, "hexad_search_unindexed_bytes") == 0.0)
+        });
+        let is_word_file = |path: &PathBuf| path.extension().is_some_and(|it| it == "words");
+        let list = |folder: std::fs::DirEntry| {
+            std::fs::read_dir(folder.path()).into_iter().flatten().flatten().map(|it| it.path())
+        };
+        let folders = std::fs::read_dir(cluster.data_dir(1).join("shards")).unwrap().flatten();
+        folders.flat_map(list).filter(is_word_file).collect()
+    }
+}
+
+#[test]
+fn searches_are_exact_through_writes_loads_splits_restarts_and_damage() {
+    let builder =
+        Cluster::builder().flag("--shards=2").set("scramble_plans", "true").set("hub_entries_min", "150");
+    let cluster = builder.set("piece_bytes_min", "20000").set("flush_interval", "500ms").start();
+    let mut trial =
+        Trial { cluster, random: StdRng::seed_from_u64(1), quads: BTreeSet::new(), rows_found: 0 };
+    trial.load(12_000);
+    trial.write_and_check();
+    assert!(!trial.word_files().is_empty());
+    trial.write_and_check();
+
+    let split = trial.cluster.hexad(&["cluster", "split", "--endpoint", trial.cluster.url(1), "0000-2048"]);
+    assert!(split.status.success(), "{split:?}");
+    trial.load(6_000);
+    trial.write_and_check();
+
+    let files = trial.word_files();
+    trial.cluster.down();
+    let folder = contents(trial.cluster.data_dir(1));
+    for (index, (path, bytes)) in folder.iter().filter(|(path, _)| files.contains(path)).enumerate() {
+        let mut bytes = bytes.clone();
+        match index % 3 {
+            0 => bytes[..64].fill(0),
+            1 => bytes.truncate(40),
+            _ => bytes = folder.iter().find(|(other, _)| files.contains(other)).unwrap().1.clone(),
+        }
+        std::fs::write(path, bytes).unwrap();
+    }
+    trial.cluster.up();
+    trial.write_and_check();
+    trial.word_files();
+    trial.write_and_check();
+    assert!(trial.rows_found > 5_000, "{}", trial.rows_found);
+    assert_eq!(trial.cluster.metric(1, "hexad_replica_faulty"), 0.0);
+}
+
+#[test]
+fn every_spelling_works_and_a_malformed_one_is_refused() {
+    let cluster = Cluster::start(3);
+    update(
+        &cluster,
+        r#"INSERT DATA { :a :label "Sjögren's syndrome"@en; :kind :Disease . :b :label "Sjogren"@de . :c :note "SJOGREN, Henrik" .
+                         :d :label :sjogren, "sjogren"^^:code, 7 }"#,
+    );
+    for (pattern, expected) in [
+        ("?s text:query 'sjögren'", "bca"),
+        ("?s text:query ('sjog*' 2)", "bc"),
+        ("?s text:query (:label 'sjogren')", "ba"),
+        ("?s text:query (:note :kind 'sjogren')", "c"),
+        ("?s text:query (:label 'sjogren' 0)", ""),
+        ("?s text:query (:label 'sjogren' 10 'lang:en')", "a"),
+        ("?s text:query 'sjogren'@de", "b"),
+        ("?s text:query 'syndrome sjogren'; :kind :Disease", "a"),
+        ("?s :kind ?kind; text:query 'sjogren', 'x'", "refused"),
+        ("?s :kind ?kind; text:query (:label 'sjogren' 1)", ""),
+        ("(?s ?score) text:query 'sjogren' FILTER(?score < 1)", "ca"),
+        ("(?s) text:query 'henrik'", "c"),
+        (":a text:query 'sjogren' BIND(:a AS ?s)", "a"),
+        (":a :kind ?kind . ?s text:query 'henrik'", "c"),
+        ("?s :label ?label FILTER NOT EXISTS { ?s text:query 'sjogren' }", "ddd"),
+        ("?s :kind ?kind OPTIONAL { (?s ?score) text:query 'syndrome' } FILTER(?score = 0.5)", "a"),
+        ("{ ?s text:query 'henrik' } UNION { ?s text:query 'syndrome' }", "ca"),
+        ("?s text:query '7'", ""),
+        ("?s text:query ''", "refused"),
+        ("?s text:query ()", "refused"),
+        ("?s text:query :label", "refused"),
+        ("?s text:query ?words", "refused"),
+        ("?s text:query ('a' :label)", "refused"),
+        ("?s text:query ('a' -1)", "refused"),
+        ("?s text:query ('a' 1.5)", "refused"),
+        ("?s text:query ('a' 'highlight:')", "refused"),
+        ("?s text:query 'a OR b'", "refused"),
+        ("?s text:query '*gren'", "refused"),
+        ("(?s ?s) text:query 'a'", "refused"),
+        ("(?s 1) text:query 'a'", "refused"),
+        ("([ :kind ?k ] ?score) text:query 'a'", "refused"),
+        ("(?s ?score ?literal ?graph) text:query 'a'", "refused"),
+        ("[] text:query ('a' 1)", "refused"),
+        ("'a' text:query 'a'", "refused"),
+        ("?s :label/text:query 'a'", "refused"),
+    ] {
+        let query = format!("SELECT ?s {{ {pattern} }}");
+        if expected == "refused" {
+            let reply = cluster.query(1, &format!("{PREFIXES} {query}"));
+            assert!(
+                reply.status == 400 && reply.text().contains("text:query"),
+                "{pattern}: {}",
+                reply.text()
+            );
+        } else {
+            assert_eq!(
+                select(&cluster, &query).concat().replace("<urn:x:", "").replace('>', ""),
+                expected,
+                "{pattern}"
+            );
+        }
+    }
+    assert_eq!(select(&cluster, "SELECT * { ?s text:query 'sjogren' } LIMIT 1"), ["<urn:x:b>"]);
+    // An update finds what its earlier operations wrote.
+    update(
+        &cluster,
+        "INSERT DATA { :e :note 'Henrik' } ; DELETE { ?s :note ?l } WHERE { (?s ?score ?l) text:query 'henrik' }",
+    );
+    assert_eq!(select(&cluster, "SELECT (COUNT(*) AS ?n) { ?s :note ?l }"), ["0"]);
+}
