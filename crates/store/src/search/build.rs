@@ -116,6 +116,9 @@ impl ShardStore {
         };
         if build.add_segment(&piece, bytes_max)? {
             indexing.build = Some(build);
+        } else if build.segments.is_empty() {
+            // Finding that out again after a restart reads little but the directory.
+            piece.word_file.set(Some(WordFile::without_strings(&self.cache)));
         } else {
             build.finish(&piece)?;
             // Whatever is wrong with it says nothing about the piece.

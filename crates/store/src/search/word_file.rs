@@ -58,6 +58,13 @@ impl WordFile {
         Ok(Self { segments, bytes: file.len()?, table: Table::new(Arc::new(file), blocks, cache), _charge })
     }
 
+    /// For a piece that has nothing to list. It takes no file.
+    pub(super) fn without_strings(cache: &Cache) -> Self {
+        let file = Arc::new(File::in_memory(Vec::new(), cache.charge(0)));
+        let table = Table::new(file, Directory::default(), cache);
+        Self { segments: Vec::new(), table, bytes: 0, _charge: cache.charge(0) }
+    }
+
     pub(super) fn segments(&self) -> &[Segment] {
         &self.segments
     }
