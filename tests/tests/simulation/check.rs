@@ -148,7 +148,8 @@ fn parser() -> SparqlParser {
 }
 
 fn evaluate(dataset: &Dataset, text: &str) -> Vec<String> {
-    let query = parser().parse_query(text).expect("it parses");
+    let [search, filter] = crate::requests::SEARCH;
+    let query = parser().parse_query(&text.replace(search, filter)).expect("it parses");
     let Ok(QueryResults::Solutions(solutions)) = QueryEvaluator::new().prepare(&query).execute(dataset)
     else {
         panic!("`{text}` is no SELECT");

@@ -59,9 +59,15 @@ pub fn update(random: &Random, number: usize) -> String {
     format!("{operations} ; INSERT DATA {{ <writer{}> <did> {number} }}", number % 5)
 }
 
+/// A search, and what an evaluator without one is given in its place.
+pub const SEARCH: [&str; 2] = [
+    "(?a ?score ?name) <http://jena.apache.org/text#query> (<name> 'NAME lon*')",
+    "?a <name> ?name FILTER(?name != '')",
+];
+
 pub fn query(random: &Random) -> String {
     let one = entity(random);
-    match random.below(12) {
+    match random.below(13) {
         0 => WHOLE_STORE[random.below(4) as usize].to_owned(),
         1 => "SELECT (COUNT(*) AS ?count) (SUM(?n) AS ?sum) { ?writer <did> ?n }".to_owned(),
         2 => "SELECT ?n { <counter> <is> ?n }".to_owned(),
@@ -74,6 +80,7 @@ pub fn query(random: &Random) -> String {
         9 => "SELECT ?a ?name { ?a <q> ?b OPTIONAL { ?b <name> ?name } MINUS { ?b <kind> <Common> } }"
             .to_owned(),
         10 => "SELECT DISTINCT ?b { { ?a <p> ?b } UNION { GRAPH ?g { ?b <p> ?a } } }".to_owned(),
+        11 => format!("SELECT ?a ?name {{ {} }}", SEARCH[0]),
         _ => "SELECT ?writer ?n { ?writer <did> ?n } ORDER BY DESC(?n) LIMIT 5".to_owned(),
     }
 }
