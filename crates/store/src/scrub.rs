@@ -54,7 +54,7 @@ impl ShardStore {
     }
 }
 
-/// Index pages are counted through all of a piece's tables. `None` past the last.
+/// Index pages are counted through all of a piece's tables, and then its word file. `None` past the last.
 fn verify_index_page(piece: &Piece, mut index_page: usize) -> Option<Result<u64>> {
     for directory in piece.directories() {
         if index_page < directory.len() {
@@ -62,5 +62,6 @@ fn verify_index_page(piece: &Piece, mut index_page: usize) -> Option<Result<u64>
         }
         index_page -= directory.len();
     }
-    None
+    let Piece::Dictionary(piece) = piece else { return None };
+    piece.word_file.scrub(index_page).map(Ok)
 }

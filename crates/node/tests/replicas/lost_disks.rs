@@ -271,7 +271,10 @@ fn a_power_cut_just_as_a_member_is_added_takes_no_flag() {
         (1..=5).for_each(|node| world.crash(node));
         // A single empty folder would be let in anyway.
         world.disk(4).wipe();
-        restart_all(&cluster, &[1, 2, 3, 5]).await;
+        // A node whose folder has not heard of node 5 waits for it.
+        for node in [1, 2, 3, 5] {
+            cluster.launch(node).await.unwrap();
+        }
         cluster.replacing_lost_disks().restart(4).await.unwrap();
         cluster.wait_ready().await;
         assert_everywhere(&cluster, [5, 0]).await;

@@ -136,13 +136,17 @@ fn the_scrub_finds_a_flipped_bit_in_any_file_and_a_peer_repairs_it() {
         sleep(Duration::from_secs(10)).await;
         for round in 0..6 {
             let (files, before) = (shard_files(world, 4), generation(world, 4));
-            assert!(world.disk(4).corrupt(world.random().choose(&files).unwrap()));
+            let file = world.random().choose(&files).unwrap();
+            assert!(world.disk(4).corrupt(file));
             if round % 2 == 1 {
                 cluster.restart(4).await.unwrap();
             }
-            cluster
-                .wait_until("it is repaired", || generation(world, 4) != before && cluster.node(4).is_ready())
-                .await;
+            // A word file is derived again in its place, and takes no peer.
+            let is_repaired = || match file.ends_with(".words") {
+                true => shard_files(world, 4).contains(file) && !world.disk(4).is_corrupted(file),
+                false => generation(world, 4) != before,
+            };
+            cluster.wait_until("it is repaired", || is_repaired() && cluster.node(4).is_ready()).await;
             sleep(Duration::from_secs(3)).await;
         }
         assert!(!has_problem(&cluster.node(4)));

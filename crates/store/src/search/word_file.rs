@@ -39,6 +39,7 @@ pub(super) struct WordFileRoot {
 
 pub(crate) struct WordFile {
     segments: Vec<Segment>,
+    file: Arc<File>,
     table: Table<WordBlock>,
     pub bytes: u64,
     _charge: Reservation,
@@ -55,14 +56,21 @@ impl WordFile {
             )));
         }
         let _charge = cache.charge(segments.iter().map(Segment::size_bytes).sum());
-        Ok(Self { segments, bytes: file.len()?, table: Table::new(Arc::new(file), blocks, cache), _charge })
+        let file = Arc::new(file);
+        Ok(Self {
+            segments,
+            bytes: file.len()?,
+            table: Table::new(file.clone(), blocks, cache),
+            file,
+            _charge,
+        })
     }
 
     /// For a piece that has nothing to list. It takes no file.
     pub(super) fn without_strings(cache: &Cache) -> Self {
         let file = Arc::new(File::in_memory(Vec::new(), cache.charge(0)));
-        let table = Table::new(file, Directory::default(), cache);
-        Self { segments: Vec::new(), table, bytes: 0, _charge: cache.charge(0) }
+        let table = Table::new(file.clone(), Directory::default(), cache);
+        Self { segments: Vec::new(), file, table, bytes: 0, _charge: cache.charge(0) }
     }
 
     pub(super) fn segments(&self) -> &[Segment] {
@@ -152,6 +160,17 @@ impl WordFileSlot {
 
     pub(super) fn set(&self, file: Option<WordFile>) {
         *self.0.lock() = file.map_or(Slot::Empty, |file| Slot::Open(Arc::new(file)));
+    }
+
+    /// Checks one index page on the disk, or after the last the root, and returns the bytes read. Damage is mended here alone, so it
+    /// is no error.
+    pub fn scrub(&self, index_page: usize) -> Option<u64> {
+        let words = self.get().filter(|it| it.bytes > 0 && index_page <= it.table.index_pages().len())?;
+        let checked = match words.table.index_pages() {
+            pages if index_page < pages.len() => pages.verify_index_page(&words.file, index_page, usize::MAX),
+            _ => unseal_as::<WordFileRoot>(&words.file).map(|_| 0),
+        };
+        checked.inspect_err(|error| self.give_up(&words, error)).ok()
     }
 
     /// Has `file`, which could not be read, built again.
