@@ -136,7 +136,7 @@ pub struct Cluster {
     port: Port,
     env: Vec<(String, OsString)>,
     /// Sent with every request and command.
-    token: Option<String>,
+    pub token: Option<String>,
     /// As they were at the start, for what does not change.
     nodes: Vec<NodeStatus>,
 }

@@ -49,6 +49,9 @@ enum Command {
     /// Load a backup into an empty cluster of any size
     #[command(after_help = "Exit status 0: restored; 1: nothing changed; 3: the outcome is unknown.")]
     Restore(client::Bulk<hexad_load::RestoreArgs>),
+    /// Name snapshots, and keep them for as long as they have a name
+    #[command(subcommand)]
+    Tag(client::tag::Command),
     /// Write the benchmark's graph as N-Triples
     Generate(hexad_bench::GenerateArgs),
     /// Drive the benchmark's traffic against any SPARQL endpoint, and check the answers
@@ -118,6 +121,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Dump(bulk) => block_on(bulk.dump())?,
         Command::Backup(bulk) => block_on(bulk.run(hexad_load::backup))??,
         Command::Restore(bulk) => return block_on(bulk.run(hexad_load::restore)),
+        Command::Tag(command) => block_on(command.run())?,
         Command::Generate(args) => args.run()?,
         Command::Bench(args) => args.run()?,
         Command::Token(command) => block_on(command.run())?,

@@ -168,7 +168,11 @@ pub fn run(args: Args) -> Result<()> {
             "warning: no commit log could be used, so any writes that the shards had yet to sync are lost."
         );
     }
-    println!("Recovered up to commit {}. Node {} holds the commit log.", plan.commit, plan.voter());
+    println!(
+        "Recovered up to commit {}. Node {} holds the commit log.",
+        plan.number_of(plan.commit),
+        plan.voter()
+    );
     println!("It is now {}.", plan.epoch);
     println!("Writes that only the absent folders hold are dropped, even if they were acknowledged.");
     if !silent.is_empty() {

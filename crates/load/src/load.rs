@@ -92,7 +92,12 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
     let Some(session) = &session.map_err(Failure::NothingChanged)? else {
         let commit =
             steps.run("commit", Amount::Pieces(1), |progress| write(cluster, &parsed, settings, progress))?;
-        return Ok(Report { commit, quads, staged: None, times: steps.times });
+        return Ok(Report {
+            commit: cluster.layout().timeline.number_of(commit),
+            quads,
+            staged: None,
+            times: steps.times,
+        });
     };
     session.while_alive(|| {
         let abort = |error| {
@@ -116,7 +121,12 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
         let staged_bytes = runs.files.values().flatten().map(|file| file.bytes.len()).sum();
         let staged =
             StagedReport { new_terms, lost_races, staged_bytes, scratch_peak_bytes: space.peak_bytes() };
-        Ok(Report { commit, quads, staged: Some(staged), times: steps.times })
+        Ok(Report {
+            commit: cluster.layout().timeline.number_of(commit),
+            quads,
+            staged: Some(staged),
+            times: steps.times,
+        })
     })
 }
 

@@ -47,7 +47,7 @@ pub use loads::{
 };
 pub use record::{
     Additions, IdempotencyKey, KeyState, Outcome, ReadPattern, ReadPoint, Reads, Record, SeenGraph,
-    ShardEvent, SizeBound, StagedChanges, Tick, Trimmed, Witness, Write,
+    ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness, Write,
 };
 pub use sequencer::ClearRoom;
 pub use state::StoreId;

@@ -71,6 +71,26 @@ pub enum Record {
         name: String,
         iri: Option<String>,
     },
+    Timeline(TimelineChange),
+}
+
+/// A change to which past snapshots are kept.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum TimelineChange {
+    /// Fails unless the snapshot is still kept, and the name is free.
+    AddTag {
+        name: String,
+        commit: Commit,
+    },
+    DeleteTag {
+        name: String,
+    },
+    /// Gives up the snapshots that were replaced this long ago. It is refused if there is nothing to do.
+    Age {
+        kept_ms: u64,
+        /// Clients may not have seen a later commit yet, so none of those has replaced a snapshot.
+        readable: Commit,
+    },
 }
 
 impl Record {
@@ -81,6 +101,7 @@ impl Record {
         // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
         match self {
             Self::SetPrefix { .. } => Format::V14,
+            Self::Timeline(_) => hexad_model::Timeline::SINCE,
             Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
             Self::SetToken { token: Some(token), .. } if token.has_limits() => Format::V14,
             Self::Write(_)
@@ -176,6 +197,7 @@ impl Record {
                 }
                 Self::SetBands(bands) => named::size_bytes(bands),
                 Self::SetPrefix { name, iri } => name.len() + iri.as_ref().map_or(0, String::len),
+                Self::Timeline(_) => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,

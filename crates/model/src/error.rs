@@ -72,6 +72,9 @@ pub enum Error {
     /// The client has no right to do this. Nothing changed.
     #[error("{0}")]
     Forbidden(String),
+    /// The past snapshot that was asked for is no longer kept.
+    #[error("{0}")]
+    Gone(String),
 }
 
 impl Error {

@@ -25,6 +25,7 @@ pub mod rdf_1_2;
 mod resolution;
 mod rights;
 mod term;
+mod timeline;
 mod token;
 mod validity;
 
@@ -49,6 +50,7 @@ pub use raft_terms::RaftTerms;
 pub use resolution::{iri_of_url, resolve_iri};
 pub use rights::{AllowedGraphs, GraphRights, GraphRule};
 pub use term::{TERM_BYTES_MAX, Term, TermList, TermParts, TermRef};
+pub use timeline::{CommitNumber, FLOOR_STEPS, SnapshotName, TAGS_MAX, Timeline};
 pub use token::{AccessPolicy, Role, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Token, Tokens};
 pub use validity::{
     RDF_NAMESPACE, is_rdf_xml_syntax_name, is_xml_name, is_xml_name_part, is_xml_name_start,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Prefixes, Tokens};
+use crate::{AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Prefixes, Timeline, Tokens};
 
 pub type NodeId = u32;
 
@@ -243,6 +243,8 @@ pub struct Layout {
     pub retired: BTreeSet<NodeId>,
     /// `None` while the policy that the cluster was founded with is in force.
     pub access: Option<Arc<AccessPolicy>>,
+    #[serde(default, skip_serializing_if = "Timeline::is_blank")]
+    pub timeline: Arc<Timeline>,
     /// Nothing of a later format is stored or sent. It never falls.
     #[serde(default)]
     pub format: Format,
@@ -265,6 +267,7 @@ impl Layout {
             awaits_second_zone: false,
             retired: BTreeSet::new(),
             access: None,
+            timeline: Arc::default(),
             format: Format::FIRST,
             bands: Bands::NONE,
             prefixes: Arc::default(),

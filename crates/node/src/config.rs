@@ -35,9 +35,12 @@ pub struct NodeConfig {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The longest that a query may run, and so how long overwritten versions are kept.
+    /// The longest that a query may run, and so the least for which overwritten versions are kept.
     #[serde(with = "humantime_serde")]
     pub query_time_max: Duration,
+    /// For how long a snapshot can be asked for after a write has replaced it. The log's leader decides.
+    #[serde(with = "humantime_serde")]
+    pub history: Duration,
     /// The most memory that one operator of a query takes before it spills, if the budget allows that much.
     pub operator_bytes_max: usize,
     /// The most rows that the operators of a query pass on at a time.
@@ -93,6 +96,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             query_time_max: Duration::from_secs(600),
+            history: Duration::from_secs(3600),
             operator_bytes_max: 1 << 30,
             batch_rows_max: 64 << 10,
             scramble_plans: false,

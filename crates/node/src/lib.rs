@@ -8,6 +8,7 @@
 //! - `update` runs SPARQL Update on top of queries and writes.
 //! - [`load`] keeps the files of bulk loads until the log adopts them.
 //! - [`backup`] writes shards' files to a folder or S3, and makes a load of them again.
+//! - `history` keeps and names past snapshots.
 //! - `hubs` finds objects that have outgrown their shard, and spreads them.
 //! - `placement` decides where shards live, and moves them as nodes come and go.
 //! - `status` says how this node is doing.
@@ -17,6 +18,7 @@
 pub mod backup;
 mod config;
 mod hand_over;
+mod history;
 mod hubs;
 mod late_log;
 pub mod load;

@@ -121,6 +121,7 @@ impl Node {
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
         tasks.spawn(crate::load::expire_overlong(node.clone())).detach();
         tasks.spawn(crate::load::remove_ended(node.clone())).detach();
+        tasks.spawn(crate::history::keep_raising_floor(node.clone())).detach();
         tasks.spawn(hubs::tend(node.clone())).detach();
         Ok(node)
     }

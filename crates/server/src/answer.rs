@@ -9,7 +9,7 @@ use axum::http::{HeaderName, HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use hexad_log::{IdempotencyKey, ReadPoint};
-use hexad_model::{AnswerRows, Commit, Error};
+use hexad_model::{AnswerRows, CommitNumber, Error, SnapshotName};
 use hexad_node::{AnswerSink, Explain, GraphDigest, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest};
 use hexad_sparql::Update;
 use tokio::sync::mpsc;
@@ -27,7 +27,7 @@ use crate::running::Job;
 use crate::sink::{Destination, Sink, Streamed};
 use crate::{Problem, Server, guard, negotiation, unsupported};
 
-const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
+pub const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
 const DELETES: HeaderName = HeaderName::from_static("hexad-deletes");
 const INSERTS: HeaderName = HeaderName::from_static("hexad-inserts");
 const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
@@ -83,6 +83,7 @@ impl Question {
             negotiation::by_header(&shape, &header_list(&head.headers, header::ACCEPT))?
         };
         let union = parameters.take_flag("union-default-graph")?;
+        let at = parameters.take("at")?.map(|name| name.parse()).transpose()?;
         parameters.refuse_unsupported("a query")?;
         unsupported::refuse_headers(&head.headers)?;
         let request = QueryRequest {
@@ -94,7 +95,7 @@ impl Question {
             restartable: !streams,
             client: job.client.to_string(),
             scope: ReadScope {
-                snapshot: SnapshotChoice::Latest,
+                snapshot: at.map_or(SnapshotChoice::Latest, SnapshotChoice::Past),
                 graphs: Client::of(head).graphs.read.clone(),
             },
             overlay: None,
@@ -123,13 +124,17 @@ impl Question {
 
     /// Confirms the snapshot of a streamed answer, once, so that other queries can read it too.
     pub async fn snapshot(&mut self, server: &Server) -> Result<ReadPoint, Problem> {
-        if let Some(point) = self.confirmed {
-            return Ok(point);
-        }
         let asked_at = Instant::now();
-        let point = server.node.read_commit(self.job.deadline).await?;
+        let latest = match self.confirmed {
+            Some(point) => point,
+            None => *self.confirmed.insert(server.node.read_commit(self.job.deadline).await?),
+        };
         self.request.held_up += asked_at.elapsed();
-        Ok(*self.confirmed.insert(point))
+        let SnapshotChoice::Past(name) = &mut self.request.scope.snapshot else { return Ok(latest) };
+        let point = server.node.past_point(name, latest).await?;
+        // A tag may be deleted, and given to another commit.
+        *name = SnapshotName::Number(server.node.number_of(point.commit));
+        Ok(point)
     }
 
     /// The response, and its digest if that was asked for.
@@ -160,25 +165,28 @@ impl Question {
             Ok(Digesting { sink, digest: self.wants_digest.then(GraphDigest::default) })
         };
         let answer = server.node.query_from(self.confirmed, self.request, new_sink).await?;
-        let Digesting { sink, digest } = answer.sink;
+        let (Digesting { sink, digest }, commit) = (answer.sink, server.node.number_of(answer.commit));
         let Destination::Spool { spool, gzip, .. } = sink.finish().await? else {
             let json =
                 serde_json::to_vec(&answer.explain).map_err(|error| Error::Internal(error.to_string()))?;
             let body = server.spools.respond_with(&self.connection, json).await?;
             let media_type = [(header::CONTENT_TYPE, "application/json")];
-            return Ok((([(COMMIT, answer.commit)], media_type, body).into_response(), None));
+            return Ok((([(COMMIT, commit)], media_type, body).into_response(), None));
         };
         let length = [(header::CONTENT_LENGTH, spool.len_bytes())];
-        let response = respond(self.format, answer.commit, gzip.is_some(), spool.into_body());
+        let response = respond(self.format, commit, gzip.is_some(), spool.into_body());
         Ok(((length, response).into_response(), digest))
     }
 
     /// The status line waits for the first chunk, so a query that fails early still gets its proper status.
     async fn streamed(mut self, server: &Arc<Server>) -> Result<Response, Problem> {
         let read_point = self.snapshot(server).await?;
-        let (format, commit, connection) = (self.format, read_point.commit, self.connection.clone());
+        let (format, commit, connection) =
+            (self.format, server.node.number_of(read_point.commit), self.connection.clone());
         let mut gzip = self.may_gzip.then(Gzip::new);
-        self.request.scope.snapshot = SnapshotChoice::Fixed(read_point);
+        if let SnapshotChoice::Latest = self.request.scope.snapshot {
+            self.request.scope.snapshot = SnapshotChoice::Fixed(read_point);
+        }
 
         let (sender, mut receiver) = mpsc::channel(STREAM_CHUNKS_AHEAD);
         let task = server.node.env().tasks.spawn(self.stream_to(server.clone(), sender));
@@ -229,7 +237,7 @@ impl Question {
     }
 }
 
-fn respond(format: Format, commit: Commit, is_gzipped: bool, body: Body) -> Response {
+fn respond(format: Format, commit: CommitNumber, is_gzipped: bool, body: Body) -> Response {
     let mut response = Response::new(body);
     let headers = response.headers_mut();
     headers.reserve(HEADERS_USUAL);

@@ -45,6 +45,7 @@ pub struct ClientKey(Result<Option<LookUp>, Problem>);
 struct LookUp {
     /// A cryptographic hash of the token and the key, so that nobody can aim at another token's key.
     name: String,
+    log: hexad_log::Log,
     state: Task<Result<KeyState, Error>>,
 }
 
@@ -61,7 +62,7 @@ impl ClientKey {
                     false => log.look_up_key(&asked, commit, deadline).await,
                 }
             };
-            LookUp { name, state: server.node.env().tasks.spawn(state) }
+            LookUp { name, log: server.node.log().clone(), state: server.node.env().tasks.spawn(state) }
         };
         Self(key_name(head).map(|name| name.map(start)))
     }
@@ -77,7 +78,7 @@ impl ClientKey {
         parts: &[&[u8]],
         last: Option<(Contents, &Tasks)>,
     ) -> Result<Option<RequestKey>, Problem> {
-        let Some(LookUp { name, state }) = self.0? else { return Ok(None) };
+        let Some(LookUp { name, state, .. }) = self.0? else { return Ok(None) };
         let mut hasher = Xxh3Default::new();
         for part in parts {
             hasher.update(&(part.len() as u64).to_le_bytes());
@@ -100,12 +101,15 @@ impl ClientKey {
                 | StatusCode::UNPROCESSABLE_ENTITY
                 | StatusCode::TOO_MANY_REQUESTS
         );
-        let (true, Ok(Some(LookUp { state, .. }))) = (could_be_read_before, self.0) else { return problem };
+        let (true, Ok(Some(LookUp { state, log, .. }))) = (could_be_read_before, self.0) else {
+            return problem;
+        };
         match state.await {
             Ok(KeyState::Unused { .. }) => problem,
             Ok(KeyState::Used { commit, .. }) => Error::Timeout(format!(
-                "a request with this Idempotency-Key made commit {commit}, and this one could not be read to compare \
+                "a request with this Idempotency-Key made commit {}, and this one could not be read to compare \
                  the two: {}",
+                log.layout().timeline.number_of(commit),
                 problem.detail
             ))
             .into(),
@@ -164,33 +168,41 @@ impl RequestKey {
     }
 
     /// What an earlier sending did, if `state` shows one. It is an error if another request has used the key.
-    fn earlier(&self, state: KeyState) -> Result<Option<Written>, Error> {
+    fn earlier(&self, server: &Server, state: KeyState) -> Result<Option<Written>, Error> {
         match state {
             KeyState::Unused { .. } => Ok(None),
             KeyState::Used { commit, fingerprint } if fingerprint & !ABSENT_BIT == self.fingerprint => {
-                Ok(Some(Written { commit, was_graph_absent: fingerprint & ABSENT_BIT != 0, counts: None }))
+                Ok(Some(Written {
+                    commit: server.node.number_of(commit),
+                    was_graph_absent: fingerprint & ABSENT_BIT != 0,
+                    counts: None,
+                }))
             }
-            KeyState::Used { commit, .. } => Err(Error::KeyReused { commit }),
+            KeyState::Used { commit, .. } => Err(Error::KeyReused { commit: server.node.number_of(commit) }),
         }
     }
 }
 
-/// Runs `write`, unless its `key` shows that it has been committed before.
+/// Runs `write`, unless its `key` shows that it has been committed before. The result has the commit's number for clients.
 pub async fn write_once(
     server: &Server,
     key: Option<&RequestKey>,
     deadline: Instant,
     write: impl Future<Output = Result<Written, Problem>>,
 ) -> Result<Written, Problem> {
+    let write = async {
+        write.await.map(|written| Written { commit: server.node.number_of(written.commit), ..written })
+    };
     let Some(key) = key else { return write.await };
-    if let Some(written) = key.earlier(key.state)? {
+    if let Some(written) = key.earlier(server, key.state)? {
         return Ok(written);
     }
     match write.await {
         // Another sending may have committed meanwhile, and may even be why this one fails.
         Err(problem) if problem.status.is_client_error() => {
             let log = server.node.log();
-            key.earlier(log.look_up_new_key(&key.name, log.known_commit(), deadline).await?)?.ok_or(problem)
+            key.earlier(server, log.look_up_new_key(&key.name, log.known_commit(), deadline).await?)?
+                .ok_or(problem)
         }
         outcome => outcome,
     }

@@ -18,6 +18,7 @@ mod documents;
 mod graph_store;
 mod guard;
 mod gzip;
+mod history;
 mod hosts;
 mod idempotency;
 mod limits;

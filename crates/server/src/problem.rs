@@ -66,6 +66,7 @@ impl From<Error> for Problem {
         let status = match &error {
             Error::Syntax { .. } | Error::Invalid(_) => StatusCode::BAD_REQUEST,
             Error::Forbidden(_) => StatusCode::FORBIDDEN,
+            Error::Gone(_) => StatusCode::GONE,
             Error::Conflict(_) => StatusCode::CONFLICT,
             Error::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             Error::OverBudget(_) | Error::Crowded(_) | Error::KeyReused { .. } => {

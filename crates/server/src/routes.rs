@@ -19,8 +19,8 @@ use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
 use crate::{
-    Problem, Role, Server, admin, description, graph_store, guard, metrics, prefixes, probes, protocol,
-    workbench,
+    Problem, Role, Server, admin, description, graph_store, guard, history, metrics, prefixes, probes,
+    protocol, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -108,6 +108,8 @@ pub fn router(server: &Arc<Server>) -> Router {
         .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
         .merge(needing(Role::Read, prefixes::reader_routes()))
         .merge(needing(Role::Admin, prefixes::admin_routes()))
+        .merge(needing(Role::Read, history::routes()))
+        .merge(needing(Role::Admin, history::admin_routes()))
         .merge(needing(Role::Write, admin::confined_routes()))
         .merge(needing(Role::Admin, admin::routes()))
         .fallback(async |uri: Uri| {

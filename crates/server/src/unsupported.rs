@@ -23,7 +23,7 @@ const OFF: &[&str] = &["false", "0", "off", "no", "none"];
 /// As the unused fields of an HTML form are.
 const EMPTY: &[&str] = &[""];
 
-const LATEST: &str = "leave it out to use the latest commit, which is the only one that can be asked for";
+const LATEST: &str = "leave it out to use the latest commit. A query or GET /store reads an earlier one with at=COMMIT or at=TAG";
 const STORED: &str = "leave it out to match only stored triples, and follow hierarchies with a path such as \
                       rdf:type/rdfs:subClassOf*";
 const ONE_DATASET: &str = "a cluster has one dataset; choose its graphs with default-graph-uri, named-graph-uri or \

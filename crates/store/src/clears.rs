@@ -13,6 +13,7 @@ use rustc_hash::FxBuildHasher;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Retained;
 use crate::entry::Entry;
 
 /// The most memory that a shard takes for one clear, with its place in a hash table.
@@ -110,6 +111,19 @@ impl ClearLog {
             });
         }
         kept
+    }
+
+    /// Drops each clear that no snapshot sees without a later one of the same graph. A tag keeps the runs from before
+    /// it, and so all later clears, which would otherwise pile up for as long as it stays.
+    pub fn without_repeats(self, retained: &Retained) -> Self {
+        if retained.tagged.is_empty() {
+            return self;
+        }
+        self.filtered(|commit, target| {
+            let key = if let GraphTarget::One(graph) = target { graph } else { NAMED_GRAPHS };
+            let first_reader = retained.first_with(commit);
+            self.segments.iter().rev().find_map(|it| it.cleared_at(key, first_reader)) == Some(commit)
+        })
     }
 
     /// Merging neighbours of like size keeps their number logarithmic.

@@ -7,26 +7,49 @@
 use std::slice;
 use std::sync::Arc;
 
-use hexad_model::{Commit, Error, Id, Quad, Result, ShardId, Side};
+use hexad_model::{Commit, Error, Id, Quad, Result, ShardId, Side, Timeline};
 
-use crate::ShardStore;
 use crate::compaction::{DictionaryMerge, for_each_batch};
 use crate::entry::Entry;
 use crate::folder::NewFolder;
 use crate::manifest::Manifest;
 use crate::piece::Piece;
 use crate::run::{DictionaryRun, IndexRun, Run, Runs};
+use crate::{Retained, ShardStore};
+
+/// What a derived store gets of one version of a quad.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Inherited {
+    Version,
+    /// The version has moved the quad elsewhere, so it only ends the earlier ones.
+    Tombstone,
+    Nothing,
+}
 
 impl ShardStore {
     /// Writes a durable store for `child` in `dir`, replacing anything there. It holds the quads visible at
-    /// `at` that `keep` accepts and the terms that its buckets had then, and cannot be read at an earlier commit. This
-    /// store goes on working.
+    /// `at` that `keep` accepts and the terms that its buckets had then. Where the format allows, it retains the earlier
+    /// snapshots too. This store goes on working.
     pub fn derive(
         &self,
         dir: &str,
         child: ShardId,
         at: Commit,
         keep: impl Fn(Side, Quad) -> bool,
+    ) -> Result<()> {
+        let inherited =
+            |side, quad, _| if keep(side, quad) { Inherited::Version } else { Inherited::Nothing };
+        self.derive_by_version(dir, child, at, inherited)
+    }
+
+    /// As [`Self::derive`], but each version is judged with its commit. That need only be right for the snapshots that
+    /// were [retained](Self::retained) before the call, and for `at`.
+    pub fn derive_by_version(
+        &self,
+        dir: &str,
+        child: ShardId,
+        at: Commit,
+        inherited: impl Fn(Side, Quad, Commit) -> Inherited,
     ) -> Result<()> {
         self.snapshot(at)?;
         if self.durable() < at {
@@ -43,7 +66,7 @@ impl ShardStore {
         let (mut runs, _charge) = (Runs::default(), self.charge_merge());
         for run in source_runs.iter() {
             let pieces = run.pieces().into_iter().filter_map(Run::of).map(|alone| match alone {
-                Run::Index(alone) => self.wanted_entries(&mut folder, &alone, at, &keep),
+                Run::Index(alone) => self.wanted_entries(&mut folder, &alone, at, &inherited),
                 Run::Dictionary(alone) => self.wanted_terms(&mut folder, &alone, child, at),
             });
             let pieces = pieces.collect::<Result<Vec<_>>>()?;
@@ -53,6 +76,11 @@ impl ShardStore {
             shard: child,
             durable: at,
             horizon: at,
+            retained: (self.disk.format().get() >= Timeline::SINCE).then(|| {
+                let Retained { oldest, tagged, layout_version } =
+                    source.retained().shared_with(&self.retained());
+                Retained::new(oldest.min(at), tagged.iter().copied(), layout_version.min(at))
+            }),
             next_run_number: folder.next_number,
             runs: runs.names(),
             clears: source.clears.filtered(|commit, _| commit <= at),
@@ -74,29 +102,42 @@ impl ShardStore {
         Ok((on_disk.manifest.clone(), on_disk.runs.clone()))
     }
 
-    /// A piece with the entries up to `at` that `keep` accepts, of a run that has only one.
+    /// A piece with the entries up to `at` that are `inherited`, of a run that has only one.
     fn wanted_entries(
         &self,
         folder: &mut NewFolder<'_>,
         run: &Arc<IndexRun>,
         at: Commit,
-        keep: impl Fn(Side, Quad) -> bool,
+        inherited: impl Fn(Side, Quad, Commit) -> Inherited,
     ) -> Result<Option<Piece>> {
         let order = run.order;
-        let is_wanted =
-            |entry: &&Entry| entry.commit() <= at && keep(order.side(), order.quad(entry.columns.map(Id)));
-        let (mut wanted, mut seen) = (0, 0);
+        let wanted_of = |entry: &Entry| match inherited(
+            order.side(),
+            order.quad(entry.columns.map(Id)),
+            entry.commit(),
+        ) {
+            _ if entry.commit() > at => None,
+            Inherited::Version => Some(*entry),
+            Inherited::Tombstone => Some(Entry::new(entry.columns, entry.commit(), false)),
+            Inherited::Nothing => None,
+        };
+        let (mut wanted, mut unchanged, mut seen) = (0, 0, 0);
         for_each_batch(run, |entries| {
-            (wanted, seen) = (wanted + entries.iter().filter(is_wanted).count(), seen + entries.len());
-            Ok(wanted == 0 || wanted == seen)
+            for entry in entries {
+                let new = wanted_of(entry);
+                (wanted, unchanged) =
+                    (wanted + usize::from(new.is_some()), unchanged + usize::from(new == Some(*entry)));
+            }
+            seen += entries.len();
+            Ok(wanted == 0 || unchanged == seen)
         })?;
-        if wanted == 0 || wanted == seen {
+        if wanted == 0 || unchanged == seen {
             return Ok((wanted > 0).then(|| Piece::Index(run.pieces[0].clone())));
         }
         self.check_room_to_write(run.bytes())?;
         let mut writer = folder.create()?.into_run(order);
         for_each_batch(run, |entries| {
-            entries.iter().filter(is_wanted).try_for_each(|entry| writer.push_entry(*entry)).map(|()| true)
+            entries.iter().filter_map(wanted_of).try_for_each(|entry| writer.push_entry(entry)).map(|()| true)
         })?;
         writer.finish()?.finish()?;
         folder.open_created(None).map(Some)

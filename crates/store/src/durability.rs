@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hexad_model::{Commit, Error, Format, GraphTarget, Id, Order, Result, ShardChanges, ShardId, TermRef};
 use hexad_runtime::{DiskMutex, Pool, Reservation};
 
+use crate::Retained;
 use crate::compaction::{MERGE_MEMORY_BYTES, Progress, merge_next};
 use crate::entry::Entry;
 use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
@@ -43,7 +44,8 @@ pub(crate) struct NewPiece {
 /// One replacement of the manifest.
 struct Change {
     durable: Commit,
-    horizon: Commit,
+    /// What the new pieces were written for.
+    retained: Retained,
     /// Where the new pieces go, if a merge wrote them. Otherwise each is a run at the end of its list.
     merge: Option<Progress>,
     /// The numbers that the [unlisted](crate::unlisted) runs have in the folder, each with the commit that adopted it.
@@ -130,7 +132,7 @@ impl ShardStore {
         }
         let change = Change {
             durable: commit,
-            horizon: 0,
+            retained: Retained::default(),
             merge: None,
             listed,
             added,
@@ -215,7 +217,7 @@ impl ShardStore {
             .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)))?;
         self.publish(Change {
             durable: commit,
-            horizon: 0,
+            retained: Retained::default(),
             merge: None,
             listed: Vec::new(),
             added,
@@ -250,7 +252,7 @@ impl ShardStore {
         }
         self.publish(Change {
             durable: commit,
-            horizon: 0,
+            retained: Retained::default(),
             merge: None,
             listed: Vec::new(),
             added,
@@ -263,11 +265,11 @@ impl ShardStore {
         &self,
         progress: Progress,
         added: Vec<NewPiece>,
-        horizon: Commit,
+        retained: Retained,
     ) -> Result<()> {
         self.publish(Change {
             durable: 0,
-            horizon,
+            retained,
             merge: Some(progress),
             listed: Vec::new(),
             added,
@@ -320,6 +322,8 @@ impl ShardStore {
         let clears = clears.filtered(|commit, target| {
             commit <= durable && runs.indexes.iter().flatten().any(|run| run.is_touched_by(commit, target))
         });
+        let retained = on_disk.manifest.retained().shared_with(&change.retained);
+        let horizon = on_disk.manifest.horizon.max(retained.oldest);
         let lineage = if durable > on_disk.manifest.durable {
             self.state.lock().lineage.through(durable)
         } else {
@@ -328,10 +332,11 @@ impl ShardStore {
         let manifest = Manifest {
             shard: self.shard(),
             durable,
-            horizon: on_disk.manifest.horizon.max(change.horizon),
+            horizon,
             next_run_number: self.next_run_number.load(Relaxed),
             runs: runs.names(),
-            clears,
+            clears: clears.without_repeats(&retained),
+            retained: Some(retained).filter(|it| *it != Retained::from(horizon)),
             lineage,
         };
         on_disk.maybe_listed.extend(numbers);

@@ -9,7 +9,7 @@
 //!
 //! It is a log-structured merge tree without a log of its own. After a crash it reopens at
 //! [`ShardStore::durable`], and the commit log replays the rest. Every entry carries the commit that made it,
-//! so any commit from the horizon on can be read as a [`Snapshot`].
+//! so any commit that is [`Retained`] can be read as a [`Snapshot`].
 //!
 //! To read the code, start at `store`, then follow a query through `snapshot`, `scan`, `file` and `codec`,
 //! and a write through `memtable`, `durability` and `compaction`. `run` shows how runs are made of files.
@@ -35,6 +35,7 @@ mod manifest;
 mod memtable;
 mod piece;
 mod repair;
+mod retained;
 mod run;
 mod scan;
 mod scrub;
@@ -50,6 +51,7 @@ pub use clears::CLEAR_BYTES_MAX;
 pub use codec::exercise_decoders;
 pub use compaction::{IsUpper, Separation};
 pub use copy::{Checkpoint, highest_ids_in};
+pub use derive::Inherited;
 pub use estimate::Estimate;
 pub use extract::{ExtractedFiles, Extraction};
 pub use file::{DictionaryWriter, RunWriter, verify_file};
@@ -58,6 +60,7 @@ pub use piece::{PIECE_BYTES_MAX, PIECE_BYTES_MIN, PIECES_SINCE};
 pub use repair::{
     Damage, DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in,
 };
+pub use retained::Retained;
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
 pub use search::{Candidates, Indexing, SearchEstimate};

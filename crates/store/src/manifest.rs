@@ -9,10 +9,10 @@ use hexad_runtime::Disk;
 use hexad_stored::{Found, Stored, encode_record, rows};
 use serde::{Deserialize, Serialize};
 
-use crate::Cache;
 use crate::clears::ClearLog;
 use crate::piece::{Piece, PieceName, RUN_EXTENSION, piece_name};
 use crate::run::Runs;
+use crate::{Cache, Retained};
 
 /// The manifest's name within a store's folder. A copy of a store is whole once this is written.
 pub const MANIFEST_FILE: &str = "manifest";
@@ -51,8 +51,10 @@ impl Lineage {
 pub(crate) struct Manifest {
     pub shard: ShardId,
     pub durable: Commit,
-    /// The runs have lost the history before this.
+    /// The runs have lost the history before this, unless it is `retained`.
     pub horizon: Commit,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retained: Option<Retained>,
     /// A name that was once listed is never used again, so a peer that copies in rounds can go by names.
     pub next_run_number: u64,
     /// Within each list the oldest run comes first, and within each run the piece with the lowest keys.
@@ -74,11 +76,16 @@ impl Manifest {
             shard,
             durable: 0,
             horizon: 0,
+            retained: None,
             next_run_number: 0,
             runs: Vec::new(),
             clears: ClearLog::default(),
             lineage: Lineage::default(),
         }
+    }
+
+    pub fn retained(&self) -> Retained {
+        self.retained.clone().unwrap_or_else(|| Retained::from(self.horizon))
     }
 
     /// `None` if there is no such file. It fails if any byte of the file is damaged.

@@ -18,7 +18,7 @@ use crate::piece::RUN_EXTENSION;
 use crate::run::Runs;
 use crate::snapshot::View;
 use crate::unlisted::Unlisted;
-use crate::{Cache, Snapshot};
+use crate::{Cache, Retained, Snapshot};
 
 /// A memtable is merged with the next once that is this many times smaller, or larger.
 const MEMTABLE_SIZE_RATIO: usize = 4;
@@ -56,6 +56,7 @@ pub(crate) struct State {
     pub applied: Commit,
     pub durable: Commit,
     pub horizon: Commit,
+    pub retained: Retained,
     /// The memtables up to this commit are being flushed, and must not be merged with later ones.
     pub flushing: Commit,
     /// It may run ahead of `applied`, but never lags behind it.
@@ -158,6 +159,7 @@ impl ShardStore {
             applied: manifest.durable,
             durable: manifest.durable,
             horizon: manifest.horizon,
+            retained: manifest.retained(),
             flushing: 0,
             lineage: manifest.lineage.clone(),
         };
@@ -198,15 +200,9 @@ impl ShardStore {
         self.state.lock().durable
     }
 
-    /// The oldest commit that a snapshot can be taken at.
+    /// The oldest commit that the store can be rolled back to, or split at.
     pub fn horizon(&self) -> Commit {
         self.state.lock().horizon
-    }
-
-    /// Lets compaction forget the history before `commit`. Snapshots that exist are not affected.
-    pub fn set_horizon(&self, commit: Commit) {
-        let mut state = self.state.lock();
-        state.horizon = commit.min(state.applied).max(state.horizon);
     }
 
     /// Records where the next commits come from. It must be called before they are applied, since the store may
@@ -236,11 +232,12 @@ impl ShardStore {
         self.state.lock().layers.clone()
     }
 
-    /// The horizon that merges may use. It stops at the durable commit: a later clear must not remove entries
+    /// The snapshots that merges must leave. They include the durable commit's: a later clear must not remove entries
     /// from the runs, because after a crash the store is read again from before that clear.
-    pub(crate) fn layers_and_horizon(&self) -> (Arc<Layers>, Commit) {
+    pub(crate) fn layers_and_retained(&self) -> (Arc<Layers>, Retained) {
         let state = self.state.lock();
-        (state.layers.clone(), state.horizon.min(state.durable))
+        let oldest = state.retained.oldest.min(state.durable);
+        (state.layers.clone(), Retained { oldest, ..state.retained.clone() })
     }
 
     /// Changes the layers under the lock, and frees the old ones outside it.
@@ -340,8 +337,9 @@ impl ShardStore {
     pub fn snapshot(&self, at: Commit) -> Result<Snapshot> {
         let state = self.state.lock();
         let (layers, horizon, applied) = (state.layers.clone(), state.horizon, state.applied);
+        let is_retained = state.retained.contains(at);
         drop(state);
-        if !(horizon..=applied).contains(&at) {
+        if !is_retained || at > applied {
             let shard = self.shard;
             return Err(Error::Unavailable(format!(
                 "commit {at} is outside the history of shard {shard}, which runs from {horizon} to {applied}"

@@ -98,7 +98,9 @@ fn a_backup_under_writes_restores_to_one_snapshot_on_a_cluster_of_another_size()
 /// The dump is held up by its reader, for longer than old versions are kept for queries.
 #[test]
 fn a_slow_dump_keeps_its_snapshot_while_everything_is_dropped_and_its_endpoint_dies() {
-    let cluster = loaded(Cluster::builder().set("query_time_max", "2s").set("flush_interval", "200ms"));
+    let cluster = loaded(
+        Cluster::builder().set("query_time_max", "2s").set("history", "0s").set("flush_interval", "200ms"),
+    );
     let before = dump(&cluster);
     let mut command = hexad();
     command.args(["dump", "--threads=1", "--endpoint", cluster.url(1)]).stdout(Stdio::piped());

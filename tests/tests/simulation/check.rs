@@ -44,6 +44,12 @@ pub fn errors_are_allowed(history: &History) -> Result<Tally, String> {
         .reads
         .iter()
         .try_for_each(|read| error_is_allowed("queries", &read.text, &read.exchange, &mut tally))?;
+    for Read { text, exchange } in &history.past_reads {
+        match exchange.outcome {
+            Err(Error::Gone(_)) => tally.count("past snapshots that were gone", 1),
+            _ => error_is_allowed("queries of past snapshots", text, exchange, &mut tally)?,
+        }
+    }
     Ok(tally)
 }
 
@@ -118,7 +124,7 @@ fn commits_follow_real_time(history: &History) -> Verdict {
 
 fn answers_match_the_serial_order(history: &History, commits: &BTreeMap<Commit, &Write>) -> Verdict {
     let mut reads: Vec<(Commit, &Vec<String>, &Read)> = Vec::new();
-    for read in &history.reads {
+    for read in history.reads.iter().chain(&history.past_reads) {
         reads.extend(read.exchange.outcome.as_ref().ok().map(|(commit, rows)| (*commit, rows, read)));
     }
     reads.sort_by_key(|&(commit, ..)| commit);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AnswerRows, GraphRights, NodeId, Result, TermRef};
-use hexad_node::{AnswerSink, Explain, Node, QueryRequest, ReadScope, UpdateRequest};
+use hexad_model::{AnswerRows, Commit, GraphRights, NodeId, Result, TermRef};
+use hexad_node::{AnswerSink, Explain, Node, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::check::row_text;
@@ -74,6 +74,12 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
 
 /// Whether it succeeded.
 pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
+    read_at(cluster, text, id, SnapshotChoice::Latest).await.is_ok()
+}
+
+/// The commit that it has read.
+pub async fn read_at(cluster: &Cluster, text: &str, id: NodeId, snapshot: SnapshotChoice) -> Result<Commit> {
+    let is_past = matches!(snapshot, SnapshotChoice::Past(_));
     let request = QueryRequest {
         id: 0,
         query: hexad_sparql::parse_query(text, Some(BASE)).expect("it parses").into(),
@@ -82,7 +88,7 @@ pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
         explain: Explain::No,
         restartable: true,
         client: "reader".into(),
-        scope: ReadScope::LATEST,
+        scope: ReadScope { snapshot, ..ReadScope::LATEST },
         overlay: None,
         held_bytes: 0,
         held_up: Duration::ZERO,
@@ -92,9 +98,11 @@ pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
     })
     .await;
     tracing::info!(text, id, outcome = ?exchange.outcome.as_ref().map(|(commit, rows)| (commit, rows.len())), "query");
-    let succeeded = exchange.outcome.is_ok();
-    cluster.history.borrow_mut().reads.push(Read { text: text.to_owned(), exchange });
-    succeeded
+    let commit = exchange.outcome.as_ref().map(|(commit, _)| *commit).map_err(Clone::clone);
+    let history = &mut *cluster.history.borrow_mut();
+    let reads = if is_past { &mut history.past_reads } else { &mut history.reads };
+    reads.push(Read { text: text.to_owned(), exchange });
+    commit
 }
 
 async fn exchange<T, F>(cluster: &Cluster, node: NodeId, request: impl FnOnce(Arc<Node>) -> F) -> Exchange<T>

@@ -70,6 +70,7 @@ impl Cluster {
             flush_interval: Duration::from_millis(pick(&[200, 1000, 5000])),
             log_retained_bytes: pick(&[2 << 10, 16 << 10, 1 << 20]),
             dead_after: Duration::from_secs(pick(&[3, 6, 120])),
+            history: Duration::ZERO,
             query_time_max: Duration::from_secs(pick(&[6, 60])),
             // Slow copies give faults the time to strike in the middle of a move.
             copy_bytes_per_second: pick(&[2 << 10, 16 << 10, 48 << 20]),

@@ -13,6 +13,8 @@ pub struct History {
     pub now: Moment,
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
+    /// Those that named their snapshot.
+    pub past_reads: Vec<Read>,
     pub tally: Tally,
     /// Why the run was cut short, if it was.
     pub failure: Option<String>,

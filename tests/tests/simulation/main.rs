@@ -5,7 +5,7 @@
 //! cluster must recover unaided, and `check` replays the record on an independent engine.
 //!
 //! That is the `scenario`. Others add files that are `unreadable`, `cold_starts` without a voter, a `disaster` that
-//! only one zone survives, `releases` that replace graphs by bulk loads, further `copies`, and an `operator`.
+//! only one zone survives, `releases` that replace graphs by bulk loads, further `copies`, the `past`, and an `operator`.
 //! `two_zones` checks the first promise on the disks, and `dead_nodes` does while no two zones are whole. Each has a
 //! test here, and each test runs all the seeds.
 //!
@@ -28,6 +28,7 @@ mod faults;
 mod history;
 mod lost_members;
 mod operator;
+mod past;
 mod releases;
 mod remains;
 mod requests;
@@ -137,6 +138,14 @@ fn the_promises_hold_when_every_connection_takes_three_seconds_to_open() {
     }
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| scenario(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn past_snapshots_read_as_they_did_under_faults_and_after_a_recovery() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| past::run(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
 }

@@ -121,8 +121,9 @@ impl Planner<'_> {
         for group in groups {
             joins.push(self.expected_steps(group).await?);
         }
+        let commit = self.layout.timeline.number_of(self.context.header.commit);
         // The macro would copy them.
-        let mut explanation = json!({ "commit": self.context.header.commit, "shards": self.shards() });
+        let mut explanation = json!({ "commit": commit, "shards": self.shards() });
         (explanation["plan"], explanation["joins"]) = (plan, joins.into());
         if !self.readable.is_all() {
             explanation["withheld"] =

@@ -5,6 +5,7 @@ mod cut_off;
 pub mod prefix;
 pub mod query;
 mod rows;
+pub mod tag;
 mod text;
 pub mod token;
 pub mod update;

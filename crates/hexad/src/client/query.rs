@@ -20,6 +20,9 @@ pub struct Args {
     /// How to print the answer [default: table on a terminal; tsv or turtle in a pipe]
     #[arg(long, value_enum)]
     format: Option<Format>,
+    /// Read the snapshot of this commit or tag, and not the latest
+    #[arg(long, value_name = "COMMIT|TAG")]
+    at: Option<String>,
     /// Print the plan in place of the answer; `analyze` runs it and adds what each stage really did
     #[arg(long, value_parser = ["plan", "analyze"])]
     explain: Option<String>,
@@ -71,7 +74,7 @@ async fn print_answer(args: &Args, text: String) -> Result<()> {
         .endpoint
         .post_sparql("application/sparql-query", &text, args.text.timeout)?
         .header(ACCEPT, format.accept()))
-    .query(&[("explain", &args.explain)])
+    .query(&[("explain", &args.explain), ("at", &args.at)])
     .query(&[("stream", args.stream)]);
     let mut response = checked(request.send().await?, &text).await?;
     // A proxy's own page must not be printed as the answer.

@@ -36,7 +36,8 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
         .chain(unreadable)
         .filter(|(node, _)| absent.iter().any(|voter| voter.id == *node))
         .map(|(node, reason)| format!("the folder of node {node}, which is set aside, {reason}"));
-    let later = (plan.newest_seen > plan.commit).then(|| format!("some know of commit {}", plan.newest_seen));
+    let later = (plan.newest_seen > plan.commit)
+        .then(|| format!("some know of commit {}", plan.number_of(plan.newest_seen)));
     let losses =
         later.into_iter().chain(plan.doubts.clone()).chain(plan.losses_in(&set_aside)?).chain(unknown);
     let losses: String = losses.map(|loss| format!("\n  {loss}")).collect();
@@ -47,14 +48,14 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
             "a majority of the voters has no sound log at hand: {}. They may have acknowledged writes after commit {}. \
              Give them up only if those logs are gone for good, and not just cut off or unmounted",
             name_machines(&absent),
-            plan.commit
+            plan.number_of(plan.commit)
         ));
         flags.push("--give-up-absent");
     }
     if !losses.is_empty() && !args.roll_back {
         reasons.push(format!(
             "all shards reach commit {}, but the folders may hold later writes:{losses}",
-            plan.commit
+            plan.number_of(plan.commit)
         ));
         flags.push("--roll-back");
     }

@@ -119,7 +119,7 @@ fn export_at(
         parallel::map(placement.shards().iter().map(|shard| shard.id), threads, read_shard)
     });
     cluster.stop.check()?;
-    Ok(Exported { commit: at, quads: counts?.into_iter().sum() })
+    Ok(Exported { commit: cluster.layout().timeline.number_of(at), quads: counts?.into_iter().sum() })
 }
 
 fn write_page(

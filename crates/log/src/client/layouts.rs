@@ -335,6 +335,7 @@ impl Layouts {
             && layout.tokens == saved.tokens
             && layout.access == saved.access
             && layout.prefixes == saved.prefixes
+            && layout.timeline == saved.timeline
             && layout.placement.members() == saved.placement.members()
             && layout.placement.given_up == saved.placement.given_up
     }

@@ -278,6 +278,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         .awaiting_second_zone(layout.awaits_second_zone)
         .with_retired(layout.retired.clone())
         .with_hubs(layout.hubs.iter().collect())
+        .with_timeline(layout.timeline.clone())
         .with_access(layout.access.clone())
         .with_prefixes((layout.format >= hexad_model::Format::V14).then(|| layout.prefixes.clone()))
         .with_format(layout.format)

@@ -82,7 +82,7 @@ impl RecentClears {
         if self.total + count > free.saturating_sub(kept) {
             return Err(Error::Exhausted(
                 "the nodes remember as many cleared, dropped and replaced graphs as their memory allows; each is \
-                 forgotten after `query_time_max`"
+                 forgotten after `query_time_max`, unless a tag is older than it"
                     .into(),
             ));
         }

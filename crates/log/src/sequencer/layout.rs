@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use hexad_model::{
     AccessPolicy, Band, Bands, Commit, Format, Hub, Id, NodeId, PREFIX_BYTES_MAX, PREFIXES_BYTES_MAX,
-    Placement, Prefixes, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Token,
+    Placement, Prefixes, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Timeline, Token,
 };
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
@@ -205,7 +205,11 @@ impl Sequencer {
         if let Some(member) = layout.placement.members().iter().find(|it| !known_by.contains(&it.id)) {
             return refuse(format!("node {} has joined meanwhile", member.id));
         }
-        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_format(format));
+        let mut change = LayoutChange::new(layout, draft.commit).with_format(format);
+        if layout.format < Timeline::SINCE && format >= Timeline::SINCE {
+            change = change.with_timeline(Arc::new(Timeline::starting_at(draft.commit)));
+        }
+        draft.effect.layout = Some(change);
         Ok(draft.committed())
     }
 }

@@ -13,6 +13,7 @@ mod layout;
 mod load;
 mod recall;
 mod terms;
+mod timeline;
 mod window;
 mod write;
 
@@ -176,6 +177,7 @@ impl Sequencer {
             Record::StartHubs { objects } => self.start_hubs(objects, &mut draft),
             Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
+            Record::Timeline(change) => self.change_timeline(change, &mut draft)?,
             Record::Upgrade { format, known_by } => self.upgrade(*format, known_by, &mut draft),
             Record::SetBands(bands) => self.set_bands(bands, &mut draft),
             Record::SetPrefix { name, iri } => self.set_prefix(name, iri.as_deref(), &mut draft),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use hexad_model::{
     AccessPolicy, Bands, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Prefixes, Shard,
-    ShardId, Token,
+    ShardId, Timeline, Token,
 };
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,9 @@ pub(crate) struct LayoutChange {
     retired: BTreeSet<NodeId>,
     /// Set only if it has changed.
     access: Option<Arc<AccessPolicy>>,
+    /// Likewise.
+    #[serde(default, skip_serializing_if = "is_default")]
+    timeline: Option<Arc<Timeline>>,
     /// Set only if it may have risen.
     #[serde(default, skip_serializing_if = "is_default")]
     format: Option<Format>,
@@ -63,6 +66,7 @@ impl LayoutChange {
             awaits_second_zone: from.awaits_second_zone,
             retired: from.retired.clone(),
             access: None,
+            timeline: None,
             format: None,
             bands: Bands::NONE,
             prefixes: None,
@@ -96,6 +100,10 @@ impl LayoutChange {
 
     pub fn with_prefixes(self, prefixes: Option<Arc<Prefixes>>) -> Self {
         Self { prefixes, ..self }
+    }
+
+    pub fn with_timeline(self, timeline: Arc<Timeline>) -> Self {
+        Self { timeline: Some(timeline).filter(|it| !it.is_blank()), ..self }
     }
 
     pub fn with_format(self, format: Format) -> Self {
@@ -137,6 +145,7 @@ impl LayoutChange {
             };
         }
         layout.prefixes = self.prefixes.clone().unwrap_or(layout.prefixes);
+        layout.timeline = self.timeline.clone().unwrap_or(layout.timeline);
         layout.access = self.access.clone().or(layout.access);
         layout.format = layout.format.max(self.format.unwrap_or_default());
         if !self.bands.is_empty() {

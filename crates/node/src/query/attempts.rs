@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::routing::{Router, needs_disk};
-use super::{Answer, QueryRequest};
+use super::{Answer, QueryRequest, SnapshotChoice};
 use crate::Node;
 
 /// A stall is reported again and again while it lasts, so the reports that find no room are not missed.
@@ -144,6 +144,10 @@ impl Query<'_> {
                     let Running { plan, takes_turns: took_turns, .. } = running.remove(position);
                     let was_newest = position == running.len();
                     let is_streaming = streaming_attempt.get() == Some(&number);
+                    // No node is to blame for a snapshot that has been given up meanwhile.
+                    if let SnapshotChoice::Past(_) = self.request.scope.snapshot {
+                        self.node.log().layout().timeline.require(plan.point.commit)?;
+                    }
                     let (node, cause) = match error {
                         // Its first rows may still be in a buffer, so the client may yet get this as the status.
                         Error::Unreachable { node, cause: cause @ Cause::CannotSpill(_) } if is_streaming => {

@@ -306,7 +306,7 @@ impl Node {
         ));
         let point = async {
             match confirmed {
-                Some(point) => Ok(point),
+                Some(point) => self.chosen_point(request, point).await,
                 None => self.read_point(request).await,
             }
         };
@@ -332,7 +332,14 @@ impl Node {
         if let Some(deposed) = leader.filter(|_| self.log().leader() != leader) {
             self.blame_machine_of(&self.log().layout().placement, deposed);
         }
-        Ok(point)
+        self.chosen_point(request, point).await
+    }
+
+    async fn chosen_point(&self, request: &QueryRequest, latest: ReadPoint) -> Result<ReadPoint> {
+        match &request.scope.snapshot {
+            SnapshotChoice::Past(name) => Box::pin(self.past_point(name, latest)).await,
+            _ => Ok(latest),
+        }
     }
 
     /// Whole machines fail, and a query cannot wait for each of their nodes in turn.

@@ -9,7 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use hexad_log::recovery::Entries;
-use hexad_model::{BUCKETS, Commit, Copies, Error, Member, NodeId, RaftTerms, Result, Shard, ShardId};
+use hexad_model::{
+    BUCKETS, Commit, Copies, Error, Member, NodeId, RaftTerms, Result, Shard, ShardId, Timeline,
+};
+use hexad_store::Retained;
 
 use super::report::{Report, StoreReport};
 use super::salvage;
@@ -24,6 +27,7 @@ pub(super) struct Holder {
     pub folder: Option<Folder>,
     /// The last commit that the store has synced.
     pub durable: Commit,
+    pub retained: Retained,
     /// What the recovery replays into the store, in order, to bring it to where the kept log begins, or all the way.
     pub bridges: Vec<Bridge>,
 }
@@ -56,6 +60,7 @@ pub(super) struct Target<'a> {
     pub spreads_hubs: bool,
     pub members: &'a [Member],
     pub copies: &'a Copies,
+    pub timeline: &'a Timeline,
     pub reports: &'a BTreeMap<NodeId, Report>,
 }
 
@@ -139,6 +144,12 @@ impl Target<'_> {
         if holders.is_empty() {
             return Err(reasons);
         }
+        // A repair may have cost a store its past.
+        let kept_tags = |holder: &Holder| {
+            self.timeline.tags().values().filter(|&&commit| holder.retained.contains(commit)).count()
+        };
+        let tags_max = holders.iter().map(|(_, holder)| kept_tags(holder)).max();
+        holders.retain(|(_, holder)| Some(kept_tags(holder)) == tags_max);
         // A store that is rolled back is written anew, and the other replicas copy it. So it is used only if there is no other, and then alone.
         if holders.iter().any(|(_, holder)| holder.durable <= self.commit) {
             holders.retain(|(_, holder)| holder.durable <= self.commit);
@@ -165,7 +176,14 @@ impl Target<'_> {
         let nodes = shard.serving().chain([voter]);
         nodes.filter(|&node| self.members.iter().any(|member| member.id == node)).find_map(|node| {
             let bridges = self.replay_from(0, shard.id, &self.reports[&node]).ok()?;
-            Some(Holder { node, shard: shard.id, folder: None, durable: 0, bridges })
+            Some(Holder {
+                node,
+                shard: shard.id,
+                folder: None,
+                durable: 0,
+                retained: Retained::default(),
+                bridges,
+            })
         })
     }
 
@@ -184,7 +202,7 @@ impl Target<'_> {
         } else {
             self.replay_from(durable, shard, report)?
         };
-        Ok(Holder { node, shard, folder, durable, bridges })
+        Ok(Holder { node, shard, folder, durable, retained: store.retained.clone(), bridges })
     }
 
     /// What the recovery must replay into a store at `durable`. It works backwards from the kept log.

@@ -11,7 +11,7 @@ use hexad_log::recovery::{self as log, Frames};
 use hexad_model::{Commit, Error, History, HubState, Hubs, Quad, Result, ShardId, Side};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{
-    Cache, DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in,
+    Cache, DamagedStore, LoggedTerms, OrderingCopy, Retained, TermVisitor, Unreadable, for_each_term_in,
 };
 
 use super::apply::original_files;
@@ -130,6 +130,11 @@ impl Mending {
                 .check_repairable(&self.donors)
                 .map(|()| self.store.horizon()..=self.store.durable()),
         }
+    }
+
+    /// The snapshots that the repaired store has.
+    pub fn retained(&self) -> Retained {
+        self.lost_side.as_ref().map_or_else(|| self.store.retained(), |lost| Retained::from(lost.at))
     }
 
     /// Whether the repaired store may lack some of its entries of hubs, or have those of other shards.

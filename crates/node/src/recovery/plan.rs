@@ -16,8 +16,8 @@ use std::sync::Arc;
 use hexad_log::LoadId;
 use hexad_log::recovery::{Entries, Restart};
 use hexad_model::{
-    Commit, Epoch, Error, Hub, Hubs, Layout, Member, NodeId, Placement, RaftTerms, Replica, Result, Shard,
-    ShardId,
+    Commit, CommitNumber, Epoch, Error, Hub, Hubs, Layout, Member, NodeId, Placement, RaftTerms, Replica,
+    Result, Shard, ShardId, Timeline,
 };
 
 use super::absence::has_sound_log;
@@ -135,7 +135,7 @@ impl Plan {
         let (newest, outcome) =
             newest.ok_or_else(|| refusal("the folders hold neither a log nor a shard", &doubts))?;
         let mut lacking = Vec::new();
-        let (cut, Outcome { layout, holders, spreads_hubs }) = match outcome {
+        let (cut, Outcome { mut layout, holders, spreads_hubs }) = match outcome {
             Ok(outcome) => (newest, outcome),
             // What keeps the shards from the newest commit says best what is missing.
             Err(Shortfall { error: missing, shards }) => {
@@ -175,7 +175,16 @@ impl Plan {
         let committed =
             committed.chain(reports.values().map(|it| it.log.known_committed.max(it.identity.known_commit)));
         let last_layout = survivors.committed_layouts()[0].clone();
-        let committed = committed.chain([last_layout.version]);
+        let newest_seen = committed.chain([last_layout.version]).fold(cut.commit, Commit::max);
+        if layout.format >= Timeline::SINCE {
+            let holds = |commit| !spreads_hubs && holders.iter().all(|it| it.retained.contains(commit));
+            let oldest = holders.iter().map(|it| it.retained.oldest).max().filter(|_| !spreads_hubs);
+            let now_us = reports.values().map(|report| report.unix_us).max().unwrap_or(0);
+            let timeline = Arc::make_mut(&mut layout.timeline);
+            let lost =
+                timeline.recover(cut.commit, newest_seen, now_us, oldest.unwrap_or(cut.commit + 1), holds);
+            doubts.extend(lost.iter().map(|tag| format!("the snapshot with the tag {tag} would be lost")));
+        }
 
         let store_terms = histories.iter().filter_map(|history| history.terms.term_at(Commit::MAX));
         let newest_term = store_terms.chain(reports.values().map(|report| report.log.term)).fold(1, u64::max);
@@ -198,7 +207,7 @@ impl Plan {
             layout: Arc::new(layout),
             used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().chain(salvaged_ids).collect(),
         };
-        let (commit, newest_seen) = (cut.commit, committed.fold(cut.commit, Commit::max));
+        let commit = cut.commit;
         // A load is named by the commit that opened it.
         let loads_of = |report: &Report| {
             report.staged.iter().map(|file| file.0).filter(|&load| load <= commit).collect()
@@ -233,6 +242,11 @@ impl Plan {
             restart,
             salvaged_keys,
         })
+    }
+
+    /// What clients have called a commit from before the recovery.
+    pub fn number_of(&self, commit: Commit) -> CommitNumber {
+        self.last_layout.timeline.number_of(commit)
     }
 
     /// Whether the plan is sure to keep every write of which the survivors hold any part.
@@ -441,6 +455,7 @@ impl<'a> Survivors<'a> {
             }
         };
         let newest = layouts[0];
+        let latest = if committed[0].version > newest.version { committed[0] } else { newest };
         let mut members = self.members(cut, &[&layouts[..], &committed[..]].concat())?;
         let former = self.former_members(&members);
         let candidates = [&members[..], &former[..]].concat();
@@ -461,6 +476,7 @@ impl<'a> Survivors<'a> {
             spreads_hubs: false,
             members: &candidates,
             copies: &copies,
+            timeline: &latest.timeline,
             reports: self.reports,
         };
         let holders = target.holders(old.placement.shards()).or_else(|_| {
@@ -502,7 +518,7 @@ impl<'a> Survivors<'a> {
                 .map(|it| it.identity.format)
                 .fold(newest.format.max(committed[0].format), Ord::max),
             // A token that was revoked stays so, even if that commit is dropped.
-            ..if committed[0].version > newest.version { committed[0].clone() } else { newest.clone() }
+            ..latest.clone()
         };
         Ok(Outcome { layout, holders, spreads_hubs })
     }

@@ -1,10 +1,12 @@
 //! Finding out what a survivor's folder holds.
 
+use std::time::UNIX_EPOCH;
+
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
 use hexad_model::{Commit, Epoch, Error, History, Id, RandomId, Result, ShardId};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, Lineage, ShardStore, highest_ids_in};
+use hexad_store::{Cache, Lineage, Retained, ShardStore, highest_ids_in};
 use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
@@ -19,6 +21,9 @@ pub struct Report {
     pub identity: Identity,
     /// Drawn for this report. The new epoch is made from all of them, so no other recovery has the same.
     pub(super) nonce: RandomId,
+    /// When it was made. The numbers of the new commits go on from that.
+    #[serde(default)]
+    pub(super) unix_us: u64,
     /// The later epoch that the folder's node has met, if any.
     pub(super) superseded_by: Option<Epoch>,
     pub(super) log: LogReport,
@@ -62,7 +67,7 @@ impl Report {
 
     /// Whether two reports found the same in a folder, as they do unless its node has run in between.
     pub fn is_same_as(&self, other: &Self) -> bool {
-        *self == Self { nonce: self.nonce, ..other.clone() }
+        *self == Self { nonce: self.nonce, unix_us: self.unix_us, ..other.clone() }
     }
 }
 
@@ -73,6 +78,8 @@ pub(super) struct StoreReport {
     pub durable: Commit,
     /// The earliest commit that the store can be rolled back to.
     pub horizon: Commit,
+    #[serde(default)]
+    pub retained: Retained,
     pub lineage: Lineage,
     pub highest_ids: Vec<Id>,
     /// The damage that was found first, if the store has to be repaired. That loses nothing.
@@ -139,6 +146,7 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
         seen: last_commit::read(&env.disk, identity.epoch)?,
         identity,
         nonce: RandomId(env.random.u128()),
+        unix_us: env.clock.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64),
         superseded_by: later,
         log,
         stores,
@@ -194,6 +202,7 @@ fn inspect_store(env: &Env, folder: Folder, other_folders: &[Disk]) -> Result<St
         generation,
         durable,
         horizon,
+        retained: mending.retained(),
         lineage,
         highest_ids,
         repairable_damage,
@@ -207,6 +216,7 @@ fn report_on_sound(folder: Folder, store: &ShardStore) -> Result<StoreReport> {
         generation: folder.generation,
         durable: store.durable(),
         horizon: store.horizon(),
+        retained: store.retained(),
         lineage: store.lineage(),
         highest_ids: store.highest_ids()?,
         repairable_damage: None,

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, HubState, Layout, Quad, Result, ShardId, Side};
-use hexad_store::{IsUpper, Separation, ShardStore};
+use hexad_model::{Commit, Error, Hub, HubState, Layout, Quad, Result, ShardId, Side};
+use hexad_store::{Inherited, IsUpper, Separation, ShardStore};
 use tokio::time::sleep;
 
 use super::folders::Folder;
@@ -102,11 +102,33 @@ pub(super) async fn cut(
     layout: Arc<Layout>,
 ) -> Result<()> {
     let half = folder.shard;
-    let belongs = test_for(half, whole, at, layout)?;
+    let (belongs, retained) = (test_for(half, whole, at, layout.clone())?, store.retained());
+    let inherited = move |side, quad: Quad, commit| {
+        let has_moved =
+            |hub: &Hub| hub.spread_from.is_some_and(|from| from <= at && retained.begins_before(from));
+        let hub = Some(quad.object).filter(|it| side == Side::Object && whole.contains(it.bucket()));
+        match hub.and_then(|object| layout.hubs.get(object)).filter(has_moved) {
+            Some(hub) => inherited_of_hub(half, whole, quad, commit >= hub.spreading_from),
+            None if belongs(side, quad) => Inherited::Version,
+            None => Inherited::Nothing,
+        }
+    };
     check_room(shared, &store)?;
-    shared.env.tasks.blocking(move || store.derive(&folder.unfinished_path(), half, at, belongs)).await?;
+    let derive = move || store.derive_by_version(&folder.unfinished_path(), half, at, inherited);
+    shared.env.tasks.blocking(derive).await?;
     tracing::info!(%whole, %half, commit = at, "derived a half");
     Ok(())
+}
+
+/// For an entry of a hub whose own bucket is in `whole`, if snapshots from before it spread are kept. The half gets what it
+/// would have from the log, as another replica of it may: a query reads each shard on a replica of its own.
+fn inherited_of_hub(half: ShardId, whole: ShardId, quad: Quad, is_of_spreading: bool) -> Inherited {
+    let [has_subject, has_object] = [quad.subject, quad.object].map(|id| half.contains(id.bucket()));
+    match (is_of_spreading && whole.contains(quad.subject.bucket()), has_subject, has_object) {
+        (true, true, _) | (false, _, true) => Inherited::Version,
+        (true, false, true) => Inherited::Tombstone,
+        _ => Inherited::Nothing,
+    }
 }
 
 /// Filling the disk would stop the whole as well. The other half may have taken its share already.

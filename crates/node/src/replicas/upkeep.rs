@@ -129,7 +129,7 @@ async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
 /// A query that starts after a commit was applied here reads that commit or a later one. So once the longest
 /// query's time has passed since, nobody can need anything older. Only this node's own clock is involved, and
 /// if that jumps, the worst outcome is a query that fails. A recovery may need more: see
-/// [`standing`](super::standing).
+/// [`standing`](super::standing). And the store keeps the snapshots that clients may still ask for by name.
 async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardStore) -> Infallible {
     let kept = shared.settings.query_time_max;
     let mut history: VecDeque<(Instant, Commit)> = VecDeque::new();
@@ -145,7 +145,8 @@ async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardSt
             let commit = commit.min(replica.changed_at.load(Relaxed));
             let commit = if shared.log.has_base(commit) { commit } else { shared.log.standing().base };
             // A dump reads the snapshot at which it opened its load, for as long as it takes.
-            store.set_horizon(shared.log.layout().loads.iter().copied().fold(commit, Commit::min));
+            let layout = shared.log.layout();
+            store.set_horizon_within(layout.loads.iter().copied().fold(commit, Commit::min), &layout);
             replica.compaction_wanted.notify_one();
         }
     }

@@ -23,6 +23,7 @@ const ZONE: [NodeId; 2] = [1, 4];
 
 /// Old versions are forgotten, and the log is trimmed, within seconds. No node is ever replaced.
 pub fn forgetful(mut config: TestConfig) -> TestConfig {
+    config.settings.history = Duration::ZERO;
     config.settings.query_time_max = Duration::from_secs(2);
     config.settings.dead_after = Duration::from_secs(3600);
     config

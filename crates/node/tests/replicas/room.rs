@@ -15,6 +15,7 @@ const TRIPLES: usize = 60_000;
 
 async fn filled(world: &World, mut config: TestConfig) -> TestCluster {
     config.settings.dead_after = Duration::from_secs(5);
+    config.settings.history = Duration::ZERO;
     config.settings.query_time_max = Duration::from_secs(8);
     let cluster = TestCluster::start_with(world, config).await;
     let triples = Vec::from_iter((0..TRIPLES).map(|it| [format!("<s{it}"), "<p".into(), format!("<o{it}")]));

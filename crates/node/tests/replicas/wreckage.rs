@@ -49,6 +49,7 @@ impl Scene {
         let mut config = TestConfig::with_three_voters(*random.choose(&[3, 6]).unwrap());
         config.shards = Some(*random.choose(&[2, 4, 8]).unwrap());
         config.settings.flush_interval = *random.choose(&[SECOND / 4, SECOND, 3 * SECOND]).unwrap();
+        config.settings.history = Duration::ZERO;
         config.settings.query_time_max = 2 * SECOND;
         let nodes = Vec::from_iter(1..=config.nodes);
         let mut scene =

@@ -204,7 +204,9 @@ fn a_replica_that_goes_back_in_time_leaves_no_entry_of_a_hub_behind() {
 #[test]
 fn old_versions_are_kept_for_as_long_as_a_query_may_run_and_no_longer() {
     for_each_seed(async |world| {
-        let cluster = TestCluster::start(world, 1).await;
+        let mut config = hexad_node::testing::TestConfig::new(1);
+        config.settings.history = Duration::ZERO;
+        let cluster = TestCluster::start_with(world, config).await;
         let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
         let old = cluster.insert(1, &[["<a", "<p", "<b"]]).await.unwrap();
         cluster.change(1, &[["<a", "<p", "<b"]], &[]).await.unwrap();

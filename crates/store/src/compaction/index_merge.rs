@@ -173,11 +173,13 @@ pub(crate) fn for_each_entry(
 /// What a merge may drop. By default that is nothing.
 #[derive(Default)]
 pub(crate) struct Garbage {
-    /// No snapshot can tell the commits up to here apart, so they all become this one, which takes no space.
+    /// No snapshot can tell the commits up to here apart, so they all become this one or the next tag's, which takes no space.
     /// It is before the first commit of all later runs, so that runs stay in order of age.
     pub settled: Commit,
-    /// Those up to the horizon.
+    /// Those that all snapshots but the tagged ones see.
     pub clears: Clears,
+    /// The earlier snapshots, oldest first, each with the clears that it sees.
+    pub tagged: Vec<(Commit, Clears)>,
     /// Whether no older run has any of the inputs' keys, so that settled tombstones hide nothing.
     pub has_oldest_run: bool,
 }
@@ -215,8 +217,11 @@ pub(crate) struct IndexMerge {
     is_full: bool,
     filter: Option<GrowingFilter>,
     garbage: Garbage,
-    last_graph: LastGraph,
+    /// For each tagged snapshot, and then for the others.
+    last_graphs: Vec<LastGraph>,
     previous: Option<Entry>,
+    /// A settled tombstone, which is written only if an older version of its quad is.
+    tombstone: Option<Entry>,
 }
 
 impl IndexMerge {
@@ -229,9 +234,10 @@ impl IndexMerge {
             piece_bytes,
             is_full: false,
             filter: None,
+            last_graphs: vec![None; garbage.tagged.len() + 1],
             garbage,
-            last_graph: None,
             previous: None,
+            tombstone: None,
         }
     }
 
@@ -248,7 +254,12 @@ impl IndexMerge {
     }
 
     pub fn step(&mut self, entries: usize) -> Result<Step> {
-        let (&Garbage { settled, has_oldest_run, ref clears }, order) = (&self.garbage, self.order);
+        let (&Garbage { settled, has_oldest_run, ref clears, ref tagged }, order) =
+            (&self.garbage, self.order);
+        let next_tag = |entry: &Entry| tagged.partition_point(|(tag, _)| *tag < entry.commit());
+        let rounded = |entry: &Entry, next_tag: usize| {
+            entry.commit().max(tagged.get(next_tag).map_or(settled, |(tag, _)| settled.min(*tag)))
+        };
         let (mut merged, mut done) = (Vec::new(), 0);
         while done < entries {
             if let Some(growing) = &mut self.filter {
@@ -265,17 +276,28 @@ impl IndexMerge {
                 if self.is_full && previous.is_some_and(|previous| previous.key() != entry.key()) {
                     return Ok(Step::Ended { floor: Some(entry.key()) });
                 }
-                let commit = entry.commit().max(settled);
+                let tag = next_tag(entry);
+                let commit = rounded(entry, tag);
                 let is_superseded = previous.replace(entry).is_some_and(|newer| {
-                    newer.is_of_same_quad(entry) && newer.commit().max(settled) == commit
+                    newer.is_of_same_quad(entry) && rounded(newer, next_tag(newer)) == commit
                 });
-                let is_spent = !entry.is_insert() && commit == settled && has_oldest_run;
-                if !is_superseded && !is_spent && !clears.hide(entry, &mut self.last_graph) {
-                    let is_upper = |test: &IsUpper| test(order.side(), order.quad(entry.columns.map(Id)));
-                    let writer = &mut self.writers[usize::from(self.is_upper.as_ref().is_some_and(is_upper))];
-                    writer.push_entry(Entry::new(entry.columns, commit, entry.is_insert()))?;
-                    self.is_full |= writer.size_bytes() >= self.piece_bytes;
+                // What the first snapshot with this entry does not see, no later one does.
+                let clears = tagged.get(tag).map_or(clears, |(_, clears)| clears);
+                if is_superseded || clears.hide(entry, &mut self.last_graphs[tag]) {
+                    continue;
                 }
+                let entry = Entry::new(entry.columns, commit, entry.is_insert());
+                if !entry.is_insert() && commit <= settled && has_oldest_run {
+                    self.tombstone = Some(entry);
+                    continue;
+                }
+                let is_upper = |test: &IsUpper| test(order.side(), order.quad(entry.columns.map(Id)));
+                let writer = &mut self.writers[usize::from(self.is_upper.as_ref().is_some_and(is_upper))];
+                if let Some(tombstone) = self.tombstone.take().filter(|it| it.is_of_same_quad(&entry)) {
+                    writer.push_entry(tombstone)?;
+                }
+                writer.push_entry(entry)?;
+                self.is_full |= writer.size_bytes() >= self.piece_bytes;
             }
             (self.previous, done) = (last, done + merged.len());
         }

@@ -11,6 +11,7 @@ use hexad_runtime::Reservation;
 use super::index_merge::GrowingFilter;
 use super::plan::Plan;
 use super::{DictionaryMerge, Garbage, IndexMerge, IsUpper, Step};
+use crate::Retained;
 use crate::durability::NewPiece;
 use crate::entry::Key;
 use crate::piece::Piece;
@@ -63,7 +64,7 @@ enum Merge {
 struct Writing {
     merge: Merge,
     numbers: Vec<u64>,
-    horizon: Commit,
+    retained: Retained,
 }
 
 pub(super) struct Job {
@@ -139,7 +140,7 @@ impl Job {
     }
 
     fn begin_piece(&mut self, store: &ShardStore) -> Result<Writing> {
-        let ((layers, horizon), piece_bytes) = (store.layers_and_horizon(), store.piece_bytes());
+        let ((layers, retained), piece_bytes) = (store.layers_and_retained(), store.piece_bytes());
         let list = layers.runs.list(self.order);
         let range = self.range_in(&list);
         store.check_room_to_write(self.bytes_needed(&list, piece_bytes))?;
@@ -150,13 +151,15 @@ impl Job {
             let buckets =
                 ShardId { start: store.shard().start.max(inputs[0].first_bucket()), ..store.shard() };
             let merge = DictionaryMerge::new(inputs, buckets, Commit::MAX, sink, piece_bytes)?;
-            return Ok(Writing { merge: Merge::Dictionary(Box::new(merge)), numbers, horizon });
+            return Ok(Writing { merge: Merge::Dictionary(Box::new(merge)), numbers, retained });
         };
         let runs = layers.runs.index(order);
         let before_later_runs = runs[range.end..].iter().map(|it| it.summary.first_commit.saturating_sub(1));
+        let tagged = retained.tagged.iter().filter(|&&tag| tag < retained.oldest);
         let garbage = Garbage {
-            settled: before_later_runs.fold(horizon, Commit::min),
-            clears: layers.clears.up_to(horizon),
+            settled: before_later_runs.fold(retained.oldest, Commit::min),
+            clears: layers.clears.up_to(retained.oldest),
+            tagged: Vec::from_iter(tagged.map(|&tag| (tag, layers.clears.up_to(tag)))),
             has_oldest_run: self.has_oldest_run,
         };
         let mut merge = IndexMerge::new(&runs[range], garbage, sink, piece_bytes);
@@ -168,7 +171,7 @@ impl Job {
             numbers.push(number);
             merge.divert(is_upper.clone(), sink);
         }
-        Ok(Writing { merge: Merge::Index(Box::new(merge)), numbers, horizon })
+        Ok(Writing { merge: Merge::Index(Box::new(merge)), numbers, retained })
     }
 
     /// How much more disk it may yet take. A piece of an input goes only when the floor has passed all of it, and the file of a
@@ -184,7 +187,7 @@ impl Job {
     }
 
     fn publish_piece(&mut self, store: &ShardStore, writing: Writing, floor: Option<Key>) -> Result<()> {
-        let Writing { merge, numbers, horizon } = writing;
+        let Writing { merge, numbers, retained } = writing;
         let mut buckets = None;
         match merge {
             Merge::Index(merge) => self.filter = merge.finish()?,
@@ -196,7 +199,7 @@ impl Job {
         let mut filter = self.filter.take_if(|_| floor.is_none()).map(|growing| growing.filter);
         let pieces = numbers.iter().map(|&number| NewPiece { number, filter: filter.take(), buckets });
         self.progress.floor = floor;
-        store.publish_merge(self.progress.clone(), pieces.collect(), horizon)?;
+        store.publish_merge(self.progress.clone(), pieces.collect(), retained)?;
 
         let listed = Vec::from_iter(store.layers().runs.list(self.order).iter().map(Run::number));
         if let Some(filter) = self.filter.as_mut().filter(|_| !listed.contains(&self.progress.inputs[0])) {

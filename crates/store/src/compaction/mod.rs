@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use hexad_model::{Commit, Order, Quad, Result, Side};
+use hexad_model::{Order, Quad, Result, Side};
 use hexad_runtime::{File, Pool};
 
 pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
@@ -25,6 +25,7 @@ use job::Job;
 pub(crate) use job::Progress;
 use plan::{Plan, Planner, is_overdue, lists, shortening};
 
+use crate::Retained;
 use crate::entry::Key;
 use crate::piece::piece_bytes;
 use crate::run::Run;
@@ -91,11 +92,11 @@ impl ShardStore {
         piece_bytes(self.disk_bytes(), &self.disk, &self.cache)
     }
 
-    fn planner<'a>(&self, merges: &Merges, layers: &'a Layers, horizon: Commit) -> Planner<'a> {
+    fn planner<'a>(&self, merges: &Merges, layers: &'a Layers, retained: &'a Retained) -> Planner<'a> {
         let clears_bytes_max = self.memory.limit(Pool::Memtable) / CROWDED_CLEARS_PARTS;
         Planner {
             layers,
-            horizon,
+            retained,
             busy: merges.jobs.iter().flat_map(|job| job.progress.inputs.iter().copied()).collect(),
             are_clears_crowded: self.memory.overhead_bytes(Pool::Memtable) > clears_bytes_max,
             spares_old_runs: self.shares_files.load(Relaxed),
@@ -111,15 +112,15 @@ impl ShardStore {
 
     pub fn needs_compaction(&self) -> bool {
         let Some(merges) = self.merges.try_lock() else { return true };
-        let (layers, horizon) = self.layers_and_horizon();
-        !merges.jobs.is_empty() || self.planner(&merges, &layers, horizon).next().is_some()
+        let (layers, retained) = self.layers_and_retained();
+        !merges.jobs.is_empty() || self.planner(&merges, &layers, &retained).next().is_some()
     }
 
     /// Whether some merge has been due for long, as after several bulk loads or under very many writes.
     pub fn is_compaction_overdue(&self) -> bool {
         let Some(merges) = self.merges.try_lock() else { return true };
-        let (layers, horizon) = self.layers_and_horizon();
-        let planner = self.planner(&merges, &layers, horizon);
+        let (layers, retained) = self.layers_and_retained();
+        let planner = self.planner(&merges, &layers, &retained);
         let is_later_input =
             |run: &Run| merges.jobs.iter().any(|job| job.progress.inputs[1..].contains(&run.number()));
         lists().any(|order| {
@@ -178,9 +179,9 @@ impl ShardStore {
         if !shares_files {
             merges.separated_count = 0;
         }
-        let (layers, horizon) = self.layers_and_horizon();
+        let (layers, retained) = self.layers_and_retained();
         let spares_old_runs = merges.pinned_bytes() > layers.runs.bytes() / PINNED_PARTS || shares_files;
-        let planner = Planner { spares_old_runs, ..self.planner(merges, &layers, horizon) };
+        let planner = Planner { spares_old_runs, ..self.planner(merges, &layers, &retained) };
         // It gives its memory back, and is found again by its floor.
         merges.jobs.pop_if(|job| {
             let runs = layers.runs.list(job.order);
@@ -209,11 +210,11 @@ impl ShardStore {
         let merges = &mut *self.merges.lock();
         let Some(order) = lists().nth(merges.separated_count) else { return Ok(Separation::Done) };
         if merges.jobs.is_empty() {
-            let (layers, horizon) = self.layers_and_horizon();
+            let (layers, retained) = self.layers_and_retained();
             if !layers.unlisted.is_empty() {
                 return self.flush().map(|()| Separation::Advanced);
             }
-            let (planner, runs) = (self.planner(merges, &layers, horizon), layers.runs.list(order));
+            let (planner, runs) = (self.planner(merges, &layers, &retained), layers.runs.list(order));
             if runs.iter().map(Run::bytes).sum::<u64>() <= planner.piece_bytes {
                 merges.separated_count += 1;
                 return Ok(Separation::Advanced);

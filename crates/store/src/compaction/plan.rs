@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hexad_model::{Commit, GraphTarget, Order};
 
 use super::MERGE_WIDTH_MAX;
+use crate::Retained;
 use crate::clears::ClearLog;
 use crate::run::{IndexRun, Run};
 use crate::store::Layers;
@@ -46,7 +47,7 @@ impl Plan {
 
 pub(super) struct Planner<'a> {
     pub layers: &'a Layers,
-    pub horizon: Commit,
+    pub retained: &'a Retained,
     /// The numbers of the runs that are being merged.
     pub busy: Vec<u64>,
     pub are_clears_crowded: bool,
@@ -94,17 +95,17 @@ impl Planner<'_> {
     }
 
     fn due(&self, order: Option<Order>, runs: &[Run], first: usize) -> Option<Range<usize>> {
-        let Self { layers, horizon, .. } = *self;
+        let Self { layers, retained, .. } = *self;
         let is_taken = |run: &Run| run.floor().is_some() || self.busy.contains(&run.number());
         let free = runs.iter().rposition(is_taken).map_or(0, |last| last + 1).max(first);
         let sizes = Vec::from_iter(runs.iter().map(Run::bytes));
         geometric_tail(&sizes, free, size_percent(order)).or_else(|| {
             let runs = layers.runs.index(order?);
             let cleared =
-                (free..runs.len()).find(|index| is_much_cleared(&runs[*index], &layers.clears, horizon));
+                (free..runs.len()).find(|index| is_much_cleared(&runs[*index], &layers.clears, retained));
             cleared.map(|index| index..index + 1).or_else(|| {
-                much_deleted(runs, horizon)
-                    .or_else(|| often_cleared(runs, &layers.clears, horizon, self.are_clears_crowded))
+                much_deleted(runs, retained)
+                    .or_else(|| often_cleared(runs, &layers.clears, retained, self.are_clears_crowded))
                     .filter(|_| free == 0)
             })
         })
@@ -156,15 +157,17 @@ fn is_caught_up(sizes: &[u64], percent: u64) -> bool {
 }
 
 /// The runs behind the horizon, if they hold many tombstones. Those go only in a merge with the oldest run.
-fn much_deleted(runs: &[Arc<IndexRun>], horizon: Commit) -> Option<Range<usize>> {
+fn much_deleted(runs: &[Arc<IndexRun>], retained: &Retained) -> Option<Range<usize>> {
     let (settled, later) =
-        runs.split_at(runs.iter().take_while(|it| it.summary.last_commit <= horizon).count());
+        runs.split_at(runs.iter().take_while(|it| it.summary.last_commit <= retained.oldest).count());
     // Runs that were separated for a split span the same commits, and one's tombstones settle only together with the other.
     let last_commit = settled.iter().map(|run| run.summary.last_commit).max()?;
     if later.iter().any(|run| run.summary.first_commit <= last_commit) {
         return None;
     }
-    let tombstones: u64 = settled.iter().map(|run| run.summary.tombstones).sum();
+    // A tag may need tombstones for good, and those have come to rest in the oldest run.
+    let is_tagged = retained.has_tag_within(settled[0].summary.first_commit..last_commit);
+    let tombstones: u64 = settled[usize::from(is_tagged)..].iter().map(|run| run.summary.tombstones).sum();
     let entries: u64 = settled.iter().map(|run| run.summary.entries).sum();
     (tombstones > 0 && tombstones * DEAD_SHARE >= entries).then_some(0..settled.len().min(MERGE_WIDTH_MAX))
 }
@@ -173,21 +176,27 @@ fn much_deleted(runs: &[Arc<IndexRun>], horizon: Commit) -> Option<Range<usize>>
 fn often_cleared(
     runs: &[Arc<IndexRun>],
     clears: &ClearLog,
-    horizon: Commit,
+    retained: &Retained,
     are_crowded: bool,
 ) -> Option<Range<usize>> {
     let oldest = runs.first()?;
-    let settled =
-        clears.iter().filter(|(commit, _)| (oldest.summary.first_commit + 1..=horizon).contains(commit));
+    let settled = clears.iter().filter(|&(commit, _)| is_settled_for(oldest, commit, retained));
     let allowed = CLEARS_ALLOWED.max(oldest.summary.entries / ENTRIES_PER_CLEAR);
     // Further clears are refused once the node's memory for them is full, so none may then stay for good.
     let allowed = if are_crowded { allowed.min(clears.len() as u64 / 2) } else { allowed };
     (settled.count() as u64 > allowed).then_some(0..runs.len().min(MERGE_WIDTH_MAX))
 }
 
-fn is_much_cleared(run: &IndexRun, clears: &ClearLog, horizon: Commit) -> bool {
-    let settled =
-        clears.iter().filter(|(commit, target)| *commit <= horizon && run.is_touched_by(*commit, *target));
+/// Whether a clear is later than some of the run, and no snapshot reads the run without it.
+fn is_settled_for(run: &IndexRun, clear: Commit, retained: &Retained) -> bool {
+    let first = run.summary.first_commit;
+    first < clear && clear <= retained.first_with(first)
+}
+
+fn is_much_cleared(run: &IndexRun, clears: &ClearLog, retained: &Retained) -> bool {
+    let settled = clears.iter().filter(|&(commit, target)| {
+        is_settled_for(run, commit, retained) && run.is_touched_by(commit, target)
+    });
     let cleared = settled.map(|(_, target)| match (run.summary.entries_in(target), target) {
         (Some(entries), _) => entries,
         (None, GraphTarget::One(_)) => 0,

@@ -19,6 +19,7 @@ impl ShardStore {
         let is_of_hub = |quad: Quad| hubs.get(quad.object).is_some();
         self.derive(dir, shard, at, |side, quad| side == Side::Subject || !is_of_hub(quad))?;
         let mut manifest = Manifest::expect_of_shard(Manifest::read(disk, dir)?, dir, shard)?;
+        manifest.retained = None;
 
         let mut folder = NewFolder { disk, cache: &self.cache, dir, next_number: manifest.next_run_number };
         let path = folder.path(folder.next_number);

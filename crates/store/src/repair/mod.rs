@@ -155,9 +155,13 @@ impl DamagedStore {
         self.manifest.durable
     }
 
-    /// The oldest commit that a snapshot can be taken at.
+    /// The oldest commit that it can be rolled back to.
     pub fn horizon(&self) -> Commit {
         self.manifest.horizon
+    }
+
+    pub fn retained(&self) -> crate::Retained {
+        self.manifest.retained()
     }
 
     /// Where its commits came from.

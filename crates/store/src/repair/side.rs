@@ -65,6 +65,7 @@ impl DamagedStore {
             |_, _| true,
         )?;
         let mut manifest = Manifest::expect_of_shard(Manifest::read(disk, dir)?, dir, shard)?;
+        manifest.retained = None;
 
         disk.remove_dir(scratch)?;
         disk.create_dir(scratch)?;

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hexad_model::{
-    Bands, Commit, Format, GraphTarget, Id, Order, Quad, ShardChanges, ShardId, Side, Term, TermParts,
+    Bands, Commit, Format, GraphTarget, Id, Layout, Order, Placement, Quad, Shard, ShardChanges, ShardId,
+    Side, Term, TermParts, Timeline,
 };
 use hexad_runtime::sim::{self, World};
 use hexad_runtime::{Env, Pool};
@@ -16,7 +17,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::model::{
     Quads, WHOLE, check_classes, check_each_graph, check_graphs, check_order, check_page, check_terms,
-    id_for, scan, stage, tiny_pieces,
+    id_for, numbered_commit, scan, stage, tiny_pieces,
 };
 
 const STEPS: usize = 70;
@@ -38,6 +39,8 @@ struct History {
     replaces_graphs: bool,
     /// Whether bulk loads are adopted in memory, as on a disk that is full.
     adopts_in_memory: bool,
+    /// Set if it keeps past snapshots.
+    layout: Option<Layout>,
 }
 
 fn open(world: &World, memory_bytes: usize) -> (Env, hexad_model::Result<ShardStore>) {
@@ -70,6 +73,7 @@ impl History {
             held,
             replaces_graphs: false,
             adopts_in_memory: false,
+            layout: None,
         }
     }
 
@@ -209,7 +213,30 @@ impl History {
         self.store.verify().unwrap();
     }
 
+    fn tags(&self) -> Vec<Commit> {
+        self.layout.iter().flat_map(|layout| layout.timeline.tags().values().copied()).collect()
+    }
+
+    /// Adds or deletes a tag, and may raise the floor.
+    fn change_timeline(&mut self) {
+        let Some(layout) = &mut self.layout else { return };
+        let (timeline, durable) = (Arc::make_mut(&mut layout.timeline), self.store.durable());
+        let name = self.random.random_range(0..5).to_string();
+        // A restart here gives the numbers after the durable one to other commits.
+        let [tagged, floor] = [(); 2].map(|()| self.random.random_range(timeline.floor()..=durable));
+        if !timeline.delete_tag(&name) || self.random.random() {
+            timeline.add_tag(&name, tagged).unwrap();
+        }
+        timeline.age(if self.random.random() { floor } else { durable }, 0, 0);
+        layout.version += 1;
+    }
+
     fn any_commit(&mut self) -> Commit {
+        let mut kept = self.tags();
+        kept.extend(self.layout.as_ref().map(|layout| layout.timeline.floor()));
+        if !kept.is_empty() && self.random.random_bool(0.7) {
+            return kept[self.random.random_range(0..kept.len())];
+        }
         self.random.random_range(self.store.horizon()..=self.store.applied())
     }
 
@@ -244,6 +271,7 @@ impl History {
         let keep = |side, quad: Quad| (side == Side::Subject) == quad.object.0.is_multiple_of(2);
         self.store.derive("child", child, at, keep).unwrap();
         let store = ShardStore::open(&self.env, "child", child, &Cache::new(&self.env.memory)).unwrap();
+        let at = if self.layout.is_some() { self.any_commit() } else { at };
         let mut quads = self.state(at);
         Side::BOTH.into_iter().for_each(|side| quads.0[side as usize].retain(|quad| keep(side, *quad)));
         let snapshot = store.snapshot(at).unwrap();
@@ -271,7 +299,7 @@ impl History {
         let history = (self.store.horizon(), self.store.durable());
         self.restart();
         assert_eq!((self.store.horizon(), self.store.durable()), history);
-        for at in history.0..=history.1 {
+        for at in (history.0..=history.1).chain(self.tags()) {
             let (snapshot, quads) = (self.store.snapshot(at).unwrap(), self.state(at));
             for order in Order::ALL {
                 assert!(
@@ -318,7 +346,11 @@ impl History {
             25..=27 => while self.store.compact_step().unwrap() {},
             28..=31 => {
                 let horizon = if self.random.random() { self.any_commit() } else { Commit::MAX };
-                self.store.set_horizon(horizon);
+                self.change_timeline();
+                match &self.layout {
+                    Some(layout) => self.store.set_horizon_within(horizon, layout),
+                    None => self.store.set_horizon(horizon),
+                }
             }
             32 => self.store.advance(self.store.applied() + 1),
             33 => self.restart(),
@@ -465,4 +497,61 @@ fn runs_of_many_pieces_are_exact_through_crashes_merges_splits_and_repairs() {
         });
     }
     assert!(files_max > 50, "the runs were hardly cut");
+}
+
+fn keeping_the_past(history: History) -> History {
+    history.env.disk.format().raise(Timeline::SINCE);
+    let placement = Placement::new(Vec::new(), vec![Shard { id: WHOLE, replicas: Vec::new() }]);
+    History { layout: Some(Layout { format: Timeline::SINCE, ..Layout::new(1, placement) }), ..history }
+}
+
+#[test]
+fn tagged_snapshots_are_exact_through_crashes_merges_splits_and_repairs() {
+    for seed in sim::seeds(6000..6024) {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let mut history =
+                keeping_the_past(History { replaces_graphs: true, ..History::new(world, seed) });
+            for step in 1..=STEPS {
+                history.step();
+                if step % 5 == 0 {
+                    history.work_on_pieces();
+                    history.change_timeline();
+                    history.store.set_horizon_within(Commit::MAX, history.layout.as_ref().unwrap());
+                }
+                if step % 30 == 0 {
+                    history.damage_and_repair();
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn what_comes_and_goes_after_a_tag_leaves_no_entry_and_one_clear_for_each_graph() {
+    sim::run(1, async |world| {
+        let History { store, mut layout, .. } = keeping_the_past(History::new(world, 1));
+        let layout = layout.as_mut().unwrap();
+        store.apply(1, &numbered_commit(0, 100)).unwrap();
+        Arc::make_mut(&mut layout.timeline).add_tag("first", 1).unwrap();
+        let mut commit = |changes: ShardChanges| {
+            store.apply(store.applied() + 1, &changes).unwrap();
+            store.flush().unwrap();
+            Arc::make_mut(&mut layout.timeline).age(store.applied(), 0, 0);
+            store.set_horizon_within(Commit::MAX, layout);
+            while store.compact_step().unwrap() {}
+        };
+        for number in 1..=100 {
+            let changes = numbered_commit(number, 100);
+            commit(changes.clone());
+            commit(match number % 2 {
+                0 => ShardChanges { deletes: changes.inserts, ..ShardChanges::default() },
+                _ => ShardChanges { clears: vec![GraphTarget::One(Id(0))], ..ShardChanges::default() },
+            });
+        }
+        assert!(store.stats().entries <= 300 && store.clears_bytes() < 200, "{:?}", store.stats());
+        let rows = |at| scan(&store.snapshot(at).unwrap(), Order::Spo, 0, &[[Id(0); 3]], 4096).unwrap().len();
+        assert_eq!([rows(1), rows(store.applied())], [100, 0]);
+        assert!(store.snapshot(2).is_err());
+    });
 }

@@ -53,6 +53,7 @@ pub fn restore(restore: &Restore<'_>) -> Result<Result<Report, Obstacle>, Failur
             });
             conclude(session, outcome, was_asked_for)
         })?;
+        let commit = cluster.layout().timeline.number_of(commit);
         Ok(Ok(Report { commit, quads: restore.manifest.quads(), staged: None, times: steps.times }))
     })
 }

@@ -108,6 +108,7 @@ fn save_at(
         }
     }
     shards.sort_unstable_by_key(|saved| saved.shard);
+    let commit = layout.timeline.number_of(commit);
     let bands = layout.bands.list().to_vec();
     Ok((FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token, bands }, new_bytes))
 }

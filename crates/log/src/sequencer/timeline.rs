@@ -1,0 +1,33 @@
+//! Records that change which past snapshots are kept.
+
+use std::sync::Arc;
+
+use hexad_model::{Error, Result, Timeline};
+
+use super::{Draft, Sequencer, Verdict};
+use crate::record::{Outcome, TimelineChange};
+use crate::state::LayoutChange;
+
+impl Sequencer {
+    pub(super) fn change_timeline(&self, change: &TimelineChange, draft: &mut Draft) -> Result<Verdict> {
+        let layout = &self.state.layout;
+        let mut timeline = Timeline::clone(&layout.timeline);
+        match *change {
+            // Even if the tag is there, since the entry that added it may not be committed yet.
+            TimelineChange::AddTag { ref name, commit } => timeline.add_tag(name, commit)?,
+            TimelineChange::DeleteTag { ref name } => {
+                if !timeline.delete_tag(name) {
+                    return Err(Error::Invalid(format!("there is no tag called {name}")));
+                }
+            }
+            TimelineChange::Age { kept_ms, readable } => {
+                timeline.age(self.state.last_write.min(readable), draft.effect.time_ms, kept_ms);
+                if timeline == *layout.timeline {
+                    return Ok(Err(Outcome::Refused("no snapshot has aged".into())));
+                }
+            }
+        }
+        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_timeline(Arc::new(timeline)));
+        Ok(Ok(draft.committed()))
+    }
+}

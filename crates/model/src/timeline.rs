@@ -1,0 +1,277 @@
+//! Which past snapshots the cluster keeps, and what clients call them.
+//!
+//! All from the *floor* on are kept, and so is each that has a tag. A store forgets only what a committed layout lets it,
+//! and the log tags only what its newest layout keeps. So no tag is ever put on a snapshot that some store has lost.
+//!
+//! A recovery may drop commits, and the log then uses their positions again. A client must never see that, so it is
+//! given a [`CommitNumber`]. That equals the position until the first recovery, and jumps ahead at each.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Commit, Error, Format, Result};
+
+pub const TAGS_MAX: usize = 1000;
+const TAG_BYTES_MAX: usize = 64;
+/// The floor moves in steps of this part of the time for which snapshots are kept.
+pub const FLOOR_STEPS: u32 = 16;
+/// Only nodes that disagree on that time can make more milestones than twice the steps.
+const MILESTONES_MAX: usize = 4 * FLOOR_STEPS as usize;
+/// A recovery skips at least this many numbers, in case the clocks are wrong.
+const SKIPPED_NUMBERS_MIN: u64 = 1_000_000;
+
+/// What clients call a commit. It never names two.
+pub type CommitNumber = u64;
+
+/// A past snapshot, as a client asks for it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SnapshotName {
+    Number(CommitNumber),
+    Tag(String),
+}
+
+impl FromStr for SnapshotName {
+    type Err = Error;
+
+    /// A tag stands for itself in a URL's path.
+    fn from_str(text: &str) -> Result<Self> {
+        let is_plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+        if text.bytes().all(|byte| byte.is_ascii_digit()) {
+            text.parse().map(Self::Number).ok()
+        } else {
+            let begins_well = text.starts_with(|first: char| first.is_ascii_alphanumeric());
+            (is_plain && begins_well && text.len() <= TAG_BYTES_MAX).then(|| Self::Tag(text.into()))
+        }
+        .ok_or_else(|| {
+            Error::Invalid(format!(
+                "a snapshot is named by a commit's number, or by a tag: a letter or digit, and up to {} more of those and -_.",
+                TAG_BYTES_MAX - 1
+            ))
+        })
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Number(number) => number.fmt(f),
+            Self::Tag(name) => name.fmt(f),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    floor: Commit,
+    tags: BTreeMap<String, Commit>,
+    /// The latest that were deleted, or lost in a recovery, so that a client can be told so.
+    former_tags: VecDeque<String>,
+    /// Where the floor will go, oldest first.
+    milestones: VecDeque<Milestone>,
+    /// Oldest first.
+    jumps: Vec<Jump>,
+}
+
+/// The last write as of a moment in the log's time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Milestone {
+    time_ms: u64,
+    commit: Commit,
+}
+
+/// The first commit after a recovery, and its number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Jump {
+    commit: Commit,
+    number: CommitNumber,
+}
+
+impl Timeline {
+    /// The first format that keeps past snapshots.
+    pub const SINCE: Format = Format::V14;
+
+    /// That of a cluster whose stores may have forgotten anything before `floor`.
+    pub fn starting_at(floor: Commit) -> Self {
+        Self { floor, ..Self::default() }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn floor(&self) -> Commit {
+        self.floor
+    }
+
+    pub fn tags(&self) -> &BTreeMap<String, Commit> {
+        &self.tags
+    }
+
+    pub fn keeps(&self, commit: Commit) -> bool {
+        commit >= self.floor || self.tags.values().any(|&tagged| tagged == commit)
+    }
+
+    pub fn number_of(&self, commit: Commit) -> CommitNumber {
+        let jump = self.jumps.iter().rfind(|jump| jump.commit <= commit);
+        jump.map_or(commit, |jump| jump.number + (commit - jump.commit))
+    }
+
+    /// The commit that has this name, whether or not its snapshot is kept. None after `latest` has been made.
+    pub fn commit_of(&self, name: &SnapshotName, latest: Commit) -> Result<Commit> {
+        let number = match name {
+            SnapshotName::Number(number) => *number,
+            SnapshotName::Tag(tag) if self.former_tags.contains(tag) => {
+                return Err(Error::Gone(format!(
+                    "the tag {tag} has been deleted, or was lost in a recovery"
+                )));
+            }
+            SnapshotName::Tag(tag) => {
+                let commit = self.tags.get(tag).copied().filter(|&commit| commit <= latest);
+                return commit.ok_or_else(|| Error::Invalid(format!("there is no tag called {tag}")));
+            }
+        };
+        if !(1..=self.number_of(latest)).contains(&number) {
+            let latest = self.number_of(latest);
+            return Err(Error::Invalid(format!("there is no commit {number}; the latest is {latest}")));
+        }
+        let jump = self.jumps.iter().rfind(|jump| jump.number <= number);
+        let commit = jump.map_or(number, |jump| jump.commit + (number - jump.number));
+        // Nobody knows how far the machines that a recovery went without had come.
+        if self.number_of(commit) != number {
+            return Err(Error::Gone(format!("if there was a commit {number}, a recovery has dropped it")));
+        }
+        Ok(commit)
+    }
+
+    /// As [`Self::commit_of`], but its snapshot must be kept.
+    pub fn snapshot_of(&self, name: &SnapshotName, latest: Commit) -> Result<Commit> {
+        let commit = self.commit_of(name, latest)?;
+        self.require(commit).map(|()| commit)
+    }
+
+    /// Fails unless the snapshot is kept.
+    pub fn require(&self, commit: Commit) -> Result<()> {
+        if self.keeps(commit) {
+            return Ok(());
+        }
+        let [number, floor] = [commit, self.floor].map(|commit| self.number_of(commit));
+        Err(Error::Gone(format!(
+            "the snapshot of commit {number} is no longer kept; those from {floor} on are, and those with a tag"
+        )))
+    }
+
+    /// To give a tag the commit that it has already changes nothing.
+    pub fn add_tag(&mut self, name: &str, commit: Commit) -> Result<()> {
+        self.require(commit)?;
+        match self.tags.get(name) {
+            Some(&tagged) if tagged != commit => {
+                let number = self.number_of(tagged);
+                return Err(Error::Conflict(format!("{name} is the tag of commit {number} already")));
+            }
+            None if self.tags.len() >= TAGS_MAX => {
+                return Err(Error::Conflict(format!("there are {TAGS_MAX} tags; delete some")));
+            }
+            _ => {}
+        }
+        self.former_tags.retain(|former| former != name);
+        self.tags.insert(name.into(), commit);
+        Ok(())
+    }
+
+    /// False if there is none of that name.
+    pub fn delete_tag(&mut self, name: &str) -> bool {
+        let Some((name, _)) = self.tags.remove_entry(name) else { return false };
+        self.former_tags.push_back(name);
+        self.former_tags.drain(..self.former_tags.len().saturating_sub(TAGS_MAX));
+        true
+    }
+
+    /// Gives up the snapshots that a write replaced at least `kept_ms` before `now_ms`.
+    pub fn age(&mut self, last_write: Commit, now_ms: u64, kept_ms: u64) {
+        let step_ms = kept_ms / u64::from(2 * FLOOR_STEPS);
+        let is_due = |last: &Milestone| last_write > last.commit && now_ms >= last.time_ms + step_ms;
+        if self.milestones.back().map_or(last_write > self.floor, is_due) {
+            self.milestones.truncate(MILESTONES_MAX - 1);
+            self.milestones.push_back(Milestone { time_ms: now_ms, commit: last_write });
+        }
+        while let Some(due) = self.milestones.pop_front_if(|it| it.time_ms.saturating_add(kept_ms) <= now_ms)
+        {
+            self.floor = self.floor.max(due.commit);
+        }
+    }
+
+    /// Goes on from `last_kept`, with stores that hold all snapshots from `oldest` on, and those that they `hold`.
+    /// Returns the tags that are lost.
+    ///
+    /// The commits that are dropped may be unknown, and so may other recoveries. So the numbers go on from the time in
+    /// microseconds, which no earlier history can have reached. `newest_seen` is the last commit that is known of.
+    pub fn recover(
+        &mut self,
+        last_kept: Commit,
+        newest_seen: Commit,
+        now_unix_us: u64,
+        oldest: Commit,
+        hold: impl Fn(Commit) -> bool,
+    ) -> Vec<String> {
+        let newest_seen = self.jumps.last().map_or(newest_seen, |jump| jump.commit.max(newest_seen));
+        let number = now_unix_us.max(self.number_of(newest_seen) + SKIPPED_NUMBERS_MIN);
+        self.jumps.retain(|jump| jump.commit <= last_kept);
+        self.jumps.push(Jump { commit: last_kept + 1, number });
+        self.floor = self.floor.min(last_kept).max(oldest);
+        // The log's time may begin again.
+        self.milestones.clear();
+        let lost = self.tags.iter().filter(|&(_, &commit)| commit > last_kept || !hold(commit));
+        let lost = Vec::from_iter(lost.map(|(name, _)| name.clone()));
+        lost.iter().for_each(|name| _ = self.delete_tag(name));
+        lost
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find(timeline: &Timeline, name: impl ToString, latest: Commit) -> Result<Commit, u16> {
+        let found = name.to_string().parse().and_then(|name| timeline.snapshot_of(&name, latest));
+        found.map_err(|error| if matches!(error, Error::Gone(_)) { 410 } else { 400 })
+    }
+
+    #[test]
+    fn a_snapshot_is_kept_until_it_has_been_replaced_for_long_enough_or_has_no_tag() {
+        let mut timeline = Timeline::default();
+        timeline.age(5, 0, 1000);
+        timeline.age(9, 500, 1000);
+        timeline.add_tag("v1", 3).unwrap();
+        timeline.age(9, 999, 1000);
+        assert_eq!(find(&timeline, 2, 12), Ok(2));
+        timeline.age(9, 1000, 1000);
+        assert_eq!([2, 3, 4, 5].map(|it| find(&timeline, it, 12)), [Err(410), Ok(3), Err(410), Ok(5)]);
+        assert!(matches!(timeline.add_tag("late", 4), Err(Error::Gone(_))));
+        timeline.age(9, 1_000_000, 1000);
+        assert_eq!([8, 9, 13, 0].map(|it| find(&timeline, it, 12)), [Err(410), Ok(9), Err(400), Err(400)]);
+        assert!(timeline.delete_tag("v1"));
+        assert_eq!(
+            ["v1", "3", "v2", "", "-1"].map(|it| find(&timeline, it, 12).unwrap_err()),
+            [410, 410, 400, 400, 400]
+        );
+    }
+
+    #[test]
+    fn no_number_is_used_again_even_if_a_recovery_goes_back_before_another() {
+        let mut timeline = Timeline::default();
+        timeline.add_tag("kept", 4).unwrap();
+        timeline.add_tag("dropped", 12).unwrap();
+        assert_eq!(timeline.recover(10, 12, 5_000_000, 0, |_| true), ["dropped"]);
+        assert_eq!([10, 11, 12].map(|it| timeline.number_of(it)), [10, 5_000_000, 5_000_001]);
+        assert_eq!([10, 11, 5_000_001].map(|it| find(&timeline, it, 20)), [Ok(10), Err(410), Ok(12)]);
+        assert_eq!(["kept", "dropped"].map(|it| find(&timeline, it, 20)), [Ok(4), Err(410)]);
+
+        // With a clock that has gone back.
+        timeline.recover(8, 20, 0, 0, |_| true);
+        assert_eq!(timeline.number_of(9), 6_000_009);
+        assert_eq!([8, 9, 5_000_001].map(|it| find(&timeline, it, 20)), [Ok(8), Err(410), Err(410)]);
+    }
+}

@@ -1,0 +1,89 @@
+//! The past, as clients see it. [`Timeline`] says which snapshots are kept, and the stores keep those.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_log::{Outcome, ReadPoint, Record, TimelineChange};
+use hexad_model::{Commit, CommitNumber, Error, FLOOR_STEPS, Layout, Result, SnapshotName, Timeline};
+use tokio::time::{Instant, sleep};
+
+use crate::Node;
+
+const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// What clients call `commit`. That changes only in a recovery, so any layout of this epoch knows it.
+    pub fn number_of(&self, commit: Commit) -> CommitNumber {
+        self.log().layout().timeline.number_of(commit)
+    }
+
+    /// The layout that goes with `latest`, if it keeps the past.
+    pub async fn layout_with_history(&self, latest: ReadPoint) -> Result<Arc<Layout>> {
+        let layout = self.log().layout_at_least(latest.layout_version).await?;
+        layout.format.require(Timeline::SINCE, "history").map(|()| layout)
+    }
+
+    /// A past snapshot, with the shards of the `latest` one.
+    pub async fn past_point(&self, name: &SnapshotName, latest: ReadPoint) -> Result<ReadPoint> {
+        let commit = self.layout_with_history(latest).await?.timeline.snapshot_of(name, latest.commit)?;
+        Ok(ReadPoint { commit, ..latest })
+    }
+
+    /// Keeps a snapshot, by default the latest, and returns its commit. Only after [`Error::Timeout`] may a failure have done so.
+    pub async fn add_tag(
+        &self,
+        name: String,
+        at: Option<&SnapshotName>,
+        deadline: Instant,
+    ) -> Result<Commit> {
+        loop {
+            let latest = self.read_commit(deadline).await?;
+            let timeline = &self.layout_with_history(latest).await?.timeline;
+            let commit = at.map_or(Ok(latest.commit), |at| timeline.snapshot_of(at, latest.commit))?;
+            match self.change_timeline(TimelineChange::AddTag { name: name.clone(), commit }, deadline).await
+            {
+                // With hardly any `history`, the floor may pass the latest commit while this is on its way.
+                Err(Error::Gone(_)) if at.is_none() => {}
+                outcome => return outcome.map(|()| commit),
+            }
+        }
+    }
+
+    pub async fn delete_tag(&self, name: String, deadline: Instant) -> Result<()> {
+        self.layout_with_history(self.read_commit(deadline).await?).await?;
+        self.change_timeline(TimelineChange::DeleteTag { name }, deadline).await
+    }
+
+    async fn change_timeline(&self, change: TimelineChange, deadline: Instant) -> Result<()> {
+        match self.log().append(Record::Timeline(change), deadline).await? {
+            Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(()),
+            Outcome::Refused(reason) => Err(Error::Invalid(reason)),
+            other => Err(Error::Internal(format!("the log answered a tag with {other:?}"))),
+        }
+    }
+}
+
+/// Has the floor follow the writes, while this node leads the log. Ages go by the log's time, which never runs fast.
+pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
+    let (settings, log, mut asked_at) = (node.settings(), node.log(), Instant::now());
+    loop {
+        sleep(settings.review_interval).await;
+        // Every shard remembers the clears above the floor, and once those fill their memory, writes are refused.
+        let kept = match log.are_clears_crowded() {
+            true => settings.history.min(settings.query_time_max),
+            false => settings.history,
+        };
+        if asked_at.elapsed() >= kept / FLOOR_STEPS
+            && log.status().is_leader
+            && log.layout().format >= Timeline::SINCE
+            && let Ok(ReadPoint { commit: readable, .. }) = log.read_commit().await
+        {
+            asked_at = Instant::now();
+            let kept_ms = kept.as_millis().try_into().unwrap_or(u64::MAX);
+            // The next turn makes up for a failure.
+            let _ = node
+                .change_timeline(TimelineChange::Age { kept_ms, readable }, asked_at + APPEND_TIMEOUT)
+                .await;
+        }
+    }
+}

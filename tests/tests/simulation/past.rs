@@ -1,0 +1,173 @@
+//! The usual storm, with splits and a short `history`, while a historian tags snapshots and reads old ones again.
+//!
+//! What a past snapshot gives is checked against the serial order like any other answer. It may be gone only once its tag
+//! is, or a later write is old enough. In the end, all zones but one are lost, and that is recovered.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::{Commit, Error, Result, SnapshotName};
+use hexad_node::recovery::Plan;
+use hexad_node::{PlacementOrder, SnapshotChoice};
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+use crate::faults::Faults;
+use crate::history::History;
+use crate::scenario::{self, STORM, WRITERS, eventually};
+use crate::{clients, disaster, requests};
+
+const HISTORY: Duration = Duration::from_secs(4);
+const TIMEOUT: Duration = Duration::from_secs(5);
+const PAUSE_MAX: Duration = Duration::from_millis(200);
+
+pub async fn run(world: World, seed: u64) -> History {
+    scenario::start_clock();
+    let cluster = Cluster::found_with(world, seed, |config| {
+        (config.settings.history, config.settings.query_time_max) = (HISTORY, Duration::from_secs(6));
+        config.settings.copy_bytes_per_second = config.settings.copy_bytes_per_second.max(16 << 10);
+    });
+    let historian = Historian { cluster: &cluster, seen: RefCell::default(), tags: RefCell::default() };
+    let failure = historian.run().await.err();
+    let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
+    History { failure: panic.or(failure), ..cluster.history.take() }
+}
+
+struct Historian<'a> {
+    cluster: &'a Cluster,
+    /// Snapshots, each with a moment at which it was the latest or yet to come.
+    seen: RefCell<Vec<(Commit, Instant)>>,
+    /// Those that were acknowledged, and that nobody has tried to delete.
+    tags: RefCell<BTreeMap<String, Commit>>,
+}
+
+impl Historian<'_> {
+    async fn run(&self) -> Result<(), String> {
+        let cluster @ Cluster { random, .. } = self.cluster;
+        eventually(cluster, "come up", async || cluster.is_whole()).await?;
+        let (faults, until) = (Faults::new(cluster), Instant::now() + STORM);
+        let split = async {
+            sleep(random.duration(STORM / 4, STORM)).await;
+            faults.order(PlacementOrder::Split(random.choose(cluster.layout()?.placement.shards())?.id)).await
+        };
+        let (.., outcome) = futures::join!(
+            join_all((0..=random.below(2)).map(|_| faults.keep_striking(until))),
+            join_all((0..WRITERS).map(|_| clients::keep_writing(cluster, until))),
+            split,
+            self.keep_tagging(until),
+            self.keep_reading(until),
+        );
+        outcome?;
+        scenario::recover(cluster).await?;
+        // The stores now give up all that has no tag.
+        sleep(3 * HISTORY).await;
+        self.read_every_tag().await?;
+        self.lose_all_zones_but_one().await?;
+        self.read_every_tag().await
+    }
+
+    async fn keep_tagging(&self, until: Instant) {
+        let cluster @ Cluster { random, .. } = self.cluster;
+        for number in (0..).take_while(|_| Instant::now() < until) {
+            let (name, deadline) = (format!("v{number}"), Instant::now() + TIMEOUT);
+            let at = random.choose(&self.seen.borrow()).filter(|_| random.chance(0.5)).map(|it| it.0);
+            let tag = name.clone();
+            let add = move |node: std::sync::Arc<hexad_node::Node>| async move {
+                node.add_tag(tag, at.map(SnapshotName::Number).as_ref(), deadline).await
+            };
+            if let Ok(commit) = cluster.on(cluster.any_id(), TIMEOUT, add).await {
+                self.tags.borrow_mut().insert(name, commit);
+            }
+            let name = format!("v{}", random.below(2 * number + 2));
+            if self.tags.borrow_mut().remove(&name).is_some() {
+                let delete = move |node: std::sync::Arc<hexad_node::Node>| async move {
+                    node.delete_tag(name, deadline).await
+                };
+                _ = cluster.on(cluster.any_id(), TIMEOUT, delete).await;
+            }
+            sleep(random.duration(Duration::ZERO, 10 * PAUSE_MAX)).await;
+        }
+    }
+
+    async fn keep_reading(&self, until: Instant) -> Result<(), String> {
+        let cluster @ Cluster { random, .. } = self.cluster;
+        while Instant::now() < until {
+            let began = Instant::now();
+            if let Ok(commit) =
+                clients::read_at(cluster, "SELECT * { <a> <b> ?c }", cluster.any_id(), SnapshotChoice::Latest)
+                    .await
+            {
+                self.seen.borrow_mut().push((commit, began));
+            }
+            let seen = random.choose(&self.seen.borrow()).copied();
+            if let Some((commit, began)) = seen
+                && let Err(Error::Gone(reason)) =
+                    self.read(&requests::query(random), SnapshotName::Number(commit)).await
+                && began.elapsed() < HISTORY * 9 / 10
+            {
+                return Err(format!("after only {:?}, {reason}", began.elapsed()));
+            }
+            let tag = random.choose(&Vec::from_iter(self.tags.borrow().keys().cloned())).cloned();
+            if let Some(tag) = tag {
+                self.read_tag(&requests::query(random), &tag).await?;
+            }
+            sleep(random.duration(Duration::ZERO, PAUSE_MAX)).await;
+        }
+        Ok(())
+    }
+
+    async fn read(&self, text: &str, name: SnapshotName) -> Result<Commit> {
+        clients::read_at(self.cluster, text, self.cluster.any_id(), SnapshotChoice::Past(name)).await
+    }
+
+    /// Whether it was answered.
+    async fn read_tag(&self, text: &str, tag: &str) -> Result<bool, String> {
+        match (self.read(text, SnapshotName::Tag(tag.into())).await, self.tags.borrow().get(tag)) {
+            (Ok(commit), Some(&tagged)) if commit != tagged => {
+                Err(format!("{tag} is of {tagged}, not {commit}"))
+            }
+            (Err(Error::Gone(reason)), Some(_)) => Err(format!("{tag} was never deleted, but {reason}")),
+            (outcome, _) => Ok(outcome.is_ok()),
+        }
+    }
+
+    async fn read_every_tag(&self) -> Result<(), String> {
+        let tags = self.tags.borrow().clone();
+        for (tag, commit) in tags {
+            for text in requests::WHOLE_STORE {
+                let what = format!("answer at {tag}");
+                eventually(self.cluster, &what, async || self.read_tag(text, &tag).await == Ok(true)).await?;
+            }
+            let floor = self.cluster.layout().map_or(0, |layout| layout.timeline.floor());
+            self.cluster.count("tags read below the floor", usize::from(commit < floor));
+        }
+        Ok(())
+    }
+
+    async fn lose_all_zones_but_one(&self) -> Result<(), String> {
+        let cluster @ Cluster { world, .. } = self.cluster;
+        let survivors = cluster.zone_of(cluster.leader().ok_or("there is no leader")?);
+        let newest = cluster.running().iter().map(|node| node.log().known_commit()).max().unwrap_or(0);
+        cluster.ids().into_iter().for_each(|id| world.crash(id));
+        // The storm may have flipped a bit that nothing has read since.
+        for disk in survivors.iter().map(|&id| world.disk(id)) {
+            disk.files().iter().for_each(|file| disk.undo_corruption(file));
+        }
+        let plan = disaster::reports(world, &survivors).and_then(|reports| Plan::new(&reports));
+        let plan = plan.map_err(|error| format!("a whole zone cannot be recovered: {error}"))?;
+        disaster::apply(world, &plan, &survivors, None)
+            .map_err(|error| format!("a recovery failed: {error}"))?;
+        cluster.ids().into_iter().filter(|id| !survivors.contains(id)).for_each(|id| world.disk(id).wipe());
+        cluster.ids().into_iter().for_each(|id| cluster.start(id));
+        eventually(cluster, "become whole after the recovery", async || cluster.is_whole()).await?;
+
+        let timeline = cluster.layout().expect("it is whole").timeline.clone();
+        match timeline.snapshot_of(&SnapshotName::Number(plan.commit + 1), Commit::from(u32::MAX)) {
+            Err(Error::Gone(_)) if timeline.number_of(plan.commit + 1) > newest => Ok(()),
+            other => Err(format!("the recovery uses the number {} again: {other:?}", plan.commit + 1)),
+        }
+    }
+}
