@@ -31,3 +31,6 @@ On three nodes at once, a random bit was changed in the copy, the file, the copy
 Repairing earlier would only have narrowed the gap, and does nothing for a node that is stopped. Damage to the same place of both is still refused.
 
 **Test.** node: `a_file_and_its_copy_are_read_together_unless_they_are_damaged_in_one_place`.
+
+**Again, on c7846567.** Seed 59 of `the_promises_hold_when_every_connection_takes_three_seconds_to_open` changed a bit of the file, one further on in the copy, and one still further on in the file. No single splice avoids all three.
+Where the two differ in up to twelve bytes, every choice among those is now tried (`flipped_bits_that_alternate_between_a_file_and_its_copy_are_undone`).

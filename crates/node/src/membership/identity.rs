@@ -135,7 +135,7 @@ impl Identity {
             }
         }
         if matches!(read, Err(Error::Corrupt(_)))
-            && let Some(spliced) = Self::splice(&bytes, &copied)
+            && let Some(spliced) = Self::splice(&bytes, &copied).or_else(|| Self::mix(&bytes, &copied))
         {
             return Ok(Some((spliced, true)));
         }
@@ -152,6 +152,21 @@ impl Identity {
             let joined =
                 |start: &[u8], end: &[u8]| Self::parse(&[&start[..=at], &end[at + 1..]].concat()).ok();
             joined(one, other).or_else(|| joined(other, one))
+        })
+    }
+
+    /// If they differ in only a few bytes, however those are spread, one choice among them passes it.
+    fn mix(one: &[u8], other: &[u8]) -> Option<Self> {
+        let differences: Vec<usize> =
+            (0..one.len().min(other.len())).filter(|&at| one[at] != other[at]).collect();
+        let choices =
+            (differences.len() <= SPLICES_MAX.ilog2() as usize).then(|| 1_usize << differences.len())?;
+        (0..choices).find_map(|choice| {
+            let mut mixed = one.to_vec();
+            for (_, &at) in differences.iter().enumerate().filter(|(bit, _)| choice >> bit & 1 == 1) {
+                mixed[at] = other[at];
+            }
+            Self::parse(&mixed).ok()
         })
     }
 
@@ -356,6 +371,19 @@ mod tests {
             damaged[place] ^= 1 << (place % 8);
             std::fs::write(folder.path().join(FILE), damaged).unwrap();
             assert_eq!(Identity::read_own(&disk, &config), Ok(Some(sound.clone())), "byte {place}");
+        }
+    }
+
+    #[test]
+    fn flipped_bits_that_alternate_between_a_file_and_its_copy_are_undone() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, written) = (Disk::new(folder.path()).unwrap(), identity(1, Epoch::first(RandomId(7)), 5));
+        written.write(&disk).unwrap();
+        for (turn, name) in [FILE, COPY_FILE].into_iter().cycle().take(7).enumerate() {
+            let mut bytes = disk.read(name).unwrap().unwrap();
+            bytes[100 * turn + 50] ^= 4;
+            disk.write_atomically(name, &bytes).unwrap();
+            assert_eq!(Identity::read(&disk), Ok(Some(written.clone())), "{turn}");
         }
     }
 
