@@ -84,6 +84,8 @@ What still grows: the index of the temporary files, and 24 bytes for each new te
 Four loads of 5,000 items once took 31 to 66 s. The loader ran at a niceness of 10. Beside eight spinning processes on its core, a load with 60 ms of CPU took 4.6 s, which is the 75th that the kernel's weights give; at the spinners' own priority it took 0.8 s.
 Half a second of CPU would thus explain those times. So would waiting for that run's faults, which a loader did not mention then. It now gives way only after a second of CPU. The nodes' part stays at a low priority.
 
+The thread that watches the CPU time was first started before SIGHUP was blocked. It swallowed the signal, and under `nohup` a stream whose producer had died was committed. `under_nohup_a_stream_is_whole_only_if_it_has_outlived_the_hangup` caught that.
+
 ## What remains
 
 - A look-up probes each of up to 32 loaded dictionaries, which have no Bloom filters, and among rivals every new term is looked up twice. I expect that to be most of the terms step now.

@@ -99,13 +99,18 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     process::raise_open_files_limit();
     certificates::cryptography();
-    // These fill every core, and are often run on a machine whose nodes have queries to answer.
-    if matches!(command, Command::Load(_) | Command::Dump(_) | Command::Backup(_) | Command::Restore(_)) {
+    let is_bulk =
+        matches!(command, Command::Load(_) | Command::Dump(_) | Command::Backup(_) | Command::Restore(_));
+    if is_bulk {
         hexad_load::block_interruptions();
-        process::give_way_once_busy();
     }
     if matches!(command, Command::Load(_) | Command::Update(_)) {
         hexad_load::keep_ignored_hangup();
+    }
+    // These fill every core, and are often run on a machine whose nodes have queries to answer. This starts a thread,
+    // which would swallow any signal that was not blocked yet.
+    if is_bulk {
+        process::give_way_once_busy();
     }
     if matches!(command, Command::Query(_) | Command::Generate(_)) {
         hexad_load::check_standard_output()?;
