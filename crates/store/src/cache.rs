@@ -45,6 +45,7 @@ struct Inner {
     open_bytes: Gauge,
     memtable_bytes: Gauge,
     unflushed_bytes: Gauge,
+    count_bytes: Gauge,
 }
 
 /// The memory of one Bloom filter.
@@ -167,6 +168,7 @@ impl Cache {
             open_bytes: Gauge::default(),
             memtable_bytes: Gauge::default(),
             unflushed_bytes: Gauge::default(),
+            count_bytes: Gauge::default(),
         }))
     }
 
@@ -187,6 +189,11 @@ impl Cache {
     /// The size of those that the stores have.
     pub(crate) fn unflushed_bytes(&self) -> &Gauge {
         &self.0.unflushed_bytes
+    }
+
+    /// The size of the counts that the stores keep.
+    pub(crate) fn count_bytes(&self) -> &Gauge {
+        &self.0.count_bytes
     }
 
     /// Makes room for a Bloom filter, unless it is too large or filters have used up their share.

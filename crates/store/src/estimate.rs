@@ -83,13 +83,11 @@ fn in_run(run: &IndexRun, prefix_len: usize, bounds: Option<&Range<Key>>) -> Res
     Ok(Estimate { entries, distinct_next })
 }
 
-fn rank(run: &IndexRun, key: &Key) -> Result<Rank> {
+pub(crate) fn rank(run: &IndexRun, key: &Key) -> Result<Rank> {
     let key = run.floor.as_ref().map_or(key, |floor| key.max(floor));
     let position = run.piece_at(key);
-    let found = run.pieces.get(position).map(|piece| piece.table.block_at(key)).transpose()?.flatten();
-    let Some((block, start)) = found else { return Ok(run.rank_before(position)) };
-    let (pairs, entries) = block.rank(key);
-    Ok(run.rank_before(position) + start + Rank { pairs: pairs as u64, entries: entries as u64 })
+    let within = run.pieces.get(position).map(|piece| piece.table.rank(key)).transpose()?;
+    Ok(run.rank_before(position) + within.unwrap_or_default())
 }
 
 /// The last key of the block that holds the entry with `rank` entries before it.

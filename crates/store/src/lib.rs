@@ -4,7 +4,7 @@
 //! commit ──apply──▶ memtables ──flush──▶ runs ◀──adopt── files of a bulk load
 //!                   (memory)          (disk) ◀─▶ compaction
 //!                       └──── snapshot ────┘
-//!                       scan, estimate, ids_of, terms_of
+//!                       scan, estimate, tally, ids_of, terms_of
 //! ```
 //!
 //! It is a log-structured merge tree without a log of its own. After a crash it reopens at
@@ -31,6 +31,7 @@ mod file;
 mod filter;
 mod folder;
 mod gauge;
+mod graph_subjects;
 mod manifest;
 mod memtable;
 mod piece;
@@ -44,6 +45,7 @@ mod settled;
 mod snapshot;
 mod sort_changes;
 mod store;
+mod tally;
 mod unlisted;
 
 pub use cache::Cache;
@@ -68,3 +70,4 @@ pub use settled::RunsVersion;
 pub use snapshot::Snapshot;
 pub use sort_changes::{ChangeCounts, ChangeSink, ChangeSort};
 pub use store::{ShardStore, Stats};
+pub use tally::{Groups, Question, TALLY_STEP_ENTRIES, Tally};

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Bucket, Commit, Error, Format, Order, Result, ShardId};
+use hexad_model::{Bucket, Commit, Error, Format, Id, Order, Result, ShardId};
 use hexad_runtime::{Descriptors, Disk, File, Reservation};
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::Cache;
 use crate::codec::{IndexBlock, TermBlock};
 use crate::entry::Key;
-use crate::file::{Arrival, Directory, Inventory, Root, Summary, Table, bucket_of_term_key, unseal};
+use crate::file::{
+    Arrival, Directory, Inventory, IrregularBlocks, Root, Summary, Table, bucket_of_term_key, unseal,
+};
 use crate::gauge::Share;
 use crate::search::WordFileSlot;
 
@@ -90,7 +92,15 @@ pub(crate) struct IndexPiece {
     /// Its commits take `adopted_at` into account.
     pub summary: Arc<Summary>,
     pub table: Table<IndexBlock>,
+    /// `None` in a file from before format 14.
+    pub extras: Option<OpenExtras>,
     _charge: Reservation,
+}
+
+/// See [`crate::file::Extras`].
+pub(crate) struct OpenExtras {
+    pub irregular: IrregularBlocks,
+    pub graph_tables: Vec<(Id, Table<IndexBlock>)>,
 }
 
 impl IndexPiece {
@@ -154,9 +164,9 @@ impl Piece {
     ) -> Result<Self> {
         let file = Arc::new(file);
         file.expect_random_reads();
-        let (root, checksum) = unseal(&file)?;
+        let (mut root, checksum) = unseal(&file)?;
         let (order, inventory) = match &root {
-            Root::Index { order, .. } => (Some(*order), None),
+            Root::Index { order, .. } | Root::IndexWithExtras { order, .. } => (Some(*order), None),
             Root::Dictionary { inventory, .. } if adopted_at == 0 => (None, Some(*inventory)),
             Root::Dictionary { inventory, .. } => (None, Some(inventory.adopted_at(adopted_at))),
         };
@@ -176,19 +186,33 @@ impl Piece {
             _open_bytes: cache.open_bytes().add(bytes),
             file: file.clone(),
         };
+        let extras = if let Root::IndexWithExtras { extras, .. } = &mut root {
+            let tables = extras.graph_tables.drain(..);
+            let graph_tables =
+                tables.map(|(least, table)| (least, Table::new(file.clone(), table, cache))).collect();
+            Some(OpenExtras { irregular: std::mem::take(&mut extras.irregular), graph_tables })
+        } else {
+            None
+        };
         Ok(match root {
-            Root::Index { order, mut summary, entries } => {
+            Root::Index { order, mut summary, entries }
+            | Root::IndexWithExtras { order, mut summary, entries, .. } => {
                 if adopted_at != 0 {
                     (summary.first_commit, summary.last_commit) = (adopted_at, adopted_at);
                 }
                 let listed = summary.heavy_objects.len() + summary.graphs.as_ref().map_or(0, Vec::len);
-                let _charge = cache.charge(size_of::<IndexPiece>() + listed * size_of::<(u64, u64)>());
+                let extra_bytes = extras
+                    .as_ref()
+                    .map_or(0, |it| it.irregular.size_bytes() + size_of_val(&it.graph_tables[..]));
+                let _charge =
+                    cache.charge(size_of::<IndexPiece>() + listed * size_of::<(u64, u64)>() + extra_bytes);
                 let table = Table::new(file, entries, cache);
                 Self::Index(Arc::new(IndexPiece {
                     file: piece_file,
                     order,
                     summary: Arc::new(summary),
                     table,
+                    extras,
                     _charge,
                 }))
             }
@@ -257,7 +281,10 @@ impl Piece {
 
     pub fn directories(&self) -> Vec<&Directory> {
         match self {
-            Self::Index(piece) => vec![piece.table.index_pages()],
+            Self::Index(piece) => {
+                let of_graphs = piece.extras.iter().flat_map(|it| &it.graph_tables).map(|(_, table)| table);
+                [&piece.table].into_iter().chain(of_graphs).map(Table::index_pages).collect()
+            }
             Self::Dictionary(piece) => vec![piece.terms.index_pages(), piece.hashes.index_pages()],
         }
     }

@@ -13,6 +13,7 @@ use crate::memtable::Memtable;
 use crate::run::{IndexRun, Runs};
 use crate::scan::Request;
 use crate::store::Layers;
+use crate::tally::KeptCounts;
 use crate::{Estimate, Matches, Scan};
 
 /// Holds on to the runs and memtables that it reads, so flushes and compactions never disturb it.
@@ -24,6 +25,8 @@ pub(crate) struct View {
     pub shard: ShardId,
     pub at: Commit,
     pub applied: Commit,
+    /// The layers can be read at any commit from this one to `applied`.
+    pub horizon: Commit,
     pub layers: Arc<Layers>,
     /// Each counts as one more commit after `at`.
     pub overlays: Vec<Arc<Memtable>>,
@@ -31,6 +34,7 @@ pub(crate) struct View {
     /// The only graph that the reader cares about, if it has said so.
     pub graph: Option<Id>,
     pub memory: Memory,
+    pub kept_counts: Arc<KeptCounts>,
 }
 
 impl View {
@@ -116,6 +120,7 @@ impl Snapshot {
         assert_eq!((self.shard(), self.at()), (other.shard(), other.at()));
         Self(Arc::new(View {
             applied: self.0.applied,
+            horizon: self.0.horizon,
             layers: self.0.layers.clone(),
             ..View::clone(&other.0)
         }))
@@ -142,7 +147,7 @@ impl Snapshot {
         self.scan_between(order, prefix.len(), bounds(prefix, next))
     }
 
-    fn scan_between(&self, order: Order, prefix_len: usize, bounds: Range<Key>) -> Scan {
+    pub(crate) fn scan_between(&self, order: Order, prefix_len: usize, bounds: Range<Key>) -> Scan {
         let keys = Arc::new(vec![bounds.start.map(Id)]);
         Scan::new(Request { view: self.0.clone(), order, prefix_len, keys, bounds: Some(bounds) })
     }
@@ -220,6 +225,11 @@ impl Snapshot {
             reserve(graphs.len() * 3 * size_of::<Id>())?;
         }
         Ok(graphs.into_iter().collect())
+    }
+
+    /// Whether every run lists the graphs that it mentions.
+    pub fn has_few_graphs(&self) -> bool {
+        self.0.runs().index(Order::Pso).iter().all(|run| run.summary.graphs.is_some())
     }
 
     /// `None` if some run has too many to list.

@@ -17,6 +17,7 @@ use crate::memtable::Memtable;
 use crate::piece::RUN_EXTENSION;
 use crate::run::Runs;
 use crate::snapshot::View;
+use crate::tally::KeptCounts;
 use crate::unlisted::Unlisted;
 use crate::{Cache, Retained, Snapshot};
 
@@ -81,6 +82,7 @@ pub struct ShardStore {
     pub(crate) disk: Disk,
     pub(crate) memory: Memory,
     pub(crate) cache: Cache,
+    pub(crate) kept_counts: Arc<KeptCounts>,
     pub(crate) next_run_number: AtomicU64,
     pub(crate) before_sync: Option<BeforeSync>,
     /// See [`ShardStore::set_shares_files`].
@@ -169,6 +171,7 @@ impl ShardStore {
             disk: env.disk.clone(),
             memory: env.memory.clone(),
             cache: cache.clone(),
+            kept_counts: Arc::new(KeptCounts::new(cache)),
             next_run_number: manifest.next_run_number.into(),
             before_sync: None,
             shares_files: false.into(),
@@ -351,6 +354,8 @@ impl ShardStore {
             shard: self.shard,
             at,
             applied,
+            horizon,
+            kept_counts: self.kept_counts.clone(),
             layers,
             overlays: Vec::new(),
             clears,

@@ -21,6 +21,7 @@ mod reference;
 mod requests;
 mod shrink;
 mod templates;
+mod totals;
 mod world;
 
 use std::collections::BTreeMap;

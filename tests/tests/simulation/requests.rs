@@ -14,6 +14,16 @@ pub const WHOLE_STORE: [&str; 4] = [
     "SELECT ?o ?s ?p { VALUES ?o { <e0> <e1> <e2> <e3> <e4> <e5> <e6> <e7> <e8> <e9> <e10> <e11> <e12> <e13> } ?s ?p ?o }",
 ];
 
+/// Where plans are scrambled, shards answer these from ranks, from kept counts, and from the subjects of a graph.
+const WITHOUT_SCANS: [&str; 6] = [
+    "SELECT (COUNT(*) AS ?count) { ?s ?p ?o }",
+    "SELECT ?p (COUNT(*) AS ?count) { ?s ?p ?o } GROUP BY ?p",
+    "SELECT ?o (COUNT(*) AS ?count) { ?s <kind> ?o } GROUP BY ?o",
+    "SELECT ?g (COUNT(*) AS ?count) { GRAPH ?g { ?s ?p ?o } } GROUP BY ?g",
+    "SELECT ?p (COUNT(DISTINCT ?s) AS ?count) { ?s ?p ?o } GROUP BY ?p",
+    "SELECT ?s ?p ?o { GRAPH <g1> { ?s ?p ?o } }",
+];
+
 fn entity(random: &Random) -> String {
     format!("<e{}>", random.below(ENTITIES))
 }
@@ -67,7 +77,7 @@ pub const SEARCH: [&str; 2] = [
 
 pub fn query(random: &Random) -> String {
     let one = entity(random);
-    match random.below(13) {
+    match random.below(15) {
         0 => WHOLE_STORE[random.below(4) as usize].to_owned(),
         1 => "SELECT (COUNT(*) AS ?count) (SUM(?n) AS ?sum) { ?writer <did> ?n }".to_owned(),
         2 => "SELECT ?n { <counter> <is> ?n }".to_owned(),
@@ -81,6 +91,7 @@ pub fn query(random: &Random) -> String {
             .to_owned(),
         10 => "SELECT DISTINCT ?b { { ?a <p> ?b } UNION { GRAPH ?g { ?b <p> ?a } } }".to_owned(),
         11 => format!("SELECT ?a ?name {{ {} }}", SEARCH[0]),
+        12 | 13 => WITHOUT_SCANS[random.below(WITHOUT_SCANS.len() as u64) as usize].to_owned(),
         _ => "SELECT ?writer ?n { ?writer <did> ?n } ORDER BY DESC(?n) LIMIT 5".to_owned(),
     }
 }

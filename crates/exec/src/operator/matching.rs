@@ -227,6 +227,9 @@ impl Sweep {
     fn accept(&mut self, pattern: &Match, matches: &mut Matches) {
         if let Some(counts) = &mut self.counts {
             matches.key.iter().enumerate().for_each(|(row, &key)| counts[key as usize] += matches.times(row));
+            if !pattern.counted && matches!(counts[..], [count] if count > 0) {
+                self.scans.clear();
+            }
         } else {
             merge_runs(matches, pattern);
             self.pairs = Pairs { next: 0, skip: 0 };

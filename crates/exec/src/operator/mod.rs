@@ -74,6 +74,7 @@ fn add_operators<'a>(
         }
         Op::Call(call) => coroutine(|input| Ok(service::call(site, call, input)))?,
         Op::Rank(ranking) => rank::best_first(site, *ranking),
+        Op::SkipRepeats => reshape::skip_repeats(),
         Op::Sort => sort::sort(site),
         Op::Slice { offset, limit } => reshape::slice(*offset, *limit),
         Op::SliceEach { partition, offset, limit } => reshape::slice_each(partition, *offset, *limit),

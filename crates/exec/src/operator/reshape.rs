@@ -91,6 +91,24 @@ pub(super) fn slice_each<'a>(partition: &'a [Var], offset: u64, limit: Option<u6
     })
 }
 
+/// Keeps one of each stretch of equal rows.
+pub(super) fn skip_repeats<'a>() -> BoxOperator<'a> {
+    let mut last: Option<Batch> = None;
+    map(move |batch| {
+        let Some(last_row) = batch.len.checked_sub(1) else { return batch };
+        let mut is_new = vec![false; batch.len];
+        for (var, ids) in &batch.columns {
+            is_new[0] |= last.as_ref().is_none_or(|last| last.column(*var)[0] != ids[0]);
+            is_new[1..]
+                .iter_mut()
+                .zip(ids.windows(2))
+                .for_each(|(is_new, pair)| *is_new |= pair[0] != pair[1]);
+        }
+        last = Some(batch.slice(last_row..batch.len));
+        Batch { weights: None, ..batch }.filter(|row| is_new[row])
+    })
+}
+
 /// A row that occurs several times gets one number.
 pub(super) fn number<'a>(var: Var) -> BoxOperator<'a> {
     let mut positions =

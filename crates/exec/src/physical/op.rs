@@ -89,6 +89,8 @@ pub(crate) enum Op {
     },
     /// Only a cluster of format 14 is sent this.
     Test(Test),
+    /// `DISTINCT` for rows of which equal ones are side by side. A task puts it in for itself, so it is never sent.
+    SkipRepeats,
 }
 
 impl Op {
@@ -147,6 +149,7 @@ impl Op {
             | Self::KeepIf { .. }
             | Self::Call(_)
             | Self::Rank(_)
+            | Self::SkipRepeats
             | Self::SliceEach { .. } => true,
             _ => false,
         }
@@ -199,6 +202,7 @@ impl Op {
                 | Self::Project { .. }
                 | Self::Assign { .. }
                 | Self::KeepIf { .. }
+                | Self::SkipRepeats
                 | Self::Reduce(Reduce { fold: Fold::Nothing | Fold::Weights, .. })
         )
     }

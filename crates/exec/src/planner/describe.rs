@@ -100,6 +100,7 @@ impl Describer<'_> {
             Op::SortKeys { .. } => "make sort keys".into(),
             Op::Rank(ranking) => format!("best first by {}", self.vars_text(&[ranking.var])),
             Op::Call(_) => "call a service".into(),
+            Op::SkipRepeats => "skip repeated rows".into(),
             Op::Sort => "sort".into(),
             Op::Slice { .. } => "slice".into(),
             Op::SliceEach { partition, .. } => format!("slice for each {}", self.vars_text(partition)),

@@ -259,7 +259,7 @@ impl Planner<'_> {
         inner: &Plan,
         required: &RequiredProperties,
     ) -> Result<Fragment> {
-        let (mut graphs, mut grant) = (self.list_graphs().await?, self.context.grant());
+        let (mut graphs, mut grant) = (self.list_graphs(name).await?, self.context.grant());
         // Each `GRAPH` that is nested in this one holds a list too.
         grant.reserve_required(graphs.capacity() * size_of::<Id>(), "visiting each named graph")?;
         if let Slot::Const(constant) = name {

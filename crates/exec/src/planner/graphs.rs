@@ -3,13 +3,13 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Id, Result};
-use hexad_plan::{Graph, Slot, VarSet};
+use hexad_model::{Id, Result, Side};
+use hexad_plan::{Graph, Slot, Triple, VarSet};
 
 use super::Planner;
-use super::fragment::{Fragment, Location};
+use super::fragment::{Fragment, Location, RequiredProperties};
 use crate::dispatch::Start;
-use crate::physical::{Dataset, Graphs, ShardIndex};
+use crate::physical::{Dataset, Graphs, Op, ShardIndex};
 use crate::protocol::{Header, Source};
 
 impl Planner<'_> {
@@ -50,10 +50,21 @@ impl Planner<'_> {
         }
     }
 
-    /// A graph of `FROM NAMED` is listed whether or not it exists, and so also if it is hidden.
-    pub(super) async fn list_graphs(&mut self) -> Result<Vec<Id>> {
+    /// A graph of `FROM NAMED` is listed whether or not it exists, and so also if it is hidden. If the `name` is a
+    /// constant, others may be left out.
+    pub(super) async fn list_graphs(&mut self, name: Slot) -> Result<Vec<Id>> {
         if let Some(listed) = &self.program.dataset.named {
             return Ok(self.sorted_ids(listed.iter()));
+        }
+        if let Slot::Const(constant) = name {
+            let [subject, predicate, object] = [(); 3].map(|()| Slot::Var(self.fresh_var()));
+            let (any, nothing) = (
+                Triple { subject, predicate, object, graph: Graph::Named(name) },
+                RequiredProperties::default(),
+            );
+            let found = self.match_triple(Fragment::unit(), &any, Side::Subject, &nothing).await?;
+            let found = self.collect(found.then(Op::Slice { offset: 0, limit: Some(1) })).await?;
+            return Ok(Vec::from_iter((found.rows > 0).then_some(self.constants[constant])));
         }
         let var = self.fresh_var();
         let source = match &self.named_graphs {

@@ -12,13 +12,16 @@ mod edge_copies;
 mod exchange;
 mod head;
 mod inbox;
+mod opening;
 mod overlay;
 mod parallel;
+mod small_graphs;
 mod stalls;
 mod task;
 mod temporary;
 mod terms;
 mod texts;
+mod totals;
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicUsize;

@@ -121,13 +121,15 @@ fn takes_any_part(context: &Context, op: &Op) -> bool {
         | Op::SortKeys { .. }
         | Op::Instantiate { .. } => true,
         Op::Reduce(reduce) => !reduce.complete,
+        // It follows a scan, which is cut between two values of a column that it keeps.
+        Op::SkipRepeats => true,
         Op::Join(join) => context.input_rows(join.build) <= BUILD_ROWS_MAX,
         Op::Union(arms) => arms.iter().flatten().all(|op| takes_any_part(context, op)),
         _ => false,
     }
 }
 
-fn idle_cores(context: &Context) -> usize {
+pub(super) fn idle_cores(context: &Context) -> usize {
     context.worker.env.cpu.cores().saturating_sub(context.worker.tasks_running.load(Relaxed))
 }
 

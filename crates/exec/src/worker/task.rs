@@ -4,19 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use hexad_model::{Error, Result, ShardId};
-use hexad_plan::Var;
 use hexad_scheduler::Job;
 use tokio::time::Instant;
 
 use super::exchange::Exchange;
 use super::overlay::lay_over;
-use super::{Context, Tidy, Worker, head, parallel};
-use crate::operator::{self, Driver, Feed, Site};
+use super::{Context, Tidy, Worker, head, opening};
+use crate::operator::{self, Driver};
 use crate::physical;
-use crate::protocol::{Delivery, Estimate, Report, RunTask, Source};
-use crate::rows::Batch;
+use crate::protocol::{Delivery, Estimate, Report, RunTask};
 
 /// Longer tasks are logged, so that a slow query's id leads to the shards where its time went.
 const SLOW_TASK: Duration = Duration::from_secs(1);
@@ -91,11 +88,9 @@ async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Ro
         context.await_input(input).await?;
     }
 
-    let (rows, ops) = match parallel::split(&context, &task.source, &pipeline.ops, pipeline.width)? {
-        Some(split) => split,
-        None => (open(&context, task.source)?, &pipeline.ops[..]),
-    };
-    let mut rows = Driver::new(&context, ops, rows, CACHED_BATCH_ROWS)?;
+    let sorted = opening::with_sorted_distinct(&task.source, &pipeline.ops);
+    let (rows, ops) = opening::open(&context, &layout.hubs, task.source, &pipeline, &sorted)?;
+    let mut rows = Driver::new(&context, &ops, rows, CACHED_BATCH_ROWS)?;
     let (mut exchange, mut count) = (Exchange::new(&context, &output, &layout.hubs, Report::default()), 0);
     while let Some(batch) = rows.next().await? {
         count += batch.len as u64;
@@ -106,29 +101,6 @@ async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Ro
     let report = Report { rows: count, senders: u32::from(count > 0), ..report };
     context.note_epoch(shard, context.state.is_lasting().then_some(context.state.epoch));
     Ok(Report { usage: context.take_usage(), ..report })
-}
-
-fn open(context: &Context, source: Source) -> Result<Feed<'_>> {
-    Ok(match source {
-        Source::Rows(batch) => Feed::rows(context, batch),
-        Source::Relation(relation) => {
-            Feed::new(operator::read_source(context, context.take_input(relation)?))
-        }
-        Source::Graphs(var) => Feed::new(named_graphs(context, var)?),
-        Source::AllowedGraphs(var, allowed) => {
-            let keep = move |batch| operator::keep_allowed_graphs(context, allowed.clone(), batch);
-            Feed::stream(stream::iter(named_graphs(context, var)?).and_then(keep).boxed())
-        }
-        Source::Candidates(var, words) => Feed::stream(operator::candidates(context, var, words)?),
-        Source::Seen(set) => Feed::stream(operator::read_visited(context, set)?),
-    })
-}
-
-fn named_graphs(context: &Context, var: Var) -> Result<impl Iterator<Item = Result<Batch>> + Send> {
-    let mut grant = context.grant();
-    let graphs =
-        context.snapshot().graphs(|bytes| grant.reserve_required(bytes, "listing the named graphs"))?;
-    Ok(operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)])).inspect(move |_| _ = &grant))
 }
 
 pub(super) async fn estimate(worker: Arc<Worker>, request: Estimate) -> Result<Vec<(u64, u64)>> {

@@ -23,6 +23,8 @@ const STEP_TIME_MAX: Duration = Duration::from_millis(50);
 const MERGE_RETRY_GAP: Duration = Duration::from_millis(50);
 /// The horizon moves in steps of this part of the longest query's time.
 const HORIZON_STEPS: u32 = 16;
+/// So a count that was asked for lately has no more than this much of writes to look up.
+const COUNT_UPDATE_GAP: Duration = Duration::from_secs(2);
 /// The rest between two scrubs of a store is the flush interval times this.
 const SCRUB_REST_FLUSHES: u32 = 2;
 
@@ -32,6 +34,7 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
         never = keep_flushing(shared, replica, store) => never,
         never = keep_compacting(shared, replica, store) => never,
         never = keep_moving_horizon(shared, replica, store) => never,
+        never = keep_counts_current(shared, replica, store) => never,
         never = keep_scrubbing(shared, replica, store) => never,
         never = super::indexing::keep_indexing(shared, replica, store) => never,
     }
@@ -148,6 +151,21 @@ async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardSt
             let layout = shared.log.layout();
             store.set_horizon_within(layout.loads.iter().copied().fold(commit, Commit::min), &layout);
             replica.compaction_wanted.notify_one();
+        }
+    }
+}
+
+async fn keep_counts_current(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
+    loop {
+        sleep(COUNT_UPDATE_GAP).await;
+        if store.has_old_counts() {
+            let store = store.clone();
+            // Any other failure only leaves more for the next query to do.
+            if let Err(error @ Error::Corrupt(_)) =
+                shared.env.tasks.blocking_in_background(move || store.update_counts()).await
+            {
+                replica.quarantine(&error);
+            }
         }
     }
 }

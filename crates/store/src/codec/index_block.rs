@@ -308,14 +308,26 @@ impl IndexBlock {
 
     /// Replaces `out` with all entries. `stamp` stands in for the stored ones, and `columns` is scratch space.
     pub fn read_all(&self, stamp: Option<u64>, columns: &mut [Vec<Id>; 4], out: &mut Vec<Entry>) {
+        self.read_some(0..self.len(), stamp, columns, out);
+    }
+
+    /// As [`IndexBlock::read_all`], for some `entries`.
+    #[inline]
+    pub fn read_some(
+        &self,
+        entries: Range<usize>,
+        stamp: Option<u64>,
+        columns: &mut [Vec<Id>; 4],
+        out: &mut Vec<Entry>,
+    ) {
         columns.iter_mut().for_each(Vec::clear);
-        self.read(0, 0..self.len(), columns);
-        let [a, b, c, d] = columns.each_ref().map(|column| &column[..self.len()]);
+        self.read(0, entries.clone(), columns);
+        let [a, b, c, d] = columns.each_ref().map(|column| &column[..entries.len()]);
         let stamp = stamp.or(self.stamps.constant());
         out.clear();
-        out.extend((0..self.len()).map(|row| Entry {
+        out.extend((0..entries.len()).map(|row| Entry {
             columns: [a[row].0, b[row].0, c[row].0, d[row].0],
-            stamp: stamp.unwrap_or_else(|| self.stamp(row)),
+            stamp: stamp.unwrap_or_else(|| self.stamp(entries.start + row)),
         }));
     }
 

@@ -33,8 +33,8 @@ use crate::store::{Layers, ShardStore};
 
 /// A merge holds a block and an index page of each input.
 pub(crate) const MERGE_WIDTH_MAX: usize = 16;
-/// Covers the inputs' blocks, an index page of terms, the compressor's tables and the output buffer.
-pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
+/// Covers the inputs' blocks, an index page of terms, the output buffer, and the compressor's tables or a table of graphs' subjects.
+pub(crate) const MERGE_MEMORY_BYTES: usize = 4 << 20;
 /// While a node has no memory for another unfinished merge, those of up to this size are made in one step.
 const SMALL_MERGE_BYTES: u64 = 1 << 20;
 /// Merges that keep up leave fewer runs than this in a list.

@@ -8,10 +8,11 @@
 //! the root lists the index pages, each by its last key, its place and its checksum. Only the root stays in
 //! memory, at about one byte for every 1,500 entries. Everything else is read through the cache, and checked
 //! against its parent's checksum on the way in; so damaged bytes, and good bytes in the wrong place, are both
-//! refused. An index file holds one table. A dictionary file holds two: terms by id, and ids by hash.
+//! refused. An index file holds one table, and some [extras]. A dictionary file holds two: terms by id, and ids by hash.
 //! Its root also has its [inventory].
 
 mod dictionary_writer;
+mod extras;
 mod inventory;
 mod run_writer;
 mod sink;
@@ -29,6 +30,7 @@ use hexad_stored::rows;
 use serde::{Deserialize, Serialize};
 
 pub use dictionary_writer::DictionaryWriter;
+pub(crate) use extras::{EXTRAS_SINCE, Extras, IrregularBlocks};
 pub(crate) use inventory::{Arrival, Inventory};
 pub use run_writer::RunWriter;
 pub(crate) use sink::Sink;
@@ -39,7 +41,7 @@ pub(crate) use table_writer::{INDEX_PAGE_BLOCKS_MAX, Output, TableWriter};
 use crate::entry::Key;
 
 /// The versions of the layout of run files, oldest first, each after the format that brought it in. All are read.
-const VERSIONS: &[(Format, u32)] = &[(Format::FIRST, 4)];
+const VERSIONS: &[(Format, u32)] = &[(Format::FIRST, 4), (EXTRAS_SINCE, 5)];
 const MAGIC: [u8; 8] = *b"hexadsto";
 /// The body's length and checksum, the format, a checksum of those three, and the magic.
 const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
@@ -93,6 +95,7 @@ impl Extent {
 pub(crate) enum Root {
     Index { order: Order, summary: Summary, entries: Directory },
     Dictionary { terms: Directory, hashes: Directory, inventory: Inventory },
+    IndexWithExtras { order: Order, summary: Summary, entries: Directory, extras: Extras },
 }
 
 /// What is known of an index file without reading it.
@@ -203,6 +206,9 @@ pub(crate) fn verify_open_file(file: &File, term_bytes_max: usize) -> Result<()>
     body_extent(file, file.len()?)?.check_length(term_bytes_max)?;
     let directories = match unseal(file)?.0 {
         Root::Index { entries, .. } => vec![entries],
+        Root::IndexWithExtras { entries, extras, .. } => {
+            [entries].into_iter().chain(extras.graph_tables.into_iter().map(|(_, table)| table)).collect()
+        }
         Root::Dictionary { terms, hashes, .. } => vec![terms, hashes],
     };
     for directory in directories {

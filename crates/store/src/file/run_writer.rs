@@ -5,6 +5,7 @@ use std::io::Write;
 
 use hexad_model::{Error, Format, Id, Order, Result};
 
+use super::extras::{EXTRAS_SINCE, ExtrasWriter};
 use super::table_writer::{EntryWriter, Output};
 use super::{Root, Summary};
 use crate::entry::Entry;
@@ -12,12 +13,13 @@ use crate::entry::Entry;
 pub(super) const LISTED_GRAPHS_MAX: usize = 1024;
 const HEAVY_OBJECTS_MAX: usize = 1024;
 
-/// Streams a run file to `sink`. Its memory is a block and the root.
+/// Streams a run file to `sink`. Its memory is a block, the root, and up to 2 MiB of named graphs' subjects.
 pub struct RunWriter<W> {
     order: Order,
     output: Output<W>,
     entries: EntryWriter,
     summary: Summary,
+    extras: ExtrasWriter,
     /// The end of the last block.
     previous: Option<Entry>,
     /// The inserts so far that share its first column.
@@ -34,6 +36,7 @@ impl<W: Write> RunWriter<W> {
             output: Output::new(sink),
             entries: EntryWriter::for_order(order),
             summary: Summary { first_commit: u64::MAX, ..Summary::default() },
+            extras: ExtrasWriter::new(),
             previous: None,
             first_entries: 0,
             graphs: BTreeMap::new(),
@@ -44,6 +47,13 @@ impl<W: Write> RunWriter<W> {
     /// Has it write what a cluster in `format` does. Otherwise it writes what every cluster can read.
     pub fn in_format(mut self, format: Format) -> Self {
         self.output.format = format;
+        self
+    }
+
+    /// Has it end a table of graphs' subjects after so many `pairs`.
+    #[doc(hidden)]
+    pub fn with_table_pairs(mut self, pairs: usize) -> Self {
+        self.extras.table_pairs = pairs;
         self
     }
 
@@ -72,6 +82,9 @@ impl<W: Write> RunWriter<W> {
             self.previous.zip(entries.first()).is_none_or(|(previous, first)| previous.is_before(first));
         if !follows || !entries.is_sorted_by(Entry::is_before) {
             return Err(Error::Internal("the entries of a run are not sorted and distinct".into()));
+        }
+        if self.output.format >= EXTRAS_SINCE {
+            self.extras.add_block(self.order, self.previous, &entries, &mut self.output)?;
         }
         let mut first = self.previous.as_ref().or(entries.first()).map_or(0, |entry| entry.columns[0]);
         let (mut first_entries, mut ended_firsts) = (self.first_entries, 0);
@@ -129,6 +142,11 @@ impl<W: Write> RunWriter<W> {
         self.summary.graphs =
             (self.graphs.len() <= LISTED_GRAPHS_MAX).then(|| self.graphs.into_iter().collect());
         let entries = self.entries.finish(&mut self.output)?;
-        self.output.finish(&Root::Index { order: self.order, summary: self.summary, entries })
+        let (order, summary) = (self.order, self.summary);
+        if self.output.format < EXTRAS_SINCE {
+            return self.output.finish(&Root::Index { order, summary, entries });
+        }
+        let extras = self.extras.finish(&mut self.output)?;
+        self.output.finish(&Root::IndexWithExtras { order, summary, entries, extras })
     }
 }

@@ -1,7 +1,7 @@
 //! Finding blocks in a table.
 
 use std::io::IoSliceMut;
-use std::ops::{Add, RangeInclusive};
+use std::ops::{Add, Range, RangeInclusive};
 use std::sync::Arc;
 
 use hexad_model::{Error, Result};
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::{Extent, GROUP_BLOCKS, corrupt};
 use crate::cache::{Cache, CacheSlots, Page};
-use crate::codec::{Block, LONG_BYTES};
+use crate::codec::{Block, IndexBlock, LONG_BYTES};
 use crate::entry::{Key, precedes};
 
 /// How much of a table comes before some point. Estimates are differences of these.
@@ -284,6 +284,52 @@ impl<B: Block> Table<B> {
         let Some(index) = position(&self.index_pages) else { return Ok(None) };
         let index_page = self.index_page(index)?;
         Ok(position(&index_page.blocks).map(|block| index_page.lasts()[block]))
+    }
+}
+
+impl Table<IndexBlock> {
+    /// How much of it sorts before `key`.
+    pub fn rank(&self, key: &Key) -> Result<Rank> {
+        let Some((block, start)) = self.block_at(key)? else { return Ok(self.end()) };
+        let (pairs, entries) = block.rank(key);
+        Ok(start + Rank { pairs: pairs as u64, entries: entries as u64 })
+    }
+
+    /// The key of the entry that has `rank` others before it.
+    pub fn key_at(&self, rank: u64) -> Result<Key> {
+        let missing = || corrupt(self.file.path(), "its directory lacks an entry");
+        let position = |directory: &Directory| {
+            directory
+                .pages
+                .partition_point(|(_, start)| start.entries <= rank)
+                .checked_sub(1)
+                .ok_or_else(missing)
+        };
+        let index_page = self.index_page(position(&self.index_pages)?)?;
+        let index = position(&index_page.blocks)?;
+        let entry = rank - index_page.blocks.pages[index].1.entries;
+        let [first, second, third, _] = self.block(&index_page, index)?.quad(entry as usize);
+        Ok([first, second, third])
+    }
+
+    /// Calls `visit` with each block that may have some of `keys`, and with their entries in it.
+    pub fn for_each_block(
+        &self,
+        keys: &Range<Key>,
+        mut visit: impl FnMut(&IndexBlock, Range<usize>),
+    ) -> Result<()> {
+        let first = |lasts: &[Key]| lasts.partition_point(|last| precedes(last, &keys.start));
+        for index in first(&self.index_pages.lasts)..self.index_pages.len() {
+            let index_page = self.index_page(index)?;
+            for index in first(index_page.lasts())..index_page.blocks.len() {
+                let block = self.block(&index_page, index)?;
+                visit(&block, block.rank(&keys.start).1..block.rank(&keys.end).1);
+                if index_page.lasts()[index] >= keys.end {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
     }
 }
 

@@ -55,7 +55,7 @@ impl Matches {
         if self.times.is_empty() { self.len() } else { self.times.iter().sum::<u64>() as usize }
     }
 
-    pub(super) fn size_bytes(&self) -> usize {
+    pub(crate) fn size_bytes(&self) -> usize {
         let ids: usize = self.columns.iter().map(Vec::capacity).sum();
         self.key.capacity() * size_of::<u32>() + (ids + self.times.capacity()) * size_of::<Id>()
     }

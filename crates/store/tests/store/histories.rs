@@ -16,8 +16,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::model::{
-    Quads, WHOLE, check_classes, check_each_graph, check_graphs, check_order, check_page, check_terms,
-    id_for, numbered_commit, scan, stage, tiny_pieces,
+    Quads, WHOLE, check_classes, check_counts, check_each_graph, check_graphs, check_order, check_page,
+    check_subjects, check_terms, id_for, numbered_commit, scan, stage, tiny_pieces,
 };
 
 const STEPS: usize = 70;
@@ -246,6 +246,13 @@ impl History {
         check_each_graph(snapshot, quads, order);
         check_graphs(snapshot, quads);
         check_classes(snapshot, quads, &mut self.settled);
+        // With draws of its own, so that a seed's history does not depend on it.
+        let random = &mut StdRng::seed_from_u64(self.random.clone().random());
+        check_counts(snapshot, quads, random);
+        check_subjects(snapshot, quads, random);
+        if random.random_bool(0.2) {
+            self.store.update_counts().unwrap();
+        }
         check_page(snapshot, quads, &mut self.random);
     }
 
@@ -554,4 +561,26 @@ fn what_comes_and_goes_after_a_tag_leaves_no_entry_and_one_clear_for_each_graph(
         assert_eq!([rows(1), rows(store.applied())], [100, 0]);
         assert!(store.snapshot(2).is_err());
     });
+}
+
+#[test]
+fn counts_and_the_subjects_of_graphs_are_exact_in_files_of_format_14() {
+    for seed in sim::seeds(7000..7030) {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let mut history = History { replaces_graphs: seed % 3 == 0, ..History::new(world, seed) };
+            history.env.disk.format().raise(Format::V14);
+            // A large old run and small commits are what lets a count go by ranks.
+            let batch_max = std::mem::replace(&mut history.batch_max, 6000);
+            history.commit(true).unwrap();
+            history.batch_max = batch_max.min(60);
+            for _ in 0..STEPS / 2 {
+                history.step();
+                let at = history.any_commit();
+                let (snapshot, quads) = (history.store.snapshot(at).unwrap(), history.state(at));
+                check_counts(&snapshot, &quads, &mut history.random);
+                assert!(check_subjects(&snapshot, &quads, &mut history.random));
+            }
+        });
+    }
 }

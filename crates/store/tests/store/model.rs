@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_model::{
-    BUCKETS, Bands, Bucket, Id, Order, Quad, Result, ShardChanges, ShardId, Side, Term, TermList,
+    BUCKETS, Bands, Bucket, GraphTarget, Id, Order, Quad, Result, ShardChanges, ShardId, Side, Term, TermList,
 };
 use hexad_runtime::Env;
-use hexad_store::{Cache, DictionaryWriter, Matches, PIECES_SINCE, RunWriter, RunsVersion, Snapshot};
+use hexad_store::{
+    Cache, DictionaryWriter, Groups, Matches, PIECES_SINCE, Question, RunWriter, RunsVersion, Snapshot,
+};
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -190,6 +192,64 @@ pub fn check_each_graph(snapshot: &Snapshot, quads: &Quads, order: Order) {
     }
 }
 
+/// Asks a few questions out of a small set, so that most have been asked at another commit.
+pub fn check_counts(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {
+    for _ in 0..4 {
+        let (order, has_prefix, by) = [
+            (Order::Pso, false, Groups::One),
+            (Order::Pso, false, Groups::NextColumn),
+            (Order::Pos, true, Groups::NextColumn),
+            (Order::Spo, false, Groups::Graph),
+        ][random.random_range(0..4)];
+        let prefix = Vec::from_iter(has_prefix.then_some(Id::from_parts(1, 0)));
+        let graphs = [GraphTarget::One(Id(0)), GraphTarget::One(Id(1)), GraphTarget::Named, GraphTarget::All]
+            [random.random_range(0..4)];
+        let question =
+            Question { order, prefix, graphs, merged: by != Groups::Graph && graphs == GraphTarget::All, by };
+        let mut rows = quads.sorted(order);
+        rows.retain(|row| row.starts_with(&question.prefix) && graphs.contains(row[3]));
+        rows.dedup_by(|a, b| question.merged && a[..3] == b[..3]);
+        let mut expected = BTreeMap::<Id, u64>::new();
+        for row in rows {
+            let group = match by {
+                Groups::One => Id::UNBOUND,
+                Groups::NextColumn => row[question.prefix.len()],
+                Groups::Graph => row[3],
+            };
+            *expected.entry(group).or_default() += 1;
+        }
+        let mut tally =
+            snapshot.tally(question.clone(), [20, 400, 30_000][random.random_range(0..3)]).unwrap();
+        let (mut helper, mut found, is_short) = (tally.helper(), BTreeMap::new(), random.random_bool(0.1));
+        let mut add = |counts: Vec<(Id, u64)>| {
+            counts.into_iter().for_each(|(group, count)| *found.entry(group).or_default() += count)
+        };
+        while tally.step().unwrap().or(helper.step().unwrap()).is_some() {
+            if is_short {
+                add(tally.take_counts().unwrap_or_default());
+            }
+        }
+        tally.absorb(helper);
+        add(tally.finish());
+        assert!(found == expected, "{question:?}: {found:?} for {expected:?}");
+    }
+}
+
+/// Returns whether the store could tell the subjects of some graph.
+pub fn check_subjects(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) -> bool {
+    let rows = quads.sorted(Order::Spo);
+    let graph = |_| rows.get(random.random_range(0..=rows.len())).map_or(Id(1), |row| row[3].max(Id(1)));
+    let graphs = Vec::from_iter(BTreeSet::from_iter((0..2).map(graph)));
+    let Some(pairs) = snapshot.subjects_in(&graphs, |_| true).unwrap() else { return false };
+    assert!(pairs.is_sorted_by(|a, b| a < b) && pairs.iter().all(|(graph, _)| graphs.contains(graph)));
+    let mut wanted = rows.iter().filter(|row| graphs.contains(&row[3]));
+    assert!(wanted.all(|row| pairs.binary_search(&(row[3], row[0])).is_ok()));
+    assert!(
+        pairs.is_empty() || snapshot.subjects_in(&graphs, |count| count < pairs.len()).unwrap().is_none()
+    );
+    true
+}
+
 pub fn check_terms(snapshot: &Snapshot, terms: &BTreeMap<Term, Id>) {
     let mut list: TermList = terms.keys().map(Term::as_ref).collect();
     let ids: Vec<Id> = terms.values().copied().collect();
@@ -214,7 +274,8 @@ pub fn stage(env: &Env, quads: &Quads, terms: &[(Id, Term)]) -> Vec<String> {
     for order in Order::ALL {
         let rows = quads.sorted(order);
         for part in 0..parts {
-            let mut writer = RunWriter::new(Vec::new(), order);
+            let mut writer =
+                RunWriter::new(Vec::new(), order).in_format(env.disk.format().get()).with_table_pairs(100);
             rows[part_of(rows.len(), part)].iter().for_each(|row| writer.push(*row).unwrap());
             files.push((format!("staged-{order:?}{}", "+".repeat(part)), writer.finish().unwrap()));
         }

@@ -1,0 +1,308 @@
+//! Exact counts of a range of one ordering, mostly without reading it.
+//!
+//! The range is cut until each part can be counted in one of these ways:
+//!
+//! - **By ranks.** One run has nearly all of the part, and each of its entries there is a visible triple of its own. Their
+//!   number is a difference of two ranks. Only the triples that other layers mention are looked up, to correct it.
+//! - **By a scan,** if the part is short.
+//! - **By its changes.** The store [keeps](kept) the answers to recent questions, each with its commit. The triples that
+//!   were written between that commit and the snapshot are looked up at both.
+//!
+//! So a first count costs as much as the young layers are large, and later ones as much as has been written since.
+
+mod kept;
+mod part;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hexad_model::{Commit, GraphTarget, Id, Order, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::kept::KeptCounts;
+use self::part::Part;
+use crate::entry::Key;
+use crate::run::{IndexRun, Run, Runs};
+use crate::snapshot::View;
+use crate::store::Layers;
+use crate::{Matches, Snapshot};
+
+/// About how many entries one step scans, unless its caller says otherwise.
+pub const TALLY_STEP_ENTRIES: u64 = 32 << 10;
+/// Looking one triple up takes as long as scanning so many entries.
+const ENTRIES_PER_LOOK_UP: u64 = 16;
+/// Finding a part's ranks in one layer takes as long as scanning so many.
+const ENTRIES_PER_RANK: u64 = 256;
+const BATCH_ROWS: usize = 4096;
+
+/// What is to be counted.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Question {
+    pub order: Order,
+    /// At most two columns, and at most one if the groups are of the next.
+    pub prefix: Vec<Id>,
+    pub graphs: GraphTarget,
+    /// Whether a triple counts once, however many of the graphs hold it. There are no groups of graphs then.
+    pub merged: bool,
+    pub by: Groups,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Groups {
+    /// A single one, which is called [`Id::UNBOUND`].
+    One,
+    /// The values of the column after the prefix.
+    NextColumn,
+    Graph,
+}
+
+impl Question {
+    fn keys(&self) -> Range<Key> {
+        keys_with(&self.prefix.iter().map(|id| id.0).collect::<Vec<_>>())
+    }
+
+    /// How many of the first columns tell the groups apart.
+    fn columns(&self) -> usize {
+        self.prefix.len() + usize::from(self.by == Groups::NextColumn)
+    }
+
+    fn group_of(&self, key: &Key, graph: Id) -> Id {
+        match self.by {
+            Groups::One => Id::UNBOUND,
+            Groups::NextColumn => Id(key[self.prefix.len()]),
+            Groups::Graph => graph,
+        }
+    }
+}
+
+/// No term has the greatest id, so nothing is lost by leaving the last key out.
+fn keys_with(prefix: &[u64]) -> Range<Key> {
+    let (mut start, mut end) = ([0; 3], [u64::MAX; 3]);
+    start[..prefix.len()].copy_from_slice(prefix);
+    end[..prefix.len()].copy_from_slice(prefix);
+    start..end
+}
+
+/// What all who work on one count share.
+struct Work {
+    question: Question,
+    view: Arc<View>,
+    /// The same layers at the commit of a kept answer, and that answer.
+    earlier: Option<(Arc<View>, Arc<kept::Counts>)>,
+    step_entries: u64,
+    /// The next is the last.
+    pending: Mutex<Vec<Range<Key>>>,
+}
+
+/// A count in progress. After an error it must not be used again.
+pub struct Tally {
+    work: Arc<Work>,
+    /// What this one has added up. With an earlier answer they are differences.
+    sums: FxHashMap<Id, i64>,
+    /// False once some of the sums have been taken out.
+    is_whole: bool,
+    matches: Matches,
+}
+
+impl Snapshot {
+    /// Starts to answer `question`, in steps that take about as long as a scan of `step_entries`.
+    pub fn tally(&self, question: Question, step_entries: u64) -> Result<Tally> {
+        assert!(question.columns() < 3 && !(question.merged && question.by == Groups::Graph));
+        let view = match question.graphs {
+            GraphTarget::One(graph) => self.for_graph(graph).0,
+            _ => self.0.clone(),
+        };
+        let earlier = view.kept_counts.nearest(&question, &view)?;
+        let pending = Mutex::new(vec![question.keys()]);
+        Ok(Tally::of(Arc::new(Work { question, view, earlier, step_entries: step_entries.max(1), pending })))
+    }
+}
+
+impl Tally {
+    fn of(work: Arc<Work>) -> Self {
+        Self { work, sums: FxHashMap::default(), is_whole: true, matches: Matches::default() }
+    }
+
+    /// Another that takes its steps from the same work. It must be [absorbed](Self::absorb) afterwards.
+    #[must_use]
+    pub fn helper(&self) -> Self {
+        Self::of(self.work.clone())
+    }
+
+    pub fn absorb(&mut self, helper: Self) {
+        helper.sums.into_iter().for_each(|(group, sum)| *self.sums.entry(group).or_default() += sum);
+    }
+
+    /// The memory that it needs to take one more step, and then to finish.
+    pub fn size_bytes(&self) -> usize {
+        let earlier = self.work.earlier.as_ref().map_or(0, |(_, counts)| counts.groups.len());
+        // A table that grows is there twice, and so is one that becomes a list.
+        (3 * self.sums.capacity() + earlier) * size_of::<(Id, i64)>() + self.matches.size_bytes()
+    }
+
+    /// Does some work, and says how many entries a scan would have read in that time. `None` if no part is waiting. A helper
+    /// that is still at work may yet leave some.
+    pub fn step(&mut self) -> Result<Option<u64>> {
+        let work = self.work.clone();
+        let Some(keys) = work.pending.lock().pop() else { return Ok(None) };
+        let commits = work.earlier.as_ref().map(|(earlier, _)| commits_between(earlier, &work.view));
+        let mut parts = Part::all(&work.view, work.question.order, &keys, commits.as_ref())?;
+        let cost = ENTRIES_PER_RANK * (1 + parts.len() as u64);
+        let Some(largest) = (0..parts.len()).max_by_key(|&part| parts[part].len()) else {
+            return Ok(Some(cost));
+        };
+        let (largest, others) = (parts.swap_remove(largest), parts);
+        let (middle, other_entries) = (largest.middle_key()?, others.iter().map(Part::len).sum::<u64>());
+        let (entries, group) = (largest.len() + other_entries, keys_with(&middle[..work.question.columns()]));
+        let is_within = |key: &Key| keys.start < *key && *key < keys.end;
+        let mut cuts = Vec::from_iter([group.start, group.end].into_iter().filter(is_within));
+
+        if commits.is_none()
+            && cuts.is_empty()
+            && other_entries * ENTRIES_PER_LOOK_UP <= largest.len().min(work.step_entries)
+            && let Some((run, graph)) = largest.as_plain(&work.view, &work.question)
+        {
+            *self.sums.entry(work.question.group_of(&middle, graph)).or_default() += largest.len() as i64;
+            return Ok(Some(cost + self.correct(&alone(&work.view, run), &others, &keys, None)?));
+        }
+        cuts.extend(Some(middle).filter(|middle| cuts.is_empty() && is_within(middle)));
+        if entries > work.step_entries && !cuts.is_empty() {
+            let bounds = [&[keys.start], &cuts[..], &[keys.end]].concat();
+            work.pending.lock().extend(bounds.windows(2).rev().map(|pair| pair[0]..pair[1]));
+            return Ok(Some(cost));
+        }
+        let Some((earlier, _)) = &work.earlier else { return self.scan(keys).map(|()| Some(cost + entries)) };
+        let parts = Vec::from_iter(others.into_iter().chain([largest]));
+        Ok(Some(cost + entries + self.correct(earlier, &parts, &keys, commits.as_ref())?))
+    }
+
+    fn scan(&mut self, keys: Range<Key>) -> Result<()> {
+        let Work { question, view, .. } = &*self.work;
+        let mut scan = Snapshot(view.clone()).scan_between(question.order, 0, keys);
+        if !question.merged {
+            scan.sum_after(question.columns());
+        }
+        let mut previous = None;
+        while scan.next(&mut self.matches, BATCH_ROWS)? {
+            let [first, second, third, _] = &self.matches.columns;
+            let key_of = |row: usize| [first[row].0, second[row].0, third[row].0];
+            add_rows(question, &self.matches, key_of, 1, &mut previous, &mut self.sums);
+        }
+        Ok(())
+    }
+
+    /// The sums have what `counted` holds of the triples that `parts` mention, or that they do in one of `commits`. This puts
+    /// what the snapshot holds of them in its place. Returns the cost.
+    fn correct(
+        &mut self,
+        counted: &Arc<View>,
+        parts: &[Part<'_>],
+        keys: &Range<Key>,
+        commits: Option<&Range<Commit>>,
+    ) -> Result<u64> {
+        let Work { question, view, .. } = &*self.work;
+        let mut triples = Vec::new();
+        for part in parts {
+            part.for_each_entry(keys, |entry| {
+                let triple = entry.key().map(Id);
+                if question.graphs.contains(entry.graph())
+                    && commits.is_none_or(|commits| commits.contains(&entry.commit()))
+                    && triples.last() != Some(&triple)
+                {
+                    triples.push(triple);
+                }
+            })?;
+        }
+        triples.sort_unstable();
+        triples.dedup();
+        let triples = Arc::new(triples);
+        for (view, sign) in [(counted, -1), (view, 1)].into_iter().filter(|_| !triples.is_empty()) {
+            let (mut scan, mut previous) =
+                (Snapshot(view.clone()).scan(question.order, 3, triples.clone()), None);
+            while scan.next(&mut self.matches, BATCH_ROWS)? {
+                let key_of = |row: usize| triples[self.matches.key[row] as usize].map(|id| id.0);
+                add_rows(question, &self.matches, key_of, sign, &mut previous, &mut self.sums);
+            }
+        }
+        Ok(triples.len() as u64 * ENTRIES_PER_LOOK_UP)
+    }
+
+    /// Frees its memory, by giving up the counts so far. They add to those that come later. `None` if they are only differences.
+    pub fn take_counts(&mut self) -> Option<Vec<(Id, u64)>> {
+        self.work.earlier.is_none().then(|| {
+            self.is_whole = false;
+            listed(std::mem::take(&mut self.sums), &[])
+        })
+    }
+
+    /// The groups that are not empty, in order, with their counts. The store keeps them for the next who asks.
+    pub fn finish(self) -> Vec<(Id, u64)> {
+        let Work { question, view, earlier, pending, .. } = &*self.work;
+        assert!(pending.lock().is_empty() && Arc::strong_count(&self.work) == 1, "a count is not complete");
+        let groups = listed(self.sums, earlier.as_ref().map_or(&[], |(_, counts)| &counts.groups));
+        if self.is_whole {
+            view.kept_counts.keep(question, view, &groups);
+        }
+        groups
+    }
+}
+
+/// Adds `sign` for each quad of `matches` that counts. `previous` carries the last triple from one call to the next.
+#[inline]
+fn add_rows(
+    question: &Question,
+    matches: &Matches,
+    key_of: impl Fn(usize) -> Key,
+    sign: i64,
+    previous: &mut Option<Key>,
+    sums: &mut FxHashMap<Id, i64>,
+) {
+    let (mut current, mut count) = (Id::UNBOUND, 0);
+    let mut add = |group: Id, count: u64| {
+        if count > 0 {
+            *sums.entry(group).or_default() += sign * count as i64;
+        }
+    };
+    for (row, &graph) in
+        matches.columns[3].iter().enumerate().filter(|(_, graph)| question.graphs.contains(**graph))
+    {
+        let key = key_of(row);
+        if question.merged && previous.replace(key) == Some(key) {
+            continue;
+        }
+        let group = question.group_of(&key, graph);
+        if group != current {
+            add(std::mem::replace(&mut current, group), std::mem::take(&mut count));
+        }
+        count += matches.times(row);
+    }
+    add(current, count);
+}
+
+/// The sorted `counts`, with `sums` added.
+fn listed(mut sums: FxHashMap<Id, i64>, counts: &[(Id, u64)]) -> Vec<(Id, u64)> {
+    let add =
+        |count: u64, sum: i64| count.checked_add_signed(sum).expect("no more is removed than was counted");
+    let mut groups = Vec::with_capacity(counts.len() + sums.len());
+    groups.extend(counts.iter().map(|&(group, count)| (group, add(count, sums.remove(&group).unwrap_or(0)))));
+    groups.extend(sums.into_iter().map(|(group, sum)| (group, add(0, sum))));
+    groups.retain(|&(_, count)| count > 0);
+    groups.sort_unstable();
+    groups
+}
+
+/// The commits that one of two views sees, and the other does not.
+fn commits_between(a: &View, b: &View) -> Range<Commit> {
+    a.at.min(b.at) + 1..a.at.max(b.at) + 1
+}
+
+/// What `view` would see if there were no other layer than `run`.
+fn alone(view: &View, run: &Arc<IndexRun>) -> Arc<View> {
+    let runs = Arc::new(Runs::from_iter([Run::Index(run.clone())]));
+    Arc::new(View {
+        layers: Arc::new(Layers { runs, ..Layers::default() }),
+        overlays: Vec::new(),
+        ..view.clone()
+    })
+}
