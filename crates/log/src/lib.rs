@@ -49,7 +49,7 @@ pub use record::{
     Additions, IdempotencyKey, KeyState, Outcome, ReadPattern, ReadPoint, Reads, Record, SeenGraph,
     ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness, Write,
 };
-pub use sequencer::ClearRoom;
+pub use sequencer::{ClearRoom, PatternIndex};
 pub use state::StoreId;
 pub use storage::is_log_gone;
 pub use voter::refuse_oversized_entries;

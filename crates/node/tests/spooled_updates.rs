@@ -196,3 +196,31 @@ fn a_move_loses_no_write_to_its_source_and_is_not_starved_by_others() {
         assert_eq!(count_rows(&cluster.node(2), "GRAPH <b> { ?s ?p ?o }").await, ALL + 1);
     });
 }
+
+#[test]
+fn elections_and_large_updates_of_other_graphs_do_not_make_one_start_again() {
+    sim::run(5, async |world| {
+        let cluster = start(&world, |_| {}).await;
+        update(cluster.node(1), &fill("<a>")).await.unwrap();
+        cluster.wait_until("no load is open", || cluster.layout().loads.is_empty()).await;
+        world.set_slowness(1, 200);
+        let (mut loads, mut rounds) = (std::collections::BTreeSet::new(), 0);
+        let disturb = async {
+            cluster.wait_until("the copy has read its source", || !cluster.layout().loads.is_empty()).await;
+            loop {
+                loads.extend(cluster.layout().loads.clone());
+                update(cluster.node(2), &fill("<other>")).await.unwrap();
+                cluster.leader().inspect(|&leader| cluster.node(leader).log().resign());
+                rounds += 1;
+                sleep(Duration::from_millis(500)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            copied = update(cluster.node(1), "COPY <a> TO <b>") => drop(copied.unwrap()),
+            () = disturb => {}
+        }
+        assert!(rounds > 0 && loads.len() == 1, "{loads:?} in {rounds} rounds");
+        assert_eq!(count_rows(&cluster.node(2), "GRAPH <b> { ?s ?p ?o }").await, ALL);
+    });
+}

@@ -46,6 +46,7 @@ mod snapshot;
 mod sort_changes;
 mod store;
 mod tally;
+mod touched;
 mod unlisted;
 
 pub use cache::Cache;

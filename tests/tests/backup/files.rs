@@ -177,12 +177,31 @@ fn tokens_come_along_with_their_limits_and_only_an_administrator_takes_part() {
     assert!(seen.contains("shown") && !seen.contains("hidden"), "{seen}");
     assert_eq!([read(&namesake).status, read(&writer).status], [200, 401]);
     run(&target, &["token", "revoke", "etl", &new_admin], 0);
-    assert_eq!(complaint(&target, &["restore", "--only-tokens", place, &new_admin], 0), "");
+    assert_eq!(complaint(&target, &["restore", "--no-data", place, &new_admin], 0), "");
     assert_eq!([read(&namesake).status, read(&writer).status], [401, 200]);
     assert_eq!(
         run(&target, &["token", "list", &new_admin], 0).stdout,
         run(&source, &["token", "list", &admin], 0).stdout
     );
+}
+
+#[test]
+fn prefixes_come_along_in_either_kind_and_replace_none_that_the_new_cluster_has_set() {
+    let source = Cluster::start(1);
+    for [name, iri] in [["ex", "urn:ex:"], ["foaf", "urn:friend:"], ["taken", "urn:old:"]] {
+        run(&source, &["prefix", "set", name, iri], 0);
+    }
+    source.update(1, "INSERT DATA { ex:a foaf:knows <urn:new:b> }").ok();
+    for kind in [&["--files"][..], &[]] {
+        let (target, place) = (Cluster::start(1), &format!("{}{}", place_beside(&source), kind.len()));
+        run(&source, &[&["backup", place], kind].concat(), 0);
+        run(&target, &["prefix", "set", "taken", "urn:new:"], 0);
+        assert!(complaint(&target, &["restore", place], 0).contains("prefix taken was left out"));
+        assert_eq!(
+            target.select(1, "SELECT ?s { ?s foaf:knows taken:b FILTER(?s = ex:a) }"),
+            [["<urn:ex:a>"]]
+        );
+    }
 }
 
 #[test]

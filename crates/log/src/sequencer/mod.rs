@@ -26,6 +26,7 @@ use self::growth::Growth;
 use self::load::Heartbeats;
 pub(crate) use self::recall::RECALLED_BYTES_MAX;
 use self::terms::RecentTerms;
+pub use self::window::PatternIndex;
 use self::window::Window;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};

@@ -225,12 +225,20 @@ fn slot(id: Id) -> usize {
 
 /// Patterns grouped by which columns they fix, so that a quad is tested once for each group.
 #[derive(Default)]
-struct PatternIndex(BTreeMap<Shape, FxHashSet<[Id; 4]>>);
+pub struct PatternIndex(BTreeMap<Shape, FxHashSet<[Id; 4]>>);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Shape {
     is_fixed: [bool; 4],
     is_named_graphs_only: bool,
+}
+
+impl FromIterator<ReadPattern> for PatternIndex {
+    fn from_iter<I: IntoIterator<Item = ReadPattern>>(patterns: I) -> Self {
+        let mut index = Self::default();
+        patterns.into_iter().for_each(|pattern| index.insert(pattern));
+        index
+    }
 }
 
 impl PatternIndex {
@@ -244,7 +252,7 @@ impl PatternIndex {
         self.0.entry(shape).or_default().insert(columns.map(Option::unwrap_or_default));
     }
 
-    fn matches(&self, quad: Quad) -> bool {
+    pub fn matches(&self, quad: Quad) -> bool {
         let columns = [quad.subject, quad.predicate, quad.object, quad.graph];
         self.0.iter().any(|(shape, keys)| {
             let key = std::array::from_fn(|at| if shape.is_fixed[at] { columns[at] } else { Id::default() });
@@ -252,7 +260,8 @@ impl PatternIndex {
         })
     }
 
-    fn reads_graph(&self, target: GraphTarget) -> bool {
+    /// Whether a quad of these graphs may match.
+    pub fn reads_graph(&self, target: GraphTarget) -> bool {
         self.0.iter().any(|(shape, keys)| match shape {
             Shape { is_fixed: [.., true], .. } => keys.iter().any(|&[.., graph]| target.contains(graph)),
             Shape { is_named_graphs_only: true, .. } => target != GraphTarget::One(Id::DEFAULT_GRAPH),

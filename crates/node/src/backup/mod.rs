@@ -7,23 +7,23 @@
 //! jobs     work that outlasts the call that asks for it
 //! save     a replica writes its files
 //! stage    a replica makes a load's files of a backup's
-//! tokens   the part of the layout that comes along
+//! extras   the part of the layout that comes along
 //! ```
 
 mod chunks;
+mod extras;
 mod jobs;
 mod place;
 mod save;
 mod stage;
-mod tokens;
 
 pub use chunks::{MARKER, ShardBackup};
+pub use extras::{AddPrefix, AddToken, GetTokens};
 pub(crate) use jobs::BackupJobs;
 pub use jobs::JobOutcome;
 pub use place::{Place, PlaceAddress};
 pub use save::SaveShard;
 pub use stage::{StageBackup, StagedBackup};
-pub use tokens::{AddToken, GetTokens};
 
 /// The first format whose nodes all answer these calls.
 pub const SINCE: hexad_model::Format = hexad_model::Format::V14;

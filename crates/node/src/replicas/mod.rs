@@ -26,6 +26,7 @@ mod life;
 mod missed_load;
 mod pace;
 mod parents;
+mod recheck;
 mod replay;
 mod replica;
 pub(crate) mod room;
@@ -50,6 +51,7 @@ use tokio::time::{Instant, timeout};
 
 pub(crate) use self::follow::apply_tick;
 pub(crate) use self::missed_load::FetchStaged;
+pub(crate) use self::recheck::are_unchanged;
 use self::replica::{Replica, Role};
 use crate::{ReplicaState, ReplicaStatus, Settings};
 
@@ -150,6 +152,7 @@ impl Replicas {
         }
         lend::serve(&shared);
         missed_load::serve(&shared);
+        recheck::serve(&shared);
         env.tasks.spawn(assignment::follow_placement(shared.clone())).detach();
         env.tasks.spawn(standing::keep_reporting(shared.clone())).detach();
         Ok(Self(shared))

@@ -4,6 +4,8 @@ use hexad_model::{Band, Commit};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::extras::{Extras, OwnPrefixes};
+
 /// Version 1 had no checksum of its own, and is still read.
 const FORMAT_VERSION: u32 = 2;
 pub(super) const MANIFEST: &str = "manifest.json";
@@ -24,6 +26,9 @@ pub(super) struct Manifest {
     /// The cluster's. The parts do not depend on them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bands: Vec<Band>,
+    /// With a checksum of their own, since earlier versions would not take them into the other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    prefixes: Option<(OwnPrefixes, String)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,8 +59,17 @@ impl Manifest {
             xxh3: None,
             needs_token: false,
             bands: Vec::new(),
+            prefixes: None,
         };
         Self { xxh3: Some(manifest.checksum()), ..manifest }
+    }
+
+    pub fn set_prefixes(&mut self, prefixes: OwnPrefixes) {
+        self.prefixes = (!prefixes.is_empty()).then(|| (prefixes.clone(), checksum_of(&prefixes)));
+    }
+
+    pub fn extras(&self) -> Extras {
+        Extras { prefixes: self.prefixes.clone().unwrap_or_default().0, ..Extras::default() }
     }
 
     /// Reads a manifest, and checks it against itself and against the names and sizes of the `files` beside it.
@@ -72,7 +86,9 @@ impl Manifest {
         }
         let manifest: Self = serde_json::from_slice(json).map_err(unreadable)?;
         let may_lack_checksum = format_version == 1 && manifest.xxh3.is_none();
-        if !may_lack_checksum && manifest.xxh3 != Some(manifest.checksum()) {
+        let has_damaged_prefixes =
+            manifest.prefixes.as_ref().is_some_and(|(it, xxh3)| checksum_of(it) != *xxh3);
+        if !may_lack_checksum && manifest.xxh3 != Some(manifest.checksum()) || has_damaged_prefixes {
             return Err("its manifest is damaged, or has been edited".into());
         }
 
@@ -107,7 +123,7 @@ impl Manifest {
     }
 
     fn checksum(&self) -> String {
-        checksum(&serde_json::to_vec(&(self.commit, self.quads, &self.parts)).expect("plain data"))
+        checksum_of(&(self.commit, self.quads, &self.parts))
     }
 }
 
@@ -128,6 +144,10 @@ pub(super) fn tag_of_manifest(name: &str) -> Option<&str> {
     let tag = name.strip_prefix("manifest")?.strip_suffix(".json")?;
     let is_id = |id: &str| id.len() == 32 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
     (tag.is_empty() || tag.strip_prefix('-').is_some_and(is_id)).then_some(tag)
+}
+
+fn checksum_of(value: &impl Serialize) -> String {
+    checksum(&serde_json::to_vec(value).expect("plain data"))
 }
 
 fn checksum(bytes: &[u8]) -> String {

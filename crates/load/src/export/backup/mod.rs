@@ -9,6 +9,7 @@
 //! and the number of quads before it sends the cluster anything.
 
 mod claim;
+mod extras;
 mod files;
 mod manifest;
 
@@ -19,13 +20,14 @@ use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 
 use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
-use hexad_model::{Commit, Error, Result, Tokens};
+use hexad_model::{Commit, Error, Result};
 use hexad_node::backup::Place;
 use hexad_node::load::{Audience, GetAudience, QuadsAfter};
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
 
 use self::claim::{CLAIM, Claim};
+use self::extras::{Extras, own_prefixes};
 use self::files::Catalog;
 use self::manifest::{MANIFEST, Manifest, Part, is_part_name, manifest_name, tag_of_manifest};
 use super::{ExportOptions, Exported, compress, export};
@@ -70,9 +72,9 @@ pub struct RestoreArgs {
     /// Read a backup by files on this machine, and not on the nodes
     #[arg(long)]
     on_client: bool,
-    /// Restore only the tokens of a backup by files, into a cluster that may have data
+    /// Restore only the tokens and prefixes, into a cluster that may have data
     #[arg(long)]
-    only_tokens: bool,
+    no_data: bool,
     #[command(flatten)]
     resources: Resources,
 }
@@ -132,7 +134,9 @@ fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) ->
     put_part(last)?;
     let mut manifest = Manifest::new(commit, quads, parts.lock().clone());
     manifest.needs_token = needs_token;
-    manifest.bands = cluster.fetch_layout(commit)?.bands.list().to_vec();
+    let layout = cluster.fetch_layout(commit)?;
+    manifest.bands = layout.bands.list().to_vec();
+    manifest.set_prefixes(own_prefixes(&layout));
     cluster.runtime.block_on(claim.finish(&manifest))?;
     Ok(manifest)
 }
@@ -149,58 +153,57 @@ pub(crate) fn is_part_of_backup(path: &Path) -> bool {
 /// Loads a backup into an empty cluster, with the exit codes of a load.
 pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
     let settings = Settings { origin: Origin::Backup, ..args.resources.settings() };
-    let (quiet, only_tokens, args) = (settings.quiet, args.only_tokens, Arc::new(args));
-    let tokens = Arc::new(OnceLock::new());
-    if !only_tokens {
-        let (args, found) = (args.clone(), tokens.clone());
+    let (quiet, no_data, args) = (settings.quiet, args.no_data, Arc::new(args));
+    let extras = Arc::new(OnceLock::new());
+    if !no_data {
+        let (args, found) = (args.clone(), extras.clone());
         let restore =
             move |cluster: &Cluster, settings: &Settings| restore_quads(cluster, settings, &args, &found);
         let status = command::run(connection.clone(), settings, restore).await;
-        if status != ExitCode::SUCCESS || tokens.get().is_none_or(Tokens::is_empty) {
+        if status != ExitCode::SUCCESS || extras.get().is_none_or(Extras::is_empty) {
             return status;
         }
     }
-    // The tokens follow the commit, so that a restore which fails lets nobody in.
-    let add_tokens = move |cluster: &Cluster| {
-        let tokens =
-            tokens.get().cloned().map_or_else(|| cluster.runtime.block_on(read_tokens(&args)), Ok)?;
-        files::restore_tokens(cluster, tokens, quiet)
+    let add_extras = move |cluster: &Cluster| {
+        let read = || cluster.runtime.block_on(read_extras(&args));
+        extras.get().cloned().map_or_else(read, Ok)?.restore(cluster, quiet)
     };
-    match async { interruptibly(Cluster::connect(connection).await?, add_tokens).await? }.await {
+    match async { interruptibly(Cluster::connect(connection).await?, add_extras).await? }.await {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) if only_tokens => {
+        Err(error) if no_data => {
             eprintln!("error: {error}");
             ExitCode::FAILURE
         }
         Err(error) => {
             eprintln!(
-                "error: {error}\nThe data is restored, but perhaps not its tokens. Run this again with --only-tokens."
+                "error: {error}\nThe data is restored, but perhaps not its tokens and prefixes. Run this again with --no-data."
             );
             ExitCode::from(OUTCOME_UNKNOWN)
         }
     }
 }
 
-/// Leaves the backup's `tokens` for the caller, if it has any.
+/// Leaves the backup's `extras` for the caller.
 fn restore_quads(
     cluster: &Cluster,
     settings: &Settings,
     args: &RestoreArgs,
-    tokens: &OnceLock<Tokens>,
+    extras: &OnceLock<Extras>,
 ) -> Result<Report, Failure> {
     let (runtime, refused) = (&cluster.runtime, Failure::NothingChanged);
     let place = &Arc::new(runtime.block_on(Place::find(&args.place)).map_err(refused)?);
     if let Some(catalog) = runtime.block_on(Catalog::find(place)).map_err(refused)? {
         let manifest = &runtime.block_on(catalog.read(args.at)).map_err(refused)?;
         let empty_at = check_target(cluster, args, manifest.needs_token).map_err(refused)?;
-        tokens.get_or_init(|| manifest.tokens.clone());
+        extras.get_or_init(|| manifest.extras());
         if !settings.quiet {
             println!("Restoring the backup that was taken at commit {}.", manifest.commit);
         }
         return files::Restore { cluster, settings, place, manifest, empty_at }.run(args.on_client);
     }
-    let Manifest { commit, quads, parts, needs_token, bands, .. } =
-        runtime.block_on(read_manifest(place)).map_err(refused)?;
+    let manifest = runtime.block_on(read_manifest(place)).map_err(refused)?;
+    extras.get_or_init(|| manifest.extras());
+    let Manifest { commit, quads, parts, needs_token, bands, .. } = manifest;
     if args.at.is_some_and(|at| at != commit) {
         return Err(refused(Error::Invalid(format!(
             "{} holds only commit {commit}; leave --at out",
@@ -213,11 +216,12 @@ fn restore_quads(
     load(cluster, &Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at }, settings)
 }
 
-async fn read_tokens(args: &RestoreArgs) -> Result<Tokens> {
+async fn read_extras(args: &RestoreArgs) -> Result<Extras> {
     let place = Place::find(&args.place).await?;
-    let none =
-        || Error::Invalid(format!("{} holds no backup by files, and only those have tokens", place.name));
-    Ok(Catalog::find(&place).await?.ok_or_else(none)?.read(args.at).await?.tokens)
+    Ok(match Catalog::find(&place).await? {
+        Some(catalog) => catalog.read(args.at).await?.extras(),
+        None => read_manifest(&place).await?.extras(),
+    })
 }
 
 /// Fails unless the cluster may take the backup. Returns a commit at which it was empty.

@@ -6,19 +6,19 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use hexad_log::{Additions, LoadOutcome, Outcome, Record, Staged, StagedChanges};
+use hexad_log::{Additions, LoadOutcome, Outcome, Record, Staged, StagedChanges, Write};
 use hexad_model::{Commit, Error, GraphTarget, Id, Layout, NodeId, Order, Result, ShardId};
 use hexad_store::{ChangeCounts, ChangeSink, ChangeSort};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use super::lists::{ListFile, Lists, note_graphs};
 use super::session::{AbortOnDrop, Session, aborted, pause};
 use super::{Spool, blame_node, intern};
 use crate::load::{StagedFiles, admit_commit, load_folder};
-use crate::replicas::FetchStaged;
+use crate::replicas::{FetchStaged, are_unchanged};
 use crate::write::{WriteRequest, resolved_write};
 
 /// Half of a node's blocking threads. It also leaves half of the cores to queries.
@@ -26,6 +26,9 @@ const SORTS_AT_ONCE_MAX: usize = 8;
 const FILE_BYTES: u64 = 32 << 20;
 /// A replica that takes longer for a file is left to catch up after the commit, if the log can do without it. If not, it gets twice as long.
 const FETCH_TIME: Duration = Duration::from_secs(10);
+
+/// Each covers only the commits since the one before, so another is needed only if the leader has new doubts by then.
+const RECHECKS_MAX: usize = 8;
 
 /// A large write that lacks only its commit.
 pub struct StagedWrite {
@@ -199,12 +202,27 @@ impl StagedWrite {
         }
     }
 
+    /// Gives the write's reads the latest snapshot, if they are the same there.
+    async fn bring_forward(&self, write: &mut Write) -> Result<bool> {
+        let Session { node, deadline, .. } = &*self.session.0;
+        let Some(reads) = &mut write.reads else { return Ok(false) };
+        let point = node.read_commit(*deadline).await?;
+        let layout = node.log().layout_at_least(point.layout_version).await?;
+        let is_same =
+            timeout_at(*deadline, are_unchanged(node, &layout, reads, point.commit)).await == Ok(true);
+        if is_same {
+            reads.snapshot = point.commit;
+        }
+        Ok(is_same)
+    }
+
     async fn try_commit(&self, request: &WriteRequest, is_in_doubt: &mut bool) -> Result<Commit> {
         let session = &*self.session.0;
         let (node, deadline) = (&session.node, session.deadline);
-        let write = resolved_write(request, &intern(session, request.terms.terms()).await?);
+        let mut write = resolved_write(request, &intern(session, request.terms.terms()).await?);
         let graph = if let [only] = *self.graphs { Some(only) } else { None };
         let additions = Additions { graph, quads: self.counts.inserts };
+        let mut rechecks = 0;
         // Each round waits a little, and the deadline bounds them.
         loop {
             // Each replica is asked again, since it may have moved or lost its disk.
@@ -234,6 +252,11 @@ impl StagedWrite {
                 Ok(Outcome::Repeated { commit }) => return Ok(commit),
                 Ok(Outcome::KeyReused { commit }) => return Err(Error::KeyReused { commit }),
                 Ok(Outcome::Conflict) => {
+                    drop(turn);
+                    rechecks += 1;
+                    if rechecks <= RECHECKS_MAX && self.bring_forward(&mut write).await? {
+                        continue;
+                    }
                     return Err(Error::Conflict("what the update read has changed".into()));
                 }
                 Ok(Outcome::Load(LoadOutcome::Wait(reason))) | Err(Error::Overloaded(reason)) => reason,

@@ -8,6 +8,8 @@ use hexad_node::backup::{MARKER, Place, ShardBackup};
 use hexad_stored::{Stored, Syntax, decode_record, encode_record};
 use serde::{Deserialize, Serialize};
 
+use crate::export::backup::extras::{Extras, OwnPrefixes};
+
 const MARKER_TEXT: &str =
     "`hexad backup --files` writes here. Its backups share their chunks, so delete none of those.\n";
 
@@ -24,6 +26,8 @@ pub struct FilesManifest {
     /// The ids mean nothing without them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bands: Vec<Band>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub prefixes: OwnPrefixes,
 }
 
 impl Stored for FilesManifest {
@@ -35,6 +39,10 @@ impl Stored for FilesManifest {
 impl FilesManifest {
     pub fn quads(&self) -> u64 {
         self.shards.iter().map(|shard| shard.quads).sum()
+    }
+
+    pub fn extras(&self) -> Extras {
+        Extras { tokens: self.tokens.clone(), prefixes: self.prefixes.clone() }
     }
 
     fn has_each_bucket_once(&self) -> bool {

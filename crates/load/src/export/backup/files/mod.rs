@@ -12,10 +12,9 @@ mod on_client;
 mod on_nodes;
 mod save;
 
-use hexad_model::{Commit, Error, NodeId, Result, Tokens};
-use hexad_node::backup::{AddToken, JobOutcome, Place, SINCE};
+use hexad_model::{Commit, Error, NodeId, Result};
+use hexad_node::backup::{JobOutcome, Place, SINCE};
 use hexad_node::load::Call;
-use hexad_stored::named::Named;
 
 pub(super) use self::catalog::{Catalog, FilesManifest};
 pub(super) use self::save::save;
@@ -46,20 +45,6 @@ impl Restore<'_> {
         }
         on_client::restore(self)
     }
-}
-
-/// Adds a backup's tokens. None of the cluster's own is replaced.
-pub(super) fn restore_tokens(cluster: &Cluster, tokens: Tokens, quiet: bool) -> Result<()> {
-    for (name, token) in tokens {
-        match cluster.ask_anyone(&AddToken { name: name.clone(), token: Named(token) })? {
-            Ok(()) if quiet => {}
-            Ok(()) => println!("Restored the token {name}."),
-            Err(reason) => eprintln!(
-                "warning: the token {name} was left out: {reason}. To add it later, restore with --only-tokens."
-            ),
-        }
-    }
-    Ok(())
 }
 
 /// Has a node do a job, and waits for its end.

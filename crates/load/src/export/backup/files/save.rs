@@ -12,6 +12,7 @@ use indicatif::ProgressBar;
 
 use super::{Catalog, FilesManifest, is_final, run_job};
 use crate::cluster::{Cluster, RETRY_PAUSE};
+use crate::export::backup::extras::own_prefixes;
 use crate::patience::{Hindrance, Patience};
 use crate::progress::{Amount, progress_bar};
 use crate::session::{Session, unexpected, until_allowed};
@@ -109,8 +110,11 @@ fn save_at(
     }
     shards.sort_unstable_by_key(|saved| saved.shard);
     let commit = layout.timeline.number_of(commit);
-    let bands = layout.bands.list().to_vec();
-    Ok((FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token, bands }, new_bytes))
+    let (bands, prefixes) = (layout.bands.list().to_vec(), own_prefixes(&layout));
+    Ok((
+        FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token, bands, prefixes },
+        new_bytes,
+    ))
 }
 
 /// The replica that wrote a shard last time has the fewest new files. The other shards are spread over the nodes.

@@ -1,7 +1,7 @@
-//! Tokens on their way into a backup, and out of one. Only their hashes travel.
+//! Tokens and prefixes on their way into a backup, and out of one. Of a token, only its hash travels.
 
 use hexad_log::{Outcome, Record};
-use hexad_model::{Error, Result, Token, Tokens};
+use hexad_model::{Error, Prefixes, Result, Token, Tokens};
 use hexad_stored::named::Named;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -48,6 +48,40 @@ impl Call for AddToken {
                 Ok(if is_there { Ok(()) } else { Err(reason) })
             }
             other => Err(Error::Internal(format!("the log answered a token with {other:?}"))),
+        }
+    }
+}
+
+/// Sets a prefix unless an administrator has set it to something else. The reply says why it cannot, if it cannot.
+#[derive(Serialize, Deserialize)]
+pub struct AddPrefix {
+    pub name: String,
+    pub iri: String,
+}
+
+impl Call for AddPrefix {
+    const PATH: &'static str = "/load/backup/add-prefix";
+    type Reply = Result<(), String>;
+
+    async fn answer(self, node: &Node) -> Result<Self::Reply> {
+        let (Self { name, iri }, (_, layout)) = (self, confirmed_layout(node.log()).await);
+        if let Some(own) =
+            layout.prefixes.0.get(&name).filter(|&own| Prefixes::default().0.get(&name) != Some(own))
+        {
+            return Ok(if *own == iri {
+                Ok(())
+            } else {
+                Err(format!("in this cluster it stands for <{own}>"))
+            });
+        }
+        match node
+            .log()
+            .append(Record::SetPrefix { name, iri: Some(iri) }, Instant::now() + Self::TIMEOUT)
+            .await?
+        {
+            Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(Ok(())),
+            Outcome::Refused(reason) => Ok(Err(reason)),
+            other => Err(Error::Internal(format!("the log answered a prefix with {other:?}"))),
         }
     }
 }
