@@ -39,6 +39,11 @@ vote_on_restart() {
         'impl Abstention { pub fn over(_: Position, _: &HardState, _: bool) -> Self { Self { stage: Stage::Over, ..Self::default() } }'
 }
 
+# The shards vouch for a large update's reads without looking at their runs and memtables.
+recheck_only_clears() {
+    replace crates/store/src/touched.rs 'entry.commit() > after && matches(' 'entry.commit() == 0 && matches('
+}
+
 read_before_catching_up() {
     replace crates/node/src/replicas/mod.rs 'self.0.store_at(shard, at).await?;' \
         'self.0.store_at(shard, 0).await?; let at = at.min(store.applied());'
@@ -149,6 +154,7 @@ declare -A tests=(
     [accept_a_stale_report]=an_operator_loses_only
     [stop_at_a_damaged_entry]=a_recovery_
     [count_zones_that_lack_a_shard]=with_dead_nodes
+    [recheck_only_clears]=commit_as_loads
     [keep_a_replaced_graph]=an_operator_loses_only
 )
 
