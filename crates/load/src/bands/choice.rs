@@ -20,8 +20,10 @@ const COVERED_SHARE_MIN: f64 = 0.8;
 const WIDTH_MIN: f64 = 128.0;
 /// The other bands are narrowed by at most about this share for the sake of small ones.
 const SPARE_SHARE_MAX: f64 = 0.1;
+/// Every literal begins with one of these. They share one band, since an answer mixes them.
+pub(super) const LITERAL_PREFIXES: [&str; 3] = ["\"", "@", "^"];
 
-pub(super) fn choose(sample: &Sample) -> Result<Vec<Band>> {
+pub(super) fn choose(sample: &Sample, has_literal_band: bool) -> Result<Vec<Band>> {
     if sample.quads < SAMPLE_QUADS_MIN {
         return Err(Error::Invalid(format!(
             "the sample has {} triples, and it takes {SAMPLE_QUADS_MIN} to judge the namespaces' sizes",
@@ -36,28 +38,38 @@ pub(super) fn choose(sample: &Sample) -> Result<Vec<Band>> {
     let mut chosen = namespaces(&large);
     chosen.retain(|(_, weight)| weight.as_subject as f64 >= weight.quads() * SUBJECT_SHARE_MIN);
     chosen.sort_by(|a, b| b.1.size().total_cmp(&a.1.size()));
-    chosen.truncate(Bands::COUNT_MAX);
+    chosen.truncate(Bands::COUNT_MAX - LITERAL_PREFIXES.len());
     if chosen.len() < 2 {
         return Err(Error::Invalid(
             "the sample's subjects are not in two or more large namespaces, so bands would gain nothing. Load the data without them"
                 .into(),
         ));
     }
-    Ok(lay_out(&chosen))
+    if !has_literal_band || sample.literals.terms < TERMS_MIN {
+        return Ok(lay_out(&chosen));
+    }
+    // The first shards, by which a loader judges the store's size, stay with the largest namespace.
+    chosen.insert(1, (LITERAL_PREFIXES[0], sample.literals));
+    chosen[1..].sort_by(|a, b| b.1.size().total_cmp(&a.1.size()));
+    let mut list = lay_out(&chosen);
+    let shared = list.iter().find(|band| band.prefix == LITERAL_PREFIXES[0]).expect("it was added").clone();
+    list.extend(LITERAL_PREFIXES[1..].iter().map(|&prefix| Band { prefix: prefix.into(), ..shared }));
+    Ok(list)
 }
 
 fn lay_out(namespaces: &[(&str, Weight)]) -> Vec<Band> {
     let (ring, total) = (BUCKETS as f64, namespaces.iter().map(|(_, weight)| weight.size()).sum::<f64>());
     let shares = Vec::from_iter(namespaces.iter().map(|(_, weight)| weight.size() / total * ring));
-    // The small ones get room for their least width, while that is little. Beyond that they overlap their neighbours.
+    // The small ones get room for their least width, while that is little. Beyond that they overlap one another.
     let lack = |share: f64| (WIDTH_MIN - share).max(0.0);
     let all_lack = shares.iter().copied().map(lack).sum::<f64>();
     let granted = all_lack.min(ring * SPARE_SHARE_MAX);
-    let mut position = 0.0;
+    let (mut position, mut first_small) = (0.0, None);
     let band = |((prefix, _), share): (&(&str, Weight), f64)| {
         let room = (share + lack(share) * granted / all_lack.max(1.0)) * ring / (ring + granted);
         let width = room.max(WIDTH_MIN);
-        let start = (position + (room - width) / 2.0).round().rem_euclid(ring);
+        let lowest = if room < width { *first_small.get_or_insert(position) } else { 0.0 };
+        let start = (position + (room - width) / 2.0).max(lowest).min(ring - width).round();
         position += room;
         Band { prefix: (*prefix).to_owned(), start: start as Bucket, width: width.round() as Bucket }
     };
@@ -102,8 +114,8 @@ mod tests {
         let terms = Vec::from_iter(things.iter().cloned().chain(objects));
         let quads = Vec::from_iter((0..10 * count).map(|it| [it % count, 0, count + it % count, 0]));
         let mut sample = Sample::default();
-        sample.add(&Vec::from_iter(terms.iter().map(|term| TermRef::from_encoded(term))), &quads);
-        let list = choose(&sample).unwrap();
+        sample.add(&Vec::from_iter(terms.iter().map(|term| TermRef::from_encoded(term))), &quads).unwrap();
+        let list = choose(&sample, false).unwrap();
         Bands::new(list.clone(), 1).unwrap();
         list
     }

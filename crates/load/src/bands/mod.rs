@@ -29,6 +29,12 @@ pub struct BandsArgs {
     /// The syntax: nt, nq, ttl, trig, rdf or jsonld [default: from each file's name; nq, which includes nt, for pipes]
     #[arg(long, value_parser = parse_format)]
     format: Option<RdfFormat>,
+    // Off by default. It saves about a fifth of a query's CPU at 133 shards, but none on the busiest node. It is off
+    // because a search of all text then has only the band's cores, and disks fill less evenly. Turn it on if queries
+    // return much text, and seldom search it. See journal/bands.md.
+    /// Give literals a band too. Answers then take fewer messages, and searches of all text take longer
+    #[arg(long)]
+    literals: bool,
     /// Only show the bands, which can never be changed once they are set
     #[arg(long)]
     dry_run: bool,
@@ -40,7 +46,7 @@ pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
     // A sample is often cut out of a larger file, and a statement more or less changes nothing.
     let settings = Settings { is_lenient: true, ..args.resources.settings() };
     interruptibly(Cluster::connect(connection).await?, move |cluster| {
-        let list = choice::choose(&read_sample(cluster, &args, &settings)?)?;
+        let list = choice::choose(&read_sample(cluster, &args, &settings)?, args.literals)?;
         if !args.dry_run {
             cluster.layout().format.require(Bands::SINCE, "setting bands")?;
             cluster.stop.check_signals()?;
@@ -79,12 +85,13 @@ fn read_sample(cluster: &Cluster, args: &BandsArgs, settings: &Settings) -> Resu
 fn print(list: &[Band], shards: usize) {
     println!("buckets     shards  namespace");
     for &Band { ref prefix, start, width } in list {
+        let name = match prefix.strip_prefix('<') {
+            Some(namespace) => namespace,
+            None if prefix == choice::LITERAL_PREFIXES[0] => "(literals)",
+            None => continue,
+        };
         let (end, shards) = ((start + width - 1) % BUCKETS as u16 + 1, usize::from(width) * shards);
-        println!(
-            "{start:04}-{end:04} {:8.1}  {}",
-            shards as f64 / BUCKETS as f64,
-            prefix.trim_start_matches('<')
-        );
+        println!("{start:04}-{end:04} {:8.1}  {}", shards as f64 / BUCKETS as f64, name);
     }
 }
 

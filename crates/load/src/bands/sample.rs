@@ -1,9 +1,10 @@
-//! How much of a store each prefix of an IRI would take, judging by a sample.
+//! How much of a store each prefix of an IRI, and the literals, would take, judging by a sample.
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
-use hexad_model::{Band, Result, TermKind, TermRef};
+use hexad_model::{Band, Id, Result, TermKind, TermRef};
+use hexad_store::DictionaryWriter;
 use rustc_hash::FxHashMap;
 
 use crate::hubs::HUB_ONE_IN;
@@ -16,6 +17,8 @@ const SEPARATORS_MAX: usize = 12;
 const CHUNK_TERMS_MIN: u64 = 8;
 /// The same if it is in less than this share of the chunk's quads. This bounds the memory.
 const CHUNK_SHARE_MIN: f64 = 0.000_25;
+/// About what a quad takes in the three orderings of its subject's shard.
+const SUBJECT_BYTES: f64 = 14.0;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Weight {
@@ -26,6 +29,8 @@ pub(super) struct Weight {
     pub as_object: u64,
     /// Those of the former whose object is a hub, and so has its entries with the subject.
     pub with_hub: u64,
+    /// What they take of the dictionary, if they are literals.
+    pub text_bytes: u64,
 }
 
 impl Weight {
@@ -34,9 +39,12 @@ impl Weight {
     }
 
     /// On disk, an object's entries take about 0.75 of a subject's. They count double, because a hop arrives there.
-    /// The dictionary is left out: it is small beside them, and in a sample most terms are only mentioned.
+    /// The text of IRIs is left out: it is small beside them, and in a sample most IRIs are only mentioned.
     pub fn size(self) -> f64 {
-        self.as_subject as f64 + 1.5 * self.as_object as f64 + 0.3 * self.with_hub as f64
+        self.as_subject as f64
+            + 1.5 * self.as_object as f64
+            + 0.3 * self.with_hub as f64
+            + self.text_bytes as f64 / SUBJECT_BYTES
     }
 }
 
@@ -46,6 +54,7 @@ impl AddAssign for Weight {
         self.as_subject += other.as_subject;
         self.as_object += other.as_object;
         self.with_hub += other.with_hub;
+        self.text_bytes += other.text_bytes;
     }
 }
 
@@ -54,6 +63,7 @@ pub(super) struct Sample {
     pub quads: u64,
     /// Encoded, and so beginning with `<`.
     pub prefixes: BTreeMap<String, Weight>,
+    pub literals: Weight,
 }
 
 impl Sample {
@@ -63,13 +73,13 @@ impl Sample {
             let segments = parsed.segments.iter().map(|segments| segments[index].read_compressed());
             let segments = segments.collect::<Result<Vec<_>, _>>()?;
             let terms = Vec::from_iter(segments.iter().flat_map(|segment| segment_terms(segment)));
-            sample.add(&terms, &bytemuck::pod_collect_to_vec(&chunk.quads.read_all()?));
+            sample.add(&terms, &bytemuck::pod_collect_to_vec(&chunk.quads.read_all()?))?;
         }
         Ok(sample)
     }
 
     /// The numbers in `quads` count through `terms`, and then through values that need no dictionary.
-    pub fn add(&mut self, terms: &[TermRef<'_>], quads: &[LocalQuad]) {
+    pub fn add(&mut self, terms: &[TermRef<'_>], quads: &[LocalQuad]) -> Result<()> {
         let count = quads.iter().flatten().map(|&number| number as usize + 1).max().unwrap_or(0);
         let mut as_object = vec![0u64; count];
         quads.iter().for_each(|quad| as_object[quad[2] as usize] += 1);
@@ -84,6 +94,14 @@ impl Sample {
                 weights[object as usize].as_object += 1;
             }
         }
+
+        let mut dictionary = DictionaryWriter::new(Vec::new());
+        for (term, weight) in terms.iter().zip(&weights).filter(|(term, _)| term.kind() == TermKind::Literal)
+        {
+            dictionary.push(Id::stored(TermKind::Literal, 0, self.literals.terms), *term)?;
+            self.literals += *weight;
+        }
+        self.literals.text_bytes += dictionary.finish()?.len() as u64;
 
         let mut prefixes = FxHashMap::<&str, Weight>::default();
         for (term, weight) in terms.iter().zip(weights).filter(|(term, _)| term.kind() == TermKind::Iri) {
@@ -100,5 +118,6 @@ impl Sample {
             }
         }
         self.quads += quads.len() as u64;
+        Ok(())
     }
 }
