@@ -27,7 +27,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--store-cores", default=all_cores)
     parser.add_argument("--client-cores", default=all_cores)
     parser.add_argument("--port", default=7878)
-    parser.add_argument("--bands", choices=["iris", "literals"], help="sets bands from a sample, for IRIs or for literals too")
+    parser.add_argument("--bands", nargs="?", const="all", choices=["all", "iris"], help="sets bands from a sample")
     parser.add_argument("--before-load", help="a shell command to run on the empty cluster, whose URL is $ENDPOINT")
     parser.add_argument("--results", type=Path, help="a folder that keeps the reports")
 
@@ -82,7 +82,7 @@ def loaded_cluster(args: argparse.Namespace) -> Iterator[Cluster]:
             if args.bands:
                 with subprocess.Popen([*generate, "--part=1/10"], stdout=subprocess.PIPE) as sample:
                     bands = [*cluster.hexad, "cluster", "bands", f"--endpoint={cluster.urls[0]}", "-"]
-                    bands += ["--literals"] * (args.bands == "literals")
+                    bands += ["--hash-literals"] * (args.bands == "iris")
                     subprocess.run(bands, stdin=sample.stdout, stdout=sys.stderr, check=True)
             with subprocess.Popen(generate, stdout=subprocess.PIPE) as graph:
                 load = [*cluster.hexad, "load", "-q", f"--endpoint={cluster.urls[0]}", f"--temp-dir={folder}"]

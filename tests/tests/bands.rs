@@ -42,7 +42,7 @@ fn file(cluster: &Cluster, name: &str, text: &str) -> String {
 fn loaded_with_bands() -> Cluster {
     let cluster = builder().start();
     let data = &file(&cluster, "data.nt", &graph());
-    let said = run(&cluster, &["cluster", "bands", "--literals", data], 0);
+    let said = run(&cluster, &["cluster", "bands", data], 0);
     assert!(said.contains("(literals)"), "{said}");
     assert!((0..4).all(|kind| said.contains(&format!("http://e/kind{kind}/\n"))), "{said}");
     run(&cluster, &["load", data], 0);

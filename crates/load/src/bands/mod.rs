@@ -29,12 +29,12 @@ pub struct BandsArgs {
     /// The syntax: nt, nq, ttl, trig, rdf or jsonld [default: from each file's name; nq, which includes nt, for pipes]
     #[arg(long, value_parser = parse_format)]
     format: Option<RdfFormat>,
-    // Off by default. It saves about a fifth of a query's CPU at 133 shards, but none on the busiest node. It is off
-    // because a search of all text then has only the band's cores, and disks fill less evenly. Turn it on if queries
-    // return much text, and seldom search it. See journal/bands.md.
-    /// Give literals a band too. Answers then take fewer messages, and searches of all text take longer
+    // Off by default. A search of all text then has every core, and a sample with too little text fills no disk. It is
+    // off because a query takes a fifth more CPU. Turn it on if searches of all text are most of the work, or if the
+    // share of text is unknown. See journal/bands.md.
+    /// Give literals no band. Searches of all text are then faster, and other queries take more messages
     #[arg(long)]
-    literals: bool,
+    hash_literals: bool,
     /// Only show the bands, which can never be changed once they are set
     #[arg(long)]
     dry_run: bool,
@@ -46,7 +46,7 @@ pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
     // A sample is often cut out of a larger file, and a statement more or less changes nothing.
     let settings = Settings { is_lenient: true, ..args.resources.settings() };
     interruptibly(Cluster::connect(connection).await?, move |cluster| {
-        let list = choice::choose(&read_sample(cluster, &args, &settings)?, args.literals)?;
+        let list = choice::choose(&read_sample(cluster, &args, &settings)?, !args.hash_literals)?;
         if !args.dry_run {
             cluster.layout().format.require(Bands::SINCE, "setting bands")?;
             cluster.stop.check_signals()?;
