@@ -16,6 +16,7 @@
 //!
 //! `plant-bugs.sh` shows that it can fail.
 
+mod backups;
 mod bands;
 mod check;
 mod clients;
@@ -118,6 +119,14 @@ fn a_cold_start_goes_on_without_lost_members_but_not_from_old_copies() {
 fn the_promises_hold_when_files_cannot_be_read() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed, true).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn a_backup_by_files_is_one_snapshot_under_faults() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| backups::run(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
 }

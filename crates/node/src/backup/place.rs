@@ -3,7 +3,9 @@
 //! The library would repeat neither a conditional PUT nor a `RequestTimeout`, and gives up on `SlowDown` within seconds.
 //! So its own retries are off, and every request is repeated here. Callers must expect a write to arrive twice, or late.
 
+use std::cell::RefCell;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use hexad_model::{Error, Result};
 use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
 use object_store::path::{self, Path};
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
@@ -27,6 +30,11 @@ const FIRST_CONNECTION_TIME_MAX: Duration = Duration::from_secs(10);
 const SECRET_BYTES_MIN: usize = 8;
 const PAUSE_FIRST: Duration = Duration::from_millis(100);
 const PAUSE_LONGEST: Duration = Duration::from_secs(4);
+
+thread_local! {
+    /// The place that the nodes of a simulation share, which all run on one thread.
+    static IN_MEMORY: RefCell<Option<Arc<dyn ObjectStore>>> = const { RefCell::new(None) };
+}
 
 /// What another machine needs in order to open a place. It holds credentials, and so has no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,6 +56,9 @@ impl PlaceAddress {
 
     /// The node's own variables do not count. Nor do those that name a file or a service on the client's machine.
     pub(super) fn open(mut self) -> Result<Place> {
+        if let Some(store) = IN_MEMORY.with_borrow(Clone::clone) {
+            return Ok(Place::in_store(&self.name, Box::new(store)));
+        }
         self.variables.retain(|(name, _)| {
             !["FILE", "CONTAINER", "METADATA"].iter().any(|it| name.to_uppercase().contains(it))
         });
@@ -120,6 +131,15 @@ impl Place {
             folder: (!name.contains("://")).then(|| name.into()),
             ..Self::in_store(name, store)
         })
+    }
+
+    /// For a simulation: a new place for backups by files, which is the only one that the nodes on this thread open from now on.
+    pub async fn in_memory() -> (Self, PlaceAddress) {
+        let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
+        IN_MEMORY.set(Some(store.clone()));
+        let place = Self::in_store("memory", Box::new(store));
+        place.put(super::MARKER, Bytes::new()).await.expect("memory does not fail");
+        (place, PlaceAddress { name: "memory".into(), variables: Vec::new() })
     }
 
     pub fn in_store(name: &str, store: Box<dyn ObjectStore>) -> Self {
