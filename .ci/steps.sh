@@ -171,7 +171,7 @@ step_json_ld() {
 step_checker_short() { checker --seed 1 --faults short; }
 
 # Six nodes lose the log's quorum along with any shard. Nine can show that the other shards go on.
-step_checker_lost_shard() { checker --seed 2 --nodes 9 --faults lose-shard,cold-start:leader --also rivals; }
+step_checker_lost_shard() { checker --seed 2 --nodes 9 --faults lose-shard,cold-start:leader --also rivals,history; }
 
 step_checker_members() { checker --seed 4 --faults throttle:leader,lose-member; }
 

@@ -61,6 +61,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; [data as it is published](published-data.md); and [whole backups](backups.md)
 - [The workbench, and who may do what](workbench-and-access.md)
 - [Access by graph](access-by-graph.md), and [JWTs](jwts.md)
+- [History](history.md): past snapshots, changes and reverts
 
 **How we know**
 - [The seeded simulation](simulation.md) and [the independent check](independent-check.md), with the bugs that each found

@@ -74,6 +74,7 @@ pub enum Promise {
     Access,
     RefusesStrangers,
     ReplacedCountsForNothing,
+    History,
     /// Not the system's: the run did enough for its silence to mean something.
     Evidence,
 }

@@ -52,6 +52,11 @@ enum Command {
     /// Name snapshots, and keep them for as long as they have a name
     #[command(subcommand)]
     Tag(client::tag::Command),
+    /// List the commits, newest first, with their time, who made them, and the graphs that they wrote
+    Log(client::log::Args),
+    /// Undo what one commit changed, by a new commit, unless later ones have changed the same triples
+    #[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown.")]
+    Revert(client::update::RevertArgs),
     /// Write the benchmark's graph as N-Triples
     Generate(hexad_bench::GenerateArgs),
     /// Drive the benchmark's traffic against any SPARQL endpoint, and check the answers
@@ -127,6 +132,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Backup(bulk) => block_on(bulk.run(hexad_load::backup))??,
         Command::Restore(bulk) => return block_on(bulk.run(hexad_load::restore)),
         Command::Tag(command) => block_on(command.run())?,
+        Command::Log(args) => block_on(client::log::run(args))?,
+        Command::Revert(args) => return block_on(client::update::revert(args)),
         Command::Generate(args) => args.run()?,
         Command::Bench(args) => args.run()?,
         Command::Token(command) => block_on(command.run())?,

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::loads::LoadRecord;
 use crate::packed::PackedEvent;
 use crate::record::{IdempotencyKey, ShardEvent};
-use crate::state::{Key, LayoutChange, ZoneChange};
+use crate::state::{CommitNote, Key, LayoutChange, ZoneChange};
 
 /// Tells an effect from one of format 12, which begins with a number. This is a zero in two bytes, and postcard wrote none.
 const NAMED_MARK: [u8; 2] = [0x80, 0];
@@ -58,6 +58,11 @@ pub(crate) struct Effect {
     /// Whether it is a client's write, or the commit of a load.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_write: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub note: Option<CommitNote>,
+    /// The term in which it stores the latest notes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub page_of_notes: Option<Id>,
 }
 
 /// One shard's event of one commit, still encoded.

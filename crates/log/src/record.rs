@@ -72,6 +72,17 @@ pub enum Record {
         iri: Option<String>,
     },
     Timeline(TimelineChange),
+    /// A write or a load's commit, of which the log keeps a [note](crate::CommitNote). See [`Record::by`].
+    Authored(Authorship, Box<Record>),
+    /// Commits nothing, and is answered with [`Outcome::Notes`].
+    ReadNotes,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Authorship {
+    pub name: String,
+    /// The graphs of a load's files, if they are known and few. The log sees a write's for itself.
+    pub loaded_graphs: Option<Vec<Id>>,
 }
 
 /// A change to which past snapshots are kept.
@@ -94,6 +105,15 @@ pub enum TimelineChange {
 }
 
 impl Record {
+    /// This record with its author, if a cluster in the format `active` keeps that.
+    pub fn by(self, authorship: Authorship, active: Format) -> Self {
+        if active >= hexad_model::Timeline::SINCE { Self::Authored(authorship, Box::new(self)) } else { self }
+    }
+
+    pub(crate) fn without_author(&self) -> &Self {
+        if let Self::Authored(_, record) = self { record } else { self }
+    }
+
     /// The earliest format that has all that this record uses. It is refused until the cluster is in that one, since a
     /// node stops at an entry that it cannot read.
     fn since(&self) -> Format {
@@ -101,7 +121,8 @@ impl Record {
         // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
         match self {
             Self::SetPrefix { .. } => Format::V14,
-            Self::Timeline(_) => hexad_model::Timeline::SINCE,
+            Self::Timeline(_) | Self::ReadNotes => hexad_model::Timeline::SINCE,
+            Self::Authored(_, record) => record.since().max(hexad_model::Timeline::SINCE),
             Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
             Self::SetToken { token: Some(token), .. } if token.has_limits() => Format::V14,
             Self::Write(_)
@@ -152,6 +173,7 @@ impl Record {
         match self {
             Self::Write(write) | Self::BoundedWrite(write, _) | Self::LargeWrite(write, _) => write.key,
             Self::LookUpKey { key, .. } => Some(*key),
+            Self::Authored(_, record) => record.key(),
             _ => None,
         }
     }
@@ -197,7 +219,9 @@ impl Record {
                 }
                 Self::SetBands(bands) => named::size_bytes(bands),
                 Self::SetPrefix { name, iri } => name.len() + iri.as_ref().map_or(0, String::len),
-                Self::Timeline(_) => 0,
+                // The limits on a record's size do not depend on who sends it.
+                Self::Authored(_, record) => record.size_bytes() - FIXED_BYTES,
+                Self::Timeline(_) | Self::ReadNotes => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,
@@ -449,6 +473,12 @@ pub enum Outcome {
     /// The layout is not, or is no longer, one in which the record can be committed. Nothing changed.
     Refused(String),
     Load(LoadOutcome),
+    /// As of the commit `through`.
+    Notes {
+        through: Commit,
+        #[serde(with = "named")]
+        notes: Box<crate::Notes>,
+    },
 }
 
 /// A snapshot that holds every write acknowledged before it was asked for, and the layout that goes with it.

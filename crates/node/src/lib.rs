@@ -37,7 +37,9 @@ mod write;
 
 pub use config::{NodeConfig, Settings};
 pub use hexad_exec::{AnswerSink, Explain, Federation};
+pub use hexad_store::Change;
 pub use hexad_store::ChangeCounts;
+pub use history::{Changes, ListedCommit, LogFilter, LogPage, RevertRequest, WrittenGraph};
 pub use late_log::despite_overload;
 pub use lowering::Statement;
 pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade};

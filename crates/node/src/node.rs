@@ -31,6 +31,7 @@ pub struct Node {
     pub(crate) queries: Queries,
     pub(crate) backup_jobs: crate::backup::BackupJobs,
     pub(crate) large_write_turn: Arc<tokio::sync::Semaphore>,
+    pub(crate) history_readers: crate::history::Readers,
     pub(crate) load_quotas: crate::load::Quotas,
     pub(crate) load_turn: crate::load::CommitTurn,
     /// What a quorum said was committed, once this node had started and was a member.
@@ -83,6 +84,7 @@ impl Node {
         let node = Arc::new(Self {
             backup_jobs: crate::backup::BackupJobs::new(&env.memory),
             large_write_turn: Arc::new(tokio::sync::Semaphore::new(1)),
+            history_readers: crate::history::Readers::new(&env.memory),
             load_quotas: crate::load::Quotas::new(&env.memory),
             load_turn: crate::load::CommitTurn::default(),
             env,
@@ -113,6 +115,7 @@ impl Node {
         tasks.spawn(watch_for_sick_disk(node.env.clone())).detach();
         tasks.spawn(crate::neighbours::keep_connected(node.clone())).detach();
         tasks.spawn(placement::control(node.clone())).detach();
+        crate::history::answer_peers(&node);
         crate::load::answer_peers(&node);
         crate::load::report_backlog(&node);
         crate::load::give_turns(&node);

@@ -86,6 +86,16 @@ pub fn highest_ids_in(file: File, cache: &Cache) -> Result<Vec<Id>> {
     highest_ids(&Runs::from_iter(Run::of(Piece::of_file(file, 0, 0, None, cache)?)))
 }
 
+/// The graphs of the quads in one file of a bulk load, unless they are too many to list. Only SPO has any. This blocks.
+pub fn graphs_in(file: File, cache: &Cache) -> Result<Option<Vec<Id>>> {
+    Ok(match Piece::of_file(file, 0, 0, None, cache)? {
+        Piece::Index(piece) if piece.order == hexad_model::Order::Spo => {
+            piece.summary.graphs.as_ref().map(|graphs| graphs.iter().map(|&(graph, _)| graph).collect())
+        }
+        _ => Some(Vec::new()),
+    })
+}
+
 /// The highest id of each kind and bucket in the dictionary of `runs`.
 fn highest_ids(runs: &Runs) -> Result<Vec<Id>> {
     let mut highest = HighestIds::default();

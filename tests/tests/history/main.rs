@@ -1,5 +1,6 @@
 //! The past, through HTTP and the command line.
 
+mod changes;
 mod snapshots;
 
 use hexad_tests::Cluster;

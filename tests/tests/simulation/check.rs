@@ -8,7 +8,7 @@
 #[path = "../../failed_transfer.rs"]
 mod failed_transfer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use hexad_model::{Commit, Error};
 use oxrdf::{Dataset, Quad, QuadRef};
@@ -35,10 +35,13 @@ pub fn check(history: &History) -> Result<Tally, String> {
 pub fn errors_are_allowed(history: &History) -> Result<Tally, String> {
     let mut tally = history.tally.clone();
     for write in &history.writes {
-        write
-            .sendings
-            .iter()
-            .try_for_each(|sending| error_is_allowed("updates", &write.text, sending, &mut tally))?;
+        for sending in &write.sendings {
+            match (write.reverted(), &sending.outcome) {
+                (Some(_), Err(Error::Gone(_))) => tally.count("reverts came too late", 1),
+                (Some(_), _) => error_is_allowed("reverts", &write.text, sending, &mut tally)?,
+                (None, _) => error_is_allowed("updates", &write.text, sending, &mut tally)?,
+            }
+        }
     }
     history
         .reads
@@ -130,9 +133,13 @@ fn answers_match_the_serial_order(history: &History, commits: &BTreeMap<Commit, 
     reads.sort_by_key(|&(commit, ..)| commit);
 
     let (mut dataset, mut writes) = (Dataset::new(), commits.iter().peekable());
+    let mut changed = commits.values().any(|write| write.reverted().is_some()).then(BTreeMap::new);
     for (snapshot, rows, read) in reads {
-        while let Some((_, write)) = writes.next_if(|&(&commit, _)| commit <= snapshot) {
-            apply(&mut dataset, &write.text);
+        while let Some((&commit, write)) = writes.next_if(|&(&commit, _)| commit <= snapshot) {
+            match &mut changed {
+                Some(changed) => apply_or_revert(&mut dataset, commit, write, changed)?,
+                None => apply(&mut dataset, &write.text),
+            }
         }
         let mut surplus = BTreeMap::<String, i64>::new();
         rows.iter().for_each(|row| *surplus.entry(row.clone()).or_default() += 1);
@@ -146,6 +153,31 @@ fn answers_match_the_serial_order(history: &History, commits: &BTreeMap<Commit, 
             ));
         }
     }
+    Ok(())
+}
+
+/// `changed` has the quads that each commit so far has added or removed.
+fn apply_or_revert(
+    dataset: &mut Dataset,
+    commit: Commit,
+    write: &Write,
+    changed: &mut BTreeMap<Commit, HashSet<Quad>>,
+) -> Verdict {
+    let quads = |dataset: &Dataset| HashSet::<Quad>::from_iter(dataset.iter().map(QuadRef::into_owned));
+    let before = quads(dataset);
+    if let Some(reverted) = write.reverted() {
+        let undone = &changed[&reverted];
+        if let Some((later, _)) = changed.range(reverted + 1..).find(|(_, quads)| !quads.is_disjoint(undone))
+        {
+            return Err(format!(
+                "commit {commit} has reverted {reverted}, whose quads {later} had changed again"
+            ));
+        }
+        undone.iter().for_each(|quad| _ = dataset.remove(quad) || dataset.insert(quad));
+    } else {
+        apply(dataset, &write.text);
+    }
+    changed.insert(commit, &before ^ &quads(dataset));
     Ok(())
 }
 

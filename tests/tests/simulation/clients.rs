@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AnswerRows, Commit, GraphRights, NodeId, Result, TermRef};
-use hexad_node::{AnswerSink, Explain, Node, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest};
+use hexad_model::{AnswerRows, Commit, Error, GraphRights, NodeId, Result, TermRef};
+use hexad_node::{
+    AnswerSink, Explain, Node, QueryRequest, ReadScope, RevertRequest, SnapshotChoice, UpdateRequest,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::check::row_text;
@@ -42,14 +44,19 @@ pub fn new_write(cluster: &Cluster) -> usize {
     writes.len() - 1
 }
 
-/// Whether it succeeded.
+/// Whether it succeeded, or is a revert that never can.
 pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
     let text = cluster.history.borrow().writes[number].text.clone();
+    let reverted = cluster.history.borrow().writes[number].reverted();
     let exchange = exchange(cluster, id, async move |node| {
-        let (update, key) = (
-            hexad_sparql::parse_update(&text, Some(BASE))?,
-            Some(hexad_log::IdempotencyKey::new(number.to_string(), 0)),
-        );
+        let key = Some(hexad_log::IdempotencyKey::new(number.to_string(), 0));
+        if let Some(commit) = reverted {
+            let (rights, deadline) = (GraphRights::all(), Instant::now() + TIMEOUT);
+            return node
+                .revert(&RevertRequest { commit, key, rights, client: "writer".into(), deadline })
+                .await;
+        }
+        let update = hexad_sparql::parse_update(&text, Some(BASE))?;
         node.update(UpdateRequest {
             id: 0,
             update,
@@ -65,7 +72,9 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
     })
     .await;
     tracing::info!(number, ?exchange, "update");
-    let succeeded = exchange.outcome.is_ok();
+    let is_too_late =
+        reverted.is_some() && matches!(exchange.outcome, Err(Error::Conflict(_) | Error::Gone(_)));
+    let succeeded = exchange.outcome.is_ok() || is_too_late;
     let sendings = &mut cluster.history.borrow_mut().writes[number].sendings;
     sendings.push(exchange);
     sendings.sort_by_key(|sending| sending.began);
@@ -105,7 +114,11 @@ pub async fn read_at(cluster: &Cluster, text: &str, id: NodeId, snapshot: Snapsh
     commit
 }
 
-async fn exchange<T, F>(cluster: &Cluster, node: NodeId, request: impl FnOnce(Arc<Node>) -> F) -> Exchange<T>
+pub async fn exchange<T, F>(
+    cluster: &Cluster,
+    node: NodeId,
+    request: impl FnOnce(Arc<Node>) -> F,
+) -> Exchange<T>
 where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,

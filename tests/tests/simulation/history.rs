@@ -53,6 +53,11 @@ pub struct Exchange<T> {
 }
 
 impl Write {
+    /// The commit that it undoes, if it is no SPARQL update.
+    pub fn reverted(&self) -> Option<Commit> {
+        self.text.strip_prefix("REVERT ")?.parse().ok()
+    }
+
     pub fn commit(&self) -> Option<Commit> {
         self.sendings.iter().find_map(|sending| sending.outcome.clone().ok())
     }

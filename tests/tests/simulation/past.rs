@@ -1,25 +1,29 @@
 //! The usual storm, with splits and a short `history`, while a historian tags snapshots and reads old ones again.
 //!
 //! What a past snapshot gives is checked against the serial order like any other answer. It may be gone only once its tag
-//! is, or a later write is old enough. In the end, all zones but one are lost, and that is recovered.
+//! is, or a later write is old enough. The same check gets what a mirror holds, and replays the reverts. Every write must
+//! be in the list of commits. In the end, all zones but one are lost, and that is recovered.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, Error, Result, SnapshotName};
+use hexad_model::{AllowedGraphs, Commit, Error, Quad, Result, SnapshotName};
 use hexad_node::recovery::Plan;
-use hexad_node::{PlacementOrder, SnapshotChoice};
+use hexad_node::{Changes, LogFilter, Node, PlacementOrder, SnapshotChoice};
 use hexad_runtime::sim::World;
 use tokio::time::{Instant, sleep};
 
+use crate::check::row_text;
 use crate::cluster::Cluster;
 use crate::faults::Faults;
-use crate::history::History;
+use crate::history::{Exchange, History, Read, Write};
 use crate::scenario::{self, STORM, WRITERS, eventually};
 use crate::{clients, disaster, requests};
 
+const EVERY_QUAD: &str = "SELECT ?g ?s ?p ?o { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }";
 const HISTORY: Duration = Duration::from_secs(4);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
@@ -28,6 +32,7 @@ pub async fn run(world: World, seed: u64) -> History {
     scenario::start_clock();
     let cluster = Cluster::found_with(world, seed, |config| {
         (config.settings.history, config.settings.query_time_max) = (HISTORY, Duration::from_secs(6));
+        config.settings.logged_quads_max = seed.is_multiple_of(3).then_some(4);
         config.settings.copy_bytes_per_second = config.settings.copy_bytes_per_second.max(16 << 10);
     });
     let historian = Historian { cluster: &cluster, seen: RefCell::default(), tags: RefCell::default() };
@@ -53,19 +58,23 @@ impl Historian<'_> {
             sleep(random.duration(STORM / 4, STORM)).await;
             faults.order(PlacementOrder::Split(random.choose(cluster.layout()?.placement.shards())?.id)).await
         };
-        let (.., outcome) = futures::join!(
+        let (.., mirrored, outcome) = futures::join!(
             join_all((0..=random.below(2)).map(|_| faults.keep_striking(until))),
             join_all((0..WRITERS).map(|_| clients::keep_writing(cluster, until))),
             split,
             self.keep_tagging(until),
+            self.keep_reverting(until),
+            self.keep_mirroring(until),
             self.keep_reading(until),
         );
-        outcome?;
+        mirrored.and(outcome)?;
         scenario::recover(cluster).await?;
         // The stores now give up all that has no tag.
         sleep(3 * HISTORY).await;
         self.read_every_tag().await?;
+        self.check_list().await?;
         self.lose_all_zones_but_one().await?;
+        self.check_list().await?;
         self.read_every_tag().await
     }
 
@@ -75,7 +84,7 @@ impl Historian<'_> {
             let (name, deadline) = (format!("v{number}"), Instant::now() + TIMEOUT);
             let at = random.choose(&self.seen.borrow()).filter(|_| random.chance(0.5)).map(|it| it.0);
             let tag = name.clone();
-            let add = move |node: std::sync::Arc<hexad_node::Node>| async move {
+            let add = move |node: Arc<Node>| async move {
                 node.add_tag(tag, at.map(SnapshotName::Number).as_ref(), deadline).await
             };
             if let Ok(commit) = cluster.on(cluster.any_id(), TIMEOUT, add).await {
@@ -83,9 +92,7 @@ impl Historian<'_> {
             }
             let name = format!("v{}", random.below(2 * number + 2));
             if self.tags.borrow_mut().remove(&name).is_some() {
-                let delete = move |node: std::sync::Arc<hexad_node::Node>| async move {
-                    node.delete_tag(name, deadline).await
-                };
+                let delete = move |node: Arc<Node>| async move { node.delete_tag(name, deadline).await };
                 _ = cluster.on(cluster.any_id(), TIMEOUT, delete).await;
             }
             sleep(random.duration(Duration::ZERO, 10 * PAUSE_MAX)).await;
@@ -117,6 +124,79 @@ impl Historian<'_> {
             sleep(random.duration(Duration::ZERO, PAUSE_MAX)).await;
         }
         Ok(())
+    }
+
+    async fn keep_reverting(&self, until: Instant) {
+        let cluster @ Cluster { random, .. } = self.cluster;
+        while Instant::now() < until {
+            sleep(random.duration(Duration::ZERO, 2 * PAUSE_MAX)).await;
+            let number = {
+                let writes = &mut cluster.history.borrow_mut().writes;
+                let recent = writes.iter().rev().filter_map(Write::commit).nth(random.below(8) as usize);
+                let Some(commit) = recent else { continue };
+                writes.push(Write { text: format!("REVERT {commit}"), sendings: Vec::new() });
+                writes.len() - 1
+            };
+            clients::send(cluster, number, cluster.any_id()).await;
+        }
+    }
+
+    /// It has each quad as the row of [`EVERY_QUAD`].
+    async fn keep_mirroring(&self, until: Instant) -> Result<(), String> {
+        let cluster @ Cluster { random, .. } = self.cluster;
+        let (mut mirror, mut after) = (BTreeSet::new(), 0);
+        while Instant::now() < until {
+            sleep(random.duration(Duration::ZERO, 5 * PAUSE_MAX)).await;
+            let fetch = async move |node: Arc<Node>| fetch_changes(&node, after).await;
+            let Exchange { node, epoch, began, ended, outcome } =
+                clients::exchange(cluster, cluster.any_id(), fetch).await;
+            let outcome = match outcome {
+                Ok((through, changes)) => {
+                    for (row, is_insert) in changes {
+                        if !if is_insert { mirror.insert(row.clone()) } else { mirror.remove(&row) } {
+                            return Err(format!(
+                                "the changes from {after} to {through} have a needless one: {row}"
+                            ));
+                        }
+                    }
+                    after = through;
+                    cluster.count("patches", 1);
+                    Ok((through, Vec::from_iter(mirror.iter().cloned())))
+                }
+                Err(Error::Gone(_)) => {
+                    (mirror, after) = (BTreeSet::new(), 0);
+                    continue;
+                }
+                Err(error) => Err(error),
+            };
+            let exchange = Exchange { node, epoch, began, ended, outcome };
+            cluster.history.borrow_mut().reads.push(Read { text: EVERY_QUAD.into(), exchange });
+        }
+        Ok(())
+    }
+
+    async fn check_list(&self) -> Result<(), String> {
+        let (cluster, listed) = (self.cluster, RefCell::new(Vec::new()));
+        let list = async move |node: Arc<Node>| {
+            let (graphs, readable) = (AllowedGraphs::ALL, AllowedGraphs::ALL);
+            let mut filter =
+                LogFilter { before: Commit::MAX, author: Some("writer".into()), graphs, readable, limit: 70 };
+            let mut commits = Vec::new();
+            loop {
+                let page = node.list_commits(&filter, Instant::now() + TIMEOUT).await?;
+                commits.extend(page.commits.iter().map(|listed| listed.commit));
+                let Some(next) = page.next else { return Ok(commits) };
+                filter.before = next;
+            }
+        };
+        let has_listed =
+            async || cluster.on(cluster.any_id(), TIMEOUT, list).await.map(|it| listed.replace(it)).is_ok();
+        eventually(cluster, "list its commits", has_listed).await?;
+        let made = BTreeSet::from_iter(cluster.history.borrow().writes.iter().filter_map(Write::commit));
+        match listed.borrow().iter().eq(made.iter().rev()) {
+            true => Ok(()),
+            false => Err(format!("the commits {made:?} are listed as {listed:?}")),
+        }
     }
 
     async fn read(&self, text: &str, name: SnapshotName) -> Result<Commit> {
@@ -170,4 +250,22 @@ impl Historian<'_> {
             other => Err(format!("the recovery uses the number {} again: {other:?}", plan.commit + 1)),
         }
     }
+}
+
+/// The latest commit, and each row of [`EVERY_QUAD`] that has come or gone since `after`.
+async fn fetch_changes(node: &Node, after: Commit) -> Result<(Commit, Vec<(String, bool)>)> {
+    let latest = node.read_commit(Instant::now() + TIMEOUT).await?;
+    if after > 0 {
+        node.past_point(&SnapshotName::Number(after), latest).await?;
+    }
+    let (through, graphs, mut rows) = (latest.commit, AllowedGraphs::ALL, Vec::new());
+    let mut changes = Changes::open(node, [after, through, through], &graphs).await?;
+    while let Some(batch) = changes.next().await? {
+        let ids_of = |quad: Quad| [quad.graph, quad.subject, quad.predicate, quad.object];
+        let (ids, mut terms) = (batch.iter().flat_map(|it| ids_of(it.quad)).collect(), BTreeMap::new());
+        node.visit_terms(ids, through, |id, term| terms.insert(id, term.to_owned()).is_none()).await?;
+        let row = |quad| row_text(ids_of(quad).iter().map(|id| Some(terms.get(id)?.as_ref().to_rdf())));
+        rows.extend(batch.iter().map(|change| (row(change.quad), change.is_insert)));
+    }
+    Ok((through, rows))
 }

@@ -47,6 +47,10 @@ impl Request {
         Self { body: Some(text), ..Self::bare(method, path) }.with("Content-Type", N_TRIPLES)
     }
 
+    pub fn at(self, snapshot: &str) -> Self {
+        Self { path: format!("{}&at={snapshot}", self.path), ..self }
+    }
+
     pub fn with(mut self, header: &'static str, value: impl Into<String>) -> Self {
         self.headers.push((header, value.into()));
         self
@@ -73,7 +77,7 @@ impl Request {
 pub struct Client<'a> {
     recorder: &'a Recorder,
     agent: Agent,
-    is_graph_shared: bool,
+    pub is_graph_shared: bool,
     token: Option<String>,
     grace: Duration,
 }
@@ -219,7 +223,7 @@ pub fn commit(response: &Response<Body>) -> Result<u64, Failure> {
 }
 
 /// A body that ends cleanly is taken for a whole answer, as any client would take it.
-fn parse(commit: u64, body: impl BufRead) -> Result<Answer, Failure> {
+pub(super) fn parse(commit: u64, body: impl BufRead) -> Result<Answer, Failure> {
     let mut answer = Answer { commit, numbers: Vec::new(), rows: Digest::default() };
     let mut strange = None;
     for (index, line) in body.lines().enumerate() {

@@ -13,6 +13,7 @@ mod cycles;
 mod documents;
 pub mod load;
 pub mod memory;
+mod past;
 mod rivals;
 mod shelves;
 pub mod stand_in;
@@ -102,6 +103,8 @@ pub enum Also {
     Cycles,
     /// JSON-LD, --lenient and LOAD, and pipes, files, downloads and proxies that fail. For one machine only
     Documents,
+    /// Past snapshots and tags, a mirror that follows /changes, the list of commits, and reverts
+    History,
 }
 
 impl Also {
@@ -117,6 +120,11 @@ impl Also {
             Self::Tokens => vec![|user| user.try_tokens(), |user| user.try_limited_tokens()],
             Self::Rivals => vec![swap, swap, swap, |user| user.reuse_keys()],
             Self::Releases => vec![|user| user.publish_releases(), |user| user.read_releases()],
+            Self::History => {
+                vec![|user| user.read_snapshots_again(), |user| user.keep_mirror(), |user| {
+                    user.revert_edits()
+                }]
+            }
             Self::Cycles => vec![|user| user.ask_about_cycles()],
             Self::Documents => vec![|user| user.send_documents()],
         }

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod cut_off;
+pub mod log;
 pub mod prefix;
 pub mod query;
 mod rows;
@@ -168,15 +169,16 @@ impl Endpoint {
         text: &str,
         timeout_seconds: Option<f64>,
     ) -> Result<RequestBuilder> {
+        Ok(self.post("/sparql", timeout_seconds)?.header(CONTENT_TYPE, content_type).body(text.to_owned()))
+    }
+
+    fn post(&self, path: &str, timeout_seconds: Option<f64>) -> Result<RequestBuilder> {
         // The node refuses a timeout that is no duration.
         let timeout = timeout_seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
         // One of more than a century is as good as none, and could overflow the clock.
         let timeout = timeout.filter(|it| it.as_secs() <= u32::MAX.into());
-        let request = self.request(Method::POST, "/sparql", timeout.map(|it| it + TIMEOUT_GRACE))?;
-        Ok(request
-            .query(&[("timeout", timeout_seconds)])
-            .header(CONTENT_TYPE, content_type)
-            .body(text.to_owned()))
+        let request = self.request(Method::POST, path, timeout.map(|it| it + TIMEOUT_GRACE))?;
+        Ok(request.query(&[("timeout", timeout_seconds)]))
     }
 
     /// A request that fails once the node has sent nothing for `silence_max`.

@@ -23,6 +23,27 @@ pub struct Args {
     endpoint: Endpoint,
 }
 
+#[derive(clap::Args)]
+pub struct RevertArgs {
+    /// As `hexad log` shows it
+    commit: hexad_model::CommitNumber,
+    /// How long it may take [default: the node's setting, 60]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<f64>,
+    /// Sent again with the same key within ten minutes, it is applied once [default: a random one]
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    endpoint: Endpoint,
+}
+
+pub async fn revert(
+    RevertArgs { commit, timeout, idempotency_key, endpoint }: RevertArgs,
+) -> Result<ExitCode> {
+    let request = endpoint.post(&format!("/log/{commit}/revert"), timeout)?;
+    write(&endpoint, request, "", timeout, idempotency_key).await
+}
+
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (text, origin) = args.text.read()?;
     // Ctrl-C may have ended the producer after `DROP GRAPH … ;`, and be about to end us.
@@ -33,13 +54,24 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if origin != Origin::File {
         cut_off::check(&text)?;
     }
-    let may_be_repeat = args.idempotency_key.is_some();
-    let has_no_time = args.text.timeout.is_some_and(|seconds| seconds <= 0.0 || seconds.is_nan());
-    let key = args.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
+    write(&args.endpoint, request, &text, args.text.timeout, args.idempotency_key).await
+}
+
+/// Sends a write under its `key`, and reports the outcome.
+async fn write(
+    endpoint: &Endpoint,
+    request: RequestBuilder,
+    text: &str,
+    timeout: Option<f64>,
+    key: Option<String>,
+) -> Result<ExitCode> {
+    let may_be_repeat = key.is_some();
+    let has_no_time = timeout.is_some_and(|seconds| seconds <= 0.0 || seconds.is_nan());
+    let key = key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let request = request.header(NEW_KEY_HEADER, (!may_be_repeat).to_string());
-    let outcome = match args.endpoint.check_scheme().await {
-        Ok(()) => args.endpoint.attend(send(request.header("Idempotency-Key", &key), &text)).await,
+    let outcome = match endpoint.check_scheme().await {
+        Ok(()) => endpoint.attend(send(request.header("Idempotency-Key", &key), text)).await,
         Err(error) => Ok(Outcome::TurnedAway(error)),
     };
     let doubt = match outcome {
@@ -73,7 +105,8 @@ enum Outcome {
 }
 
 /// A node gives these only if the log says that the key has not committed this update, or if no sending could have.
-const JUDGEMENTS: [StatusCode; 4] = [
+const JUDGEMENTS: [StatusCode; 5] = [
+    StatusCode::GONE,
     StatusCode::BAD_REQUEST,
     StatusCode::CONFLICT,
     StatusCode::PAYLOAD_TOO_LARGE,

@@ -1,7 +1,7 @@
 //! The Raft snapshot of a log that begins again, because the recovery keeps no voter's log as it is.
 //!
 //! The counters come with the recovery's own entry. So all that is worth carrying over from the old
-//! entries is the clients' idempotency keys.
+//! entries is the clients' idempotency keys, and the notes of who wrote what.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -39,7 +39,7 @@ impl NewBase {
         };
         let opened = storage::open_through(disk, through)?;
         if let Some(old) = opened.state {
-            (state.keys, state.time_ms) = (old.keys, old.time_ms);
+            (state.keys, state.time_ms, state.notes) = (old.keys, old.time_ms, old.notes);
         }
         let unapplied = opened.store.cached(opened.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
         let mut base = Self { store: opened.store, snapshot: RaftSnapshot { position, state } };
@@ -58,8 +58,10 @@ impl NewBase {
     }
 
     fn add_key(&mut self, entry: &Entry) -> Result<()> {
-        let (Effect { time_ms, key, .. }, state) = (effect_of(entry)?, &mut self.snapshot.state);
-        let sealed = state.apply(entry.index, &Effect { time_ms, key, ..Effect::default() });
+        let (Effect { time_ms, key, note, page_of_notes, .. }, state) =
+            (effect_of(entry)?, &mut self.snapshot.state);
+        let sealed =
+            state.apply(entry.index, &Effect { time_ms, key, note, page_of_notes, ..Effect::default() });
         self.store.key_files.follow(&state.keys, sealed);
         self.store.key_files.write()
     }

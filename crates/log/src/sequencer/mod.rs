@@ -11,6 +11,7 @@ mod growth;
 mod large_write;
 mod layout;
 mod load;
+mod notes;
 mod recall;
 mod terms;
 mod timeline;
@@ -32,7 +33,7 @@ use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::loads::LoadRecord;
 use crate::record::{KeyState, Outcome, Record, ShardEvent, Write};
-use crate::state::{Key, KeyUse, State, ZoneChange};
+use crate::state::{CommitNote, Key, KeyUse, State, ZoneChange};
 
 pub(crate) struct Sequencer {
     state: State,
@@ -130,6 +131,12 @@ impl Sequencer {
         if let &Record::Load(LoadRecord::Describe(load, shard)) = record {
             return self.state.loads.describe(load, shard).map(|(commit, it)| (commit, Outcome::Load(it)));
         }
+        if let Record::ReadNotes = record {
+            return Some((
+                self.last,
+                Outcome::Notes { through: self.last, notes: self.state.notes.clone().into() },
+            ));
+        }
         let key = record.key()?;
         let KeyUse { commit, fingerprint } = match filed {
             Some(Filed::At(first_use)) => first_use,
@@ -150,13 +157,19 @@ impl Sequencer {
     }
 
     /// Decides on a record for which there is no [`Sequencer::earlier_commit`].
-    fn decide(&mut self, request: Key, record: &Record, time_ms: u64) -> Result<Decision> {
+    fn decide(
+        &mut self,
+        request: Key,
+        record: &Record,
+        note: Option<CommitNote>,
+        time_ms: u64,
+    ) -> Result<Decision> {
         if let Some(refusal) = record.refusal_in(self.state.layout.format) {
             return Ok(Decision::Answer(refusal));
         }
         let mut draft = self.draft(time_ms);
         draft.effect.request = (!is_idempotent(record)).then_some(request);
-        draft.effect.key = record.key();
+        (draft.effect.key, draft.effect.note) = (record.key(), note);
         let verdict = match record {
             Record::Write(write) | Record::BoundedWrite(write, _) => {
                 if let Some(refusal) = self.refusal_of_key(write, time_ms)? {
@@ -178,6 +191,9 @@ impl Sequencer {
             Record::StartHubs { objects } => self.start_hubs(objects, &mut draft),
             Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
+            Record::Authored(..) | Record::ReadNotes => {
+                return Err(Error::Internal("this record has no entry of its own".into()));
+            }
             Record::Timeline(change) => self.change_timeline(change, &mut draft)?,
             Record::Upgrade { format, known_by } => self.upgrade(*format, known_by, &mut draft),
             Record::SetBands(bands) => self.set_bands(bands, &mut draft),
@@ -237,6 +253,7 @@ impl Sequencer {
 
     fn finish(&mut self, draft: Draft) -> Proposal {
         let Draft { commit, mut effect, events, voter_change } = draft;
+        effect.note.take_if(|_| !effect.is_write);
         let payload = encode_payload(&effect, &events);
         // A load's step was applied in order to learn its outcome.
         effect.load = None;
@@ -261,7 +278,7 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
                 && write.deletes.is_empty()
                 && write.inserts.is_empty()
         }
-        Record::Load(_) | Record::LargeWrite(..) | Record::LookUpKey { .. } => true,
+        Record::Load(_) | Record::LargeWrite(..) | Record::LookUpKey { .. } | Record::ReadNotes => true,
         _ => false,
     }
 }

@@ -83,6 +83,8 @@ impl Sequencer {
         self.deliver(slices, draft);
         draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
         draft.effect.inserts_quads = !inserts.is_empty();
+        draft.note_graphs(deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)));
+        draft.note_graphs(clears.iter().copied());
         self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })

@@ -4,6 +4,7 @@
 
 mod idempotency;
 mod layout_change;
+mod notes;
 mod recent;
 #[cfg(test)]
 mod replay;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::idempotency::{IdempotencyKeys, RECENT_BYTES_MAX};
 pub(crate) use self::layout_change::LayoutChange;
+pub use self::notes::{CommitNote, Notes};
 use self::recent::RecentKeys;
 pub(crate) use self::recent::{Generation, Key, KeyUse};
 pub use self::zones::StoreId;
@@ -50,6 +52,8 @@ pub(crate) struct State {
     pub zones: Zones,
     /// The last commit that was a write or a load's, or 0.
     pub last_write: Commit,
+    #[serde(default, skip_serializing_if = "hexad_stored::is_default")]
+    pub notes: Notes,
 }
 
 impl State {
@@ -68,6 +72,7 @@ impl State {
             trimmable: 0,
             zones: Zones::founding(placement),
             last_write: 0,
+            notes: Notes::default(),
         }
     }
 
@@ -105,6 +110,12 @@ impl State {
         }
         if effect.is_write {
             self.last_write = commit;
+        }
+        if let Some(note) = &effect.note {
+            self.notes.add(commit, note.clone());
+        }
+        if let Some(page) = effect.page_of_notes {
+            self.notes.add_page(commit, page);
         }
         self.trimmable = effect.trimmable.unwrap_or(self.trimmable);
 

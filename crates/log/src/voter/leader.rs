@@ -16,6 +16,7 @@ use super::messages::{Append, AppendReply, DiskHealth};
 use super::room::{RoomLedger, RoomVerdict};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
+use crate::CommitNote;
 use crate::record::{Outcome, Record};
 use crate::sequencer::{Decision, Filed, Proposal, RECALLED_BYTES_MAX, Sequencer, is_idempotent};
 use crate::state::{majority, voters_of};
@@ -211,7 +212,8 @@ impl Voter {
     }
 
     fn decide(&mut self, append: &Append, filed: Option<Filed>, waited: Duration) -> Result<Answer> {
-        let Append { term, request, sent_after, record } = append;
+        let Append { term, request, sent_after, record: authored } = append;
+        let record = authored.without_author();
         if !self.can_propose() || *term != self.raw.raft.term {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
@@ -243,7 +245,7 @@ impl Voter {
         if *sent_after < sequencer.state().requests.forgotten_through() && !is_idempotent(record) {
             return Ok(Answer::Now(AppendReply::Forgotten));
         }
-        if let Record::SetPlacement { layout_version, placement } = &**record
+        if let Record::SetPlacement { layout_version, placement } = record
             && *layout_version == sequencer.state().layout.version
             && let Some(objection) = self.object_to_voters(placement)
         {
@@ -267,11 +269,13 @@ impl Voter {
 
         let leader = self.leader.as_mut().expect("it can propose");
         let room = self.shared.clear_room.lock().filter(|(of_term, _)| of_term == term).map(|(_, room)| room);
-        Ok(match leader.sequencer.decide_if_it_fits(*request, record, leader.time_ms(), room)? {
+        let note = CommitNote::for_record(authored, self.shared.env.clock.now());
+        Ok(match leader.sequencer.decide_if_it_fits(*request, record, note, leader.time_ms(), room)? {
             Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
             Decision::Propose(proposal, outcome) => {
                 let commit = proposal.commit;
-                self.propose(proposal);
+                let page = leader.sequencer.store_full_page(leader.time_ms());
+                [proposal].into_iter().chain(page).for_each(|proposal| self.propose(proposal));
                 after(commit, outcome)
             }
         })

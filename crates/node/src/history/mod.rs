@@ -1,4 +1,14 @@
 //! The past, as clients see it. [`Timeline`] says which snapshots are kept, and the stores keep those.
+//!
+//! - `authors` has each write noted with who made it, and `list` reads those notes.
+//! - `changes` compares two snapshots, and `revert` commits the opposite of what one commit changed.
+//! - `shards` asks the replicas on behalf of those.
+
+mod authors;
+mod changes;
+mod list;
+mod revert;
+mod shards;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +17,10 @@ use hexad_log::{Outcome, ReadPoint, Record, TimelineChange};
 use hexad_model::{Commit, CommitNumber, Error, FLOOR_STEPS, Layout, Result, SnapshotName, Timeline};
 use tokio::time::{Instant, sleep};
 
+pub use self::changes::Changes;
+pub use self::list::{ListedCommit, LogFilter, LogPage, WrittenGraph};
+pub use self::revert::RevertRequest;
+pub(crate) use self::shards::Readers;
 use crate::Node;
 
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,6 +75,12 @@ impl Node {
             other => Err(Error::Internal(format!("the log answered a tag with {other:?}"))),
         }
     }
+}
+
+pub(crate) fn answer_peers(node: &Arc<Node>) {
+    authors::answer_peers(node);
+    changes::answer_peers(node);
+    shards::answer_peers(node);
 }
 
 /// Has the floor follow the writes, while this node leads the log. Ages go by the log's time, which never runs fast.

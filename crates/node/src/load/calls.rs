@@ -52,43 +52,52 @@ impl Call for LoadRecord {
     type Reply = LoadOutcome;
 
     async fn answer(self, node: &Node) -> Result<LoadOutcome> {
-        let mut turn = None;
-        if let Self::Step(load, step) = &self
-            // One that has ended is told how.
-            && node.log().layout().loads.contains(load)
-        {
-            let admitted = match step {
-                LoadStep::Commit(staged) | LoadStep::CommitBounded { staged, .. } => {
-                    backlog::admit(node, staged).await
-                }
-                LoadStep::AdoptTerms(staged) => {
-                    backlog::admit_terms(node, std::slice::from_ref(staged)).await.map(|()| None)
-                }
-                LoadStep::AdoptWave { staged, .. } => backlog::admit_terms(node, staged).await.map(|()| None),
-                _ => Ok(None),
-            };
-            match admitted {
-                Ok(admitted) => turn = admitted,
-                Err(reason) => return Ok(LoadOutcome::Wait(reason)),
-            }
-        }
-        match append(node, self).await? {
-            Outcome::Load(outcome) => {
-                if let (Some(turn), LoadOutcome::Committed(commit)) = (&mut turn, &outcome) {
-                    **turn = Some((*commit, Instant::now()));
-                }
-                Ok(outcome)
-            }
-            other => Err(Error::Internal(format!("a load's record had the outcome {other:?}"))),
-        }
+        answer_record(node, self, None).await
     }
 }
 
-async fn append(node: &Node, record: LoadRecord) -> Result<Outcome> {
+/// If the record commits a load, that is listed as by `author`.
+pub(super) async fn answer_record(
+    node: &Node,
+    record: LoadRecord,
+    author: Option<&str>,
+) -> Result<LoadOutcome> {
+    let mut turn = None;
+    if let LoadRecord::Step(load, step) = &record
+            // One that has ended is told how.
+            && node.log().layout().loads.contains(load)
+    {
+        let admitted = match step {
+            LoadStep::Commit(staged) | LoadStep::CommitBounded { staged, .. } => {
+                backlog::admit(node, staged).await
+            }
+            LoadStep::AdoptTerms(staged) => {
+                backlog::admit_terms(node, std::slice::from_ref(staged)).await.map(|()| None)
+            }
+            LoadStep::AdoptWave { staged, .. } => backlog::admit_terms(node, staged).await.map(|()| None),
+            _ => Ok(None),
+        };
+        match admitted {
+            Ok(admitted) => turn = admitted,
+            Err(reason) => return Ok(LoadOutcome::Wait(reason)),
+        }
+    }
+    match append(node, record, author).await? {
+        Outcome::Load(outcome) => {
+            if let (Some(turn), LoadOutcome::Committed(commit)) = (&mut turn, &outcome) {
+                **turn = Some((*commit, Instant::now()));
+            }
+            Ok(outcome)
+        }
+        other => Err(Error::Internal(format!("a load's record had the outcome {other:?}"))),
+    }
+}
+
+async fn append(node: &Node, record: LoadRecord, author: Option<&str>) -> Result<Outcome> {
     let (log, deadline) = (node.log().clone(), Instant::now() + LoadRecord::TIMEOUT);
     let buckets = quotas::counted_buckets(&record);
     if buckets == 0 {
-        return log.append(Record::Load(record), deadline).await;
+        return log.append(node.load_by(record, author).await, deadline).await;
     }
     let room = node.load_quotas.for_counters(buckets).await?;
     // The leader holds the counters until it answers, even if the client has hung up. So the room outlives this call.
@@ -101,7 +110,7 @@ async fn append(node: &Node, record: LoadRecord) -> Result<Outcome> {
 }
 
 /// Passes an administrator's record on to the log, unless it would have every node keep more than a loader's does.
-pub async fn append_for_admin(node: &Node, mut record: LoadRecord) -> Result<LoadOutcome> {
+pub async fn append_for_admin(node: &Node, author: &str, mut record: LoadRecord) -> Result<LoadOutcome> {
     match &mut record {
         LoadRecord::Step(_, LoadStep::PinHubs(objects)) => {
             objects.truncate(DECLARED_HUBS_MAX.saturating_sub(node.log().layout().hubs.iter().len()));
@@ -109,7 +118,7 @@ pub async fn append_for_admin(node: &Node, mut record: LoadRecord) -> Result<Loa
         LoadRecord::Open { .. } | LoadRecord::Step(..) => {}
         _ => return Err(Error::Invalid("only a node sends this record".into())),
     }
-    record.answer(node).await
+    answer_record(node, record, Some(author)).await
 }
 
 /// A layout that includes every change up to the commit `at_least`.

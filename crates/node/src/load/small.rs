@@ -41,8 +41,8 @@ impl WriteQuads {
     pub const TERM_BYTES_MAX: usize = 512 << 10;
 
     /// See [`WriteLoad::commit`].
-    pub async fn commit(self, node: &Node, sent_after: Commit) -> Result<Commit> {
-        WriteLoad::from(self).commit(node, sent_after).await
+    pub async fn commit(self, node: &Node, author: &str, sent_after: Commit) -> Result<Commit> {
+        WriteLoad::from(self).commit(node, author, sent_after).await
     }
 }
 
@@ -90,7 +90,7 @@ impl WriteLoad {
 
     /// Commits it, unless another sending has. This one arrived after the commit `sent_after`, and fails if it has
     /// waited for so long since, as in a paused node, that the log may have forgotten its key.
-    pub async fn commit(self, node: &Node, sent_after: Commit) -> Result<Commit> {
+    pub async fn commit(self, node: &Node, author: &str, sent_after: Commit) -> Result<Commit> {
         let (name, deadline) = (format!("load {:032x}", self.key), || Instant::now() + WriteQuads::TIMEOUT);
         let request = self.into_request(deadline())?;
         // A loader's calls name its epoch, so none is taken after a recovery.
@@ -99,7 +99,7 @@ impl WriteLoad {
             KeyState::Unused { through } => Some(IdempotencyKey::new(name, 0).unused_through(through)),
         };
         let bytes = request.terms.terms().size_bytes() + size_of_val(&*request.inserts);
-        let request = WriteRequest { key, ..request };
+        let request = WriteRequest { key, author: Some(author.into()), ..request };
         if bytes < TURN_BYTES_MIN || node.env().net.format().get() < Self::SINCE {
             return node.write(request).await;
         }
@@ -138,7 +138,7 @@ impl Call for WriteQuads {
     type Reply = Commit;
 
     async fn answer(self, node: &Node) -> Result<Commit> {
-        self.commit(node, node.log().known_commit()).await
+        self.commit(node, "", node.log().known_commit()).await
     }
 }
 
@@ -151,7 +151,7 @@ impl Call for WriteLoad {
     type Reply = Commit;
 
     async fn answer(self, node: &Node) -> Result<Commit> {
-        self.commit(node, node.log().known_commit()).await
+        self.commit(node, "", node.log().known_commit()).await
     }
 }
 

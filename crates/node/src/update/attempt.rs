@@ -105,6 +105,7 @@ pub(super) async fn run(
         reads: seen.snapshot.map(|snapshot| Reads { snapshot, patterns: seen.patterns }),
         seen_graph,
         size_bound: None,
+        author: Some(request.client.clone()),
         deadline: request.deadline,
     };
     let was_graph_empty = seen_graph.is_some_and(|graph| graph.witness.is_none());

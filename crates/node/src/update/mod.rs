@@ -178,7 +178,11 @@ impl Node {
     }
 
     /// The commit that was made under `key`, if any. It is an error if another request made it.
-    async fn earlier_commit(&self, key: Option<IdempotencyKey>, deadline: Instant) -> Result<Option<Commit>> {
+    pub(crate) async fn earlier_commit(
+        &self,
+        key: Option<IdempotencyKey>,
+        deadline: Instant,
+    ) -> Result<Option<Commit>> {
         if key.is_none() {
             return Ok(None);
         }

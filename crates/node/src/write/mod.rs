@@ -67,7 +67,8 @@ impl Node {
             if at_least == 0 && !found.pause.is_zero() {
                 sleep(found.pause.min(request.deadline.saturating_duration_since(Instant::now()) / 2)).await;
             }
-            match self.log().append(record(request, &found), request.deadline).await? {
+            let record = self.with_author(record(request, &found), request.author.clone(), Some(Vec::new()));
+            match self.log().append(record, request.deadline).await? {
                 Outcome::Committed { commit, ids: numbered } => {
                     return Ok((commit, self.dictionary.remember(terms, found, numbered)));
                 }

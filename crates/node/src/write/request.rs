@@ -26,6 +26,8 @@ pub struct WriteRequest {
     pub seen_graph: Option<SeenGraph>,
     /// And if the one graph that it clears may not be within this bound.
     pub size_bound: Option<SizeBound>,
+    /// Who the list of commits says has made it. Without one, it is not listed.
+    pub author: Option<String>,
     pub deadline: Instant,
 }
 
@@ -41,6 +43,7 @@ impl WriteRequest {
             reads: None,
             seen_graph: None,
             size_bound: None,
+            author: None,
             deadline,
         }
     }

@@ -168,11 +168,11 @@ fn a_small_load_that_waited_until_its_key_expired_is_not_applied_again() {
             quads: vec![([0, 0, 0], Some(0))],
         };
         let before = node.log().known_commit();
-        let commit = replace(1).commit(&node, before).await.unwrap();
-        assert_eq!(replace(1).commit(&node, before).await, Ok(commit));
+        let commit = replace(1).commit(&node, "loader", before).await.unwrap();
+        assert_eq!(replace(1).commit(&node, "loader", before).await, Ok(commit));
         tokio::time::sleep(Duration::from_secs(800)).await;
-        replace(2).commit(&node, node.log().known_commit()).await.unwrap();
-        assert!(matches!(replace(1).commit(&node, before).await, Err(Error::Timeout(_))));
+        replace(2).commit(&node, "loader", node.log().known_commit()).await.unwrap();
+        assert!(matches!(replace(1).commit(&node, "loader", before).await, Err(Error::Timeout(_))));
     });
 }
 

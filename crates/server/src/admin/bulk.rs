@@ -96,7 +96,7 @@ async fn refuse_format_12(State(server): State<Arc<Server>>) -> Problem {
 fn confine(client: &Client, headers: &HeaderMap) -> Result<ConfinedClient, Problem> {
     let graph = graph_in(headers)?;
     client.graphs.require_write(graph)?;
-    Ok(ConfinedClient::new(owner(client).into(), graph.as_str())?)
+    Ok(ConfinedClient::new(owner(client).into(), graph.as_str())?.called(&client.name))
 }
 
 fn graph_in(headers: &HeaderMap) -> Result<NamedNodeRef<'_>, Problem> {
@@ -170,10 +170,11 @@ async fn answer_confined<C: Call>(
 async fn append(
     State(server): State<Arc<Server>>,
     Extension(connection): Extension<Connection>,
+    Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let append = |record: LoadRecord| append_for_admin(&server.node, record);
+    let append = |record: LoadRecord| append_for_admin(&server.node, &client.name, record);
     answer_with(&server, &connection, None, &headers, body, append).await
 }
 
@@ -205,10 +206,11 @@ async fn write<C: Call<Reply = Commit> + Into<WriteLoad>>(
     State(server): State<Arc<Server>>,
     Extension(arrival): Extension<SentAfter>,
     Extension(connection): Extension<Connection>,
+    Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let write = |load: C| load.into().commit(&server.node, first_sent_after(arrival, &headers));
+    let write = |load: C| load.into().commit(&server.node, &client.name, first_sent_after(arrival, &headers));
     answer_with(&server, &connection, None, &headers, body, write).await
 }
 

@@ -28,6 +28,16 @@ impl Sorted for &[Entry] {
     }
 }
 
+impl Sorted for Box<dyn Sorted + '_> {
+    fn peek(&mut self) -> Result<&[Entry]> {
+        (**self).peek()
+    }
+
+    fn take(&mut self, entries: usize) {
+        (**self).take(entries);
+    }
+}
+
 /// Replaces `merged` with the next few entries of `inputs` in index order. False when none were left.
 pub(crate) fn merge_next(inputs: &mut [impl Sorted], merged: &mut Vec<Entry>) -> Result<bool> {
     merged.clear();
@@ -94,7 +104,7 @@ impl EntryReader {
 }
 
 /// Reads a run from its floor on.
-struct Input {
+pub(crate) struct Input {
     run: Arc<IndexRun>,
     /// The position of the piece that `reader` is in.
     piece: usize,
@@ -104,7 +114,7 @@ struct Input {
 }
 
 impl Input {
-    fn new(run: &Arc<IndexRun>) -> Self {
+    pub fn new(run: &Arc<IndexRun>) -> Self {
         let reader = EntryReader::new(Stream::starting_at(run.floor.unwrap_or_default()));
         Self { run: run.clone(), piece: 0, reader, feeds_filter: true }
     }

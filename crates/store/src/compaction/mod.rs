@@ -20,7 +20,9 @@ use hexad_model::{Order, Quad, Result, Side};
 use hexad_runtime::{File, Pool};
 
 pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
-pub(crate) use index_merge::{Garbage, IndexMerge, for_each_batch, for_each_entry, merge_next};
+pub(crate) use index_merge::{
+    Garbage, IndexMerge, Input, Sorted, for_each_batch, for_each_entry, merge_next,
+};
 use job::Job;
 pub(crate) use job::Progress;
 use plan::{Plan, Planner, is_overdue, lists, shortening};

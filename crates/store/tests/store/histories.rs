@@ -11,7 +11,9 @@ use hexad_model::{
 };
 use hexad_runtime::sim::{self, World};
 use hexad_runtime::{Env, Pool};
-use hexad_store::{Cache, DamagedStore, IsUpper, RunsVersion, Separation, ShardStore, Snapshot, Unreadable};
+use hexad_store::{
+    Cache, DamagedStore, IsUpper, RunsVersion, Separation, ShardStore, Snapshot, Unreadable, diff,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -254,6 +256,35 @@ impl History {
             self.store.update_counts().unwrap();
         }
         check_page(snapshot, quads, &mut self.random);
+    }
+
+    /// Reads what differs between two snapshots, in pages.
+    fn check_diff(&mut self) {
+        let mut commits = [(); 2].map(|()| self.any_commit());
+        commits.sort_unstable();
+        let [latest, old, new] =
+            [self.store.applied(), commits[0], commits[1]].map(|at| self.store.snapshot(at).unwrap());
+        let [before, after] = commits.map(|at| self.state(at).0[Side::Subject as usize].clone());
+        let (mut start, mut found, page_changes) =
+            (None, Vec::new(), [7, 500][self.random.random_range(0..2)]);
+        loop {
+            let page = diff(Some(&old), &new, &latest, start, page_changes).unwrap();
+            found.extend(page.changes);
+            start = page.next;
+            if start.is_none() {
+                break;
+            }
+        }
+        let expected = before.symmetric_difference(&after).map(|quad| (*quad, after.contains(quad)));
+        assert!(found.iter().map(|it| (it.quad, it.is_insert)).eq(expected), "{commits:?}");
+        for change in
+            found.iter().filter(|it| it.overwritten_by.is_none() && commits[1] >= self.store.horizon())
+        {
+            let mut later = self.states.range(commits[1]..=latest.at());
+            assert!(
+                later.all(|(_, it)| it.0[Side::Subject as usize].contains(&change.quad) == change.is_insert)
+            );
+        }
     }
 
     fn check_copy(&mut self) {
@@ -521,6 +552,7 @@ fn tagged_snapshots_are_exact_through_crashes_merges_splits_and_repairs() {
                 keeping_the_past(History { replaces_graphs: true, ..History::new(world, seed) });
             for step in 1..=STEPS {
                 history.step();
+                history.check_diff();
                 if step % 5 == 0 {
                     history.work_on_pieces();
                     history.change_timeline();

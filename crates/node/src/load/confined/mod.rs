@@ -51,6 +51,7 @@ const ENCODED_TERM_BYTES_MAX: u64 = TERM_BYTES_MAX as u64 + 16;
 #[derive(Debug, Clone)]
 pub struct ConfinedClient {
     owner: String,
+    author: String,
     graph: Term,
 }
 
@@ -59,7 +60,12 @@ impl ConfinedClient {
     pub fn new(owner: String, graph_iri: &str) -> Result<Self> {
         let graph = Term::iri(graph_iri);
         check_term(graph.as_ref())?;
-        Ok(Self { owner, graph })
+        Ok(Self { owner, author: String::new(), graph })
+    }
+
+    /// Gives it the name under which its commits are listed.
+    pub fn called(self, author: &str) -> Self {
+        Self { author: author.into(), ..self }
     }
 
     /// [Commits](WriteQuads::commit) a small load.
@@ -68,7 +74,7 @@ impl ConfinedClient {
         if !write.is_within(&self.graph) {
             return Err(Error::Invalid("this load may change only the graph that it named".into()));
         }
-        write.commit(node, sent_after).await
+        write.commit(node, &self.author, sent_after).await
     }
 
     /// Counts the triples of the client's own graph.
@@ -161,7 +167,7 @@ impl ConfinedClient {
             0 => None,
             buckets => Some(node.load_quotas.turn_for_counters(&self.owner, buckets).await?),
         };
-        record.answer(node).await
+        super::calls::answer_record(node, record, Some(&self.author)).await
     }
 
     /// What the load was opened for, if this client opened it.

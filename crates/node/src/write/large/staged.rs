@@ -241,7 +241,10 @@ impl StagedWrite {
             };
             let changes =
                 StagedChanges { load: session.load, staged, additions, graphs: self.graphs.clone() };
-            let outcome = node.log().append(Record::LargeWrite(write.clone(), changes), deadline).await;
+            let graphs = Some(self.graphs.clone()).filter(|it| !it.is_empty() || self.files.is_empty());
+            let record =
+                node.with_author(Record::LargeWrite(write.clone(), changes), request.author.clone(), graphs);
+            let outcome = node.log().append(record, deadline).await;
             // A copy that went astray can be taken later, although another was turned away.
             *is_in_doubt |= !matches!(outcome, Ok(Outcome::Conflict));
             let reason = match outcome {

@@ -1,0 +1,124 @@
+//! What differs between two snapshots, from every shard in turn.
+//!
+//! A shard keeps nothing between its pages, so any replica can give the next, and so can the halves of a split.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use hexad_model::{AllowedGraphs, Commit, Format, Quad, Result, ShardId, Timeline};
+use hexad_runtime::{Message, Pool, TrafficClass};
+use hexad_store::{Change, DiffPage, diff};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use super::shards::{ASKED_AT_ONCE, ReaderTurn};
+use crate::Node;
+
+const PAGE_CHANGES: usize = 2048;
+/// A block and an index page of each run, and a page's quads.
+const PAGE_WORKING_BYTES: usize = 3 << 20;
+/// These reads are not scheduled as queries are, so a node makes only a few at once, at a low priority.
+const PAGES_AT_ONCE: usize = 2;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct ReadDiff {
+    shard: ShardId,
+    commits: [Commit; 3],
+    start: Option<Quad>,
+}
+
+impl Message for ReadDiff {
+    const NAME: &'static str = "node.read_diff";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
+    const SINCE: Format = Timeline::SINCE;
+    const CANCELLABLE: bool = true;
+    type Reply = DiffPage;
+}
+
+pub(super) fn answer_peers(node: &Arc<Node>) {
+    let shared = (node.clone(), Arc::new(Semaphore::new(PAGES_AT_ONCE)));
+    node.env().net.handle(move |_, ReadDiff { shard, commits: [after, through, latest], start }| {
+        let (node, turns) = shared.clone();
+        async move {
+            // Before the turn, which a replica that is behind must not hold.
+            node.replicas().snapshot(shard, latest).await?;
+            let turn = turns.acquire_owned().await;
+            let memory = node.env().memory.reserve(Pool::Query, PAGE_WORKING_BYTES).await?;
+            let [latest, new] = [
+                node.replicas().snapshot(shard, latest).await?,
+                node.replicas().snapshot(shard, through).await?,
+            ];
+            let old = if after > 0 { Some(node.replicas().snapshot(shard, after).await?) } else { None };
+            let read = move || {
+                let _held = (turn, memory);
+                diff(old.as_ref(), &new, &latest, start, PAGE_CHANGES)
+            };
+            let page = node.env().tasks.blocking_in_background(read).await;
+            page.inspect_err(|error| node.replicas().report_corrupt(shard, error))
+        }
+    });
+}
+
+/// The changes between two snapshots, some at a time and in no order.
+pub struct Changes<'a> {
+    node: &'a Node,
+    commits: [Commit; 3],
+    graphs: &'a AllowedGraphs,
+    /// The shards that have more, and where that begins.
+    unread: Vec<(ShardId, Option<Quad>)>,
+    _turn: ReaderTurn<'a>,
+}
+
+impl<'a> Changes<'a> {
+    /// The most text that a reader may hold for them, unless that is of one quad.
+    pub const TEXT_BYTES_MAX: usize = 2 << 20;
+
+    /// Those in `graphs` between the commits `after` and `through`, of which the first may be zero. Each says whether a
+    /// commit up to `latest` has overwritten it. All three must be committed.
+    pub async fn open(
+        node: &'a Node,
+        [after, through, latest]: [Commit; 3],
+        graphs: &'a AllowedGraphs,
+    ) -> Result<Self> {
+        let _turn = node.history_readers.turn().await?;
+        let placement = &node.log().layout().placement;
+        let unread =
+            placement.shards().iter().filter(|_| after < through).map(|shard| (shard.id, None)).collect();
+        Ok(Self { node, commits: [after, through, latest], graphs, unread, _turn })
+    }
+
+    /// `None` at the end.
+    pub async fn next(&mut self) -> Result<Option<Vec<Change>>> {
+        let (Self { node, commits, .. }, mut changes) = (&*self, Vec::new());
+        let (node, commits) = (*node, *commits);
+        if self.unread.is_empty() {
+            return Ok(None);
+        }
+        // Their text takes a call to every shard, however few they are.
+        while !self.unread.is_empty() && changes.len() < ASKED_AT_ONCE * PAGE_CHANGES / 2 {
+            let asked = self.unread.split_off(self.unread.len().saturating_sub(ASKED_AT_ONCE));
+            let ask = |&(shard, start): &_| node.ask_shard(shard, ReadDiff { shard, commits, start });
+            let pages = join_all(Vec::from_iter(asked.iter().map(ask))).await;
+            for ((shard, start), page) in asked.into_iter().zip(pages) {
+                let layout = node.log().layout();
+                if page.is_err() {
+                    commits[..2]
+                        .iter()
+                        .filter(|&&it| it > 0)
+                        .try_for_each(|&it| layout.timeline.require(it))?;
+                }
+                if let Some(page) = page? {
+                    changes.extend(page.changes);
+                    self.unread.extend(page.next.map(|next| (shard, Some(next))));
+                } else {
+                    let parts = layout.placement.shards().iter().filter(|part| shard.covers(part.id));
+                    self.unread.extend(parts.map(|part| (part.id, start)));
+                }
+            }
+        }
+        let graphs = changes.iter().map(|change| change.quad.graph).collect();
+        let hidden = node.other_graphs(graphs, self.graphs, commits[1]).await?;
+        changes.retain(|change| !hidden.contains(&change.quad.graph));
+        Ok(Some(changes))
+    }
+}

@@ -1,0 +1,167 @@
+//! Listing the commits from their [notes](hexad_log::Notes), newest first.
+
+use std::time::{Duration, SystemTime};
+
+use hexad_log::{CommitNote, Notes, Outcome, Record};
+use hexad_model::{AllowedGraphs, Commit, Error, GraphTarget, Id, Result, Term, TermRef};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::Node;
+
+/// One call searches no more pages than this, which is about 50,000 commits.
+const PAGES_MAX: usize = 256;
+/// It ends with the commit that takes its names past this.
+const NAMES_BYTES_MAX: usize = 512 << 10;
+/// A longer name counts among the graphs that are not listed.
+const NAME_BYTES_MAX: usize = 1 << 10;
+
+pub struct LogFilter {
+    pub before: Commit,
+    pub author: Option<String>,
+    /// Only the commits that have written or cleared one of these, or may have.
+    pub graphs: AllowedGraphs,
+    /// No others exist.
+    pub readable: AllowedGraphs,
+    pub limit: usize,
+}
+
+#[derive(Debug)]
+pub struct ListedCommit {
+    pub commit: Commit,
+    pub time: SystemTime,
+    pub author: String,
+    pub graphs: Vec<WrittenGraph>,
+    /// Whether it may have written others too.
+    pub has_more_graphs: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum WrittenGraph {
+    Default,
+    Named(Term),
+    AllNamed,
+}
+
+impl WrittenGraph {
+    fn is_among(&self, graphs: &AllowedGraphs) -> bool {
+        match self {
+            Self::Default => graphs.allows_default(),
+            Self::Named(name) => graphs.allows_term(name.as_ref()),
+            Self::AllNamed => {
+                graphs.rules().is_none_or(|rules| rules.len() > usize::from(graphs.allows_default()))
+            }
+        }
+    }
+}
+
+pub struct LogPage {
+    pub commits: Vec<ListedCommit>,
+    /// The `before` of the next page, unless this is the last.
+    pub next: Option<Commit>,
+}
+
+impl Node {
+    /// It has every write that was acknowledged before the call.
+    pub async fn list_commits(&self, filter: &LogFilter, deadline: Instant) -> Result<LogPage> {
+        let latest = self.read_commit(deadline).await?;
+        self.layout_with_history(latest).await?;
+        let _turn = self.history_readers.turn().await?;
+        let (through, mut notes) = self.latest_notes(latest.commit, deadline).await?;
+        let (mut end, mut commits, mut names_bytes) = (filter.before.min(latest.commit + 1), Vec::new(), 0);
+        for _ in 0..PAGES_MAX {
+            let is_wanted = |(commit, note): &&(Commit, CommitNote)| {
+                *commit < end && filter.author.as_ref().is_none_or(|author| *author == note.author)
+            };
+            let wanted = Vec::from_iter(notes.latest().iter().rev().filter(is_wanted));
+            let names = self.graph_names(&wanted, through).await?;
+            for listed in
+                wanted.into_iter().filter_map(|(commit, note)| listed(*commit, note, &names, filter))
+            {
+                if commits.len() >= filter.limit || names_bytes > NAMES_BYTES_MAX {
+                    let next = commits.last().map(|last: &ListedCommit| last.commit);
+                    return Ok(LogPage { commits, next });
+                }
+                let bytes = |graph: &_| {
+                    if let WrittenGraph::Named(name) = graph { name.as_ref().encoded().len() } else { 0 }
+                };
+                names_bytes += listed.author.len() + listed.graphs.iter().map(bytes).sum::<usize>();
+                commits.push(listed);
+            }
+            end = notes.latest().first().map_or(end, |(first, _)| end.min(*first));
+            let Some((_, page)) = notes.page_towards(end) else { return Ok(LogPage { commits, next: None }) };
+            let mut found = Err(Error::Internal("a page of the list of commits has no term".into()));
+            let decode = |_, term: TermRef<'_>| {
+                found = Notes::of_page(term);
+                true
+            };
+            self.visit_terms(vec![page], through, decode).await?;
+            notes = found?;
+        }
+        Ok(LogPage { commits, next: Some(end) })
+    }
+
+    /// With the commit that they are of. A leader that has been deposed has older ones.
+    async fn latest_notes(&self, at_least: Commit, deadline: Instant) -> Result<(Commit, Notes)> {
+        loop {
+            match self.log().append(Record::ReadNotes, deadline).await? {
+                Outcome::Notes { through, notes } if through >= at_least => return Ok((through, *notes)),
+                Outcome::Notes { .. } => self.read_commit(deadline).await?,
+                other => {
+                    return Err(Error::Internal(format!("the log answered for its notes with {other:?}")));
+                }
+            };
+        }
+    }
+
+    async fn graph_names(
+        &self,
+        notes: &[&(Commit, CommitNote)],
+        at_least: Commit,
+    ) -> Result<FxHashMap<Id, Term>> {
+        let graphs = notes.iter().flat_map(|(_, note)| &note.graphs);
+        let ids =
+            graphs.filter_map(|target| if let GraphTarget::One(id) = target { Some(*id) } else { None });
+        let (ids, mut names) = (ids.collect(), FxHashMap::default());
+        let keep = |id, name: TermRef<'_>| {
+            names.extend((name.encoded().len() <= NAME_BYTES_MAX).then(|| (id, name.to_owned())));
+            true
+        };
+        self.visit_terms(ids, at_least, keep).await?;
+        Ok(names)
+    }
+}
+
+/// The commit as the filter's client sees it, if it passes.
+fn listed(
+    commit: Commit,
+    note: &CommitNote,
+    names: &FxHashMap<Id, Term>,
+    filter: &LogFilter,
+) -> Option<ListedCommit> {
+    let (mut graphs, mut has_more_graphs) = (Vec::new(), note.has_more_graphs);
+    for target in &note.graphs {
+        match target {
+            GraphTarget::One(Id::DEFAULT_GRAPH) => graphs.push(WrittenGraph::Default),
+            GraphTarget::One(id) if !names.contains_key(id) => has_more_graphs = true,
+            GraphTarget::One(id) => graphs.push(WrittenGraph::Named(names[id].clone())),
+            GraphTarget::Named => graphs.push(WrittenGraph::AllNamed),
+            GraphTarget::All => {
+                graphs.retain(|graph| *graph != WrittenGraph::Default);
+                graphs.extend([WrittenGraph::Default, WrittenGraph::AllNamed]);
+            }
+        }
+    }
+    graphs.retain(|graph| graph.is_among(&filter.readable));
+    has_more_graphs &= filter.readable.is_all();
+    let is_seen = filter.readable.is_all() || !graphs.is_empty();
+    let is_wanted =
+        filter.graphs.is_all() || has_more_graphs || graphs.iter().any(|it| it.is_among(&filter.graphs));
+    (is_seen && is_wanted).then(|| ListedCommit {
+        commit,
+        time: SystemTime::UNIX_EPOCH + Duration::from_millis(note.unix_ms),
+        author: note.author.clone(),
+        graphs,
+        has_more_graphs,
+    })
+}

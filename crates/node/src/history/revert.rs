@@ -1,0 +1,158 @@
+//! Undoing a commit by a new one, which deletes what that added and adds what it removed.
+//!
+//! The shards say whether a commit up to the latest has changed those quads again. For the commits after that, the quads
+//! count as read, so the log refuses the write if one has. Of a revert that is too large for a record, all quads with
+//! the same predicates and graphs count as read.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hexad_log::{IdempotencyKey, ReadPattern, Reads};
+use hexad_model::{Commit, CommitNumber, Error, GraphRights, GraphTarget, Id, Quad, Result, SnapshotName};
+use hexad_runtime::Pool;
+use hexad_store::Change;
+use tokio::time::Instant;
+
+use super::Changes;
+use crate::write::{Part, Spool, Step};
+use crate::{Node, WriteRequest};
+
+/// A quad and its pattern are copied into a write, a record and a message.
+const QUAD_BYTES: usize = 3 * (size_of::<Quad>() + size_of::<ReadPattern>());
+const PATTERNS_MAX: usize = 4096;
+const ATTEMPTS_MAX: usize = 8;
+
+pub struct RevertRequest {
+    pub commit: CommitNumber,
+    pub key: Option<IdempotencyKey>,
+    /// What the commit did in graphs that cannot be read is left as it is.
+    pub rights: GraphRights,
+    pub client: String,
+    pub deadline: Instant,
+}
+
+impl Node {
+    /// Only after [`Error::Timeout`] may a failed revert have taken effect.
+    pub async fn revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Commit> {
+        for _ in 0..ATTEMPTS_MAX {
+            match self.try_revert(request).await {
+                Ok(Some(commit)) => return Ok(commit),
+                Ok(None) => {}
+                // Its own first sending may be the later commit.
+                Err(error @ (Error::Conflict(_) | Error::Gone(_))) => {
+                    return self.earlier_commit(request.key, request.deadline).await?.ok_or(error);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Error::Conflict("other writes kept coming close to these triples; nothing was changed".into()))
+    }
+
+    /// `None` if a write that came meanwhile may have changed the same quads.
+    async fn try_revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Option<Commit>> {
+        let RevertRequest { commit: number, key, ref rights, ref client, deadline } = *request;
+        let latest = self.read_commit(deadline).await?;
+        let timeline = &self.layout_with_history(latest).await?.timeline;
+        let commit = timeline.commit_of(&SnapshotName::Number(number), latest.commit)?;
+        // Tags would not do: only the commits since the floor can still be told apart.
+        if commit <= timeline.floor() {
+            return Err(Error::Gone(format!("commit {number} is older than the history that is kept")));
+        }
+
+        let mut changes = Changes::open(self, [commit - 1, commit, latest.commit], &rights.read).await?;
+        let (mut part, mut memory) = (Part::default(), self.env().memory.empty(Pool::Query));
+        let (mut spooled, mut kinds) = (None::<(Spool, Step)>, BTreeSet::new());
+        while let Some(batch) = changes.next().await? {
+            self.check_may_undo(&batch, request, latest.commit).await?;
+            let quads = part.deletes.len() + part.inserts.len() + batch.len();
+            if spooled.is_none()
+                && !(quads <= self.logged_quads_max() && memory.try_resize(quads * QUAD_BYTES))
+            {
+                let spool = Spool::open(self, deadline).await?;
+                let step = spool.new_step();
+                spooled = Some((spool, step));
+            }
+            for Change { quad, is_insert, .. } in batch {
+                if is_insert { &mut part.deletes } else { &mut part.inserts }.push(quad);
+                if kinds.len() <= PATTERNS_MAX {
+                    kinds.insert((quad.predicate, quad.graph));
+                }
+                if let Some((_, step)) =
+                    spooled.as_mut().filter(|(_, step)| part.size_bytes() >= step.part_bytes())
+                {
+                    step.push(std::mem::take(&mut part)).await?;
+                }
+            }
+        }
+        drop(changes);
+        if kinds.is_empty() {
+            return Err(Error::Invalid(format!("commit {number} has changed no triple")));
+        }
+
+        let write = |patterns| WriteRequest {
+            key,
+            author: Some(client.clone()),
+            reads: Some(Reads { snapshot: latest.commit, patterns }),
+            ..WriteRequest::new(deadline)
+        };
+        let outcome = if let Some((mut spool, mut step)) = spooled {
+            step.push(part).await?;
+            spool.add(step).await?;
+            spool.stage().await?.commit(&write(wide_patterns(kinds))).await
+        } else {
+            let patterns = part.deletes.iter().chain(&part.inserts).map(exact_pattern).collect();
+            self.write(WriteRequest { deletes: part.deletes, inserts: part.inserts, ..write(patterns) }).await
+        };
+        match outcome {
+            Err(Error::Conflict(_)) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// The most quads that go into a record, each with its pattern. More are committed as a load.
+    fn logged_quads_max(&self) -> usize {
+        let fitting =
+            self.log().record_bytes_max().min(self.env().memory.limit(Pool::Query) / 4) / QUAD_BYTES;
+        self.settings().logged_quads_max.map_or(fitting, |quads| quads.min(fitting))
+    }
+
+    async fn check_may_undo(
+        &self,
+        changes: &[Change],
+        request: &RevertRequest,
+        latest: Commit,
+    ) -> Result<()> {
+        let (number, graphs) = (request.commit, changes.iter().map(|change| change.quad.graph).collect());
+        let read_only = self.other_graphs(graphs, &request.rights.write, latest).await?;
+        if changes.iter().any(|change| read_only.contains(&change.quad.graph)) {
+            return Err(Error::Forbidden(format!(
+                "commit {number} has changed a graph that this token may not write"
+            )));
+        }
+        match changes.iter().find_map(|change| change.overwritten_by) {
+            Some(later) => Err(Error::Conflict(format!(
+                "commit {} has changed some of the triples of commit {number} again, or has cleared their graph; nothing \
+                 was changed",
+                self.number_of(later)
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn exact_pattern(quad: &Quad) -> ReadPattern {
+    let [subject, predicate, object] = [quad.subject, quad.predicate, quad.object].map(Some);
+    ReadPattern { subject, predicate, object, graph: GraphTarget::One(quad.graph) }
+}
+
+/// Patterns that match all quads with these predicates and graphs. If those are too many, they may not be all.
+fn wide_patterns(kinds: BTreeSet<(Id, Id)>) -> Vec<ReadPattern> {
+    let pattern = |predicate, graph| ReadPattern { subject: None, predicate, object: None, graph };
+    match kinds.len() > PATTERNS_MAX {
+        true => vec![pattern(None, GraphTarget::All)],
+        false => kinds
+            .into_iter()
+            .map(|(predicate, graph)| pattern(Some(predicate), GraphTarget::One(graph)))
+            .collect(),
+    }
+}

@@ -1,0 +1,111 @@
+//! `/log`: who made each commit, and undoing one.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use hexad_model::{AllowedGraphs, Commit, CommitNumber, GraphRule, SnapshotName, TermParts};
+use hexad_node::{ListedCommit, LogFilter, LogPage, RevertRequest, WrittenGraph};
+use humantime_serde::re::humantime;
+use serde_json::{Value, json};
+
+use crate::access::Client;
+use crate::connections::Connection;
+use crate::idempotency::{ClientKey, Written, write_once};
+use crate::parameters::Parameters;
+use crate::running::{Job, Kind};
+use crate::{Problem, Role, Server, answer};
+
+const LIMIT_MAX: usize = 1000;
+
+pub async fn list(State(server): State<Arc<Server>>, head: Parts) -> Result<Response, Problem> {
+    let (client, mut parameters) = (Client::of(&head), Parameters::of_url(&head)?);
+    // The readers of a public endpoint need not learn its curators' names and addresses.
+    if client.token_sha256.is_none() {
+        client.require(Role::Write)?;
+    }
+    let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
+    let graphs =
+        parameters.take_all("graph").map(|rule| rule.parse()).collect::<Result<Vec<GraphRule>, _>>()?;
+    let before = parameters.take("before")?.map(|text| number("`before`", &text)).transpose()?;
+    let limit = parameters.take("limit")?.map_or(Ok(LIMIT_MAX as u64), |text| number("`limit`", &text))?;
+    let filter = LogFilter {
+        before: Commit::MAX,
+        author: parameters.take("user")?,
+        graphs: if graphs.is_empty() { AllowedGraphs::ALL } else { AllowedGraphs::new(graphs) },
+        readable: client.graphs.read.clone(),
+        limit: limit.clamp(1, LIMIT_MAX as u64) as usize,
+    };
+    parameters.refuse_unknown("/log")?;
+
+    let job = Job::new(&server, Kind::Query, &client.name, "GET /log", client.arrived, deadline);
+    let node = server.node.clone();
+    let work = async move {
+        let timeline = &node.log().layout().timeline;
+        let before = before.map(|number| timeline.commit_of(&SnapshotName::Number(number), Commit::MAX / 2));
+        let filter = LogFilter { before: before.unwrap_or(Ok(Commit::MAX))?, ..filter };
+        let LogPage { commits, next } = node.list_commits(&filter, deadline).await?;
+        let commits = Vec::from_iter(commits.iter().map(|it| describe(timeline.number_of(it.commit), it)));
+        Ok(json!({ "commits": commits, "next": next.map(|commit| timeline.number_of(commit)) }).to_string())
+    };
+    let body = job.supervise(&server, work).await?.into_bytes();
+    let body = server.spools.respond_with(&Connection::of(&head), body).await?;
+    Ok(([(axum::http::header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+/// Its graphs are spelt as in a token's rules.
+fn describe(number: CommitNumber, commit: &ListedCommit) -> Value {
+    let name = |graph: &WrittenGraph| match graph {
+        WrittenGraph::Default => "default".to_owned(),
+        WrittenGraph::AllNamed => "*".to_owned(),
+        WrittenGraph::Named(name) => match name.as_ref().parts() {
+            TermParts::Iri(iri) => iri.to_owned(),
+            _ => name.as_ref().to_rdf().to_string(),
+        },
+    };
+    let mut graphs = Vec::from_iter(commit.graphs.iter().map(name));
+    graphs.sort_unstable();
+    graphs.dedup();
+    json!({
+        "commit": number,
+        "time": humantime::format_rfc3339_millis(commit.time).to_string(),
+        "user": commit.author,
+        "graphs": graphs,
+        "more_graphs": commit.has_more_graphs,
+    })
+}
+
+pub async fn revert(
+    State(server): State<Arc<Server>>,
+    Path(commit): Path<String>,
+    head: Parts,
+) -> Result<Response, Problem> {
+    let (client, mut parameters) = (Client::of(&head).clone(), Parameters::of_url(&head)?);
+    client.require(Role::Write)?;
+    let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
+    parameters.refuse_unknown("a revert")?;
+    let (commit, key) = (number("a commit", &commit)?, ClientKey::look_up(&server, &head, deadline));
+    let job =
+        Job::new(&server, Kind::Update, &client.name, &format!("revert {commit}"), client.arrived, deadline);
+    let shared = server.clone();
+    let work = async move {
+        let key = key.for_request(&[b"revert", &commit.to_le_bytes()]).await?;
+        let request = RevertRequest {
+            commit,
+            key: key.as_ref().map(|key| key.for_log(false)),
+            rights: client.graphs,
+            client: client.name.to_string(),
+            deadline,
+        };
+        let write = async {
+            Ok(Written { commit: shared.node.revert(&request).await?, was_graph_absent: false, counts: None })
+        };
+        Ok(write_once(&shared, key.as_ref(), deadline, write).await?.into_response())
+    };
+    Ok(answer::write(&server, &job, work).await)
+}
+
+fn number(what: &str, text: &str) -> Result<u64, Problem> {
+    text.parse().map_err(|_| Problem::bad_request(format!("{what} is a number, not {text:?}")))
+}

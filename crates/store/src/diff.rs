@@ -1,0 +1,143 @@
+//! What differs between two snapshots of a shard.
+//!
+//! A quad can differ only if a commit between them has written it, or has cleared its graph. So only the runs with such
+//! entries are read, and between recent commits those are small. The two snapshots then say which of the quads do differ.
+
+use std::sync::Arc;
+
+use hexad_model::{Commit, Id, Order, Quad, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::compaction::{Input, Sorted, merge_next};
+use crate::entry::Entry;
+use crate::run::{IndexRun, Run};
+use crate::{Matches, Snapshot};
+
+const ORDER: Order = Order::Spo;
+/// A page takes some milliseconds, whether or not it finds anything.
+const PAGE_ENTRIES_MAX: usize = 512 << 10;
+const SCAN_ROWS: usize = 4096;
+
+/// A quad that only one of two snapshots has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub quad: Quad,
+    /// Whether that is the later one.
+    pub is_insert: bool,
+    /// A still later commit that has removed or restored it, or has cleared its graph.
+    pub overwritten_by: Option<Commit>,
+}
+
+/// Some changes, in the order of their quads.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct DiffPage {
+    pub changes: Vec<Change>,
+    /// Where the next page begins, unless this is the last.
+    pub next: Option<Quad>,
+}
+
+/// What the entries say of one quad.
+struct Candidate {
+    columns: [u64; 4],
+    may_differ: bool,
+    /// After the two snapshots: a commit that has deleted it, and one that has inserted it.
+    written_by: [Option<Commit>; 2],
+}
+
+/// The quads with their subjects here that differ between `old` and `new`, from `start` on, and at most `max_changes`.
+/// Without `old`, that is all of `new`.
+///
+/// `latest` is no older than `new`, and must have been taken first, so that its runs can still tell the other two apart.
+pub fn diff(
+    old: Option<&Snapshot>,
+    new: &Snapshot,
+    latest: &Snapshot,
+    start: Option<Quad>,
+    max_changes: usize,
+) -> Result<DiffPage> {
+    let start = start.map_or([0; 4], |quad| ORDER.key(quad).map(|id| id.0));
+    let (candidates, next) = find_candidates(old.map_or(0, Snapshot::at), new, latest, start, max_changes)?;
+    let in_old = old.map_or_else(|| Ok(vec![false; candidates.len()]), |old| holds(old, &candidates))?;
+    let mut changes = Vec::new();
+    for ((candidate, was_there), is_there) in candidates.iter().zip(in_old).zip(holds(new, &candidates)?) {
+        if was_there != is_there {
+            let quad = ORDER.quad(candidate.columns.map(Id));
+            let cleared_by = Some(latest.0.clears.cleared_at(quad.graph)).filter(|&commit| commit > new.at());
+            // To insert a quad that is there changes nothing, and that is how a hub's entries move.
+            let overwritten_by = candidate.written_by[usize::from(was_there)].or(cleared_by);
+            changes.push(Change { quad, is_insert: is_there, overwritten_by });
+        }
+    }
+    Ok(DiffPage { changes, next: next.map(|columns| ORDER.quad(columns.map(Id))) })
+}
+
+/// The quads from `start` on that may differ, and where the search has stopped.
+fn find_candidates(
+    after: Commit,
+    new: &Snapshot,
+    latest: &Snapshot,
+    start: [u64; 4],
+    max_candidates: usize,
+) -> Result<(Vec<Candidate>, Option<[u64; 4]>)> {
+    let (view, between) = (&*latest.0, after + 1..=new.at());
+    let clears = view.layers.clears.filtered(|commit, _| between.contains(&commit));
+    let is_needed = |run: &&Arc<IndexRun>| {
+        run.summary.first_commit <= view.at
+            && (run.summary.last_commit > after
+                || clears.iter().any(|(commit, target)| run.is_touched_by(commit, target)))
+    };
+    let mut inputs = Vec::<Box<dyn Sorted + '_>>::new();
+    for run in view.runs().index(ORDER).iter().filter(is_needed) {
+        if let Some(Run::Index(rest)) = Run::Index(run.clone()).above([start[0], start[1], start[2]]) {
+            inputs.push(Box::new(Input::new(&rest)));
+        }
+    }
+    for entries in view.memtables().map(|memtable| &memtable.indexes[ORDER as usize]) {
+        inputs.push(Box::new(&entries[entries.partition_point(|entry| entry.columns < start)..]));
+    }
+
+    let (clears, mut last_graph) = (clears.up_to(new.at()), None);
+    let (mut candidates, mut merged, mut seen) = (Vec::<Candidate>::new(), Vec::<Entry>::new(), 0);
+    while merge_next(&mut inputs, &mut merged)? {
+        for entry in merged.iter().filter(|entry| entry.columns >= start) {
+            if candidates.last().is_none_or(|last| last.columns != entry.columns) {
+                candidates.pop_if(|last| !last.may_differ);
+                if candidates.len() >= max_candidates || seen >= PAGE_ENTRIES_MAX {
+                    return Ok((candidates, Some(entry.columns)));
+                }
+                candidates.push(Candidate {
+                    columns: entry.columns,
+                    may_differ: false,
+                    written_by: [None; 2],
+                });
+            }
+            let (candidate, commit) =
+                (candidates.last_mut().expect("there is one for each quad"), entry.commit());
+            candidate.may_differ |= between.contains(&commit) || clears.hide(entry, &mut last_graph);
+            if commit > new.at() && commit <= view.at {
+                candidate.written_by[usize::from(entry.is_insert())] = Some(commit);
+            }
+            seen += 1;
+        }
+    }
+    candidates.pop_if(|last| !last.may_differ);
+    Ok((candidates, None))
+}
+
+/// For each candidate, whether the snapshot has its quad.
+fn holds(snapshot: &Snapshot, candidates: &[Candidate]) -> Result<Vec<bool>> {
+    let mut keys =
+        Vec::from_iter(candidates.iter().map(|&Candidate { columns: [a, b, c, _], .. }| [a, b, c].map(Id)));
+    keys.dedup();
+    let (keys, mut is_held) = (Arc::new(keys), vec![false; candidates.len()]);
+    let (mut scan, mut matches) = (snapshot.scan(ORDER, 3, keys.clone()), Matches::default());
+    while !keys.is_empty() && scan.next(&mut matches, SCAN_ROWS)? {
+        for (&key, graph) in matches.key.iter().zip(&matches.columns[3]) {
+            let [a, b, c] = keys[key as usize];
+            if let Ok(index) = candidates.binary_search_by_key(&[a.0, b.0, c.0, graph.0], |it| it.columns) {
+                is_held[index] = true;
+            }
+        }
+    }
+    Ok(is_held)
+}

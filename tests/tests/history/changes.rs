@@ -1,0 +1,148 @@
+//! `hexad log`, `/changes` and `hexad revert`.
+
+use std::collections::BTreeSet;
+
+use hexad_tests::Cluster;
+use serde_json::{Value, json};
+
+use crate::{run, update};
+
+/// Follows `/changes`, as lines of N-Quads.
+#[derive(Default)]
+struct Mirror {
+    commit: u64,
+    quads: BTreeSet<String>,
+}
+
+impl Mirror {
+    /// Gives the number of changes.
+    #[track_caller]
+    fn catch_up(&mut self, cluster: &Cluster) -> usize {
+        let patch = cluster.request(1, "GET", &format!("/changes?after={}", self.commit)).send().ok();
+        let text = patch.text();
+        let lines = text.strip_prefix("TX .\n").unwrap().strip_suffix("TC .\n").unwrap().lines();
+        for line in lines.clone() {
+            match line.split_once(' ').unwrap() {
+                ("A", quad) => assert!(self.quads.insert(quad.into())),
+                ("D", quad) => assert!(self.quads.remove(quad)),
+                other => panic!("{other:?}"),
+            }
+        }
+        self.commit = patch.commit();
+        lines.count()
+    }
+}
+
+fn dump(cluster: &Cluster) -> BTreeSet<String> {
+    run(cluster, &["dump"]).unwrap().lines().filter(|line| !line.starts_with('#')).map(Into::into).collect()
+}
+
+fn log(cluster: &Cluster, flags: &[&str]) -> Vec<Value> {
+    serde_json::from_str(&run(cluster, &[&["log", "--json"], flags].concat()).unwrap()).unwrap()
+}
+
+fn revert(cluster: &Cluster, commit: u64) -> Result<String, String> {
+    run(cluster, &["revert", &commit.to_string()])
+}
+
+/// Too many for a write, so that they go around the log. Gives the commit.
+fn load(cluster: &Cluster, numbers: std::ops::Range<usize>, graphs: &[&str], flags: &[&str]) -> u64 {
+    let file = cluster.dir().join("release.nq");
+    let line = |n: usize| format!("<urn:s{n}> <urn:p> \"text {n}\" {} .\n", graphs[n % graphs.len()]);
+    std::fs::write(&file, numbers.map(line).collect::<String>()).unwrap();
+    run(cluster, &[&["load", file.to_str().unwrap()], flags].concat()).unwrap();
+    log(cluster, &["--limit", "1"])[0]["commit"].as_u64().unwrap()
+}
+
+#[test]
+fn a_mirror_follows_loads_drops_and_reverts_and_the_log_names_their_graphs() {
+    let (cluster, mut mirror) = (Cluster::builder().nodes(6).memory("128MiB").start(), Mirror::default());
+    let replace = ["--graph", "urn:release", "--replace"];
+    let first = load(&cluster, 0..60_000, &[""], &replace);
+    let edit = update(
+        &cluster,
+        r#"INSERT DATA { [] <urn:p> "a\"\n\\ é"@fr, 1.50, 7 . GRAPH <urn:small> { <urn:a> <urn:p> [] } }"#,
+    );
+    assert_eq!(mirror.catch_up(&cluster), 60_004);
+    let original = dump(&cluster);
+    assert!(mirror.quads == original);
+
+    let release = load(&cluster, 100..60_200, &[""], &replace);
+    let dropped = update(&cluster, "DROP GRAPH <urn:small>");
+    assert_eq!(mirror.catch_up(&cluster), 301);
+    assert!(revert(&cluster, first).unwrap_err().contains(&format!("commit {release} has changed")));
+    assert!(revert(&cluster, edit).unwrap_err().contains("409"));
+    for commit in [release, dropped] {
+        revert(&cluster, commit).unwrap();
+        assert!(revert(&cluster, commit).unwrap_err().contains("409"));
+    }
+    assert_eq!(mirror.catch_up(&cluster), 301);
+    assert!(mirror.quads == original && dump(&cluster) == original);
+    assert_eq!(mirror.catch_up(&cluster), 0);
+
+    let mixed = load(&cluster, 0..60_000, &["<urn:x>", "<urn:y>", ""], &[]);
+    let before = dump(&cluster);
+    let large = update(&cluster, "DROP ALL");
+    revert(&cluster, large).unwrap();
+    assert!(dump(&cluster) == before);
+    update(&cluster, "DROP NAMED");
+    mirror.catch_up(&cluster);
+    assert!(mirror.quads == dump(&cluster) && mirror.quads.len() == 20_003);
+    let graphs = Value::from_iter(log(&cluster, &["--limit", "4"]).iter().map(|it| it["graphs"].clone()));
+    let all = ["default", "urn:release", "urn:small", "urn:x", "urn:y"];
+    assert_eq!(graphs, json!([["*"], all, ["*", "default"], ["default", "urn:x", "urn:y"]]));
+    assert_eq!(log(&cluster, &["--graph", "urn:y"])[3]["commit"], mixed);
+    assert_eq!(log(&cluster, &["--graph", "urn:rel*"]).len(), 6);
+
+    for (path, status) in
+        [("", 400), ("after=999999", 400), ("after=9&through=8", 400), ("after=0&graph=urn:x", 400)]
+    {
+        assert_eq!(cluster.request(1, "GET", &format!("/changes?{path}")).send().status, status, "{path}");
+    }
+    assert!(revert(&cluster, 999_999).unwrap_err().contains("there is no commit"));
+    assert!(revert(&cluster, 2).unwrap_err().contains("no triple"));
+}
+
+#[test]
+fn the_log_outlasts_its_pages_and_a_restart_and_a_limited_token_sees_only_its_graphs() {
+    let (builder, admin) =
+        Cluster::builder().nodes(1).set("http.anonymous_role", "'read'").asking_for_tokens();
+    let mut cluster = builder.start();
+    assert!(run(&cluster, &["log"]).unwrap_err().contains("401"));
+    cluster.token = Some(admin.clone());
+    let limits = ["--read-graph", "urn:open*", "--write-graph", "urn:open1"];
+    let token =
+        run(&cluster, &[&["token", "create", "ann", "--role", "write"], &limits[..]].concat()).unwrap();
+    let insert = |cluster: &Cluster, graphs: &[&str], n: usize| {
+        let quads: String =
+            graphs.iter().map(|it| format!("GRAPH <urn:{it}> {{ <urn:s> <urn:p> {n} }}")).collect();
+        update(cluster, &format!("INSERT DATA {{ {quads} }}"))
+    };
+    let (both, read_only) = (insert(&cluster, &["open1", "donor"], 0), insert(&cluster, &["open2"], 0));
+    let hidden = Vec::from_iter((0..500).map(|n| insert(&cluster, &["donor", "a", "b"], n + 1)));
+    cluster.down();
+    cluster.up();
+    let commits =
+        |listed: Vec<Value>| Vec::from_iter(listed.iter().rev().map(|it| it["commit"].as_u64().unwrap()));
+    assert_eq!(commits(log(&cluster, &["--user", "admin"])), [&[both, read_only], &hidden[..]].concat());
+    assert_eq!(commits(log(&cluster, &["--before", &hidden[7].to_string(), "--limit", "2"])), hidden[5..7]);
+
+    cluster.token = Some(token.trim().into());
+    let listed = log(&cluster, &[]);
+    assert_eq!(
+        (&listed[1]["graphs"], commits(listed.clone())),
+        (&json!(["urn:open1"]), vec![both, read_only])
+    );
+    assert_eq!(log(&cluster, &["--graph", "urn:donor"]), [] as [Value; 0]);
+    assert_eq!(Mirror::default().catch_up(&cluster), 2);
+    assert!(revert(&cluster, hidden[0]).unwrap_err().contains("no triple"));
+    assert!(revert(&cluster, read_only).unwrap_err().contains("403"));
+    revert(&cluster, both).unwrap();
+
+    cluster.token = Some(admin);
+    assert_eq!(log(&cluster, &["--user", "ann"])[0]["graphs"], json!(["urn:open1"]));
+    assert_eq!(
+        cluster.select(1, "SELECT ?g { GRAPH ?g { ?s ?p 0 } } ORDER BY ?g"),
+        [["<urn:donor>"], ["<urn:open2>"]]
+    );
+}
