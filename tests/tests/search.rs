@@ -219,6 +219,60 @@ fn searches_are_exact_through_writes_loads_splits_restarts_and_damage() {
     assert_eq!(trial.cluster.metric(1, "hexad_replica_faulty"), 0.0);
 }
 
+/// `COALESCE` changes no answer, and hides the filter's clues.
+#[test]
+fn filters_that_sift_the_dictionary_pass_the_same_rows_as_those_that_do_not() {
+    const PARTS: [&str; 20] = [
+        "k", "K", "\u{212A}", "s", "ſ", "i", "I", "İ", "ı", "\u{307}", "Σ", "σ", "ς", "ß", "ẞ", "ab", "AB",
+        "1", "é", "Ж",
+    ];
+    let cluster = Cluster::builder().flag("--shards=2").set("scramble_plans", "true").start();
+    let random = &mut StdRng::seed_from_u64(2);
+    let text = |random: &mut StdRng, most| {
+        String::from_iter((0..random.random_range(1..=most)).map(|_| *PARTS.choose(random).unwrap()))
+    };
+    let line = |number: usize| {
+        let text = text(random, if number.is_multiple_of(50) { 60 } else { 6 });
+        let object = match number % 8 {
+            0 => format!("<urn:{text}>"),
+            1 => format!("\"{text}\"@ab"),
+            2 => format!("\"{text}\"^^<urn:ab>"),
+            3 => format!("\"{number}\"^^<http://www.w3.org/2001/XMLSchema#integer>"),
+            _ => format!("\"{text}\""),
+        };
+        format!("<urn:x:s{}> <urn:x:p{}> {object} .\n", number / 3, number % 3)
+    };
+    let path = cluster.dir().join("input.nt");
+    std::fs::write(&path, String::from_iter((0..12_000).map(line))).unwrap();
+    assert!(cluster.hexad(&["load", path.to_str().unwrap()]).status.success());
+    update(&cluster, "INSERT DATA { :new :p0 'kiss ab1'; :p1 'KISS' }");
+
+    let mut passed_rows = 0;
+    for _ in 0..300 {
+        let mut test = || {
+            let source = ["?o", "STR(?o)", "LCASE(?o)", "LCASE(STR(?o))"].choose(random).unwrap();
+            let (a, b, flags) = (text(random, 3), text(random, 2), ["", "i", "iq"].choose(random).unwrap());
+            let patterns =
+                [format!("^{a}.*{b}"), format!("{a}|({b})+$"), format!("{a}?{b}"), format!("({a}|.){b}*")];
+            match ["CONTAINS", "STRSTARTS", "STRENDS", "REGEX", "REGEX"].choose(random).unwrap() {
+                &"REGEX" => format!("REGEX({source}, '{}', '{flags}')", patterns.choose(random).unwrap()),
+                function => format!("{function}({source}, '{a}')"),
+            }
+        };
+        let (a, b) = (test(), test());
+        let filters = [format!("{a} || {b}"), format!("({a} && {b}) || {b}"), format!("!{a}"), a.clone(), a];
+        let (filter, pattern) =
+            (filters.choose(random).unwrap(), ["?s ?p ?o", "?s :p0 ?o; :p1 []"].choose(random).unwrap());
+        let rows = |filter: &str| {
+            select(&cluster, &format!("SELECT ?s ?o {{ {pattern} FILTER({filter}) }} OFFSET 0"))
+        };
+        let found = rows(filter);
+        assert!(found == rows(&format!("COALESCE({filter})")), "{pattern} {filter}");
+        passed_rows += found.len();
+    }
+    assert!(passed_rows > 10_000, "{passed_rows}");
+}
+
 #[test]
 fn every_spelling_works_and_a_malformed_one_is_refused() {
     let cluster = Cluster::start(3);

@@ -5,6 +5,7 @@
 //! filter on numbers or dates runs without the dictionary, and without making a string.
 
 mod aggregate;
+mod clues;
 mod eval;
 mod expr;
 mod float_sum;

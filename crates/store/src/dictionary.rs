@@ -8,10 +8,13 @@
 use std::ops::Range;
 
 use hexad_model::{BUCKETS, Bucket, Error, Id, Result, TermList, TermRef};
+use smallvec::SmallVec;
 
 use crate::codec::{Symbols, TermBlock, Text};
 use crate::entry;
-use crate::file::{Sweep, bucket_of_hash_key, bucket_of_term_key, hash_key, id_of_hash_entry, term_key};
+use crate::file::{
+    GROUP_BLOCKS, Sweep, bucket_of_hash_key, bucket_of_term_key, hash_key, id_of_hash_entry, term_key,
+};
 use crate::piece::DictionaryPiece;
 use crate::snapshot::View;
 
@@ -31,21 +34,40 @@ fn find_terms(
     wanted: &[Wanted],
     mut found: impl FnMut(usize, &TermBlock, &Symbols, Range<usize>) -> Result<bool>,
 ) -> Result<bool> {
+    visit_terms(piece, wanted, |block, symbols, hits| {
+        for (index, codes) in hits {
+            if !found(*index, block, symbols, codes.clone())? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    })
+}
+
+/// As [`find_terms`], a block at a time.
+pub(crate) fn visit_terms(
+    piece: &DictionaryPiece,
+    wanted: &[Wanted],
+    mut found: impl FnMut(&TermBlock, &Symbols, &[(usize, Range<usize>)]) -> Result<bool>,
+) -> Result<bool> {
     let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
     while sweep.next_group(&piece.terms, wanted, key_of, None, &mut visits)? {
         visits
             .iter()
             .for_each(|visit| visit.block.prefetch(wanted[visit.keys.start].0, wanted[visit.keys.end - 1].0));
-        for (visit_index, visit) in visits.iter().enumerate() {
+        hits.clear();
+        let mut ends = SmallVec::<[usize; GROUP_BLOCKS]>::new();
+        for visit in &visits {
             for index in visit.keys.clone() {
                 if let Some(position) = visit.block.position(wanted[index].0) {
-                    hits.push((visit_index, index, visit.block.locate(position)));
+                    hits.push((index, visit.block.locate(position)));
                 }
             }
+            ends.push(hits.len());
         }
-        for (visit_index, index, codes) in hits.drain(..) {
-            let visit = &visits[visit_index];
-            if !found(index, &visit.block, sweep.shared(visit), codes)? {
+        let mut start = 0;
+        for (visit, end) in visits.iter().zip(ends) {
+            if !found(&visit.block, sweep.shared(visit), &hits[std::mem::replace(&mut start, end)..end])? {
                 return Ok(false);
             }
         }
@@ -54,7 +76,7 @@ fn find_terms(
 }
 
 /// Sorted ids are in the order of term keys within each bucket, so dealing them out by bucket sorts them.
-fn sorted_term_keys(ids: &[Id]) -> Vec<Wanted> {
+pub(crate) fn sorted_term_keys(ids: &[Id]) -> Vec<Wanted> {
     let mut wanted: Vec<Wanted> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
     if ids.len() >= BUCKETS / 8 {
         let mut starts = vec![0u32; BUCKETS];

@@ -68,7 +68,7 @@ pub use repair::{
 pub use retained::Retained;
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
-pub use search::{Candidates, Indexing, SearchEstimate};
+pub use search::{Candidates, Indexing, SearchEstimate, Sieve};
 pub use settled::RunsVersion;
 pub use snapshot::Snapshot;
 pub use sort_changes::{ChangeCounts, ChangeSink, ChangeSort};

@@ -1,9 +1,12 @@
 //! Words, as search sees them. The index and the query use this one definition.
 //!
 //! `words` cuts a text and folds its case and accents. `search` says which texts have some words, and how well they fit.
+//! `clue` is for filters such as `CONTAINS`, which know nothing of words.
 
+mod clue;
 mod search;
 mod words;
 
+pub use clue::{Clue, Seeker, Stride};
 pub use search::{SCORE_DIGITS, Search, SearchError, Word};
 pub use words::{WORDS_VERSION, Words};

@@ -7,6 +7,7 @@ use hexad_plan::Var;
 use hexad_sparql::{Comparison, Evaluator, Expr, compare_ids};
 
 use super::Site;
+use super::clues::ClueFilter;
 use super::step::{BoxOperator, Input, Need, Operator, Progress, Step};
 use super::text::{Reader, Values};
 use crate::budget::Grant;
@@ -110,6 +111,7 @@ struct Filter<'a> {
     site: &'a dyn Site,
     expr: &'a Expr,
     is_short: bool,
+    clues: ClueFilter,
     /// Made when ids first fail to decide.
     by_rows: Option<Box<RowTest<'a>>>,
     /// The batch that is being tested row by row.
@@ -127,12 +129,15 @@ struct RowTest<'a> {
 
 pub(super) fn filter<'a>(site: &'a dyn Site, expr: &'a Expr) -> BoxOperator<'a> {
     let is_short = expr.count(|_| true) <= BY_IDS_OPERATORS_MAX;
-    Box::new(Filter { site, expr, is_short, by_rows: None, batch: None })
+    Box::new(Filter { site, expr, is_short, clues: ClueFilter::default(), by_rows: None, batch: None })
 }
 
 impl Operator for Filter<'_> {
     fn step(&mut self, input: &mut Input) -> Result<Step> {
-        let batch = self.batch.take().or_else(|| input.take());
+        let batch = match self.batch.take() {
+            None => input.take().map(|batch| self.clues.apply(self.site, self.expr, batch)).transpose()?,
+            begun => begun,
+        };
         let Some(batch) = batch.filter(|batch| !batch.is_empty()) else { return Ok(input.lack()) };
         let is_begun = self.by_rows.as_ref().is_some_and(|test| !test.passed.is_empty());
         if self.is_short

@@ -251,10 +251,10 @@ impl Planner<'_> {
         stages: f64,
     ) -> Result<Fragment> {
         let due = progress.filters.iter().find(|(_, read)| read.is_subset(&fragment.certain));
-        if let Some((_, read)) = due
+        if let Some((filter, read)) = due
             && let [var] = read.to_vec()[..]
             && !fragment.ends_with_scan_of_object(var)
-            && self.is_filtered_text_far(&fragment, stages)
+            && (self.is_filtered_text_far(&fragment, stages) || self.is_worth_sifting(&fragment, filter))
             && self.has_text(&group.triples, var).await?
         {
             let required = required.and(&progress.filtered).with_cap_times(FILTER_CAP_FACTOR);

@@ -18,6 +18,8 @@ const STAR_STAGES: f64 = 3.0;
 /// Up to this many rows are sorted on the entry node, if any of this many first keys needs text from other shards.
 const SORTED_HERE_ROWS_MAX: f64 = 1_000.0;
 const SORT_KEYS_MAX: usize = 3;
+/// Fetching this many terms costs more than a task does.
+const SIFTED_ROWS_PER_SHARD_MIN: f64 = 2_000.0;
 
 impl Planner<'_> {
     /// Whether so many `tasks` would make more calls for so many `terms` than so many further `stages` would.
@@ -31,6 +33,14 @@ impl Planner<'_> {
     pub(super) fn is_filtered_text_far(&self, fragment: &Fragment, stages: f64) -> bool {
         let tasks = fragment.shards(self.near_shard).len();
         self.is_text_far(tasks as f64, fragment.rows / FILTER_SELECTIVITY, stages)
+    }
+
+    /// Whether the filter has so many rows that they had better go to the shards that can [sift](Expr::clues) their text.
+    pub(super) fn is_worth_sifting(&self, fragment: &Fragment, filter: &Expr) -> bool {
+        let shards = self.shards() as f64;
+        shards > 1.0
+            && fragment.rows / FILTER_SELECTIVITY > self.tuned(SIFTED_ROWS_PER_SHARD_MIN) * shards
+            && filter.clues().is_some()
     }
 
     /// Whether a star that is tried for so many `rows`, each on its own shard, would make too many calls for text.

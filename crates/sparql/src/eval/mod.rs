@@ -19,7 +19,7 @@ use oxsdatatypes::{DateTime, DayTimeDuration, Decimal};
 use serde::{Deserialize, Serialize};
 
 pub use self::math::Math;
-pub(crate) use self::regex::check as check_regex;
+pub(crate) use self::regex::{case_variants, check as check_regex, required_texts};
 pub use self::work::Toll;
 use crate::value::Value;
 use crate::{Comparison, Computed, Expr, Function};

@@ -10,6 +10,8 @@
 //! codes to grow eightfold.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fsst::{Compressor, ESCAPE_CODE};
 use hexad_model::{Commit, Result};
@@ -42,6 +44,14 @@ pub(crate) struct TermBlock {
 pub(crate) struct Symbols {
     texts: [[u8; 8]; 256],
     lens: [u8; 256],
+    /// No other symbols in this process have the same.
+    pub serial: u64,
+}
+
+impl Symbols {
+    pub fn text(&self, code: u8) -> &[u8] {
+        &self.texts[usize::from(code)][..self.lens[usize::from(code)].into()]
+    }
 }
 
 impl Block for TermBlock {
@@ -63,7 +73,9 @@ impl Block for TermBlock {
     }
 
     fn decode_shared(bytes: &[u8]) -> Result<Symbols> {
-        let mut symbols = Symbols { texts: [[0; 8]; 256], lens: [0; 256] };
+        static SERIALS: AtomicU64 = AtomicU64::new(0);
+        let mut symbols =
+            Symbols { texts: [[0; 8]; 256], lens: [0; 256], serial: SERIALS.fetch_add(1, Relaxed) };
         for (code, [len, text @ ..]) in bytes.as_chunks::<9>().0.iter().take(255).enumerate() {
             (symbols.lens[code], symbols.texts[code]) = ((*len).min(8), *text);
         }
@@ -123,11 +135,22 @@ impl TermBlock {
         start..end
     }
 
+    /// What all its terms start with.
+    #[inline]
+    pub fn prefix(&self) -> &[u8] {
+        &self.bytes[self.prefix_offset as usize..self.text_offset as usize]
+    }
+
+    /// The rest of a term, which has been [located](Self::locate).
+    #[inline]
+    pub fn codes(&self, codes: Range<usize>) -> Result<&[u8]> {
+        self.bytes[self.text_offset as usize..].get(codes).ok_or_else(malformed)
+    }
+
     /// Appends a term to `text`, and returns where it is.
     #[inline]
     pub fn read(&self, codes: Range<usize>, symbols: &Symbols, text: &mut Text) -> Result<Range<usize>> {
-        let prefix = &self.bytes[self.prefix_offset as usize..self.text_offset as usize];
-        let codes = self.bytes[self.text_offset as usize..].get(codes).ok_or_else(malformed)?;
+        let (prefix, codes) = (self.prefix(), self.codes(codes)?);
         let (start, room) = (text.len, prefix.len() + 8 * codes.len());
         if text.bytes.len() < start + room {
             text.bytes.resize(start + room + start.min(TEXT_GROWTH_BYTES), 0);

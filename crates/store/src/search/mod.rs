@@ -9,6 +9,7 @@
 
 mod build;
 mod segment;
+mod sieve;
 mod strings;
 mod word_file;
 
@@ -21,6 +22,7 @@ use fixedbitset::IntoOnes;
 use hexad_model::{Id, Result, ShardId};
 use hexad_text::{Search, Word};
 use serde::{Deserialize, Serialize};
+pub use sieve::Sieve;
 use strings::{StringScan, string_of};
 use word_file::WordFile;
 pub(crate) use word_file::WordFileSlot;

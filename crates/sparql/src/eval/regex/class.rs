@@ -71,7 +71,7 @@ static CASE_VARIANTS: LazyLock<Vec<(char, char)>> = LazyLock::new(|| {
 });
 
 /// The case variants of the characters in a range.
-fn case_variants(range: &ClassUnicodeRange) -> impl Iterator<Item = ClassUnicodeRange> {
+pub(crate) fn case_variants(range: &ClassUnicodeRange) -> impl Iterator<Item = ClassUnicodeRange> {
     let first = CASE_VARIANTS.partition_point(|pair| pair.0 < range.start());
     let pairs = CASE_VARIANTS[first..].iter().take_while(|pair| pair.0 <= range.end());
     pairs.map(|&(_, variant)| ClassUnicodeRange::new(variant, variant))

@@ -8,6 +8,7 @@
 mod automaton;
 mod backtrack;
 mod class;
+mod required;
 mod syntax;
 
 use std::ops::Range;
@@ -17,6 +18,8 @@ use regex_automata::Input;
 use regex_automata::meta::Regex;
 
 use self::backtrack::Program;
+pub(crate) use self::class::case_variants;
+pub(crate) use self::required::required_texts;
 use self::syntax::{Flags, SyntaxError};
 use super::work::Work;
 use crate::value::check_string_size;
