@@ -222,11 +222,15 @@ fn searches_are_exact_through_writes_loads_splits_restarts_and_damage() {
 /// `COALESCE` changes no answer, and hides the filter's clues.
 #[test]
 fn filters_that_sift_the_dictionary_pass_the_same_rows_as_those_that_do_not() {
-    const PARTS: [&str; 20] = [
+    const PARTS: [&str; 23] = [
         "k", "K", "\u{212A}", "s", "ſ", "i", "I", "İ", "ı", "\u{307}", "Σ", "σ", "ς", "ß", "ẞ", "ab", "AB",
-        "1", "é", "Ж",
+        "1", "é", "Ж", " ", " ", "-",
     ];
-    let cluster = Cluster::builder().flag("--shards=2").set("scramble_plans", "true").start();
+    let cluster = Cluster::builder()
+        .flag("--shards=2")
+        .set("scramble_plans", "true")
+        .set("piece_bytes_min", "20000")
+        .start();
     let random = &mut StdRng::seed_from_u64(2);
     let text = |random: &mut StdRng, most| {
         String::from_iter((0..random.random_range(1..=most)).map(|_| *PARTS.choose(random).unwrap()))
@@ -234,7 +238,7 @@ fn filters_that_sift_the_dictionary_pass_the_same_rows_as_those_that_do_not() {
     let line = |number: usize| {
         let text = text(random, if number.is_multiple_of(50) { 60 } else { 6 });
         let object = match number % 8 {
-            0 => format!("<urn:{text}>"),
+            0 => format!("<urn:{}>", text.replace(' ', "_")),
             1 => format!("\"{text}\"@ab"),
             2 => format!("\"{text}\"^^<urn:ab>"),
             3 => format!("\"{number}\"^^<http://www.w3.org/2001/XMLSchema#integer>"),

@@ -1,7 +1,7 @@
 //! What the text of a term must hold for a filter to pass it, so that most terms can be ruled out where they are stored.
 
 use hexad_model::TermParts;
-use hexad_text::Clue;
+use hexad_text::{Clue, Search, Word, words_within};
 use regex_syntax::hir::ClassUnicodeRange;
 
 use crate::eval::{case_variants, required_texts};
@@ -18,6 +18,20 @@ impl Expr {
     /// A column, and clues of which its term's text has at least one in any row that passes this filter.
     pub fn clues(&self) -> Option<(usize, Vec<Clue>)> {
         (self.count(|_| true) <= OPERATORS_MAX).then(|| clues(self))?
+    }
+
+    /// A column whose term, in any row that passes this filter, is a string with these words. There may be none.
+    pub fn required_words(&self) -> Option<(usize, Vec<Word>)> {
+        use Function::{Contains, LCase, StrEnds, StrStarts};
+        if let Some((column, words)) = self.as_search() {
+            return Some((column, Search::parse(words).ok()?.words().to_vec()));
+        }
+        let Self::Call(function @ (Contains | StrStarts | StrEnds), arguments) = self else { return None };
+        let [text, part] = &arguments[..] else { return None };
+        // With `STR` it could be an IRI or a number.
+        let text = if let Self::Call(LCase, inner) = text { inner.first()? } else { text };
+        let Self::Column(column) = text else { return None };
+        Some((*column, words_within(string(part)?, *function == StrStarts)))
     }
 }
 

@@ -8,5 +8,5 @@ mod search;
 mod words;
 
 pub use clue::{Clue, Seeker, Stride};
-pub use search::{SCORE_DIGITS, Search, SearchError, Word};
+pub use search::{SCORE_DIGITS, Search, SearchError, Word, words_within};
 pub use words::{WORDS_VERSION, Words};

@@ -13,6 +13,8 @@ pub const SCORE_DIGITS: u8 = 6;
 /// Each has a bit in a `u64`.
 const WORDS_MAX: usize = 64;
 const TEXT_BYTES_MAX: usize = 4 << 10;
+/// It cannot have more than [`WORDS_MAX`].
+const PART_BYTES_MAX: usize = 2 * WORDS_MAX;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Word {
@@ -29,6 +31,19 @@ impl Word {
         (word.len() == len || (self.is_prefix && word.len() > len))
             && word[..len].eq_ignore_ascii_case(&self.text)
     }
+}
+
+/// Words that a text has if it holds `part`, or if `is_at_start` begins with it, even if only once it is in lower case.
+pub fn words_within(part: &str, is_at_start: bool) -> Vec<Word> {
+    // Only ASCII is sure to be cut here as it is there.
+    let is_separator = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
+    let part = &part.as_bytes()[..part.len().min(PART_BYTES_MAX)];
+    let word = |piece: &[u8]| {
+        let len = piece.iter().take_while(|byte| byte.is_ascii_alphanumeric()).count();
+        let is_prefix = !piece.get(len).is_some_and(is_separator);
+        (len > 0).then(|| Word { text: piece[..len].to_ascii_lowercase(), is_prefix })
+    };
+    part.split_inclusive(is_separator).skip(usize::from(!is_at_start)).filter_map(word).collect()
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -174,6 +189,16 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_text_has_the_words_within_any_part_of_it(text in "[aKİi\u{212A}\u{301}\u{AD}é製1 '’-]{0,10}", from in 0..4usize, len in 0..9usize) {
+            for spelling in [text.clone(), text.to_lowercase()] {
+                let part = String::from_iter(spelling.chars().skip(from).take(len));
+                if let Ok(mut search) = Search::of(words_within(&part, from == 0)) {
+                    prop_assert!(search.matches(&text), "{part}");
+                }
+            }
+        }
+
         #[test]
         fn the_quick_test_rules_out_no_match(search in "[abÄ]{1,2}\\*?( [aB]{1,2})?", text in "[abABä -]{0,10}") {
             let mut search = Search::parse(&search).unwrap();

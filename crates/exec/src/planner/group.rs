@@ -146,7 +146,7 @@ impl Planner<'_> {
         } else {
             Seeks::default()
         };
-        let searches = if input.is_unit() && self.program.has_search {
+        let searches = if input.is_unit() && group.filters.iter().any(Expr::reads_text) {
             Box::pin(self.estimate_searches(group, &mut atoms)).await?
         } else {
             Searches::default()
@@ -373,7 +373,7 @@ impl Planner<'_> {
             _ => unreachable!("a step names an atom that is still to be joined"),
         };
         if fragment.is_unit()
-            && self.program.has_search
+            && !progress.searches.is_empty()
             && let Some(literals) = Box::pin(self.candidates(&progress.searches, triple)).await?
         {
             let found =

@@ -1,13 +1,12 @@
 //! Turns `?s :p ?o FILTER(hasWords(?o, "…"))` into a search of the dictionaries, and a seek for each literal that it finds.
 //!
 //! A literal is on the same shard as the triples that have it as their object, so both steps are one task's. The search gives
-//! only candidates, and the filter still decides.
+//! only candidates, and the filter still decides. So it also serves a `STRSTARTS` or a `CONTAINS` that spells the start of a word.
 
-use hexad_model::{Result, TermKind};
+use hexad_model::{Format, Result, TermKind};
 use hexad_plan::order::Atom;
 use hexad_plan::{Group, Triple, Var, VarSet};
-use hexad_sparql::Expr;
-use hexad_text::{Search, Word};
+use hexad_text::Word;
 
 use super::{Fragment, Location, Planner};
 use crate::dispatch::Start;
@@ -19,6 +18,8 @@ const ROWS_MIN: f64 = 2_000.0;
 /// What a candidate costs, and a term that no word file covers, beside one row that is read and tested.
 const CANDIDATE_COST: f64 = 2.0;
 const SCANNED_TERM_COST: f64 = 0.2;
+/// And a row that is [sifted](hexad_sparql::Expr::clues), as for `CONTAINS`.
+const SIFTED_ROW_COST: f64 = 0.125;
 /// Each estimate takes a call, so only this many of a group's patterns are tried.
 const ESTIMATES_MAX: usize = 4;
 
@@ -26,29 +27,49 @@ const ESTIMATES_MAX: usize = 4;
 #[derive(Default)]
 pub(super) struct Searches(Vec<(Triple, Var, Vec<Word>, f64)>);
 
+impl Searches {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 impl Planner<'_> {
     /// Estimates the group's searches, and corrects the first `atoms`, which are its triples'.
     pub(super) async fn estimate_searches(&self, group: &Group, atoms: &mut [Atom]) -> Result<Searches> {
         let mut searches = Searches::default();
         // The new terms of an update's earlier operations are in no dictionary yet.
-        if self.context.header.id.overlay.is_some() {
+        if self.context.header.id.overlay.is_some() || self.layout.format < Format::V14 {
             return Ok(searches);
         }
+        let has_small_start = atoms.iter().any(|atom| atom.rows < self.tuned(ROWS_MIN));
         let searched = group.triples.iter().zip(atoms).filter_map(|(triple, atom)| {
-            let var = triple.object.var().filter(|_| triple.subject.var().is_some())?;
-            let (_, words) =
-                group.filters.iter().filter_map(Expr::as_search).find(|(column, _)| *column == var)?;
-            let words =
-                (atom.rows >= self.tuned(ROWS_MIN)).then(|| Search::parse(words).ok())??.words().to_vec();
-            Some((triple, atom, var, words))
+            let var = triple
+                .object
+                .var()
+                .filter(|_| triple.subject.var().is_some() && atom.rows >= self.tuned(ROWS_MIN))?;
+            group
+                .filters
+                .iter()
+                .find_map(|filter| {
+                    let row_cost = if filter.as_search().is_some() { 1.0 } else { SIFTED_ROW_COST };
+                    // Such a filter is cheap enough not to spend a call on it.
+                    if row_cost < 1.0 && (has_small_start || atom.rows * row_cost < self.tuned(ROWS_MIN)) {
+                        return None;
+                    }
+                    let (_, words) = filter
+                        .required_words()
+                        .filter(|(column, words)| *column == var && !words.is_empty())?;
+                    Some((words, atom.rows * row_cost))
+                })
+                .map(|(words, scan_cost)| (triple, atom, var, words, scan_cost))
         });
-        for (triple, atom, var, words) in searched.take(ESTIMATES_MAX).collect::<Vec<_>>() {
+        for (triple, atom, var, words, scan_cost) in searched.take(ESTIMATES_MAX).collect::<Vec<_>>() {
             let request =
                 EstimateSearch { target: self.context.target(self.near_shard), words: words.clone() };
             let sample = self.context.call_alone(self.near_shard, request).await?;
             let share = self.context.header.routes[usize::from(self.near_shard)].0.share();
             let [candidates, scanned] = [sample.candidates, sample.scanned_terms].map(|it| it as f64 / share);
-            if self.tuned(candidates * CANDIDATE_COST + scanned * SCANNED_TERM_COST) <= atom.rows {
+            if self.tuned(candidates * CANDIDATE_COST + scanned * SCANNED_TERM_COST) <= scan_cost {
                 // Every shard is asked, so a search is never as good a start as a constant.
                 atom.rows = atom.rows.min(candidates + self.shards() as f64);
                 for column in &mut atom.columns {

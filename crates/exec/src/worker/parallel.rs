@@ -191,6 +191,10 @@ fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: boo
     let (sender, output) = mpsc::channel(if has_room { QUEUED_BATCHES } else { 1 });
     let work = async move {
         let _at_work = context.state.share.start_task();
+        // Each batch visits all the dictionary's buckets, so a slice is best sifted as one.
+        if slice.ops.iter().any(|op| matches!(op, Op::Filter(filter) if filter.reads_text())) {
+            context.batch_rows(usize::MAX);
+        }
         let mut batches =
             Driver::new(&context, &slice.ops, Feed::rows(&context, slice.rows), QUEUED_BATCH_ROWS)?;
         while let Some(batch) = batches.next().await? {

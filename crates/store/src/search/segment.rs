@@ -24,6 +24,7 @@ const GAP_MAX: u64 = 256;
 const WORD_BYTES: usize = 112;
 /// While it is built: a word's place in a string, as it came and once it is sorted.
 const POSTING_BYTES: usize = 12;
+const WAITING_WORDS_MAX: usize = 256;
 const STRETCH_BYTES: usize = 2 * size_of::<(u64, u32)>();
 /// A text has a new word for this many bytes at most, since there are few shorter ones.
 const BYTES_PER_NEW_WORD: usize = 4;
@@ -84,14 +85,23 @@ pub(super) struct SegmentBuilder {
     words: HashMap<WordKey, Seen, RandomState>,
     /// A word's index and a string's number.
     postings: Vec<(u32, u32)>,
+    /// Words that are in neither yet, each with its string's number.
+    waiting: Vec<(WordKey, u32)>,
     cutter: Words,
     bytes_max: usize,
 }
 
 impl SegmentBuilder {
     pub fn new(bytes_max: usize) -> Self {
-        let (segment, words, cutter) = Default::default();
-        Self { segment, words, postings: Vec::with_capacity(bytes_max / POSTING_BYTES), cutter, bytes_max }
+        let (segment, words, waiting, cutter) = Default::default();
+        Self {
+            segment,
+            words,
+            postings: Vec::with_capacity(bytes_max / POSTING_BYTES),
+            waiting,
+            cutter,
+            bytes_max,
+        }
     }
 
     /// False if it has no room. It always takes the first.
@@ -106,30 +116,38 @@ impl SegmentBuilder {
             return false;
         }
         let number = self.segment.add(key);
-        let mut add = |word: WordKey| {
+        if is_cut {
+            self.cutter.for_each(text, |word| self.waiting.push((word_key(word, 0), number)));
+        } else {
+            self.segment.has_uncut = true;
+            self.waiting.push((UNCUT, number));
+        }
+        if self.waiting.len() >= WAITING_WORDS_MAX {
+            self.count_waiting();
+        }
+        true
+    }
+
+    /// The table is far larger than the processor's caches. A loop that does nothing but look words up waits for many at once.
+    fn count_waiting(&mut self) {
+        for (word, number) in self.waiting.drain(..) {
             let index = self.words.len() as u32;
             let seen = self.words.entry(word).or_insert(Seen { index, count: 0, last_number: u32::MAX });
             if seen.last_number != number {
                 (seen.last_number, seen.count) = (number, seen.count + 1);
                 self.postings.push((seen.index, number));
             }
-        };
-        if is_cut {
-            self.cutter.for_each(text, |word| add(word_key(word, 0)));
-        } else {
-            self.segment.has_uncut = true;
-            add(UNCUT);
         }
-        true
     }
 
     /// Writes its blocks as those of the segment at `position`. `None` if it has no string.
     pub fn finish(
-        self,
+        mut self,
         position: u32,
         table: &mut TableWriter,
         output: &mut Output<impl Write>,
     ) -> Result<Option<Segment>> {
+        self.count_waiting();
         let mut words =
             Vec::from_iter(self.words.into_iter().map(|(word, seen)| (word, seen.index, seen.count)));
         words.sort_unstable_by_key(|(word, ..)| *word);
