@@ -58,7 +58,8 @@ impl Snapshot {
                     verdicts.clear();
                     verdicts.resize(hits.len(), false);
                     for sieve in &mut *sieves {
-                        let (start, mut previous) = (sieve.enter(block, symbols), (usize::MAX..0, false));
+                        let (start, mut previous) =
+                            (sieve.enter(block, symbols), (usize::MAX..usize::MAX, false));
                         bytes += block.prefix().len();
                         for ((_, codes), verdict) in hits.iter().zip(&mut verdicts) {
                             // Rows with the same term are side by side.
