@@ -46,6 +46,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [One scheduler](scheduler.md), which replaced the remedies of the three lines above
 - [What every query pays](short-queries.md), and [a thinner shell](thin-shell.md): wakes, system calls and confirming snapshots
 - [Operators as state machines](operators-as-state-machines.md), and [a cache of text](cache-of-text.md)
+- [Bands of shards by namespace](bands.md)
 - [Fewer messages for a query](fewer-messages.md), and [exact copies of hierarchies](exact-hierarchies.md)
 - [Direct calls](direct-calls.md) for small stages. [The cost afterwards](runs/cost-after-direct-calls.md), in three runs.
 - [A cache of plans](plan-cache.md), and why its parameters are safe

@@ -1,10 +1,17 @@
 //! A term's hash says which shard has it, and an inline id is stored in place of its term. Both are on every disk, so
 //! these numbers, which are those of format 12, can never change.
 
-use crate::{Id, Inline, Term, TermKind};
+use crate::{Band, Bands, Id, Inline, Term, TermKind};
 
 fn typed(value: &str, datatype: &str) -> Term {
     Term::typed(value, &format!("http://www.w3.org/2001/XMLSchema#{datatype}"))
+}
+
+/// These are of format 14.
+#[test]
+fn terms_keep_their_buckets_in_a_band() {
+    let bands = Bands::new(vec![Band { prefix: "<https://".into(), start: 4000, width: 1000 }], 1).unwrap();
+    assert_eq!(bands.bucket(Term::iri("https://example.org/gène").as_ref()), 244);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! up whatever the placement says is under way.
 
 mod copies;
+mod crowding;
 mod parts;
 mod stalls;
 mod votes;
@@ -54,6 +55,7 @@ pub struct Review<'a> {
     pub voters_max: usize,
     pub shard_bytes_max: u64,
     pub format: Format,
+    pub has_bands: bool,
     /// The commit that halves must have applied to take over. `None` while a hub spreads or a load is open.
     pub splits_from: Option<Commit>,
 }
@@ -362,6 +364,9 @@ impl Review<'_> {
         }
         let holdings = draft.holdings();
         let mut nodes = self.takers(draft, copy);
+        if self.has_bands && self.relieve_crowded(draft, &nodes, &holdings) {
+            return;
+        }
         nodes.sort_by_key(|node| buckets(&holdings[node]));
         for (&light, &heavy) in nodes.iter().zip(nodes.iter().rev()).take(nodes.len() / 2) {
             let gap = buckets(&holdings[&heavy]) - buckets(&holdings[&light]);
@@ -371,6 +376,7 @@ impl Review<'_> {
                 // After two copies were joined, both nodes may hold it.
                 .filter(|shard| !holdings[&light].contains(shard))
                 .filter(|&shard| buckets(&[shard]) * 5 <= gap * 4 && self.can_build(draft, light, shard))
+                .filter(|&shard| self.stays_roomy(draft, &holdings, light, shard))
                 .min_by_key(|&shard| (buckets(&[shard]) * 2).abs_diff(gap));
             if let Some(shard) = movable {
                 draft.start_building(shard, light);

@@ -17,6 +17,7 @@ struct Model {
     full: BTreeSet<NodeId>,
     bytes_per_bucket: u64,
     shard_bytes_max: u64,
+    has_bands: bool,
     voters_max: usize,
     has_had_copies: bool,
     /// Whether the zones' stores have synced all that a drained node held.
@@ -43,6 +44,7 @@ impl Model {
             bytes_per_bucket: 1,
             shard_bytes_max: SHARD_BYTES_MAX,
             voters_max,
+            has_bands: false,
             has_had_copies: false,
             has_synced: true,
         }
@@ -110,6 +112,7 @@ impl Model {
             voters_max: self.voters_max,
             shard_bytes_max: self.shard_bytes_max,
             format: Format::NEWEST,
+            has_bands: self.has_bands,
             splits_from: Some(0),
         };
         // As in the controller, both steps are taken on the same observations.

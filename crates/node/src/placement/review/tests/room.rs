@@ -22,6 +22,7 @@ fn repair(dead: &[NodeId], free_mib: [u64; 3]) -> (Vec<NodeId>, Vec<String>) {
         voters_max: model.voters_max,
         shard_bytes_max: u64::MAX,
         format: Format::NEWEST,
+        has_bands: false,
         splits_from: Some(0),
     };
     let next = review.next_replicas(&model.placement).unwrap_or(model.placement.clone());
@@ -90,4 +91,34 @@ fn a_lost_shard_is_cut_into_as_few_parts_as_its_zone_has_room_for_and_not_in_vai
     assert_eq!(repair_in_parts([1950, 1350, 3000]), (5, true));
     assert_eq!(repair_in_parts([1500, 1500, 3000]), (3, false));
     assert_eq!(repair_in_parts([1700, 1700, 1200]), (3, false), "the others have no room to split");
+}
+
+/// Reviews until nothing changes, where each zone has eight disks of 2,500 MiB. Each eighth of the buckets takes 500 MiB, but
+/// the first takes `band_mib`. Gives the number of shards, and what the fullest node holds.
+fn grow_band(band_mib: u64) -> (usize, u64) {
+    let mut model = Model { has_bands: true, shard_bytes_max: u64::MAX, ..Model::new(&[8, 8, 8], None) };
+    let bytes = |shard: ShardId| {
+        buckets(&[shard]) as u64 * if shard.start < 512 { band_mib } else { 500 } * MIB / 512
+    };
+    for _ in 0..100 {
+        let (mut observations, holdings) = (model.observe(), Draft::of(&model.placement).holdings());
+        let held = |node: &NodeId| holdings[node].iter().copied().map(bytes).sum::<u64>();
+        for observation in observations.values_mut() {
+            let Observation::Answered(status) = observation else { continue };
+            status.free_bytes = 2500 * MIB - held(&status.id);
+            status.replicas.iter_mut().for_each(|replica| replica.disk_bytes = bytes(replica.shard));
+        }
+        let Some(next) = model.review(&observations) else {
+            return (model.placement.shards().len(), holdings.keys().map(held).max().unwrap() / MIB);
+        };
+        model.placement = next;
+    }
+    panic!("the reviews never come to rest");
+}
+
+#[test]
+fn a_band_that_crowds_its_nodes_is_split_and_spread_but_no_sooner() {
+    assert_eq!(grow_band(1600), (8, 1600));
+    let (shards, fullest_mib) = grow_band(1800);
+    assert!((9..=11).contains(&shards) && fullest_mib <= 1400, "{shards} shards, {fullest_mib} MiB");
 }

@@ -1,0 +1,66 @@
+//! Relieving the nodes of a band that has outgrown its sample.
+//!
+//! With hashing, equal numbers of buckets take equal room. With bands they need not, and for a while they do not whenever
+//! sources are loaded one after another. Shards are never joined again, so nothing is done until a disk is crowded.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use hexad_model::{NodeId, ShardId};
+
+use super::{Draft, Review};
+
+/// A node is crowded if its replicas take more than this share of the room that it has for them. A split still fits then.
+const CROWDED_SHARE: f64 = 0.65;
+/// No node is filled beyond this share for the sake of balance, so no shard moves to and fro.
+const FILLED_SHARE_MAX: f64 = 0.5;
+
+type Holdings = BTreeMap<NodeId, Vec<ShardId>>;
+
+impl Review<'_> {
+    /// Moves a shard off each crowded one of a copy's `nodes`, or splits one whose halves could move. False if it did neither.
+    pub(super) fn relieve_crowded(&self, draft: &mut Draft, nodes: &[NodeId], holdings: &Holdings) -> bool {
+        let mut by_fill =
+            Vec::from_iter(nodes.iter().map(|&node| (self.fill(draft, holdings, node, 0), node)));
+        by_fill.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut has_acted = false;
+        for (&(fill, full), &(_, roomy)) in by_fill.iter().zip(by_fill.iter().rev()).take(nodes.len() / 2) {
+            if fill <= CROWDED_SHARE {
+                break;
+            }
+            let settled =
+                holdings[&full].iter().filter(|&&it| draft.is_settled(it) && !holdings[&roomy].contains(&it));
+            let mut shards =
+                Vec::from_iter(settled.filter_map(|&it| Some((self.size_bytes(draft, it)?, it))));
+            shards.sort_by_key(|&(bytes, _)| Reverse(bytes));
+            let fits = |bytes| self.fill(draft, holdings, roomy, bytes) <= FILLED_SHARE_MAX;
+            // A shard that is small beside the node's largest would relieve it of too little.
+            let Some(&(largest_bytes, largest)) = shards.first() else { continue };
+            match shards.iter().find(|&&(bytes, _)| 4 * bytes >= largest_bytes && fits(bytes)) {
+                Some(&(_, shard)) => draft.start_building(shard, roomy),
+                None if fits(largest_bytes / 2) => self.start_split(draft, largest),
+                None => continue,
+            }
+            has_acted = true;
+        }
+        has_acted
+    }
+
+    /// Whether `node` may take `shard` only to even out the buckets.
+    pub(super) fn stays_roomy(
+        &self,
+        draft: &Draft,
+        holdings: &Holdings,
+        node: NodeId,
+        shard: ShardId,
+    ) -> bool {
+        let fits = |bytes| self.fill(draft, holdings, node, bytes) <= FILLED_SHARE_MAX;
+        !self.has_bands || self.size_bytes(draft, shard).is_some_and(fits)
+    }
+
+    /// The share of its room that the replicas of `node` would take, with `added_bytes`.
+    fn fill(&self, draft: &Draft, holdings: &Holdings, node: NodeId, added_bytes: u64) -> f64 {
+        let held_bytes: u64 = holdings[&node].iter().filter_map(|&shard| self.size_bytes(draft, shard)).sum();
+        (held_bytes + added_bytes) as f64 / held_bytes.saturating_add(self.room(node)).max(1) as f64
+    }
+}
