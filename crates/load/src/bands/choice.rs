@@ -18,7 +18,7 @@ const SUBJECT_SHARE_MIN: f64 = 0.05;
 const COVERED_SHARE_MIN: f64 = 0.8;
 /// A small namespace, such as an ontology, is asked far more often than its size suggests.
 const WIDTH_MIN: f64 = 128.0;
-/// The other bands are narrowed by at most about this share for the sake of small ones.
+/// The other bands are narrowed by at most this share for the sake of small ones.
 const SPARE_SHARE_MAX: f64 = 0.1;
 /// Every literal begins with one of these. They share one band, since an answer mixes them.
 pub(super) const LITERAL_PREFIXES: [&str; 3] = ["\"", "@", "^"];
@@ -60,20 +60,26 @@ pub(super) fn choose(sample: &Sample, has_literal_band: bool) -> Result<Vec<Band
 fn lay_out(namespaces: &[(&str, Weight)]) -> Vec<Band> {
     let (ring, total) = (BUCKETS as f64, namespaces.iter().map(|(_, weight)| weight.size()).sum::<f64>());
     let shares = Vec::from_iter(namespaces.iter().map(|(_, weight)| weight.size() / total * ring));
-    // The small ones get room for their least width, while that is little. Beyond that they overlap one another.
-    let lack = |share: f64| (WIDTH_MIN - share).max(0.0);
+    // The large ones give up a little, so that the small ones reach the least width.
+    let (lack, excess) =
+        (|share: f64| (WIDTH_MIN - share).max(0.0), |share: f64| (share - WIDTH_MIN).max(0.0));
     let all_lack = shares.iter().copied().map(lack).sum::<f64>();
-    let granted = all_lack.min(ring * SPARE_SHARE_MAX);
-    let (mut position, mut first_small) = (0.0, None);
-    let band = |((prefix, _), share): (&(&str, Weight), f64)| {
-        let room = (share + lack(share) * granted / all_lack.max(1.0)) * ring / (ring + granted);
-        let width = room.max(WIDTH_MIN);
-        let lowest = if room < width { *first_small.get_or_insert(position) } else { 0.0 };
-        let start = (position + (room - width) / 2.0).max(lowest).min(ring - width).round();
-        position += room;
-        Band { prefix: (*prefix).to_owned(), start: start as Bucket, width: width.round() as Bucket }
-    };
-    namespaces.iter().zip(shares).map(band).collect()
+    let all_excess = shares.iter().copied().map(excess).sum::<f64>();
+    let granted = all_lack.min(all_excess * SPARE_SHARE_MAX);
+    // Those that are still too narrow share a range, which keeps the load even.
+    let (mut list, mut start, mut end, mut waiting) = (Vec::new(), 0.0_f64, 0.0, 0);
+    for (index, share) in shares.into_iter().enumerate() {
+        end += share + granted * (lack(share) / all_lack.max(1.0) - excess(share) / all_excess.max(1.0));
+        let is_wide = |from: f64, to: f64| to.round() - from.round() >= WIDTH_MIN - 1.0;
+        if index + 1 == namespaces.len() || is_wide(start, end) && is_wide(end, ring) {
+            let (first, width) = (start.round() as Bucket, (end.round() - start.round()) as Bucket);
+            let band =
+                |&(prefix, _): &(&str, Weight)| Band { prefix: prefix.to_owned(), start: first, width };
+            list.extend(namespaces[waiting..=index].iter().map(band));
+            (start, waiting) = (end, index + 1);
+        }
+    }
+    list
 }
 
 /// Of some sorted prefixes, those that stand for one kind of thing each. None begins with another.

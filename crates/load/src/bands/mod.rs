@@ -14,11 +14,13 @@ use oxrdfio::RdfFormat;
 
 use self::sample::Sample;
 use crate::cluster::{Cluster, Connection};
-use crate::command::{Resources, interruptibly};
+use crate::command::interruptibly;
 use crate::input::source::{Source, parse_format};
 use crate::partitions::Partitions;
 use crate::scratch::ScratchSpace;
 use crate::settings::Settings;
+
+const MEMORY_BYTES: usize = 1 << 30;
 
 #[derive(Debug, clap::Args)]
 pub struct BandsArgs {
@@ -38,13 +40,15 @@ pub struct BandsArgs {
     /// Only show the bands, which can never be changed once they are set
     #[arg(long)]
     dry_run: bool,
-    #[command(flatten)]
-    resources: Resources,
+    /// Show no summary
+    #[arg(long, short)]
+    quiet: bool,
 }
 
 pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
     // A sample is often cut out of a larger file, and a statement more or less changes nothing.
-    let settings = Settings { is_lenient: true, ..args.resources.settings() };
+    // One thread cuts a sample into the same chunks every time, so repeating the command gives the same bands.
+    let settings = Settings { is_lenient: true, ..Settings::new(1, MEMORY_BYTES, std::env::temp_dir()) };
     interruptibly(Cluster::connect(connection).await?, move |cluster| {
         let list = choice::choose(&read_sample(cluster, &args, &settings)?, !args.hash_literals)?;
         if !args.dry_run {
@@ -52,7 +56,7 @@ pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
             cluster.stop.check_signals()?;
             cluster.ask_anyone(&SetBands(list.clone()))?;
         }
-        if !settings.quiet {
+        if !args.quiet {
             print(&list, cluster.layout().placement.shards().len());
             println!("Other terms are hashed over all shards.");
             println!(

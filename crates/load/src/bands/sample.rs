@@ -95,9 +95,12 @@ impl Sample {
             }
         }
 
+        let mut literals =
+            Vec::from_iter(terms.iter().zip(&weights).filter(|(term, _)| term.kind() == TermKind::Literal));
+        // In an order that does not depend on the cluster, nor put like texts side by side.
+        literals.sort_by_cached_key(|(term, _)| term.stable_hash());
         let mut dictionary = DictionaryWriter::new(Vec::new());
-        for (term, weight) in terms.iter().zip(&weights).filter(|(term, _)| term.kind() == TermKind::Literal)
-        {
+        for (term, weight) in literals {
             dictionary.push(Id::stored(TermKind::Literal, 0, self.literals.terms), *term)?;
             self.literals += *weight;
         }

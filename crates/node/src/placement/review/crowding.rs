@@ -18,7 +18,7 @@ const FILLED_SHARE_MAX: f64 = 0.5;
 type Holdings = BTreeMap<NodeId, Vec<ShardId>>;
 
 impl Review<'_> {
-    /// Moves a shard off each crowded one of a copy's `nodes`, or splits one whose halves could move. False if it did neither.
+    /// Moves a shard off each crowded one of a copy's `nodes`, or splits one whose quarters could move. False if it did neither.
     pub(super) fn relieve_crowded(&self, draft: &mut Draft, nodes: &[NodeId], holdings: &Holdings) -> bool {
         let mut by_fill =
             Vec::from_iter(nodes.iter().map(|&node| (self.fill(draft, holdings, node, 0), node)));
@@ -38,7 +38,7 @@ impl Review<'_> {
             let Some(&(largest_bytes, largest)) = shards.first() else { continue };
             match shards.iter().find(|&&(bytes, _)| 4 * bytes >= largest_bytes && fits(bytes)) {
                 Some(&(_, shard)) => draft.start_building(shard, roomy),
-                None if fits(largest_bytes / 2) => self.start_split(draft, largest),
+                None if fits(largest_bytes / 4) => self.start_split(draft, largest),
                 None => continue,
             }
             has_acted = true;
