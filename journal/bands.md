@@ -23,7 +23,6 @@ The builds ran in turn, without link-time optimisation, for 10 s after 20 s of w
 | the busiest of all over the mean | 3.8, 4.6, 4.4 | 8.8, 10.2, 9.6 | 10.4, 11.0, 10.2 |
 
 The host was busy during the first run of bca937f, which flatters the first ratio. These ratios include all that changed since bca937f.
-HASHED
 
 The busiest of all is a voter, at about 0.1 of a core throughout: the leader confirms every query's snapshot. That is not work that bands move, and it stops growing at [2,000 a second](thin-shell.md#confirming-the-snapshot).
 
