@@ -42,5 +42,6 @@ mod worker;
 pub use budget::Limits;
 pub use engine::{AnswerSink, Attempt, Engine, Explain};
 pub use operator::Federation;
+pub use planner::StagesSoFar;
 pub use protocol::Stall;
 pub use worker::{Host, Overlay, SharedOverlay};

@@ -10,7 +10,9 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use hexad_log::{IdempotencyKey, ReadPoint};
 use hexad_model::{AnswerRows, CommitNumber, Error, SnapshotName};
-use hexad_node::{AnswerSink, Explain, GraphDigest, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest};
+use hexad_node::{
+    AnswerSink, Explain, GraphDigest, QueryRequest, ReadScope, SnapshotChoice, StagesSoFar, UpdateRequest,
+};
 use hexad_sparql::Update;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -164,7 +166,10 @@ impl Question {
             let sink = Sink::new(self.format, &self.shape, destination, &server.node.env().memory);
             Ok(Digesting { sink, digest: self.wants_digest.then(GraphDigest::default) })
         };
-        let answer = server.node.query_from(self.confirmed, self.request, new_sink).await?;
+        let so_far = (self.request.explain == Explain::Analyze).then(Arc::<StagesSoFar>::default);
+        let answer = server.node.query_from(self.confirmed, so_far.clone(), self.request, new_sink).await;
+        let answer =
+            answer.map_err(|error| Problem::from(error).with_members(so_far.and_then(|it| it.take())))?;
         let (Digesting { sink, digest }, commit) = (answer.sink, server.node.number_of(answer.commit));
         let Destination::Spool { spool, gzip, .. } = sink.finish().await? else {
             let json =

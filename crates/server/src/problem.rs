@@ -5,6 +5,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hexad_model::{Error, REFUSED_HEADER};
 use serde::Serialize;
+use serde_json::Value;
 
 /// A parser's complaint can quote a whole request.
 const DETAIL_BYTES_MAX: usize = 4096;
@@ -15,13 +16,19 @@ pub struct Problem {
     pub detail: String,
     /// The line and column of a syntax error.
     position: Option<(u64, u64)>,
+    /// An object with further members of the body.
+    members: Option<Box<Value>>,
 }
 
 impl Problem {
     pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {
         let mut detail = detail.into();
         detail.truncate(detail.floor_char_boundary(DETAIL_BYTES_MAX));
-        Self { status, detail, position: None }
+        Self { status, detail, position: None, members: None }
+    }
+
+    pub fn with_members(self, members: Option<Value>) -> Self {
+        Self { members: members.map(Box::new), ..self }
     }
 
     pub fn bad_request(detail: impl Into<String>) -> Self {
@@ -47,6 +54,8 @@ impl Problem {
             line: Option<u64>,
             #[serde(skip_serializing_if = "Option::is_none")]
             column: Option<u64>,
+            #[serde(flatten)]
+            members: Option<&'a Value>,
         }
         let (title, (line, column)) = (self.status.canonical_reason(), self.position.unzip());
         let details = Details {
@@ -56,6 +65,7 @@ impl Problem {
             detail: &self.detail,
             line,
             column,
+            members: self.members.as_deref(),
         };
         serde_json::to_string(&details).expect("it is plain data") + "\n"
     }

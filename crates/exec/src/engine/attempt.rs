@@ -9,6 +9,7 @@ use rustc_hash::FxHashSet;
 
 use crate::cells::Cells;
 use crate::physical::Dataset;
+use crate::planner::StagesSoFar;
 use crate::protocol::{Header, Stall};
 use crate::worker::{SharedOverlay, Worker};
 
@@ -46,6 +47,8 @@ pub struct Attempt<'a> {
     /// How much of this node's query memory the request holds already, for its text and syntax tree.
     pub request_bytes: usize,
     pub explain: Explain,
+    /// Only for [`Explain::Analyze`].
+    pub stages_so_far: Option<Arc<StagesSoFar>>,
     pub now_unix_ms: i64,
     /// Whether each node runs one of its tasks at a time, since an earlier attempt was [crowded](hexad_model::Error::Crowded).
     pub takes_turns: bool,

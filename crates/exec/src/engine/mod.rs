@@ -102,6 +102,7 @@ impl Engine {
             Explain::Plan => Some(Box::pin(planner.explain()).await?),
             Explain::Analyze => {
                 let started_at = Instant::now();
+                attempt.stages_so_far.into_iter().for_each(|so_far| planner.leave_stages_in(so_far));
                 Box::pin(answer(&mut planner, &program.select, sink)).await?;
                 Some(Box::pin(planner.analyze(started_at.elapsed())).await?)
             }

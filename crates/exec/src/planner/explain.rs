@@ -1,12 +1,15 @@
 //! `explain=plan` and `explain=analyze`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{NodeId, Result};
 use hexad_plan::Group;
 use hexad_plan::order::{self, Action, Step};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::describe::{Describer, STRING_BYTES};
 use super::{Fragment, Planner};
@@ -18,6 +21,20 @@ const LISTED_STAGES_MAX: usize = 1_000;
 const LISTED_BYTES_MAX: usize = 2 << 20;
 /// The memory for an object of the explanation, besides its text.
 const OBJECT_BYTES: usize = 1 << 10;
+const WITHHELD: &str = "joins, stages and totals are shown to a token that may read all graphs";
+/// An error's body is not spooled. So of a query that has not finished, only this much of the last stages' text is kept.
+const UNFINISHED_BYTES_MAX: usize = 64 << 10;
+
+/// Where the attempts of an analysed query leave word of how far they had come when they were stopped.
+#[derive(Default)]
+pub struct StagesSoFar(Mutex<Option<(usize, Value)>>);
+
+impl StagesSoFar {
+    /// Of the attempt with the most stages.
+    pub fn take(&self) -> Option<Value> {
+        self.0.lock().take().map(|(_, explanation)| explanation)
+    }
+}
 
 /// What one stage did, or several together.
 #[derive(Default)]
@@ -47,6 +64,10 @@ impl Stage {
 
 #[derive(Default)]
 pub(super) struct Trace {
+    /// The stage that is running, and when it began.
+    running: Option<(Stage, Instant)>,
+    /// When the last one ended.
+    idle_since: Option<Instant>,
     stages: Vec<Value>,
     listed_bytes: usize,
     /// The stages that are not listed, and their number.
@@ -95,6 +116,18 @@ impl Trace {
         (self.messages_before, self.bytes_before) = (self.messages, bytes);
     }
 
+    fn totals(&self, me: NodeId) -> Value {
+        json!({
+            "nodes_touched": 1 + self.bytes_in.keys().filter(|node| **node != me).count(),
+            "messages": self.messages,
+            "rows_shipped": self.rows_shipped,
+            "bytes_shipped": self.bytes_in.values().sum::<u64>(),
+            "entry_node_bytes_in": self.bytes_in.get(&me).unwrap_or(&0),
+            "busiest_node_bytes_in": self.bytes_in.values().max().unwrap_or(&0),
+            "spilled_bytes": self.spilled_bytes,
+        })
+    }
+
     /// The listed stages, and one for all the others.
     fn take_stages(&mut self) -> Vec<Value> {
         if self.unlisted_count > 0 {
@@ -126,8 +159,7 @@ impl Planner<'_> {
         let mut explanation = json!({ "commit": commit, "shards": self.shards() });
         (explanation["plan"], explanation["joins"]) = (plan, joins.into());
         if !self.readable.is_all() {
-            explanation["withheld"] =
-                "joins, stages and totals are shown to a token that may read all graphs".into();
+            explanation["withheld"] = WITHHELD.into();
         }
         Ok(explanation)
     }
@@ -159,18 +191,69 @@ impl Planner<'_> {
         Ok(steps.into())
     }
 
-    /// The steps of a stage that is about to run, unless the trace has no place for them.
-    pub(super) fn steps_to_list(&self, fragment: &Fragment, route: &Route) -> Vec<String> {
-        if self.trace.is_full() {
-            Vec::new()
-        } else {
-            Describer { program: self.program, constants: &self.constants }.steps(fragment, route)
-        }
+    pub(super) fn trace_start(&mut self, fragment: &Fragment, route: &Route) {
+        let steps = Describer { program: self.program, constants: &self.constants }.steps(fragment, route);
+        let tasks = fragment.shards(self.near_shard).len();
+        self.trace.running =
+            Some((Stage { steps, tasks, estimated_rows: fragment.rows, ..Stage::default() }, Instant::now()));
     }
 
-    pub(super) fn trace_stage(&mut self, stage: Stage) -> Result<()> {
-        self.trace.add_stage(stage);
+    /// Does nothing unless a start was traced.
+    pub(super) fn trace_end(&mut self, tasks: usize, was_direct: bool, rows: u64) -> Result<()> {
+        let Some((stage, started_at)) = self.trace.running.take() else { return Ok(()) };
+        self.trace.add_stage(Stage { tasks, was_direct, rows, took: started_at.elapsed(), ..stage });
+        self.trace.idle_since = Some(Instant::now());
         self.explanation.reserve_required(self.trace.listed_bytes, "its explanation")
+    }
+
+    /// Has the stages go to `so_far` if the attempt is stopped before it [finishes](Self::finish).
+    pub fn leave_stages_in(&mut self, so_far: Arc<StagesSoFar>) {
+        self.so_far = Some((so_far, Instant::now()));
+    }
+
+    /// The stages that have ended, and then whatever was under way.
+    fn unfinished(&mut self, started_at: Instant) -> Value {
+        let mut explanation =
+            json!({ "commit": self.context.header.commit, "shards": self.shards(), "stages": [] });
+        if !self.readable.is_all() {
+            explanation["withheld"] = WITHHELD.into();
+            return explanation;
+        }
+        let mut stages = self.trace.take_stages();
+        stages.push(match self.trace.running.take() {
+            Some((Stage { mut steps, tasks, estimated_rows, .. }, since)) => {
+                let mut bytes = 0;
+                steps.retain(|step| {
+                    bytes += step.len();
+                    bytes <= UNFINISHED_BYTES_MAX
+                });
+                json!({
+                    "steps": steps,
+                    "tasks": tasks,
+                    "estimated_rows": estimated_rows.round(),
+                    "time_ms": milliseconds(since.elapsed()),
+                    "finished": false,
+                })
+            }
+            None => json!({
+                "steps": ["plan, sort or write rows on the entry node"],
+                "time_ms": milliseconds(self.trace.idle_since.unwrap_or(started_at).elapsed()),
+                "finished": false,
+            }),
+        });
+        let mut bytes = 0;
+        let fits = |stage: &&Value| {
+            bytes += stage.to_string().len();
+            bytes <= UNFINISHED_BYTES_MAX
+        };
+        let left_out = stages.len() - stages.iter().rev().take_while(fits).count().max(1);
+        if left_out > 0 {
+            stages.splice(..left_out, [json!({ "steps": [format!("{left_out} earlier stages, left out")] })]);
+        }
+        explanation["stages"] = stages.into();
+        explanation["time_ms"] = milliseconds(started_at.elapsed()).into();
+        explanation["totals"] = self.trace.totals(self.context.worker.env.node);
+        explanation
     }
 
     /// For a query that has been answered, which `took` so long.
@@ -186,15 +269,17 @@ impl Planner<'_> {
         }
         explanation["stages"] = trace.take_stages().into();
         explanation["time_ms"] = milliseconds(took).into();
-        explanation["totals"] = json!({
-            "nodes_touched": 1 + trace.bytes_in.keys().filter(|node| **node != me).count(),
-            "messages": trace.messages,
-            "rows_shipped": trace.rows_shipped,
-            "bytes_shipped": trace.bytes_in.values().sum::<u64>(),
-            "entry_node_bytes_in": trace.bytes_in.get(&me).unwrap_or(&0),
-            "busiest_node_bytes_in": trace.bytes_in.values().max().unwrap_or(&0),
-            "spilled_bytes": trace.spilled_bytes,
-        });
+        explanation["totals"] = trace.totals(me);
         Ok(explanation)
+    }
+}
+
+impl Drop for Planner<'_> {
+    fn drop(&mut self) {
+        let Some((so_far, started_at)) = self.so_far.take() else { return };
+        let (stages, mut furthest) = (self.trace.stages.len(), so_far.0.lock());
+        if furthest.as_ref().is_none_or(|(known, _)| *known <= stages) {
+            *furthest = Some((stages, self.unfinished(started_at)));
+        }
     }
 }

@@ -43,6 +43,7 @@ use hexad_model::{AllowedGraphs, Id, Layout, Result};
 use hexad_plan::{Program, Slot, Var};
 use hexad_runtime::Env;
 
+pub use self::explain::StagesSoFar;
 use self::explain::Trace;
 use self::fragment::{Fragment, Location, RequiredProperties};
 use crate::budget::Grant;
@@ -88,6 +89,8 @@ pub(crate) struct Planner<'a> {
     trace: Trace,
     /// The memory for `trace`.
     explanation: Grant,
+    /// Where `trace` goes if the attempt is stopped, and when that began.
+    so_far: Option<(Arc<StagesSoFar>, tokio::time::Instant)>,
     /// How deep evaluation has recursed.
     nesting: usize,
     /// The most stack that it has used, once that is more than a thread keeps anyway, and the memory for it.
@@ -124,6 +127,7 @@ impl<'a> Planner<'a> {
             next_var: program.names.len(),
             truncated: false,
             trace: Trace::default(),
+            so_far: None,
             nesting: 0,
             silent_failures: service::SilentFailures::default(),
         }
@@ -139,6 +143,7 @@ impl<'a> Planner<'a> {
     /// Ends an attempt that went well. One that is only dropped counts as abandoned.
     pub fn finish(mut self) -> Result<()> {
         self.absorb_own_usage()?;
+        self.so_far = None;
         self.dispatcher.ending.is_complete = true;
         Ok(())
     }

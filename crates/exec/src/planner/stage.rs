@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use hexad_model::{Id, Result};
 use hexad_plan::Var;
-use tokio::time::Instant;
 
-use super::{Fragment, Location, Planner, explain};
+use super::{Fragment, Location, Planner};
 use crate::dispatch::{Branch, Outcome, Stage, Start};
 use crate::operator::Site;
 use crate::physical::{ENTRY, Op, Route};
@@ -41,8 +40,9 @@ impl Planner<'_> {
         if is_gathered && route == Route::Stay {
             route = fragment.route_back(self.near_shard);
         }
-        let steps =
-            self.context.header.analyze.then(|| (Instant::now(), self.steps_to_list(&fragment, &route)));
+        if self.context.header.analyze {
+            self.trace_start(&fragment, &route);
+        }
         let was_combined =
             matches!(fragment.branches[0].ops.last(), Some(Op::Reduce(_))) && route != Route::Stay;
         let stage = Stage {
@@ -56,10 +56,7 @@ impl Planner<'_> {
             self.dispatcher.run(&self.context, stage).await?;
         self.absorb(usage)?;
         self.absorb_own_usage()?;
-        if let Some((started_at, steps)) = steps {
-            let (estimated_rows, took) = (fragment.rows, started_at.elapsed());
-            self.trace_stage(explain::Stage { steps, tasks, was_direct, estimated_rows, rows, took })?;
-        }
+        self.trace_end(tasks, was_direct, rows)?;
 
         let Some(relation) = relation else { return Ok(Fragment::empty()) };
         let only = relation.shards().next().filter(|_| relation.shards().len() == 1);

@@ -196,6 +196,8 @@ struct Problem {
     detail: String,
     line: Option<usize>,
     column: Option<usize>,
+    /// Of an analysis that did not finish.
+    stages: Option<serde_json::Value>,
 }
 
 /// A node says with a 204 that an order has been carried out. A 200 is a proxy's own page.
@@ -212,13 +214,16 @@ async fn checked(response: Response, text: &str) -> Result<Response> {
         return Ok(response);
     }
     match response.json().await {
-        Ok(Problem { detail, line: Some(line), column: Some(column) }) => {
+        Ok(Problem { detail, line: Some(line), column: Some(column), .. }) => {
             bail!("{detail}\n{}", text::point_at(text, line, column))
         }
         Ok(Problem { detail, .. }) if status == StatusCode::NOT_FOUND => {
             bail!(
                 "{detail} ({status}). If that node runs an earlier version of hexad, upgrade the cluster first"
             )
+        }
+        Ok(Problem { detail, stages: Some(stages), .. }) => {
+            bail!("{detail} ({status}). Its stages so far:\n{stages:#}")
         }
         Ok(Problem { detail, .. }) => bail!("{detail} ({status})"),
         Err(_) if status.is_redirection() => {

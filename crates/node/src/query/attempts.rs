@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_exec::{AnswerSink, Attempt, Stall};
+use hexad_exec::{AnswerSink, Attempt, StagesSoFar, Stall};
 use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Cause, Error, Layout, NodeId, Result};
 use hexad_plan::Program;
@@ -37,6 +37,7 @@ pub(super) struct Query<'a> {
     pub request: &'a QueryRequest,
     pub program: &'a Program,
     pub job: Arc<Job>,
+    pub stages_so_far: Option<Arc<StagesSoFar>>,
 }
 
 /// The snapshot and the replicas of one attempt.
@@ -229,6 +230,7 @@ impl Query<'_> {
             overlay: self.request.overlay.as_deref(),
             request_bytes: self.request.held_bytes,
             explain: self.request.explain,
+            stages_so_far: self.stages_so_far.clone(),
             now_unix_ms,
             takes_turns,
         };
@@ -365,7 +367,13 @@ mod tests {
                 let (point, layout) = (node.log().read_commit().await?, cluster.layout());
                 let router = Router::new(node.peers(), 1, &node.config().me.zone, Class::default(), 0);
                 let first = Plan { replicas: router.choose(&layout.placement)?.replicas, point, layout };
-                let query = Query { node: &node, request: &request, program, job: Arc::new(new_job()) };
+                let query = Query {
+                    node: &node,
+                    request: &request,
+                    program,
+                    job: Arc::new(new_job()),
+                    stages_so_far: None,
+                };
                 let answer = Box::pin(query.attempts(router, first, || Ok(Export(&query.job, 0)))).await?;
                 Ok::<_, Error>((answer.sink.1, began.elapsed()))
             };

@@ -15,7 +15,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Either, select};
-use hexad_exec::{AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay};
+use hexad_exec::{
+    AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay, StagesSoFar,
+};
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Bands, Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId};
 use hexad_plan::Program;
@@ -168,21 +170,25 @@ impl Node {
         request: QueryRequest,
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
-        self.query_from(None, request, new_sink).await
+        self.query_from(None, None, request, new_sink).await
     }
 
     /// As [`Node::query`]. The first attempt reads `confirmed`, for which the log must have been asked after the whole
-    /// request had arrived.
+    /// request had arrived. An analysis that fails leaves its `stages_so_far`.
     pub async fn query_from<S: AnswerSink>(
         &self,
         confirmed: Option<ReadPoint>,
+        stages_so_far: Option<Arc<StagesSoFar>>,
         request: QueryRequest,
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
         let deadline = request.deadline.min(Instant::now() + self.settings().query_time_max);
-        timeout_at(deadline, Box::pin(self.admit_and_run(confirmed, &request, deadline, new_sink)))
-            .await
-            .unwrap_or_else(|_| Err(self.out_of_time("the query ran out of time")))
+        timeout_at(
+            deadline,
+            Box::pin(self.admit_and_run(confirmed, stages_so_far, &request, deadline, new_sink)),
+        )
+        .await
+        .unwrap_or_else(|_| Err(self.out_of_time("the query ran out of time")))
     }
 
     /// Fails if a query of `client` would be refused whatever it is, so that it need not be parsed.
@@ -193,6 +199,7 @@ impl Node {
     async fn admit_and_run<S: AnswerSink>(
         &self,
         confirmed: Option<ReadPoint>,
+        stages_so_far: Option<Arc<StagesSoFar>>,
         request: &QueryRequest,
         deadline: Instant,
         new_sink: impl Fn() -> Result<S>,
@@ -225,7 +232,7 @@ impl Node {
 
         let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
         let _report = CostReport { admission, shape, job: &job };
-        let query = Query { node: self, request, program, job: job.clone() };
+        let query = Query { node: self, request, program, job: job.clone(), stages_so_far };
         let first = Plan { point, layout, replicas: route.replicas };
         scheduler.run(&job, Box::pin(query.attempts(router, first, new_sink))).await
     }
