@@ -25,6 +25,6 @@ pub use parse::{
     parse_parameterised, parse_query, parse_query_within, parse_update, parse_update_within, placeholder,
     service_text, undeclared_prefixes, variables,
 };
-pub use sort_key::sort_key;
+pub use sort_key::{compare_head, sort_key};
 pub use update::{Operation, Transfer, Update};
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX, is_ill_typed};

@@ -4,6 +4,8 @@
 //! nodes, IRIs, then literals by class. No key is a prefix of another, so keys can be joined, and inverted
 //! for `DESC`. Equal values tie (`1`, `1.0` and `1e0`), which leaves them to the next key.
 
+use std::cmp::Ordering;
+
 use ethnum::I256;
 use hexad_model::{Id, TermRef};
 use oxsdatatypes::Decimal;
@@ -48,6 +50,26 @@ pub fn sort_key(id: Id, term: Option<TermRef<'_>>, out: &mut Vec<u8>) {
             strings(Class::Unknown, &[value.datatype().unwrap_or_default(), &spelling], out);
         }
     }
+}
+
+/// Orders the key of a term, inverted if `descending`, and a `bound`, given the first bytes of the term's encoding. `Equal` if
+/// those do not decide.
+#[inline]
+pub fn compare_head(head: &[u8], descending: bool, bound: &[u8]) -> Ordering {
+    let (class, text) = match head {
+        [b'"', text @ ..] => (Class::String, text),
+        [b'@', rest @ ..] => (Class::String, rest.splitn(2, |byte| *byte == b' ').nth(1).unwrap_or_default()),
+        [b'<', text @ ..] => (Class::Iri, text),
+        [b'_', text @ ..] => (Class::Blank, text),
+        _ => return Ordering::Equal,
+    };
+    let (mask, Some((first, rest))) = (if descending { u8::MAX } else { 0 }, bound.split_first()) else {
+        return Ordering::Equal;
+    };
+    let mut orders = text.iter().zip(rest).map(|(byte, bound)| (byte.wrapping_add(1) ^ mask).cmp(bound));
+    (class as u8 ^ mask)
+        .cmp(first)
+        .then_with(|| orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal))
 }
 
 /// UTF-8 sorts by code point and never holds 0xFF, so adding one to each byte frees zero to end a string.
@@ -109,8 +131,6 @@ fn numeral(digits: Digits<'_>, out: &mut Vec<u8>) {
 
 #[cfg(test)]
 mod tests {
-    use std::cmp::Ordering;
-
     use hexad_model::{Inline, Term, TermKind};
     use proptest::prelude::*;
 
@@ -145,6 +165,21 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(4096))]
+
+        #[test]
+        fn the_head_of_a_term_orders_it_as_its_key_does_or_not_at_all(
+            terms in [("[\"<_]|@en |@e |\\^x:t ", "[\\x00a é]{0,3}"), ("[\"<_]|@en |@e |\\^x:t ", "[\\x00a é]{0,3}")],
+            (len, descending) in (0..9usize, any::<bool>()),
+        ) {
+            let terms = terms.map(|(kind, text)| kind + &text);
+            let [key, bound] = terms.each_ref().map(|term| {
+                let (term, mut key) = (TermRef::from_encoded(term), Vec::new());
+                sort_key(Id::stored(term.kind(), 0, 0), Some(term), &mut key);
+                Vec::from_iter(key.into_iter().map(|byte| if descending { !byte } else { byte }))
+            });
+            let order = compare_head(&terms[0].as_bytes()[..len.min(terms[0].len())], descending, &bound);
+            assert!(order.is_eq() || order == key.cmp(&bound));
+        }
 
         #[test]
         fn keys_agree_with_the_operators_and_are_prefix_free(a in literal(), b in literal()) {

@@ -10,7 +10,7 @@ use std::ops::Range;
 use hexad_model::{BUCKETS, Bucket, Error, Id, Result, TermList, TermRef};
 use smallvec::SmallVec;
 
-use crate::codec::{Symbols, TermBlock, Text};
+use crate::codec::{HEAD_BYTES, Symbols, TermBlock, Text};
 use crate::entry;
 use crate::file::{
     GROUP_BLOCKS, Sweep, bucket_of_hash_key, bucket_of_term_key, hash_key, id_of_hash_entry, term_key,
@@ -121,6 +121,28 @@ pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut Term
         }
     }
     Ok(true)
+}
+
+/// See [`crate::Snapshot::read_heads`].
+pub(crate) fn read_heads(
+    view: &View,
+    ids: &[Id],
+    mut wants_more: impl FnMut(usize, &[u8]) -> bool,
+) -> Result<()> {
+    let (mut missing, mut is_found, mut head) =
+        (sorted_term_keys(ids), vec![false; ids.len()], [0; HEAD_BYTES + 8]);
+    missing.retain(|&(_, position)| ids[position].is_stored());
+    for run in &view.runs().dictionaries {
+        missing.retain(|(_, position)| !is_found[*position]);
+        for (piece, wanted) in run.deal(&missing, |(key, _)| bucket_of_term_key(*key)) {
+            find_terms(piece, wanted, |index, block, symbols, codes| {
+                let position = wanted[index].1;
+                is_found[position] = true;
+                block.read_head(codes, symbols, &mut head, |head| wants_more(position, head)).map(|()| true)
+            })?;
+        }
+    }
+    Ok(())
 }
 
 /// One of `ids` that has no term, if any has none. It decodes no text.

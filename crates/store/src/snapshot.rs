@@ -203,6 +203,12 @@ impl Snapshot {
         self.terms_within(ids, usize::MAX, out).map(drop)
     }
 
+    /// Gives `wants_more` the position of each of the distinct `ids` with ever longer starts of its term's encoding, until that
+    /// returns false. It passes over terms that are not in this shard's runs, and may stop before the end of a term.
+    pub fn read_heads(&self, ids: &[Id], wants_more: impl FnMut(usize, &[u8]) -> bool) -> Result<()> {
+        crate::dictionary::read_heads(&self.0, ids, wants_more)
+    }
+
     /// As [`Self::terms_of`], but it gives up and returns false once the terms pass `max_bytes`, having appended
     /// none or the first few. While it works it holds them twice. One long call is faster than several short ones.
     pub fn terms_within(&self, ids: &[Id], max_bytes: usize, out: &mut TermList) -> Result<bool> {

@@ -3,6 +3,7 @@
 //! An operator is a [state machine](step) that never waits. The [`Driver`] runs them, on a [`Site`] that gives them the
 //! store, the dictionaries and their memory. They know nothing of tasks, messages or other nodes.
 
+mod bounds;
 mod classes;
 mod clues;
 mod coroutine;
@@ -71,8 +72,12 @@ fn add_operators<'a>(
         Op::Project { vars, counted } => map(|batch| reshape::project(batch, vars, *counted)),
         Op::Reduce(reduce) => reduce::reduce(site, reduce, 0),
         Op::SortKeys { partition, keys, tie_breakers, top, distinct } => {
-            sort_keys::with_keys(site, partition, keys, tie_breakers, *top, distinct.as_deref())?
+            sort_keys::with_keys(site, partition, keys, tie_breakers, *top, distinct.as_deref(), None)?
         }
+        Op::SortKeysWithin { keys, tie_breakers, bounds } => {
+            sort_keys::with_keys(site, &[], keys, tie_breakers, None, None, Some(bounds))?
+        }
+        Op::Sample(stride) => reshape::sample(*stride),
         Op::Call(call) => coroutine(|input| Ok(service::call(site, call, input)))?,
         Op::Rank(ranking) => rank::best_first(site, *ranking),
         Op::SkipRepeats => reshape::skip_repeats(),

@@ -91,6 +91,16 @@ pub(super) fn slice_each<'a>(partition: &'a [Var], offset: u64, limit: Option<u6
     })
 }
 
+/// The row in the middle of each `stride`.
+pub(super) fn sample<'a>(stride: u32) -> BoxOperator<'a> {
+    let (stride, mut next) = (stride.max(1) as usize, stride as usize / 2);
+    map(move |batch| {
+        let rows = Vec::from_iter((next..batch.len).step_by(stride).map(|row| row as u32));
+        next = next + rows.len() * stride - batch.len;
+        batch.take(&rows)
+    })
+}
+
 /// Keeps one of each stretch of equal rows.
 pub(super) fn skip_repeats<'a>() -> BoxOperator<'a> {
     let mut last: Option<Batch> = None;

@@ -10,6 +10,7 @@ use hexad_plan::{TieBreakers, Var};
 use hexad_runtime::Pool;
 use hexad_sparql::{Expr, ordinal, sort_key};
 
+use super::bounds::FirstKey;
 use super::formula::Metered;
 use super::sort::by_note;
 use super::step::{BoxOperator, Input, Need, Operator, Progress, Step};
@@ -17,6 +18,7 @@ use super::text::Reader;
 use super::ties::TermHashes;
 use super::{Site, ties};
 use crate::budget::Grant;
+use crate::physical::Bounds;
 use crate::rows::{Batch, Notes, Table};
 
 /// Keys can be long, so they are built for few rows at a time.
@@ -31,6 +33,8 @@ const COPIED_BYTES_PER_ROW: usize = 128;
 const UNRESERVED_BYTES_MAX: usize = 32 << 10;
 /// A [`ValueKey`], with its few small allocations.
 const KEY_BYTES: usize = size_of::<ValueKey>() + 192;
+/// Fewer rows get their keys without a try at ruling them out.
+const JUDGED_ROWS_MIN: f64 = 256.0;
 
 /// One part of the rows' sort keys.
 enum Key<'e> {
@@ -63,6 +67,11 @@ struct SortKeys<'a> {
     pieces: Vec<(Batch, usize)>,
     best: Batch,
     grant: Grant,
+    first_key: Option<FirstKey>,
+    /// The rest of the batch in hand, while a sample of it gets its keys.
+    held_back: Option<Batch>,
+    /// Those that were given, and how many rows have come before them.
+    page: Option<(&'a Bounds, u64)>,
 }
 
 pub(super) fn with_keys<'a>(
@@ -72,11 +81,17 @@ pub(super) fn with_keys<'a>(
     TieBreakers { by_id, by_term, by_volatile_term }: &'a TieBreakers,
     top: Option<usize>,
     distinct: Option<&'a [Var]>,
+    bounds: Option<&'a Bounds>,
 ) -> Result<BoxOperator<'a>> {
     let ranked_by = if let Some((Expr::Column(var), descending)) = keys.first() {
         Some((*var, *descending))
     } else {
         None
+    };
+    let first_key = match (ranked_by, by_id.first()) {
+        _ if !partition.is_empty() => None,
+        (Some((var, descending)), _) => Some(FirstKey::Term { var, descending }),
+        (None, var) => var.filter(|_| keys.is_empty()).map(|var| FirstKey::Id(*var)),
     };
     let prepare = |(expr, descending): &'a (Expr, bool)| {
         let (metered, reader) = (Metered::new(site, expr)?, Reader::new(expr.columns()));
@@ -103,12 +118,15 @@ pub(super) fn with_keys<'a>(
         pieces,
         best,
         grant,
+        first_key,
+        held_back: None,
+        page: bounds.map(|bounds| (bounds, 0)),
     }))
 }
 
 impl Operator for SortKeys<'_> {
     fn step(&mut self, input: &mut Input) -> Result<Step> {
-        let Some((mut rows, position)) = self.pieces.pop() else { return Ok(self.take_in(input)) };
+        let Some((mut rows, position)) = self.pieces.pop() else { return self.take_in(input) };
         if position == 0 && rows.notes.is_none() && !self.partition.is_empty() {
             rows.notes = Some(ties::with_ids(&rows, self.partition));
         }
@@ -133,6 +151,9 @@ impl Operator for SortKeys<'_> {
             if let Some(top) = self.top {
                 rows = contenders(rows, &self.best, top);
             }
+            if let Some((bounds, before)) = &mut self.page {
+                rows = bounds.keep_by_notes(rows, before)?;
+            }
         }
         if position + 1 < self.keys.len() && !rows.is_empty() {
             self.pieces.push((rows, position + 1));
@@ -155,17 +176,63 @@ impl Operator for SortKeys<'_> {
 }
 
 impl SortKeys<'_> {
-    fn take_in(&mut self, input: &mut Input) -> Step {
-        match input.take() {
-            Some(batch) => {
-                let batch = first_of_each(Batch { notes: None, ..batch }, self.distinct);
-                self.pieces.extend(batch.chunks(KEYED_ROWS_MAX).map(|rows| (rows, 0)));
-                self.pieces.reverse();
-                Step::Worked
+    fn take_in(&mut self, input: &mut Input) -> Result<Step> {
+        let batch = match (self.held_back.take(), self.page) {
+            (Some(rest), _) => self.rule_out(rest)?,
+            _ if let Some(batch) = input.take() => {
+                let batch = self.rule_out(first_of_each(Batch { notes: None, ..batch }, self.distinct))?;
+                self.hold_back_most(batch)
             }
-            None if input.has_ended && !self.best.is_empty() => Step::Rows(std::mem::take(&mut self.best)),
-            None => input.lack(),
+            _ if !input.has_ended => return Ok(Step::Starved),
+            (_, Some((_, before @ 1..))) => {
+                self.page = None;
+                let notes = Some(Notes { bytes: Vec::new(), ends: vec![0] });
+                return Ok(Step::Rows(Batch { weights: Some(vec![before]), notes, ..Batch::blank(1) }));
+            }
+            _ if self.best.is_empty() => return Ok(Step::Done),
+            _ => return Ok(Step::Rows(std::mem::take(&mut self.best))),
+        };
+        self.pieces.extend(batch.chunks(KEYED_ROWS_MAX).map(|rows| (rows, 0)));
+        self.pieces.reverse();
+        Ok(Step::Worked)
+    }
+
+    /// Drops rows that are sure to be beyond the page or the top.
+    fn rule_out(&mut self, rows: Batch) -> Result<Batch> {
+        let site = self.site;
+        let Some(key) = self.first_key.filter(|_| rows.len as f64 >= site.tuned(JUDGED_ROWS_MIN)) else {
+            return Ok(rows);
+        };
+        if let Some((bounds, before)) = &mut self.page {
+            return bounds.keep_by_first_key(site, key, rows, before);
         }
+        let mut bounds = Bounds::default();
+        match (self.top, &site.top_bound) {
+            (None | Some(0), _) => {}
+            (_, Some(shared)) => bounds.last.clone_from(&shared.lock()),
+            (Some(top), _) if self.best.len == top => Bounds::set(&mut bounds.last, self.best.note(top - 1)),
+            _ => {}
+        }
+        if bounds.last.is_empty() { Ok(rows) } else { bounds.keep_by_first_key(site, key, rows, &mut 0) }
+    }
+
+    /// Of many rows that may be among the top, gives a sample. The bound that comes of it rules out most of the rest, in
+    /// whatever order they are.
+    fn hold_back_most(&mut self, rows: Batch) -> Batch {
+        let stride = self.top.map_or(0, |top| (rows.len / top.max(1)).isqrt());
+        let is_worth_it = match self.first_key {
+            Some(FirstKey::Term { var, .. }) => {
+                rows.get(var).is_some_and(|ids| ids.first().is_some_and(|id| id.is_stored()))
+            }
+            key => key.is_some(),
+        };
+        if !is_worth_it || stride < 4 || (rows.len as f64) < 2.0 * self.site.tuned(JUDGED_ROWS_MIN) {
+            return rows;
+        }
+        let sample = rows.take(&Vec::from_iter((0..rows.len as u32).step_by(stride)));
+        let mut skipped = (0..stride).cycle();
+        self.held_back = Some(rows.filter(|_| skipped.next() != Some(0)));
+        sample
     }
 
     /// Adds `rows`, which have their whole keys, to the `top` best.
@@ -174,6 +241,12 @@ impl SortKeys<'_> {
             self.best.append(rows);
             let all = first_of_each(std::mem::take(&mut self.best), self.distinct);
             self.best = all.take(&by_note(&all)[..top.min(all.len)]);
+            if let Some(shared) = self.site.top_bound.as_ref().filter(|_| top > 0 && self.best.len == top) {
+                let (mut shared, worst) = (shared.lock(), self.best.note(top - 1));
+                if shared.is_empty() || *worst < **shared {
+                    Bounds::set(&mut shared, worst);
+                }
+            }
             if let Some((var, is_descending)) = self.ranked_by
                 && let Some(ids) = self.best.get(var).filter(|ids| ids.len() == top)
             {

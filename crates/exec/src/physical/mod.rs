@@ -20,7 +20,9 @@ pub(crate) use self::dataset::{Dataset, GraphSet, Graphs};
 pub(crate) use self::graph::{
     CHOICES_MAX, Choice, Degree, End, GraphOp, Intersect, Load, Purpose, Reach, id_of, number_of,
 };
-pub(crate) use self::op::{Call, Join, JoinKind, Op, Operand, Ranking, ids_per_row, size_bytes, truth};
+pub(crate) use self::op::{
+    Bounds, Call, Join, JoinKind, Op, Operand, Ranking, ids_per_row, size_bytes, truth,
+};
 pub(crate) use self::pattern::{Match, Place, Test};
 pub(crate) use self::reduce::{Fold, Function, Reduce};
 pub(crate) use self::shape::{Edge, Shape, VARS_MAX};

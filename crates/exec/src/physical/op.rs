@@ -91,6 +91,29 @@ pub(crate) enum Op {
     Test(Test),
     /// `DISTINCT` for rows of which equal ones are side by side. A task puts it in for itself, so it is never sent.
     SkipRepeats,
+    /// Keeps one row in so many. Only a cluster of format 14 is sent this, and the next.
+    Sample(u32),
+    /// As [`Op::SortKeys`], and drops the rows beyond `bounds`. One row with an empty note stands for all that come before.
+    SortKeysWithin {
+        keys: Vec<(Expr, bool)>,
+        tie_breakers: TieBreakers,
+        bounds: Bounds,
+    },
+}
+
+/// The starts of two sort keys. A key is within them unless it differs from one and is beyond it, so an empty one bounds nothing.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Bounds {
+    pub first: Vec<u8>,
+    pub last: Vec<u8>,
+}
+
+impl Bounds {
+    const BYTES_MAX: usize = 256;
+
+    pub fn set(bound: &mut Vec<u8>, key: &[u8]) {
+        key[..key.len().min(Self::BYTES_MAX)].clone_into(bound);
+    }
 }
 
 impl Op {
@@ -111,7 +134,7 @@ impl Op {
                 let names = remote.columns.iter().map(|column| size_of_val(column) + column.name.len());
                 endpoint_text.len() + remote.pattern.len() + names.sum::<usize>()
             }
-            Self::SortKeys { keys, tie_breakers, .. } => {
+            Self::SortKeys { keys, tie_breakers, .. } | Self::SortKeysWithin { keys, tie_breakers, .. } => {
                 keys.iter().map(|(key, _)| key.size_bytes()).sum::<usize>()
                     + tie_breakers.vars().count() * size_of::<Var>()
             }
@@ -127,6 +150,8 @@ impl Op {
             Self::Match(_) => 8,
             Self::Test(_) => 4,
             Self::Rank(_) => 5,
+            // The rows wait while their terms are sought in the order of the dictionary.
+            Self::SortKeys { top: Some(_), distinct: None, .. } | Self::SortKeysWithin { .. } => 4,
             Self::SortKeys { distinct: Some(vars), .. } => 4 + vars.len(),
             Self::Nested { ops, .. } => ops.iter().map(|op| op.scratch_ids() + 4).sum(),
             Self::Union(arms) => {
@@ -149,6 +174,7 @@ impl Op {
             | Self::KeepIf { .. }
             | Self::Call(_)
             | Self::Rank(_)
+            | Self::SortKeysWithin { .. }
             | Self::SkipRepeats
             | Self::SliceEach { .. } => true,
             _ => false,

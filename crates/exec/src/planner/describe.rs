@@ -101,6 +101,8 @@ impl Describer<'_> {
             Op::Rank(ranking) => format!("best first by {}", self.vars_text(&[ranking.var])),
             Op::Call(_) => "call a service".into(),
             Op::SkipRepeats => "skip repeated rows".into(),
+            Op::Sample(stride) => format!("keep one row in {stride}"),
+            Op::SortKeysWithin { .. } => "make sort keys near the page, and count the rows before".into(),
             Op::Sort => "sort".into(),
             Op::Slice { .. } => "slice".into(),
             Op::SliceEach { partition, .. } => format!("slice for each {}", self.vars_text(partition)),

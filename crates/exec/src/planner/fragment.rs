@@ -67,6 +67,8 @@ pub(super) struct RequiredProperties {
     pub outer: VarSet,
     /// The first key of an `ORDER BY` with a small `LIMIT`. Once it is bound, most rows can be ruled out.
     pub ranked_by: Option<Var>,
+    /// Set if the rows are those of one pattern, and are next sorted by the text of its object.
+    pub sorted_by_object: bool,
 }
 
 impl RequiredProperties {
@@ -329,7 +331,9 @@ impl Fragment {
         let Location::Home { var, .. } = self.location else { return false };
         self.branches.iter().flat_map(|branch| &branch.ops).any(|op| match op {
             Op::Filter(expr) | Op::Extend { expr, .. } => expr.reads_text() && expr.columns().contains(&var),
-            Op::SortKeys { keys, .. } => keys.first().is_some_and(|(key, _)| key.columns().contains(&var)),
+            Op::SortKeys { keys, .. } | Op::SortKeysWithin { keys, .. } => {
+                keys.first().is_some_and(|(key, _)| key.columns().contains(&var))
+            }
             _ => false,
         })
     }

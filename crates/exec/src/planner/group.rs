@@ -423,7 +423,9 @@ impl Planner<'_> {
         };
         let lists_objects = is_new(triple.subject)
             && is_new(triple.object)
-            && (!is_read(triple.subject) || progress.filters.iter().any(reads_object_text))
+            && (!is_read(triple.subject)
+                || required.sorted_by_object
+                || progress.filters.iter().any(reads_object_text))
             && is_read(triple.object);
         let objects = progress.seeks.objects_of(triple).filter(|_| fragment.is_unit());
         let side = if lists_objects || objects.is_some() {

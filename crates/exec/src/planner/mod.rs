@@ -22,6 +22,7 @@ mod explain;
 mod fragment;
 mod graphs;
 mod group;
+mod late_page;
 mod moves;
 mod progress;
 mod pushdown;
@@ -136,6 +137,11 @@ impl<'a> Planner<'a> {
     /// Brings the query's solutions here, and gives them with the operators that make the answer of them.
     pub async fn last_rows(&mut self) -> Result<(Arc<Buffer>, Vec<Op>)> {
         let select = &self.program.select;
+        if select.offset > 0
+            && let Some(rows) = Box::pin(self.late_page(select)).await?
+        {
+            return Ok((rows, summary::final_ops(select)));
+        }
         let fragment = self.select_at(select, ENTRY).await?;
         Ok((self.received(fragment).await?, summary::final_ops(select)))
     }

@@ -16,7 +16,7 @@ use crate::protocol::Source;
 use crate::rows::Batch;
 
 /// A `LIMIT` up to this is kept in memory by each task, which then ships no more than that.
-const TOP_ROWS_MAX: f64 = 10_000.0;
+pub(super) const TOP_ROWS_MAX: f64 = 10_000.0;
 /// Up to this many rows are ranked where they are, even if that leaves `DISTINCT` with copies to remove at the end.
 const SCATTERED_TOP_ROWS_MAX: f64 = 2_000.0;
 /// Under a `LIMIT` without an order, the tasks of a stage first stop after about this many rows in all. If that leaves too few, the
@@ -56,6 +56,7 @@ impl Planner<'_> {
             cap: None,
             outer,
             ranked_by: None,
+            sorted_by_object: false,
         };
         let fragment = self.join(seed, input, &required).await?;
 
@@ -226,7 +227,7 @@ impl Planner<'_> {
     }
 
     /// The solutions, projected and distinct, with their sort keys, and no more from each task than can matter.
-    async fn solutions(
+    pub(super) async fn solutions(
         &mut self,
         seed: Fragment,
         select: &Select,
@@ -248,6 +249,9 @@ impl Planner<'_> {
         };
         let mut required = RequiredProperties {
             ranked_by,
+            sorted_by_object: seed.is_unit()
+                && !select.order.is_empty()
+                && Box::pin(self.is_sorted_by_object(select)).await?,
             vars: columns.union(&sorted_by),
             counted: !select.distinct,
             cap,

@@ -5,7 +5,7 @@
 
 use hexad_model::{Id, Result};
 use hexad_plan::order::{FILTER_SELECTIVITY, Site, shards_reached};
-use hexad_plan::{Group, Kind, Plan, Select, Slot, Triple, Var};
+use hexad_plan::{Graph, Group, Kind, Plan, Select, Slot, Triple, Var};
 use hexad_sparql::Expr;
 
 use super::census::{Question, stored_ids};
@@ -55,6 +55,27 @@ impl Planner<'_> {
             && self.has_text(&star.triples, var).await?)
     }
 
+    /// Whether `select` sorts the rows of one pattern by the text of its object. A scan by objects finds them beside that text.
+    pub(super) async fn is_sorted_by_object(&self, select: &Select) -> Result<bool> {
+        let Kind::Group(Group { triples, members, .. }) = &select.input.kind else { return Ok(false) };
+        match (&triples[..], &members[..], select.order.first().map(|key| &key.formula.expr)) {
+            // A small named graph is found by its subjects.
+            (
+                [
+                    Triple {
+                        subject: Slot::Var(_),
+                        predicate: Slot::Const(_),
+                        object,
+                        graph: Graph::Default,
+                    },
+                ],
+                [],
+                Some(&Expr::Column(var)),
+            ) if *object == Slot::Var(var) => self.has_text(triples, var).await,
+            _ => Ok(false),
+        }
+    }
+
     /// Moves rows that are about to get their sort keys to where those take the fewest calls.
     pub(super) async fn approach_sort_keys(
         &mut self,
@@ -72,6 +93,7 @@ impl Planner<'_> {
             for key in select.order.iter().take(keys) {
                 if let Expr::Column(var) = key.formula.expr
                     && rows.site() != Site::Home(var)
+                    && !(required.sorted_by_object && rows.ends_with_scan_of_object(var))
                     && triples.iter().flat_map(Triple::vars).any(|bound| bound == var)
                     && self.has_text(triples, var).await?
                 {

@@ -119,6 +119,8 @@ fn takes_any_part(context: &Context, op: &Op) -> bool {
         | Op::Project { .. }
         | Op::Rank(_)
         | Op::SortKeys { .. }
+        | Op::SortKeysWithin { .. }
+        | Op::Sample(_)
         | Op::Instantiate { .. } => true,
         Op::Reduce(reduce) => !reduce.complete,
         // It follows a scan, which is cut between two values of a column that it keeps.

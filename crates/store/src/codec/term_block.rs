@@ -29,6 +29,7 @@ const BLOCK_TEXT_BYTES: usize = 8 << 10;
 const BLOCK_TERMS_MIN: usize = 48;
 /// The previous index page's symbols are kept while the codes are at most this much longer than they were at first.
 const STALE_SYMBOLS_RATIO: f64 = 1.03;
+pub(crate) const HEAD_BYTES: usize = 128;
 const TEXT_GROWTH_BYTES: usize = 4 << 10;
 
 pub(crate) struct TermBlock {
@@ -145,6 +146,40 @@ impl TermBlock {
     #[inline]
     pub fn codes(&self, codes: Range<usize>) -> Result<&[u8]> {
         self.bytes[self.text_offset as usize..].get(codes).ok_or_else(malformed)
+    }
+
+    /// Gives `wants_more` ever longer starts of a term, until it returns false or they have [`HEAD_BYTES`].
+    #[inline]
+    pub fn read_head(
+        &self,
+        codes: Range<usize>,
+        symbols: &Symbols,
+        head: &mut [u8; HEAD_BYTES + 8],
+        mut wants_more: impl FnMut(&[u8]) -> bool,
+    ) -> Result<()> {
+        let (prefix, mut codes) = (self.prefix(), self.codes(codes)?.iter());
+        let (mut len, mut code_count) = (prefix.len().min(HEAD_BYTES), 3);
+        // Most prefixes are short, and a copy of a fixed length is no call.
+        match self.bytes[self.prefix_offset as usize..].first_chunk::<8>() {
+            Some(eight) if len <= 8 => head[..8].copy_from_slice(eight),
+            _ => head[..len].copy_from_slice(&prefix[..len]),
+        }
+        loop {
+            for _ in 0..code_count {
+                let Some(&code) = codes.next().filter(|_| len < HEAD_BYTES) else { break };
+                if code == ESCAPE_CODE {
+                    head[len] = *codes.next().ok_or_else(malformed)?;
+                    len += 1;
+                } else {
+                    head[len..len + 8].copy_from_slice(&symbols.texts[usize::from(code)]);
+                    len += usize::from(symbols.lens[usize::from(code)]);
+                }
+            }
+            if !wants_more(&head[..len]) || codes.len() == 0 || len >= HEAD_BYTES {
+                return Ok(());
+            }
+            code_count *= 2;
+        }
     }
 
     /// Appends a term to `text`, and returns where it is.

@@ -103,6 +103,7 @@ impl ShardStore {
             are_clears_crowded: self.memory.overhead_bytes(Pool::Memtable) > clears_bytes_max,
             spares_old_runs: self.shares_files.load(Relaxed),
             piece_bytes: self.piece_bytes(),
+            writes_extras: self.disk.format().get() >= crate::file::EXTRAS_SINCE,
         }
     }
 

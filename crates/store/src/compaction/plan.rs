@@ -8,6 +8,7 @@ use hexad_model::{Commit, GraphTarget, Order};
 use super::MERGE_WIDTH_MAX;
 use crate::Retained;
 use crate::clears::ClearLog;
+use crate::piece::IndexPiece;
 use crate::run::{IndexRun, Run};
 use crate::store::Layers;
 
@@ -54,6 +55,8 @@ pub(super) struct Planner<'a> {
     /// Whether to leave the old, large runs alone, because merging them would free no disk.
     pub spares_old_runs: bool,
     pub piece_bytes: u64,
+    /// Whether new files have [extras](crate::file::Extras).
+    pub writes_extras: bool,
 }
 
 impl Planner<'_> {
@@ -101,8 +104,10 @@ impl Planner<'_> {
         let sizes = Vec::from_iter(runs.iter().map(Run::bytes));
         geometric_tail(&sizes, free, size_percent(order)).or_else(|| {
             let runs = layers.runs.index(order?);
-            let cleared =
-                (free..runs.len()).find(|index| is_much_cleared(&runs[*index], &layers.clears, retained));
+            let cleared = (free..runs.len()).find(|&index| {
+                is_much_cleared(&runs[index], &layers.clears, retained)
+                    || self.writes_extras && hides_small_graphs(&runs[index])
+            });
             cleared.map(|index| index..index + 1).or_else(|| {
                 much_deleted(runs, retained)
                     .or_else(|| often_cleared(runs, &layers.clears, retained, self.are_clears_crowded))
@@ -191,6 +196,12 @@ fn often_cleared(
 fn is_settled_for(run: &IndexRun, clear: Commit, retained: &Retained) -> bool {
     let first = run.summary.first_commit;
     first < clear && clear <= retained.first_with(first)
+}
+
+/// Whether it has a file of an older format with several graphs, in which one could be found only by a scan.
+fn hides_small_graphs(run: &IndexRun) -> bool {
+    let is_mixed = |piece: &IndexPiece| piece.summary.graphs.as_ref().is_none_or(|graphs| graphs.len() > 1);
+    run.order == Order::Spo && run.pieces.iter().any(|piece| piece.extras.is_none() && is_mixed(piece))
 }
 
 fn is_much_cleared(run: &IndexRun, clears: &ClearLog, retained: &Retained) -> bool {
