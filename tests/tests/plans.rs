@@ -344,3 +344,21 @@ fn a_class_is_tested_exactly_at_each_snapshot_of_a_graph_that_is_being_written()
         });
     }
 }
+
+#[test]
+fn an_analysis_that_runs_out_of_time_gives_its_stages_so_far() {
+    let cluster = Cluster::builder().nodes(2).flag("--zones=1").start();
+    let triples: String = (0..300).map(|n| format!("<s{n}> <p> {n} . ")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    let query = "SELECT (COUNT(*) AS ?n) { ?a <p> ?w . ?b <p> ?x . ?c <p> ?y . ?d <p> ?z FILTER(?w * ?x + ?y = -?z) }";
+    let reply =
+        cluster.query_request(1, query).parameter("explain", "analyze").parameter("timeout", "2").send();
+    assert_eq!(reply.status, 504, "{}", reply.text());
+    let problem = reply.json();
+    let (last, earlier) = problem["stages"].as_array().unwrap().split_last().unwrap();
+    assert!(
+        last["finished"] == false && last["steps"].is_array() && last["time_ms"].is_number(),
+        "{problem}"
+    );
+    assert!(!earlier.is_empty() && earlier.iter().all(|stage| stage["actual_rows"].is_u64()), "{problem}");
+}

@@ -165,3 +165,51 @@ fn late_pages_ship_no_more_than_each_shards_first_rows() {
     assert!(shipped("LIMIT 10 OFFSET 10000") < 400 * 400 / 2);
     assert!(shipped("LIMIT 10") <= 40);
 }
+
+/// Shards judge rows by the first bytes of terms in their runs, and a late page is enclosed by a sample.
+#[test]
+fn tops_and_late_pages_by_text_are_slices_of_the_whole_order() {
+    let label = |n: usize| {
+        let text = format!("{}{}", "long start ".repeat(n % 4 * 5), n * 7919 % 9973);
+        match n % 7 {
+            0 => format!("<urn:{}>", text.replace(' ', "-")),
+            1 => format!("\"{text}\"@en-gb"),
+            2 => format!("\"{}\"^^<http://www.w3.org/2001/XMLSchema#integer>", n % 500),
+            3 => format!("\"{text}\"^^<urn:type>"),
+            _ => format!("\"{text}\""),
+        }
+    };
+    let triples: String =
+        (0..14_000).map(|n| format!("<urn:i{}> <urn:label> {} .\n", n / 2, label(n))).collect();
+    for (builder, is_scrambled) in
+        [(Cluster::builder(), false), (Cluster::builder().set("scramble_plans", "true"), true)]
+    {
+        let cluster = builder.nodes(2).flag("--zones=1").start();
+        let file = cluster.dir().join("labels.nt");
+        std::fs::write(&file, &triples).unwrap();
+        assert!(
+            hexad_tests::hexad()
+                .args(["load", "-q", "--endpoint", cluster.url(1)])
+                .arg(&file)
+                .status()
+                .unwrap()
+                .success()
+        );
+        for (columns, order) in
+            [("*", "ORDER BY ?l"), ("?l", "ORDER BY DESC(?l)"), ("?s", "ORDER BY DESC(?s) ?l"), ("?s", "")]
+        {
+            let query = format!("SELECT {columns} {{ ?s <urn:label> ?l }} {order}");
+            let whole = lines(&cluster, 1, &format!("{query} OFFSET 0"));
+            for (offset, limit) in [(0, 10), (2_500, 40), (10_500, 30), (13_990, 30), (20_000, 5)] {
+                let page = lines(&cluster, 2, &format!("{query} LIMIT {limit} OFFSET {offset}"));
+                assert!(page.iter().eq(whole.iter().skip(offset).take(limit)), "{query} at {offset}");
+            }
+            if !is_scrambled {
+                let request = cluster.query_request(1, &format!("{query} LIMIT 10 OFFSET 10500"));
+                let stages = request.parameter("explain", "analyze").send().ok().json()["stages"].clone();
+                let last = stages.as_array().unwrap().last().unwrap();
+                assert!(last["actual_rows"].as_u64().unwrap() < 4_000, "{stages}");
+            }
+        }
+    }
+}

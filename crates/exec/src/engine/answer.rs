@@ -2,6 +2,7 @@
 //!
 //! The shards look up the text of the next rows while this node writes the last ones out.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -12,6 +13,7 @@ use hexad_model::{AnswerRows, Id, Inline, Result, TermParts};
 use hexad_plan::{Select, Var};
 use rustc_hash::FxHashMap;
 
+use super::ahead::Ahead;
 use crate::budget::{Grant, SMALL_BYTES};
 use crate::operator::{Driver, Feed, Terms};
 use crate::planner::Planner;
@@ -69,30 +71,64 @@ fn with_text<'a>(
     wants_ids: &'a AtomicBool,
 ) -> impl Stream<Item = Result<(AnswerRows, Terms)>> {
     try_stream! {
-        let mut inline_grant = context.grant();
-        while let Some(batch) = batches.next().await? {
-            let rows_max = context.batch_rows(if batch.weights.is_some() { 2 * batch.len } else { batch.len });
-            let rows_max = reserve_inline_text(&mut inline_grant, &batch, columns, rows_max);
-            for rows in batch.expand(rows_max) {
-                let mut start = 0;
-                let computed = wants_ids.load(Relaxed).then(|| computed_columns(&rows, columns));
-                while start < rows.len {
-                    let mut terms = context.terms(&rows, computed.as_deref().unwrap_or(columns), start).await?;
-                    start = terms.rows.end;
-                    context.pace(4 * terms.rows.len()).await?;
-                    let make = if computed.is_some() { id_rows } else { answer_rows };
-                    yield (make(&rows, columns, &mut terms), terms);
+        let (mut inline_grant, mut ahead) = (context.grant(), VecDeque::<Ahead>::new());
+        let mut pieces: Box<dyn Iterator<Item = Batch> + Send> = Box::new(std::iter::empty());
+        // It comes after all that are ahead.
+        let mut next = None;
+        // That of the last piece, unless it had to be cut for want of memory.
+        let mut text_bytes = None;
+        loop {
+            while next.is_none() && ahead.len() <= Ahead::count_max(context) {
+                let Some(rows) = pieces.next() else {
+                    let Some(batch) = batches.next().await? else { break };
+                    let rows_max = context.batch_rows(if batch.weights.is_some() { 2 * batch.len } else { batch.len });
+                    let rows_max = reserve_inline_text(&mut inline_grant, &batch, columns, rows_max);
+                    pieces = batch.expand(rows_max);
+                    continue;
+                };
+                match text_bytes.filter(|_| !wants_ids.load(Relaxed) && Ahead::count_max(context) > 0) {
+                    Some(bytes) => match Ahead::start(context, rows, columns, bytes)? {
+                        Ok(started) => ahead.push_back(started),
+                        Err(rows) => next = Some(rows),
+                    },
+                    None => next = Some(rows),
                 }
+            }
+            let (rows, mut start, _grant) = if let Some(first) = ahead.pop_front() {
+                let (rows, piece, terms, grant) = first.finish(context).await?;
+                let end = terms.rows.end;
+                text_bytes = Some(piece.terms.size_bytes());
+                context.pace(4 * end).await?;
+                yield (piece, terms);
+                (rows, end, Some(grant))
+            } else if let Some(rows) = next.take() {
+                (rows, 0, None)
+            } else {
+                break;
+            };
+            let computed = wants_ids.load(Relaxed).then(|| computed_columns(&rows, columns));
+            while start < rows.len {
+                let mut terms = context.terms(&rows, computed.as_deref().unwrap_or(columns), start).await?;
+                start = terms.rows.end;
+                text_bytes = (terms.rows.len() == rows.len).then(|| terms.list.size_bytes());
+                context.pace(4 * terms.rows.len()).await?;
+                let make = if computed.is_some() { id_rows } else { answer_rows };
+                yield (make(&rows, columns, &mut terms), terms);
             }
         }
     }
 }
 
+/// For one row.
+pub(super) fn inline_text_bytes(batch: &Batch, columns: &[Var]) -> usize {
+    let has_inline = |var: &&Var| batch.get(**var).is_some_and(|ids| ids.iter().any(|id| id.is_inline()));
+    INLINE_TERM_BYTES * columns.iter().filter(has_inline).count()
+}
+
 /// Numbers and dates are spelled out here, and then take far more room than their ids. Gives the rows that a piece may have.
 fn reserve_inline_text(grant: &mut Grant, batch: &Batch, columns: &[Var], rows_max: usize) -> usize {
-    let has_inline = |var: &&Var| batch.get(**var).is_some_and(|ids| ids.iter().any(|id| id.is_inline()));
     // One piece is written out while the next is made.
-    let row_bytes = 2 * INLINE_TERM_BYTES * columns.iter().filter(has_inline).count();
+    let row_bytes = 2 * inline_text_bytes(batch, columns);
     let mut rows = rows_max;
     while !grant.try_reserve_spillable(rows.min(batch.len) * row_bytes)
         && rows > 1
@@ -103,7 +139,7 @@ fn reserve_inline_text(grant: &mut Grant, batch: &Batch, columns: &[Var], rows_m
     rows
 }
 
-fn answer_rows(batch: &Batch, columns: &[Var], terms: &mut Terms) -> AnswerRows {
+pub(super) fn answer_rows(batch: &Batch, columns: &[Var], terms: &mut Terms) -> AnswerRows {
     let (rows, width) = (terms.rows.len(), columns.len());
     let (mut list, mut cells) = (std::mem::take(&mut terms.list), vec![AnswerRows::UNBOUND; rows * width]);
     let mut inline: FxHashMap<Id, u32> = FxHashMap::default();

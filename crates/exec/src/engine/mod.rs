@@ -3,6 +3,7 @@
 //! `attempt` makes its header, `constants` turns the query's terms into ids, the [planner](crate::planner) has the shards
 //! find the rows, and `answer` turns those into text.
 
+mod ahead;
 mod answer;
 mod attempt;
 mod constants;

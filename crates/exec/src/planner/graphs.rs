@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use hexad_model::{Id, Result, Side};
 use hexad_plan::{Graph, Slot, Triple, VarSet};
+use hexad_runtime::Message;
 
 use super::Planner;
 use super::fragment::{Fragment, Location, RequiredProperties};
 use crate::dispatch::Start;
 use crate::physical::{Dataset, Graphs, Op, ShardIndex};
 use crate::protocol::{Header, Source};
+use crate::worker::IsSmallGraph;
 
 impl Planner<'_> {
     /// Sets the default graph and the named ones.
@@ -75,6 +77,21 @@ impl Planner<'_> {
         let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, source.clone())).collect();
         let fragment = Fragment::new(Start::Given(sources), VarSet::of(var), Location::Scattered, 1.0);
         self.distinct_values(fragment, var).await
+    }
+
+    /// Whether the near shard finds that a pattern in `graph` reads one named graph, which has few subjects.
+    pub(super) async fn is_small_graph(&self, graph: Graph) -> Result<bool> {
+        match self.graphs_of(graph) {
+            Graphs::Only(Some(graph))
+                if graph != Id::DEFAULT_GRAPH
+                    && self.context.worker.env.net.format().get() >= IsSmallGraph::SINCE
+                    && self.tuned(1.0) >= 1.0 =>
+            {
+                let request = IsSmallGraph { target: self.context.target(self.near_shard), graph };
+                Box::pin(self.context.call_alone(self.near_shard, request)).await
+            }
+            _ => Ok(false),
+        }
     }
 
     fn may_read(&self, constant: usize) -> bool {

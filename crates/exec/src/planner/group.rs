@@ -428,11 +428,10 @@ impl Planner<'_> {
                 || progress.filters.iter().any(reads_object_text))
             && is_read(triple.object);
         let objects = progress.seeks.objects_of(triple).filter(|_| fragment.is_unit());
-        let side = if lists_objects || objects.is_some() {
-            Side::Object
-        } else {
-            side_of(triple, step.side, &fragment.certain)
-        };
+        // But a small graph is found only through its subjects.
+        let by_objects = (lists_objects || objects.is_some()) && !self.is_small_graph(triple.graph).await?;
+        let objects = objects.filter(|_| by_objects);
+        let side = if by_objects { Side::Object } else { side_of(triple, step.side, &fragment.certain) };
         let was_at = fragment.site();
         let is_object_later =
             |part: &Part<'_>| matches!(part, Part::Triple(other) if other.object == triple.subject);

@@ -5,7 +5,7 @@
 
 use hexad_model::{Id, Result};
 use hexad_plan::order::{FILTER_SELECTIVITY, Site, shards_reached};
-use hexad_plan::{Graph, Group, Kind, Plan, Select, Slot, Triple, Var};
+use hexad_plan::{Group, Kind, Plan, Select, Slot, Triple, Var};
 use hexad_sparql::Expr;
 
 use super::census::{Question, stored_ids};
@@ -59,16 +59,8 @@ impl Planner<'_> {
     pub(super) async fn is_sorted_by_object(&self, select: &Select) -> Result<bool> {
         let Kind::Group(Group { triples, members, .. }) = &select.input.kind else { return Ok(false) };
         match (&triples[..], &members[..], select.order.first().map(|key| &key.formula.expr)) {
-            // A small named graph is found by its subjects.
             (
-                [
-                    Triple {
-                        subject: Slot::Var(_),
-                        predicate: Slot::Const(_),
-                        object,
-                        graph: Graph::Default,
-                    },
-                ],
+                [Triple { subject: Slot::Var(_), predicate: Slot::Const(_), object, .. }],
                 [],
                 Some(&Expr::Column(var)),
             ) if *object == Slot::Var(var) => self.has_text(triples, var).await,

@@ -68,7 +68,7 @@ pub(crate) struct Context {
     pub snapshot: Option<Snapshot>,
     pub usage: Mutex<Usage>,
     /// The mean over the last fetch of text. A fetch that expects too little has to be made again.
-    pub(super) last_term_bytes: Mutex<usize>,
+    pub last_term_bytes: Mutex<usize>,
     pub brought_text: Mutex<BroughtText>,
     inputs: Mutex<Inputs>,
     workspace: Workspace,

@@ -46,6 +46,7 @@ pub(crate) use self::head::hand_out;
 pub(crate) use self::inbox::AttemptState;
 use self::overlay::Offer;
 pub use self::overlay::{Overlay, SharedOverlay};
+pub(crate) use self::small_graphs::IsSmallGraph;
 pub(crate) use self::stalls::OnStall;
 use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
@@ -161,6 +162,9 @@ impl Worker {
             worker.run_call(priority, async move {
                 reader.read(target, |it| Ok(it.estimate_search(&words))).await
             })
+        });
+        worker.serve(|worker, call: IsSmallGraph| {
+            worker.clone().run_call(call.target.priority, small_graphs::is_small(worker, call))
         });
         worker.serve(|worker, call: FetchSlice| async move { worker.offered_slice(call) });
         worker.serve(calls::pass_on::<Push>);

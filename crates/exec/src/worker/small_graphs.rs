@@ -1,11 +1,16 @@
 //! A long scan for the quads of a few small named graphs becomes a join with [their subjects](hexad_store::Snapshot::subjects_in).
 
-use hexad_model::{HubState, Hubs, Id, Order, Result};
-use hexad_plan::Var;
+use std::sync::Arc;
 
-use super::Context;
+use hexad_model::{Format, HubState, Hubs, Id, Order, Result};
+use hexad_plan::Var;
+use hexad_runtime::{Message, TrafficClass};
+use serde::{Deserialize, Serialize};
+
+use super::{Context, Worker};
 use crate::operator::{self, Feed, Site};
 use crate::physical::{Graphs, Match, Place};
+use crate::protocol::Target;
 use crate::rows::Batch;
 
 /// Seeking a subject takes as long as scanning so many entries, on the several cores that a scan may use.
@@ -16,6 +21,33 @@ const LIMITED_SUBJECTS_MAX: usize = 32 << 10;
 const SUBJECTS_MAX: usize = 512 << 10;
 /// In a list that may be half empty, in a column, and as the number of a row.
 const SUBJECT_BYTES: usize = 64;
+/// With no more subjects on a shard, a graph is read through them, although its objects' text is then on other shards.
+const SMALL_GRAPH_SUBJECTS_MAX: usize = 2_000;
+
+/// Asks whether a named graph has few subjects on the shard.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct IsSmallGraph {
+    pub target: Target,
+    pub graph: Id,
+}
+
+impl Message for IsSmallGraph {
+    const NAME: &'static str = "query.IsSmallGraph";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    const CANCELLABLE: bool = true;
+    const SINCE: Format = Format::V14;
+    type Reply = bool;
+}
+
+pub(super) async fn is_small(
+    worker: Arc<Worker>,
+    IsSmallGraph { target, graph }: IsSmallGraph,
+) -> Result<bool> {
+    let is_few = |count| count <= SMALL_GRAPH_SUBJECTS_MAX;
+    worker
+        .read(target, |it| Ok(graph != Id::DEFAULT_GRAPH && it.subjects_in(&[graph], is_few)?.is_some()))
+        .await
+}
 
 /// A scan in a few graphs, as a join with rows that bind its subject.
 pub(super) struct BySubjects {

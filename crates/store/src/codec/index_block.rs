@@ -19,6 +19,7 @@ use hexad_runtime::prefetch;
 use super::column::{Column, word};
 use super::column_encoder::ColumnEncoder;
 use super::frequent::FrequentEncoder;
+use super::graph_column::{GraphColumn, GraphEncoder};
 use super::{Block, PADDING, Reader, put_varint};
 use crate::entry::{Entry, Key, gallop};
 
@@ -28,6 +29,8 @@ const DISTINCT_QUADS: u8 = 1;
 const ONLY_INSERTS: u8 = 2;
 /// The block ends with a bitmap of its dead entries. See [`IndexBlock::for_each_dead`].
 const LISTS_DEAD: u8 = 4;
+/// Its place among those of a block.
+const GRAPH_COLUMN: usize = 5;
 const SEARCH_LANES: usize = 4;
 /// With more keys than this in a block, or with no more values than this, a whole column is prefetched.
 const PREFETCHED_KEYS_MAX: usize = 6;
@@ -45,7 +48,7 @@ pub(crate) struct IndexBlock {
     seconds: Column,
     second_starts: Column,
     thirds: Column,
-    graphs: Column,
+    graphs: GraphColumn,
     stamps: Column,
 }
 
@@ -67,7 +70,7 @@ impl Block for IndexBlock {
             seconds: Column::decode(reader, seconds)?,
             second_starts: Column::decode(reader, seconds + 1)?,
             thirds: Column::decode(reader, entries)?,
-            graphs: Column::decode(reader, entries)?,
+            graphs: GraphColumn::decode(reader, entries)?,
             stamps: Column::decode(reader, entries)?,
             bytes: bytes.into(),
         })
@@ -131,7 +134,7 @@ impl IndexBlock {
     pub fn mentions(&self, graph: Id) -> bool {
         match self.only_graph() {
             Some(only_graph) => only_graph == graph.0,
-            None => (0..self.len()).any(|entry| self.graphs.get(&self.bytes, entry) == graph.0),
+            None => self.graphs.contains(&self.bytes, self.len(), graph.0),
         }
     }
 
@@ -481,6 +484,8 @@ pub(crate) struct IndexEncoder {
     /// Which of `columns` is searched for frequent values.
     mixed_column: Option<usize>,
     frequent: FrequentEncoder,
+    /// `None` before format 14.
+    graphs: Option<GraphEncoder>,
 }
 
 impl IndexEncoder {
@@ -493,6 +498,10 @@ impl IndexEncoder {
             _ => None,
         };
         Self { mixed_column, ..Self::default() }
+    }
+
+    pub fn shorten_graphs(&mut self) {
+        self.graphs.get_or_insert_default();
     }
 
     /// Encodes 1 to [`BLOCK_ENTRIES_MAX`] sorted entries. Returns the number of distinct pairs.
@@ -510,7 +519,10 @@ impl IndexEncoder {
         for (index, column) in self.columns.iter().enumerate() {
             let values =
                 if Some(index) == self.mixed_column { self.frequent.encode(column, out) } else { column };
-            self.encoder.encode(values, out);
+            match &mut self.graphs {
+                Some(graphs) if index == GRAPH_COLUMN => graphs.encode(values, &mut self.encoder, out),
+                _ => self.encoder.encode(values, out),
+            }
         }
         let (mut flags, mut dead) = (DISTINCT_QUADS | ONLY_INSERTS, [0u8; BLOCK_ENTRIES_MAX / 8]);
         for (index, entry) in entries.iter().enumerate() {

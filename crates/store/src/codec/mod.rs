@@ -9,6 +9,7 @@
 mod column;
 mod column_encoder;
 mod frequent;
+mod graph_column;
 mod index_block;
 mod term_block;
 mod word_block;

@@ -106,7 +106,7 @@ impl Planner<'_> {
             let runs = layers.runs.index(order?);
             let cleared = (free..runs.len()).find(|&index| {
                 is_much_cleared(&runs[index], &layers.clears, retained)
-                    || self.writes_extras && hides_small_graphs(&runs[index])
+                    || self.writes_extras && gains_by_new_format(&runs[index])
             });
             cleared.map(|index| index..index + 1).or_else(|| {
                 much_deleted(runs, retained)
@@ -198,10 +198,13 @@ fn is_settled_for(run: &IndexRun, clear: Commit, retained: &Retained) -> bool {
     first < clear && clear <= retained.first_with(first)
 }
 
-/// Whether it has a file of an older format with several graphs, in which one could be found only by a scan.
-fn hides_small_graphs(run: &IndexRun) -> bool {
-    let is_mixed = |piece: &IndexPiece| piece.summary.graphs.as_ref().is_none_or(|graphs| graphs.len() > 1);
-    run.order == Order::Spo && run.pieces.iter().any(|piece| piece.extras.is_none() && is_mixed(piece))
+/// Whether it has a file of an older format with several graphs, in which one could be found only by a scan, or with so
+/// many that their column is much longer than it need be.
+fn gains_by_new_format(run: &IndexRun) -> bool {
+    let is_mixed = |piece: &IndexPiece| {
+        piece.summary.graphs.as_ref().is_none_or(|graphs| run.order == Order::Spo && graphs.len() > 1)
+    };
+    run.pieces.iter().any(|piece| piece.extras.is_none() && is_mixed(piece))
 }
 
 fn is_much_cleared(run: &IndexRun, clears: &ClearLog, retained: &Retained) -> bool {

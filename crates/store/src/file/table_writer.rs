@@ -92,6 +92,9 @@ impl EntryWriter {
     pub fn end_block(&mut self, output: &mut Output<impl Write>) -> Result<()> {
         let Some(last) = self.pending.last() else { return Ok(()) };
         self.bytes.clear();
+        if output.format >= super::EXTRAS_SINCE {
+            self.encoder.shorten_graphs();
+        }
         let pairs = self.encoder.encode(&self.pending, &mut self.bytes);
         let size = Rank { entries: self.pending.len() as u64, pairs: pairs as u64 };
         self.table.write_block(output, &self.bytes, last.key(), size)?;
