@@ -39,7 +39,8 @@ figures come from a machine that was busy with other work, or from single runs o
 - [The parser](parser.md), [subqueries inside `EXISTS`](exists.md), [values and expressions](expressions.md), [regular expressions](regular-expressions.md), [SERVICE](federation.md), [stored prefixes and other ordinary input](stored-prefixes.md)
 - [Search by words](search.md), and [filters on text](text-filters.md)
 - [The cause of an error is a type](typed-causes.md)
-- [One order for the pages of a query](paging.md)
+- [One order for the pages of a query](paging.md), and [tops, late pages and long answers](late-pages.md)
+- [Counts without scans](counts.md), and [small named graphs](small-graphs.md)
 - [Slow shards](slow-shards.md), [fifty hogs](hogs.md), and [overload on one node](overload.md)
 - [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
 - [A fault that meets a backlog](backlog.md)
