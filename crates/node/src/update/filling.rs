@@ -81,8 +81,10 @@ impl AnswerSink for Filling<'_> {
             if self.changes_bytes <= room_bytes || node.log().layout().format < StagedChanges::SINCE {
                 return AnswerSink::rows(&mut self.held, rows).await;
             }
-            let step =
-                spool.get_or_try_init(|| Box::pin(Spool::open(node, request.deadline))).await?.new_step();
+            let step = spool
+                .get_or_try_init(|| Box::pin(Spool::open_beside(node, request.held_bytes, request.deadline)))
+                .await?
+                .new_step();
             let blank_nodes = BlankNodes::new(node.env().random.u128());
             self.streamed = Some((step, NextPart { part: Part::default(), blank_nodes }));
             let held = std::mem::replace(&mut self.held, Solutions::new(node, request));

@@ -78,12 +78,9 @@ pub(super) async fn commit(
         }
         None => match node.commit(&write).await {
             // It is too large for one record.
-            Err(error @ Error::OverBudget(_)) if counts != ChangeCounts::default() => {
+            Err(Error::OverBudget(_)) if counts != ChangeCounts::default() => {
                 allowance.release_copies();
-                if !Spool::may_open_beside(node, allowance.request_bytes()) {
-                    return Err(error);
-                }
-                Box::pin(Spool::open(node, write.deadline)).await?
+                Box::pin(Spool::open_beside(node, allowance.request_bytes(), write.deadline)).await?
             }
             outcome => return outcome.map(|(commit, _)| (commit, counts)),
         },

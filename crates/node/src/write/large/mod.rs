@@ -19,9 +19,8 @@ mod staged;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use hexad_log::StagedChanges;
 use hexad_model::{Error, GraphTarget, Id, Quad, Result, TermList};
-use hexad_runtime::{Pool, Task};
+use hexad_runtime::Task;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -67,16 +66,14 @@ pub struct Step {
 }
 
 impl Spool {
-    /// False if [`Spool::open`] is bound to fail for a request that holds so much of the query memory.
-    pub fn may_open_beside(node: &Node, held_bytes: usize) -> bool {
-        let memory = &node.env().memory;
-        node.log().layout().format >= StagedChanges::SINCE
-            && held_bytes + session::memory_bytes(memory) < memory.limit(Pool::Query)
-    }
-
     /// Waits for the node's turn, and opens a load.
     pub async fn open(node: &Arc<Node>, deadline: Instant) -> Result<Self> {
-        let session = AbortOnDrop(Arc::new(Session::open(node, deadline).await?));
+        Self::open_beside(node, 0, deadline).await
+    }
+
+    /// As [`Spool::open`], for a request that holds so much of the query memory. To wait for that would be in vain.
+    pub async fn open_beside(node: &Arc<Node>, held_bytes: usize, deadline: Instant) -> Result<Self> {
+        let session = AbortOnDrop(Arc::new(Session::open(node, held_bytes, deadline).await?));
         let (disk, path) = (node.env().disk.clone(), load_folder(session.0.load).join("lists"));
         let bytes_max = node.settings().spill_bytes_max;
         let create = move || ListFile::create(&disk, path, bytes_max);

@@ -7,13 +7,15 @@ use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, StagedChanges};
 use hexad_model::{Commit, Error, Layout, Result};
 use hexad_runtime::{Memory, Pool, Reservation, Task};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Node;
 use crate::load::Call;
 
 /// A large write holds one part in this many of the query memory.
 const MEMORY_PARTS: usize = 4;
+/// The request's own query may be what holds the memory. An update that keeps failing so by itself is refused for good.
+const MEMORY_WAIT_MAX: Duration = Duration::from_secs(1);
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// It stops waiting this long before its deadline, so that it can still say why, and that nothing changed.
@@ -31,22 +33,32 @@ pub(super) struct Session {
     _turn: OwnedSemaphorePermit,
 }
 
-pub(super) fn memory_bytes(memory: &Memory) -> usize {
-    memory.limit(Pool::Query) / MEMORY_PARTS
+/// Waits for a part of the query memory. Beside the request's own query, or others', it takes less, down to half of that.
+async fn reserve(memory: &Memory, held_bytes: usize) -> Result<Reservation> {
+    let (wanted_bytes, limit) = (memory.limit(Pool::Query) / MEMORY_PARTS, memory.limit(Pool::Query));
+    if held_bytes + wanted_bytes > limit {
+        return Err(Error::OverBudget(
+            "this update needs more memory than a node has for it; split it, or use a bulk load".into(),
+        ));
+    }
+    match memory.try_reserve(Pool::Query, wanted_bytes) {
+        Some(reservation) => Ok(reservation),
+        None => timeout(MEMORY_WAIT_MAX, memory.reserve(Pool::Query, wanted_bytes / 2))
+            .await
+            .map_err(|_| Error::Overloaded("there is no memory for a large update just now".into()))?,
+    }
 }
 
 impl Session {
-    pub async fn open(node: &Arc<Node>, deadline: Instant) -> Result<Self> {
+    pub async fn open(node: &Arc<Node>, held_bytes: usize, deadline: Instant) -> Result<Self> {
         let (env, log) = (node.env(), node.log());
         let require = log.layout().format.require(StagedChanges::SINCE, "an update of this size");
         require.map_err(|error| Error::OverBudget(error.to_string()))?;
         let room = async {
             let turn = node.large_write_turn.clone().acquire_owned().await.expect("it is never closed");
-            Ok::<_, Error>((turn, env.memory.reserve(Pool::Query, memory_bytes(&env.memory)).await?))
+            Ok::<_, Error>((turn, reserve(&env.memory, held_bytes).await?))
         };
-        let busy = |_| {
-            Error::Overloaded("this node is busy with another large update, or has no memory for one".into())
-        };
+        let busy = |_| Error::Overloaded("this node is busy with another large update".into());
         let (_turn, memory) = timeout_at(deadline - LAST_TRY_MARGIN, room).await.map_err(busy)??;
 
         let load = take(node, LoadRecord::Open { token: env.random.u64() }, deadline).await?;
