@@ -174,10 +174,10 @@ impl Members {
     fn test(&self, batch: &Batch, var: Var) -> (Vec<u32>, Vec<u32>) {
         let (set, ids, Range { start, end }) = (&*self.set, batch.column(var), self.range.clone());
         let covers = |id: Id| set.domain.contains(id) & (start <= id) & (id < end);
-        let mut covers_all = true;
+        let (mut covers_all, probe) = (true, set.probe());
         let mut kept = select(&ids, |id| {
             covers_all &= covers(id);
-            set.contains(id)
+            probe.contains(id)
         });
         let mut unknown = if covers_all { Vec::new() } else { select(&ids, |id| !covers(id)) };
         unknown.extend(self.unsettled.iter().flat_map(|(table, _)| table.find(batch)).map(|(row, _)| row));

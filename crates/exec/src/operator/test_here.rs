@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{BUCKETS, Id, Result};
+use hexad_model::{BUCKETS, Id, Result, ShardId};
 
 use super::Site;
 use super::step::{BoxOperator, Input, Need, Operator, Step};
@@ -18,27 +18,40 @@ use crate::rows::{Domain, MemberSet, select};
 
 /// The members of a class at the query's snapshot, for those shards that could give them.
 pub(crate) struct Copies {
-    /// The first has an empty domain.
-    sets: Vec<Arc<MemberSet>>,
-    /// For each bucket, a position in `sets`.
+    /// A shard that gave none has one with an empty domain, and so do the spare places.
+    sets: [Arc<MemberSet>; Test::SHARDS_MAX],
+    /// For each bucket, its shard.
     by_bucket: Box<[u8; BUCKETS]>,
+    /// The tag of the ids that they speak of, if every shard gave one.
+    whole_tag: Option<u64>,
     _grant: Grant,
 }
 
 impl Copies {
-    pub fn new(given: impl Iterator<Item = Arc<MemberSet>>, grant: Grant) -> Self {
-        let (mut sets, mut by_bucket) =
-            (vec![Arc::new(MemberSet::new(Domain::EMPTY))], Box::new([0; BUCKETS]));
-        for (position, set) in (1..=u8::MAX).zip(given) {
-            by_bucket[set.domain.buckets.start.into()..set.domain.buckets.end.into()].fill(position);
-            sets.push(set);
+    pub fn new(tag: u64, given: Vec<(ShardId, Option<Arc<MemberSet>>)>, grant: Grant) -> Self {
+        let (none, mut by_bucket) = (Arc::new(MemberSet::new(Domain::EMPTY)), Box::new([0; BUCKETS]));
+        let whole_tag = given.iter().all(|(_, set)| set.is_some()).then_some(tag);
+        let mut sets = [(); Test::SHARDS_MAX].map(|()| none.clone());
+        for (index, (shard, set)) in given.into_iter().enumerate() {
+            by_bucket[shard.start.into()..shard.end.into()].fill(index as u8);
+            sets[index] = set.unwrap_or_else(|| none.clone());
         }
-        Self { sets, by_bucket, _grant: grant }
+        Self { sets, by_bucket, whole_tag, _grant: grant }
     }
 
     #[inline(always)]
-    fn set_of(&self, id: Id) -> &MemberSet {
-        &self.sets[usize::from(self.by_bucket[id.0 as usize % BUCKETS])]
+    fn shard_of(&self, id: Id) -> usize {
+        usize::from(self.by_bucket[id.0 as usize % BUCKETS]) % Test::SHARDS_MAX
+    }
+
+    fn knows(&self, id: Id) -> bool {
+        self.sets[self.shard_of(id)].domain.contains(id)
+    }
+
+    /// True only if it knows them all.
+    fn knows_all(&self, ids: &[Id]) -> bool {
+        let differences = |tag| ids.iter().fold(0, |bits, id| bits | (id.tag() ^ tag));
+        self.whole_tag.is_some_and(|tag| differences(tag) == 0)
     }
 }
 
@@ -63,22 +76,19 @@ impl<'a> Tester<'a> {
             self.question.extend(ids.get(ids.len() / 2));
             return ids.is_empty().then(Vec::new);
         };
-        let is_known = |id: Id| copies.set_of(id).domain.contains(id);
-        if let Some(members) = self.answer.take() {
-            return Some(select(ids, |id| match is_known(id) {
-                true => copies.set_of(id).contains(id),
-                false => members.binary_search(&id).is_ok(),
-            }));
+        let probes = copies.sets.each_ref().map(|set| set.probe());
+        let contains = |id: Id| probes[copies.shard_of(id)].contains(id);
+        if copies.knows_all(ids) {
+            return Some(select(ids, contains));
         }
-        let mut knows_all = true;
-        let kept = select(ids, |id| {
-            knows_all &= is_known(id);
-            copies.set_of(id).contains(id)
-        });
-        if !knows_all {
-            self.question.extend(ids.iter().filter(|id| !is_known(**id)));
-        }
-        knows_all.then_some(kept)
+        let Some(members) = self.answer.take() else {
+            self.question.extend(ids.iter().filter(|id| !copies.knows(**id)));
+            return None;
+        };
+        Some(select(
+            ids,
+            |id| if copies.knows(id) { contains(id) } else { members.binary_search(&id).is_ok() },
+        ))
     }
 
     pub async fn fetch(&mut self, site: &dyn Site) -> Result<()> {

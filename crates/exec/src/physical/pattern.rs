@@ -47,6 +47,11 @@ pub(crate) struct Test {
     pub rows: u32,
 }
 
+impl Test {
+    /// Every task calls every shard, so a larger cluster never gets one.
+    pub const SHARDS_MAX: usize = 8;
+}
+
 impl Match {
     pub fn prefix_len(&self) -> usize {
         self.places.iter().take_while(|place| !matches!(place, Place::Free(_))).count()

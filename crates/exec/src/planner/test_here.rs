@@ -11,7 +11,6 @@ use crate::worker::CopyClass;
 
 /// Every task calls every shard, and a call costs as much as shipping this many rows.
 const ROWS_PER_CALL: f64 = 6_000.0;
-const SHARDS_MAX: usize = 8;
 /// A larger class takes too long to read again after a flush.
 const MEMBERS_PER_ROW_MAX: f64 = 64.0;
 
@@ -27,7 +26,7 @@ impl Planner<'_> {
     ) -> Option<Test> {
         let (shards, var, header) = (self.shards(), triple.subject.var()?, &self.context.header);
         let calls = fragment.shards(self.near_shard).len() * fragment.branches.len() * (shards - 1);
-        let is_cheaper = (2..=SHARDS_MAX).contains(&shards)
+        let is_cheaper = (2..=Test::SHARDS_MAX).contains(&shards)
             && fragment.rows >= self.tuned(ROWS_PER_CALL) * calls as f64
             && members <= fragment.rows * MEMBERS_PER_ROW_MAX
             && fragment.site() != Site::Home(var)

@@ -61,15 +61,24 @@ impl Bitmap {
     }
 }
 
-/// The positions of the ids that pass a test. It has no branch, which could not be predicted.
+/// The positions of the ids that pass a test.
+///
+/// It first notes 64 outcomes in a word. No branch and no address depends on one then, so the tests' cache misses overlap.
 #[inline(always)]
 pub(crate) fn select(ids: &[Id], mut passes: impl FnMut(Id) -> bool) -> Vec<u32> {
-    let (mut rows, mut kept) = (vec![0; ids.len()], 0);
-    for (row, &id) in ids.iter().enumerate() {
-        rows[kept] = row as u32;
-        kept += usize::from(passes(id));
+    let mut rows = Vec::with_capacity(ids.len());
+    for (ids, start) in ids.chunks(64).zip((0..).step_by(64)) {
+        let mut passed = ids.iter().rev().fold(0, |bits: u64, &id| bits << 1 | u64::from(passes(id)));
+        if passed == u64::MAX {
+            rows.extend(start..start + 64);
+            continue;
+        }
+        rows.extend((0..passed.count_ones()).map(|_| {
+            let bit = passed.trailing_zeros();
+            passed &= passed - 1;
+            start + bit
+        }));
     }
-    rows.truncate(kept);
     rows
 }
 

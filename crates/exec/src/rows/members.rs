@@ -60,6 +60,24 @@ pub(crate) struct MemberSet {
     digest: OnceLock<u128>,
 }
 
+/// A [`MemberSet`] with all that does not depend on the id worked out.
+#[derive(Clone, Copy)]
+pub(crate) struct Probe<'a> {
+    width: u64,
+    base: u64,
+    words: &'a [u64],
+}
+
+impl Probe<'_> {
+    /// The answer means nothing for an id outside the set's domain.
+    #[inline(always)]
+    pub fn contains(self, id: Id) -> bool {
+        let (high, bucket) = (id.0 / BUCKETS as u64, id.0 % BUCKETS as u64);
+        let bit = high.wrapping_mul(self.width).wrapping_add(bucket).wrapping_sub(self.base);
+        self.words[(bit / 64).min(self.words.len() as u64 - 1) as usize] >> (bit % 64) & 1 == 1
+    }
+}
+
 impl MemberSet {
     pub fn new(domain: Domain) -> Self {
         Self { domain, first_word: 0, words: vec![0], digest: OnceLock::new() }
@@ -78,12 +96,13 @@ impl MemberSet {
         })
     }
 
-    /// The answer means nothing for an id outside its domain.
-    #[inline(always)]
-    pub fn contains(&self, id: Id) -> bool {
-        let position = self.domain.position(id);
-        let word = (position / 64).wrapping_sub(self.first_word).min(self.words.len() as u64 - 1);
-        self.words[word as usize] >> (position % 64) & 1 == 1
+    #[inline]
+    pub fn probe(&self) -> Probe<'_> {
+        let (width, first) = (self.domain.width(), self.domain.ids().start.0 / BUCKETS as u64);
+        let base = first
+            .wrapping_mul(width)
+            .wrapping_add(u64::from(self.domain.buckets.start) + 64 * self.first_word);
+        Probe { width, base, words: &self.words }
     }
 
     /// Adds (true) or removes each id that is in its domain. If it must grow, `reserve` is asked for the bytes that it will
@@ -161,7 +180,7 @@ mod tests {
                 }
                 prop_assert!(expected == before || set.digest() != digest);
                 for id in (0..70).flat_map(|counter| (10..15).map(move |bucket| Id::stored(TermKind::Iri, bucket, counter))) {
-                    prop_assert_eq!(set.contains(id), expected.contains(&id));
+                    prop_assert_eq!(set.probe().contains(id), expected.contains(&id));
                 }
             }
         }

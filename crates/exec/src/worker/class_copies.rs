@@ -180,7 +180,7 @@ impl Context {
         };
         let sets = try_join_all((0..shards as ShardIndex).map(ask)).await?;
         grant.reserve_required(sets.iter().flatten().map(|set| set.size_bytes()).sum(), "testing a class")?;
-        Ok(Copies::new(sets.into_iter().flatten(), grant))
+        Ok(Copies::new(tag, self.header.routes.iter().map(|(shard, _)| *shard).zip(sets).collect(), grant))
     }
 
     pub(super) async fn seek_members(&self, test: &Test, mut ids: Vec<Id>) -> Result<Vec<Id>> {
