@@ -13,6 +13,7 @@
 
 mod dictionary_writer;
 mod extras;
+mod fences;
 mod inventory;
 mod run_writer;
 mod sink;
