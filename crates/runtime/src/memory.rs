@@ -8,12 +8,15 @@
 //! Each kind has a bound, but the budget has no room for all those bounds beside full pools. So everything is also
 //! counted in one total. While that is at its ceiling the node is *short*: the cache and queries get nothing beyond a
 //! guaranteed part of their pools, and peers' connections are closed down to theirs.
+//!
+//! The cache may *borrow* a part of what the other pools leave unused. They do not notice: whoever takes memory back
+//! has the cache evict on the spot.
 
 use std::fmt;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicIsize, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
@@ -24,6 +27,11 @@ use tokio::time::sleep;
 const PROCESS_BYTES: usize = 24 << 20;
 /// Of the rest, this much is left for what the allocator holds on to.
 const ALLOCATOR_PERCENT: usize = 20;
+/// The cache may borrow one part in so many of what other pools leave unused. Evicting frees scattered blocks, and so
+/// returns fewer pages than bytes. The allocator's part must cover the difference.
+const LENT_PARTS: usize = 3;
+/// On a smaller node that part has no room to spare.
+const LENDING_BUDGET_BYTES_MIN: usize = 512 << 20;
 /// Anything that is freed may end a shortage, so those who wait for that look again at this interval.
 const SHORTAGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -101,6 +109,8 @@ struct Accounts {
     pools: [Account; 6],
     /// Signed, because two changes of one [`Unpooled`] may arrive here in the other order.
     unpooled_bytes: AtomicIsize,
+    /// See [`Memory::lend_to_cache`].
+    evict: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 #[derive(Clone)]
@@ -120,7 +130,7 @@ impl Memory {
             waiters: AtomicUsize::new(0),
             released: Notify::new(),
         });
-        let accounts = Accounts { pools, unpooled_bytes: AtomicIsize::new(0) };
+        let accounts = Accounts { pools, unpooled_bytes: AtomicIsize::new(0), evict: OnceLock::new() };
         Self { budget_bytes, accounts: Arc::new(accounts) }
     }
 
@@ -136,15 +146,55 @@ impl Memory {
         self.account(pool).used_bytes.load(SeqCst)
     }
 
+    /// Lets [`Pool::Cache`] grow to [`Self::cache_allowance`]. `evict` is called, from any thread that reserves memory of another pool,
+    /// when it has more than that.
+    pub fn lend_to_cache(&self, evict: impl Fn() + Send + Sync + 'static) {
+        if self.budget_bytes >= LENDING_BUDGET_BYTES_MIN {
+            self.accounts.evict.get_or_init(|| Box::new(evict));
+        }
+    }
+
+    /// The cache's limit, and what it may borrow now.
+    pub fn cache_allowance(&self) -> usize {
+        let is_lent = |pool: &Pool| *pool != Pool::Cache && self.accounts.evict.get().is_some();
+        let lent = || Pool::ALL.into_iter().filter(is_lent);
+        let (limit_bytes, used_bytes): (usize, usize) =
+            (lent().map(|it| self.limit(it)).sum(), lent().map(|it| self.used(it)).sum());
+        // What no pool holds has room of its own up to a point.
+        let excess_bytes = self.unpooled_bytes().saturating_sub(PROCESS_BYTES);
+        self.limit(Pool::Cache)
+            + (limit_bytes.saturating_sub(used_bytes) / LENT_PARTS).saturating_sub(excess_bytes)
+    }
+
+    /// To be called after anything but the cache has grown.
+    fn recall_loan(&self) {
+        let used_bytes = self.used(Pool::Cache);
+        if used_bytes > self.limit(Pool::Cache)
+            && used_bytes > self.cache_allowance()
+            && let Some(evict) = self.accounts.evict.get()
+        {
+            evict();
+        }
+    }
+
+    fn unpooled_bytes(&self) -> usize {
+        self.accounts.unpooled_bytes.load(SeqCst).max(0).unsigned_abs()
+    }
+
     /// What all pools hold, and all that is [`Unpooled`].
     pub fn total_bytes(&self) -> usize {
         let pooled_bytes: usize = Pool::ALL.into_iter().map(|pool| self.used(pool)).sum();
-        pooled_bytes + self.accounts.unpooled_bytes.load(SeqCst).max(0).unsigned_abs()
+        pooled_bytes + self.unpooled_bytes()
     }
 
     /// Whether `more_bytes` would take the total beyond its ceiling, which is the budget less the allocator's part.
     pub fn is_short_of(&self, more_bytes: usize) -> bool {
-        self.total_bytes().saturating_add(more_bytes) > pooled_bytes(self.budget_bytes) + PROCESS_BYTES
+        let wanted_bytes = self.total_bytes().saturating_add(more_bytes);
+        let ceiling_bytes = pooled_bytes(self.budget_bytes) + PROCESS_BYTES;
+        // What the cache has borrowed can be had back.
+        let loan_bytes =
+            || self.used(Pool::Cache).min(self.cache_allowance()).saturating_sub(self.limit(Pool::Cache));
+        wanted_bytes > ceiling_bytes && wanted_bytes > ceiling_bytes + loan_bytes()
     }
 
     /// Whether the pool must do without `more_bytes` because of what the rest of the node holds.
@@ -274,6 +324,14 @@ impl Reservation {
         self.try_overdraw(bytes, 0)
     }
 
+    /// As [`Self::try_grow`], for the cache, which may borrow.
+    #[must_use]
+    pub fn try_borrow(&mut self, bytes: usize) -> bool {
+        assert_eq!(self.pool, Pool::Cache);
+        let loan_bytes = self.memory.cache_allowance() - self.memory.limit(Pool::Cache);
+        self.try_overdraw(bytes, loan_bytes)
+    }
+
     /// Adds `bytes`, unless that takes the pool more than `overdraft_bytes` over its limit.
     #[must_use]
     pub fn try_overdraw(&mut self, bytes: usize, overdraft_bytes: usize) -> bool {
@@ -303,6 +361,9 @@ impl Reservation {
         self.bytes += bytes;
         if self.is_overhead {
             self.memory.account(self.pool).overhead_bytes.fetch_add(bytes, SeqCst);
+        }
+        if self.pool != Pool::Cache && bytes > 0 {
+            self.memory.recall_loan();
         }
     }
 

@@ -4,6 +4,8 @@
 //! a hit is an array index and a reference count. Eviction is CLOCK over a queue of the filled slots. A page
 //! is charged until its last reader lets go, whether or not it is still in its cache slot.
 //!
+//! It may borrow from the pools that are idle, and evicts at once when they want their memory back.
+//!
 //! A full cache keeps only one in eight of the blocks that are read (after Qureshi and others, 2007). Joins
 //! sweep ranges that are larger than the cache, and keeping every block would replace each before its next use.
 //! A block that is used often still gets in soon, and one that passes by takes no lock and evicts nothing.
@@ -29,6 +31,8 @@ const SWEEP_LEN_MIN: usize = 1024;
 const KEPT_ONE_IN: u64 = 8;
 /// It counts as full with less than this part of it free.
 const FULL_BELOW_PARTS: usize = 16;
+/// It gives back this part of it more than it must.
+const REPAID_PARTS: usize = 256;
 /// Bloom filters may take this part of it.
 const FILTERS_PART: usize = 8;
 
@@ -64,6 +68,17 @@ impl Drop for FilterCharge {
 struct Queue {
     slots: VecDeque<(Weak<dyn Evict>, usize)>,
     len_after_sweep: usize,
+}
+
+impl Queue {
+    /// Moves CLOCK's hand past one slot.
+    fn advance(&mut self) {
+        if let Some((slots, index)) = self.slots.pop_front()
+            && slots.upgrade().is_some_and(|slots| !slots.try_evict(index))
+        {
+            self.slots.push_back((slots, index));
+        }
+    }
 }
 
 #[repr(C)]
@@ -172,6 +187,14 @@ impl Cache {
         }))
     }
 
+    /// Has it borrow from the pools that are idle. Only one cache of a node may.
+    #[must_use]
+    pub fn borrowing(self) -> Self {
+        let weak = Arc::downgrade(&self.0);
+        self.0.memory.lend_to_cache(move || weak.upgrade().map(Self).iter().for_each(Self::repay));
+        self
+    }
+
     pub(crate) fn piece_bytes_min(&self) -> u64 {
         self.0.piece_bytes_min
     }
@@ -220,16 +243,26 @@ impl Cache {
         let mut charge = self.0.memory.empty(Pool::Cache);
         // Two rounds: the first may only clear the marks.
         for _ in 0..2 * queue.slots.len() {
-            if charge.try_grow(bytes) {
+            if charge.try_borrow(bytes) {
                 return charge;
             }
-            let Some((slots, index)) = queue.slots.pop_front() else { break };
-            if slots.upgrade().is_some_and(|slots| !slots.try_evict(index)) {
-                queue.slots.push_back((slots, index));
-            }
+            queue.advance();
         }
         charge.force_grow(bytes);
         charge
+    }
+
+    /// Evicts what it may no longer borrow, and some more, so that a pool that grows in small steps does not come back at each.
+    fn repay(&self) {
+        let (memory, queue) = (&self.0.memory, &mut *self.0.queue.lock());
+        let (allowance, limit) = (memory.cache_allowance(), memory.limit(Pool::Cache));
+        let bytes_max = allowance - (allowance - limit).min(limit / REPAID_PARTS);
+        for _ in 0..2 * queue.slots.len() {
+            if memory.used(Pool::Cache) <= bytes_max {
+                return;
+            }
+            queue.advance();
+        }
     }
 
     /// Takes a block whose slot was found empty, and may keep it there. A long one always has room made for it.
@@ -240,7 +273,7 @@ impl Cache {
         value: T,
         heap_bytes: usize,
     ) -> Arc<Page<T>> {
-        let (used, limit) = (self.0.memory.used(Pool::Cache), self.0.memory.limit(Pool::Cache));
+        let (used, limit) = (self.0.memory.used(Pool::Cache), self.0.memory.cache_allowance());
         // Multiples of the golden ratio, which fall in with no period of the reader's.
         let draw = self.0.misses.fetch_add(1, Relaxed).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         let bytes = Page::<T>::size_bytes(heap_bytes);
@@ -306,5 +339,23 @@ mod tests {
             slots.get(index).unwrap_or_else(|| cache.offer(&slots, index, index, 4096));
         }
         assert!(cache.misses() < 7 * blocks as u64, "{} misses of {blocks} blocks", cache.misses());
+    }
+
+    #[test]
+    fn it_borrows_what_is_idle_and_every_other_pool_still_gets_all_of_its_own() {
+        let memory = Memory::new(512 << 20);
+        let (cache, slots) = (Cache::new(&memory).borrowing(), CacheSlots::new(100_000));
+        (0..100_000).for_each(|index| _ = cache.offer(&slots, index, index, 4096));
+        assert!(
+            (3 * memory.limit(Pool::Cache) / 2..=memory.cache_allowance())
+                .contains(&memory.used(Pool::Cache))
+        );
+
+        let mut held = Vec::new();
+        for pool in [Pool::Memtable, Pool::Client, Pool::Log, Pool::Background, Pool::Query] {
+            held.push(memory.try_reserve(pool, memory.limit(pool)).unwrap());
+            assert!(memory.used(Pool::Cache) <= memory.cache_allowance() && !memory.is_short_of(0));
+        }
+        assert_eq!(memory.cache_allowance(), memory.limit(Pool::Cache));
     }
 }

@@ -1,7 +1,7 @@
 //! Bloom filters over the keys of a young run or a memtable, so that a scan can skip it, or search it for fewer keys.
 //!
 //! All bits of a key are in one word (a *register-blocked* filter; Lang and others, 2019), so a test is one read.
-//! Filters are kept in memory only. A run that was written before the node started has none, until it is merged.
+//! Filters are kept in memory only. Those of runs from before the node started are [made again](crate::refilter).
 
 use hexad_model::{Id, Order};
 use hexad_runtime::prefetch;

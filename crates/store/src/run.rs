@@ -13,7 +13,7 @@
 //! What an input has below its *floor* is in the output, and nobody reads it again. Every key still has its versions in order
 //! of age along the list, so readers need not know that a merge is under way.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hexad_model::{Bucket, Commit, GraphTarget, Order};
 use smallvec::SmallVec;
@@ -34,7 +34,7 @@ pub(crate) struct IndexRun {
     /// For each piece, its last key and how much of the run there is up to its end.
     ends: SmallVec<[(Key, Rank); 1]>,
     pub floor: Option<Key>,
-    filter: Option<Arc<RunFilter>>,
+    filter: OnceLock<Arc<RunFilter>>,
 }
 
 /// A run's Bloom filter. It cannot be evicted, and counts against the cache.
@@ -65,12 +65,18 @@ impl IndexRun {
             *end = *end + piece.table.end();
             Some((piece.table.index_pages().last()?, *end))
         });
+        let filter = filter.map_or_else(OnceLock::new, OnceLock::from);
         Self { order: pieces[0].order, summary, ends: ends.collect(), pieces, floor, filter }
     }
 
     #[inline]
     pub fn filter(&self) -> Option<&Filter> {
-        self.filter.as_ref().map(|held| &held.filter)
+        self.filter.get().map(|held| &held.filter)
+    }
+
+    /// Gives it a filter of all its keys, unless it has one.
+    pub fn set_filter(&self, filter: RunFilter) {
+        self.filter.get_or_init(|| Arc::new(filter));
     }
 
     /// The position of the first piece that ends at or after `key`, or the number of pieces.
@@ -175,7 +181,7 @@ impl Run {
 
     /// What is left of it from `floor` on.
     pub fn above(&self, floor: Key) -> Option<Self> {
-        let filter = if let Self::Index(run) = self { run.filter.clone() } else { None };
+        let filter = if let Self::Index(run) = self { run.filter.get().cloned() } else { None };
         Self::new(self.pieces(), self.floor().max(Some(floor)), filter)
     }
 

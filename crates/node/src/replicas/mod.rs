@@ -131,7 +131,7 @@ impl Replicas {
             peers: peers.clone(),
             settings: settings.clone(),
             zone: zone.to_owned(),
-            cache: Cache::with_piece_bytes_min(&env.memory, settings.piece_bytes_min),
+            cache: Cache::with_piece_bytes_min(&env.memory, settings.piece_bytes_min).borrowing(),
             held: RwLock::default(),
             next_generation: AtomicU64::new(generation),
             report_wanted: Notify::new(),

@@ -171,6 +171,7 @@ async fn keep_counts_current(shared: &Shared, replica: &Replica, store: &Arc<Sha
 }
 
 async fn keep_scrubbing(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
+    refilter(shared, store).await;
     let mut scrub = Scrub::default();
     loop {
         let store = store.clone();
@@ -190,5 +191,15 @@ async fn keep_scrubbing(shared: &Shared, replica: &Replica, store: &Arc<ShardSto
             Err(error) => shared.quarantine(replica, &error),
         }
         sleep(shared.settings.flush_interval * SCRUB_REST_FLUSHES).await;
+    }
+}
+
+/// Queries only gain from it, and the scrub that follows finds whatever made it fail.
+async fn refilter(shared: &Shared, store: &Arc<ShardStore>) {
+    let mut unfinished = Some(store.refilter()).filter(|pass| !pass.is_done());
+    while let Some(mut pass) = unfinished {
+        let store = store.clone();
+        let step = move || (store.refilter_step(&mut pass).is_ok() && !pass.is_done()).then_some(pass);
+        unfinished = shared.env.tasks.blocking_in_background(step).await;
     }
 }

@@ -243,6 +243,11 @@ impl History {
     }
 
     fn check(&mut self, snapshot: &Snapshot, quads: &Quads) {
+        // Those of loads and of reopened stores, perhaps in the middle of a merge.
+        let mut pass = self.store.refilter();
+        while snapshot.at().is_multiple_of(3) && !pass.is_done() {
+            self.store.refilter_step(&mut pass).unwrap();
+        }
         let order = Order::ALL[self.random.random_range(0..6)];
         check_order(snapshot, quads, order, &mut self.random);
         check_each_graph(snapshot, quads, order);

@@ -392,3 +392,35 @@ fn a_scan_of_a_small_graph_decodes_little_of_the_large_run_that_it_shares() {
         }
     });
 }
+
+#[test]
+fn after_a_restart_young_runs_get_their_filters_back_and_are_not_read_for_keys_that_they_lack() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let (store, mut quads) = (open(&env), Quads::default());
+        for commit in 1..=5 {
+            let changes = numbered_commit(commit, 3_000);
+            store.apply(commit, &changes).unwrap();
+            store.flush().unwrap();
+            quads.apply(&changes);
+        }
+        drop(store);
+        let absent = [[Id(0); 3]];
+        let blocks_read = |refilters: bool| {
+            let cache = Cache::new(&env.memory);
+            let store = ShardStore::open(&env, "shard", WHOLE, &cache).unwrap();
+            let mut pass = store.refilter();
+            while refilters && !pass.is_done() {
+                store.refilter_step(&mut pass).unwrap();
+            }
+            let snapshot = store.snapshot(5).unwrap();
+            assert!(scan(&snapshot, Order::Spo, 1, &absent, 10).unwrap().is_empty());
+            let misses = cache.misses();
+            Order::ALL
+                .into_iter()
+                .for_each(|order| check_order(&snapshot, &quads, order, &mut StdRng::seed_from_u64(3)));
+            misses
+        };
+        assert_eq!([false, true].map(blocks_read), [5, 1]);
+    });
+}
