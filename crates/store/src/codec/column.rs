@@ -90,12 +90,6 @@ impl Column {
         (self.bits == 0 && self.slope == 0 && self.frequent_offset.is_none()).then_some(self.base)
     }
 
-    /// Where its codes begin in the block.
-    #[inline(always)]
-    pub fn offset(&self) -> usize {
-        self.codes_offset as usize
-    }
-
     #[inline(always)]
     fn has_clusters(&self) -> bool {
         self.low_bits < self.bits

@@ -35,7 +35,6 @@ const SEARCH_LANES: usize = 4;
 /// With more keys than this in a block, or with no more values than this, a whole column is prefetched.
 const PREFETCHED_KEYS_MAX: usize = 6;
 const SHORT_COLUMN_LEN: u16 = 128;
-const SHORT_LEVELS_BYTES: usize = 512;
 const HITS_PER_ROUND: usize = 32;
 
 pub(crate) struct IndexBlock {
@@ -196,7 +195,6 @@ impl IndexBlock {
         self.first_start(first)..self.first_start(first + 1)
     }
 
-    #[inline(always)]
     fn entries_of(&self, second: usize) -> Range<usize> {
         self.second_start(second)..self.second_start(second + 1)
     }
@@ -205,10 +203,6 @@ impl IndexBlock {
     #[inline]
     pub fn prefetch_join(&self, prefix_len: usize, keys: &[[Id; 3]]) {
         let bytes = &*self.bytes;
-        // The upper levels lie together at the start, and are mostly so short that working out less of them takes longer.
-        if self.second_count > 1 && self.thirds.offset() <= SHORT_LEVELS_BYTES {
-            return prefetch(bytes.as_ptr(), self.thirds.offset());
-        }
         let ask = |column: &Column, count: u16, level: usize, starts: Option<&Column>| {
             if keys.len() > PREFETCHED_KEYS_MAX || count <= SHORT_COLUMN_LEN {
                 column.prefetch(bytes, 0..count.into());
@@ -252,21 +246,6 @@ impl IndexBlock {
                 self.seconds.prefetch(bytes, seconds.clone());
                 found_and_ask(position, self.second_start(seconds.start)..self.second_start(seconds.end));
             });
-        }
-        // A hop along one predicate, in a block that has no other.
-        if let (2, Some(first), Some(last_key)) = (prefix_len, self.firsts.constant(), keys.last())
-            && (keys[0][0].0, last_key[0].0) == (first, first)
-        {
-            return intersect(
-                &self.seconds,
-                bytes,
-                0..self.second_count.into(),
-                keys,
-                1,
-                |position, second| {
-                    found_and_ask(position, self.entries_of(second));
-                },
-            );
         }
         // Mostly all keys share their leading columns, and each of these loops runs once.
         for (start, keys) in groups(keys, 0) {
@@ -456,16 +435,6 @@ fn intersect(
     mut found: impl FnMut(usize, usize),
 ) {
     if range.is_empty() {
-        return;
-    }
-    if keys.len() < SEARCH_LANES {
-        let search = column.search(bytes, range);
-        for (position, key) in keys.iter().enumerate() {
-            let [(index, value)] = search.run([key[level].0]);
-            if value == key[level].0 {
-                found(position, index);
-            }
-        }
         return;
     }
     let mut position = 0;

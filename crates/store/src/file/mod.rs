@@ -13,7 +13,6 @@
 
 mod dictionary_writer;
 mod extras;
-mod fences;
 mod inventory;
 mod run_writer;
 mod sink;

@@ -13,7 +13,6 @@ use hexad_model::Result;
 use hexad_runtime::prefetch;
 use smallvec::SmallVec;
 
-use super::fences::{WINDOW, count_before};
 use super::table::{IndexPage, Table};
 use crate::cache::Page;
 use crate::codec::Block;
@@ -21,10 +20,8 @@ use crate::entry::{Key, gallop, precedes, share_prefix};
 
 /// About as many misses as a core can have in flight.
 pub(crate) const GROUP_BLOCKS: usize = 16;
-/// With more keys than this in one index page, all of its directory is fetched.
+/// With more keys than this in one index page, all of its directory is fetched and searched from left to right.
 const SPARSE_KEYS_MAX: usize = 8;
-/// A block is asked for once so many more have been located, by when its slot has arrived. The waits then overlap the work.
-const SLOT_LAG: usize = 5;
 
 /// A block, and the keys that may have entries in it.
 pub(crate) struct Visit<B: Block> {
@@ -37,6 +34,9 @@ pub(crate) struct Visit<B: Block> {
 /// An index page, and the keys that may have entries in its blocks.
 struct PageVisit<B: Block> {
     page: Arc<Page<IndexPage<B>>>,
+    /// What its keys lie between, for a guess at their blocks.
+    low: Key,
+    high: Key,
     cursor: Cursor,
     is_sparse: bool,
 }
@@ -128,9 +128,11 @@ impl<B: Block> Sweep<B> {
                 continue;
             }
             let key = key_at(visit.cursor.keys.start);
-            let from =
-                if visit.is_sparse || from == 0 { from.max(visit.page.fences.skipped(&key)) } else { from };
-            let index = from + count_before(&lasts[from..], &key);
+            let index = if visit.is_sparse || from == 0 {
+                search_from(lasts, guess(lasts.len(), &visit.low, &visit.high, &key), &key).max(from)
+            } else {
+                from + gallop(&lasts[from..], |last| precedes(last, &key))
+            };
             let mut dealt = visit.cursor.deal(index, &lasts[index], key_at, count_through, prefix_len);
             if let Some(first) = B::first_key(&lasts[index]) {
                 dealt.start += gallop(&keys[dealt.clone()], |key| precedes(&key_of(key), &first));
@@ -138,12 +140,7 @@ impl<B: Block> Sweep<B> {
             if !dealt.is_empty() {
                 visit.page.slots.prefetch_slot(index);
                 located.push((self.current, index, dealt));
-                let has_long_block = visit.page.has_long_block;
-                if let Some((page, index, _)) = located.len().checked_sub(SLOT_LAG + 1).map(|it| &located[it])
-                {
-                    self.pages[*page].page.slots.prefetch_page(*index);
-                }
-                if has_long_block {
+                if visit.page.has_long_block {
                     break;
                 }
             }
@@ -189,16 +186,18 @@ impl<B: Block> Sweep<B> {
         for (index, keys) in located {
             let page = table.index_page(index)?;
             let blocks = page.lasts();
+            let (low, high) =
+                (*index.checked_sub(1).map_or(&blocks[0], |previous| &lasts[previous]), lasts[index]);
             let is_sparse = keys.len() <= SPARSE_KEYS_MAX;
             if is_sparse {
                 for key in keys.clone() {
-                    let window = blocks.as_ptr().wrapping_add(page.fences.skipped(&key_at(key)));
-                    prefetch(window, WINDOW * size_of::<Key>());
+                    let block = guess(blocks.len(), &low, &high, &key_at(key)).saturating_sub(1);
+                    prefetch(blocks.as_ptr().wrapping_add(block), 3 * size_of::<Key>());
                 }
             } else {
                 prefetch(blocks.as_ptr(), size_of_val(blocks));
             }
-            self.pages.push(PageVisit { page, cursor: Cursor { keys, next_page: 0 }, is_sparse });
+            self.pages.push(PageVisit { page, low, high, cursor: Cursor { keys, next_page: 0 }, is_sparse });
         }
         Ok(!self.pages.is_empty())
     }
@@ -211,8 +210,7 @@ impl<B: Block> Sweep<B> {
         visits: &mut Vec<Visit<B>>,
     ) -> Result<()> {
         let index_page = |page: usize| &*self.pages[page].page;
-        let last = &located[located.len().saturating_sub(SLOT_LAG)..];
-        last.iter().for_each(|(page, index, _)| index_page(*page).slots.prefetch_page(*index));
+        located.iter().for_each(|(page, index, _)| index_page(*page).slots.prefetch_page(*index));
         let mut blocks: SmallVec<[_; GROUP_BLOCKS]> =
             located.iter().map(|(page, index, _)| index_page(*page).slots.get(*index)).collect();
         let mut end = 0;
@@ -233,4 +231,29 @@ impl<B: Block> Sweep<B> {
         }
         Ok(())
     }
+}
+
+/// Which of `len` blocks between `low` and `high` is likely to hold `key`. Ids are spread evenly by their hash
+/// buckets, so this is a good start, which spares the cache misses of a binary search.
+#[inline]
+fn guess(len: usize, low: &Key, high: &Key, key: &Key) -> usize {
+    let column = (0..3).find(|column| low[*column] != high[*column]).unwrap_or(0);
+    let [offset, span] = [key, high].map(|key| key[column].saturating_sub(low[column]) as f32);
+    ((offset / span * len as f32) as usize).min(len - 1)
+}
+
+/// The first of `lasts` at or after `key`, found by galloping from `guess` in either direction.
+#[inline]
+fn search_from(lasts: &[Key], guess: usize, key: &Key) -> usize {
+    let is_before = |last: &Key| precedes(last, key);
+    if is_before(&lasts[guess]) {
+        return guess + 1 + gallop(&lasts[guess + 1..], is_before);
+    }
+    let (mut end, mut step) = (guess, 1);
+    while end >= step && !is_before(&lasts[end - step]) {
+        end -= step;
+        step *= 2;
+    }
+    let start = (end + 1).saturating_sub(step);
+    start + lasts[start..end].partition_point(is_before)
 }

@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::fences::Fences;
 use super::{Extent, GROUP_BLOCKS, corrupt};
 use crate::cache::{Cache, CacheSlots, Page};
 use crate::codec::{Block, IndexBlock, LONG_BYTES};
@@ -129,7 +128,6 @@ impl Directory {
 pub(super) struct IndexPage<B: Block> {
     blocks: Directory,
     pub slots: CacheSlots<B>,
-    pub fences: Fences,
     pub has_long_block: bool,
     pub shared: Arc<B::Shared>,
 }
@@ -213,8 +211,7 @@ impl<B: Block> Table<B> {
             }
         };
         let has_long_block = blocks.longest_page_bytes() > LONG_BYTES;
-        let fences = Fences::new(&blocks.lasts);
-        Ok(IndexPage { slots: CacheSlots::new(blocks.len()), blocks, fences, has_long_block, shared })
+        Ok(IndexPage { slots: CacheSlots::new(blocks.len()), blocks, has_long_block, shared })
     }
 
     #[inline]

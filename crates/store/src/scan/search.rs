@@ -13,9 +13,6 @@ use crate::run::IndexRun;
 
 /// A memtable is searched until it has this many hits in hand.
 const MEMTABLE_HITS: usize = 256;
-/// While a block is searched, the columns of this many more are on their way. Asking for a whole group at once would stall the
-/// core until most had arrived.
-const BLOCKS_AHEAD: usize = 5;
 
 /// Entries that match one key. There is at least one.
 #[derive(Clone, Copy)]
@@ -103,12 +100,11 @@ impl RunSearch {
                 continue;
             }
             self.adopted_stamp = piece.adopted_stamp();
-            let ask =
-                |visit: &Visit<IndexBlock>| visit.block.prefetch_join(prefix_len, &keys[visit.keys.clone()]);
-            self.visits.iter().take(BLOCKS_AHEAD).for_each(ask);
+            for visit in &self.visits {
+                visit.block.prefetch_join(prefix_len, &keys[visit.keys.clone()]);
+            }
             hits.reserve(keys.len().min(BLOCK_ENTRIES_MAX));
             for (index, Visit { block, keys: visiting, .. }) in self.visits.iter().enumerate() {
-                self.visits.get(index + BLOCKS_AHEAD).into_iter().for_each(ask);
                 let mut within = 0..block.len();
                 if let Some(bounds) = &request.bounds {
                     within = block.rank(&bounds.start).1..block.rank(&bounds.end).1;
