@@ -72,3 +72,22 @@ all the time. It should be tried again on a machine whose memory can be limited.
 A pool of reused buffers was not built, because the profile leaves it little. Of the reads' 40,000 samples, the kernel took over 21,000 to find and copy pages, checksums
 2,800, and clearing new buffers 950. Checksums now use the processor's widest instructions. With that, and with all runs in the new format,
 the first row is 1.17. **The target of twice the highest rate is not met by the store.**
+
+## Lending, filters and small pieces
+
+Two nodes with 100 million triples, 1 GB each, served one chain at a time. The builds ran side by side on a busy machine, once. **The operating system had all files in memory,** since I could not limit its page cache.
+
+| CPU for a query, ms | gene to trials | gene to disease | evidence count | all paths |
+| --- | --- | --- | --- | --- |
+| 512 MiB | 19.0 | 11.9 | 15.7 | 119 |
+| the same, and the cache borrows | 13.4 | 8.5 | 14.7 | 110 |
+| 128 MiB, before [classes were cached](chains.md) | 67 | 22 | 48 | 248 |
+| the same, after | 60 | 21 | 34 | 267 |
+| that, over the cost with 4 GiB | 4.2 | 2.9 | 3.6 | 5.2 |
+
+**So the target of twice the cached CPU is missed,** even before any read waits for a disk.
+
+- **The cache borrows a third of what the other pools leave unused.** That about doubles it at 512 MiB, where the larger node's peak went from 208 MB to 288. Whoever takes memory back has the cache evict on the spot, so no other pool ever gets less.
+  A third, because evicting returns fewer pages than bytes, and because the allocator turns slow at 70% of the budget. A smaller node does not lend. If one limit covers the page cache too, the loan comes out of that, and the first table says to expect no gain.
+- **Bloom filters are [made again](../crates/store/src/refilter.rs) after a start,** from the young runs. Storing them would add to every flush and merge. A look-up of an absent key in five runs reads one block again, and not five. Its gain in CPU was not measured.
+- **Checksums of smaller pieces were not built.** At 128 MiB, copying, clearing and checking the bytes are 21% of the CPU, and finding the pages and calling the kernel about as much. A seek would need the block's head and then a piece, so two calls to save part of the first share.
