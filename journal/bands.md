@@ -22,7 +22,8 @@ The builds ran in turn, without link-time optimisation, for 10 s after 20 s of w
 | over the mean | 1.43, 1.41, 1.29 | 1.74, 1.54, 1.85 | 1.80, 1.62, 1.88 |
 | the busiest of all over the mean | 3.8, 4.6, 4.4 | 8.8, 10.2, 9.6 | 10.4, 11.0, 10.2 |
 
-The host was busy during the first run of bca937f, which flatters the first ratio. These ratios include all that changed since bca937f.
+The host was busy during the first run of bca937f, which flatters the first ratio. These ratios include all that changed since bca937f. Hashing was not run at this width on the same build.
+By themselves, on 133 nodes of a busy machine and mix seeds 1 and 2, bands for IRIs took a query from 16.6 and 20.0 ms to 12.6 and 12.3, and with literals to 10.7 and 9.1. Those runs had earlier widths.
 
 The busiest of all is a voter, at about 0.1 of a core throughout: the leader confirms every query's snapshot. That is not work that bands move, and it stops growing at [2,000 a second](thin-shell.md#confirming-the-snapshot).
 
@@ -41,6 +42,17 @@ The busiest of all is a voter, at about 0.1 of a core throughout: the leader con
 | the main mix: messages | 446 | 209 | 162 |
 
 Round trips fall only where a stage now fits into direct calls. A look-up by IRI takes 3, and one by a literal 4, as before.
+
+## Six nodes
+
+Bands do nothing for two shards. These are rough figures for the same build without them: 10 million triples, four cores of a machine that was two to six times oversubscribed, in turn with bca937f.
+
+| over bca937f | CPU for a query | messages |
+| --- | --- | --- |
+| the varied mix at 200/s | 0.80, 1.26, 0.65 | 0.85, 0.81, 0.83 |
+| its short queries at 400/s | 0.72, 0.60, 0.65 | 0.81, 0.78, 0.78 |
+
+A short query made 44 system calls at 300 a second and 29 at 2,000, with those of idle nodes. A profile at 133 shards is flat: a third is the kernel, and no function of ours has over 0.6%.
 
 ## Real data
 
