@@ -35,15 +35,30 @@ An erasure has nothing more to do than rewrite the piece: the file names its pie
 
 One node of 4 GiB with 30 million triples, on four cores of a busy machine, least of four runs. The files take 56 MB beside 647 MB of runs (8.6%), and 2.1 s of CPU to build.
 A search for a prefix or for three words takes 1 to 3 ms of CPU. One for a word that 69,431 triples have takes 125 ms.
+Loading that graph took about 55 s of the loader's and the generator's CPU, so three replicas' word files add about 11%, after the load has ended.
+Under 50,000 written triples a second for 150 s, the functions that build word files had 6% of the node's samples, or 8% with all sorting.
+
+For 300 million triples, only their 39.6 million with strings were loaded, which gives the same word files, on two nodes of 8 GiB that shared four cores. With `scripts/search`, least of five, cached:
+
+| search, with a limit of 10 | ms | ms of CPU |
+| --- | --- | --- |
+| `rdfs:label "chlobenpra*"` | 4.5 | 4.5 |
+| the same before any word file is built | 891 | 2,683 on one node |
+| `rdfs:label "sulphe* kinase 7"` | 8.7 | 10.6 |
+| `lg:title "placebo cardiac renal"` | 8.8 | 15 |
+| `lg:title "cancer"` | 345 | 678 |
+
+A node's files had 264 MB. That is 1.8 bytes for each triple of the whole graph, but 23% of this store, which has nothing but strings.
 
 ## What went wrong
 
 - The first version wrote a file for pieces that had only IRIs. A test that damages any file of a replica found those.
 - The same test showed that nothing scrubbed word files. Damage cost no answer, but the first search after it would have scanned.
 - Building spent 44% of its time in the hash table, waiting for memory. Looking words up 256 at a time took it from 2.37 to 2.08 s for 30 million triples (one run each).
+- Word files waited 20 s for merges, so as not to be built twice. But a large merge replaces indexed pieces, and with 70 MB of those waiting the first search above took 126 ms. Beyond 16 MiB they no longer wait. That change has not been timed.
 - An update whose earlier operations have changed anything does not use the index, since its new terms are in no dictionary.
 
 ## Not done
 
 A common word costs about a microsecond for each triple that has it, even with a limit, since all are scored. Keeping each string's length in the file would let a limit skip most. Gaps are varints; bit-packing them
-should bring a store of nothing but labels, such as the Mondo file, from 17% to under 15%.
+would help stores of nothing but strings, such as the Mondo file at 17%.

@@ -14,6 +14,8 @@ use super::{Replica, Replicas, Shared};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A merge that is under way may be about to replace the piece, so it is given this long to end.
 const MERGE_WAIT_MAX: Duration = Duration::from_secs(20);
+/// But a large merge replaces pieces that had word files, and scanning this much takes tens of milliseconds.
+const WAITING_BYTES_MAX: u64 = 16 << 20;
 /// A bulk load needs the cores and the disk, and is followed by merges.
 const LOAD_WAIT_MAX: Duration = Duration::from_secs(600);
 const RETRY_GAP: Duration = Duration::from_secs(30);
@@ -58,9 +60,11 @@ pub(super) async fn keep_indexing(shared: &Shared, replica: &Replica, store: &Ar
 }
 
 fn must_wait(shared: &Shared, store: &ShardStore, waited: Duration) -> bool {
+    let (unindexed_bytes, word_bytes) = store.unindexed_and_word_bytes();
+    let has_slowed_searches = word_bytes > 0 && unindexed_bytes > WAITING_BYTES_MAX;
     waited < POLL_INTERVAL
         || (waited < LOAD_WAIT_MAX && !shared.log.layout().loads.is_empty())
-        || (waited < MERGE_WAIT_MAX && store.needs_compaction())
+        || (waited < MERGE_WAIT_MAX && !has_slowed_searches && store.needs_compaction())
 }
 
 async fn run(
