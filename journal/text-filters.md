@@ -24,7 +24,7 @@ CPU milliseconds on one node with 30 million triples and 711,576 labels, least o
 
 ## Why a substring misses the tenth
 
-The estimate was 35 ns a row, and it is 65 to 75. Matching is under 10 of those. The rest is finding the term: a predicate's objects come in the order of their counters and the dictionary is in the order of buckets, so a batch of
+The estimate was 35 ns a row, and it is 65 to 75. By its count of instructions, matching should be under 10 of those. The rest seems to be finding the term: a predicate's objects come in the order of their counters and the dictionary is in the order of buckets, so a batch of
 65,536 rows has 32 terms in each block that it visits, among other predicates' terms, and nearly each is a miss in the processor's caches. Change 2 is within the noise. Long texts are bound by the bytes themselves.
 
 Two ways remain, and neither was built. Scanning the word files' vocabulary for a substring would read 2.6 million words here, in an estimated 25 ms, but cannot serve `STR`. Reading a predicate's objects in the dictionary's order would need another ordering.
