@@ -1,22 +1,27 @@
 //! The counts that a store was lately asked for, each as of some commit.
 //!
 //! What a shard holds at a commit never changes, so such a count stays true through flushes and merges. It is of use for as long
-//! as that commit can still be read, and no clear lies between it and a snapshot.
+//! as that commit can still be read, and the clears between it and a snapshot are of small graphs.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use hexad_model::{Commit, GraphTarget, Id, Result};
+use hexad_model::{Commit, GraphTarget, Id, Order, Result, Side};
 use hexad_runtime::{Pool, Reservation};
 use parking_lot::Mutex;
 
 use super::part::Part;
-use super::{ENTRIES_PER_LOOK_UP, Question, TALLY_STEP_ENTRIES, commits_between};
+use super::{BATCH_ROWS, ENTRIES_PER_LOOK_UP, Question, TALLY_STEP_ENTRIES, commits_between};
+use crate::entry::Entry;
 use crate::snapshot::View;
-use crate::{Cache, ShardStore};
+use crate::{Cache, Matches, ShardStore, Snapshot};
 
 const QUESTIONS_MAX: usize = 32;
 /// The counts of all of a node's stores may take one part in this many of the cache.
 const CACHE_PARTS: u64 = 8;
+/// They are found in one step, and take 40 bytes each.
+const CLEARED_QUADS_MAX: usize = 16 << 10;
 /// A count is dropped once it has been brought up to date so often with nobody asking.
 const IDLE_UPDATES_MAX: u32 = 2000;
 
@@ -24,6 +29,15 @@ pub(super) struct Counts {
     at: Commit,
     pub groups: Vec<(Id, u64)>,
     _charge: (Reservation, crate::gauge::Share),
+}
+
+/// A kept answer that a count starts from.
+pub(super) struct Earlier {
+    /// The same layers at its commit.
+    pub view: Arc<View>,
+    pub counts: Arc<Counts>,
+    /// A tombstone for each quad that a clear removed between that commit and the snapshot, sorted.
+    pub cleared: Vec<Entry>,
 }
 
 struct Kept {
@@ -43,12 +57,8 @@ impl KeptCounts {
         Self { all: Mutex::default(), cache: cache.clone() }
     }
 
-    /// The kept answer to `question`, and `view` as it was at that commit, if that is a good place to start from.
-    pub(super) fn nearest(
-        &self,
-        question: &Question,
-        view: &View,
-    ) -> Result<Option<(Arc<View>, Arc<Counts>)>> {
+    /// The kept answer to `question`, if it is a good place to start from.
+    pub(super) fn nearest(&self, question: &Question, view: &View) -> Result<Option<Earlier>> {
         let counts =
             self.all.lock().iter().find(|kept| kept.question == *question).map(|kept| kept.counts.clone());
         let is_readable = |at: Commit| (view.horizon..=view.applied).contains(&at);
@@ -64,16 +74,20 @@ impl KeptCounts {
             GraphTarget::One(graph) => clears.cleared_at(graph),
             GraphTarget::Named | GraphTarget::All => clears.latest(),
         };
-        if cleared_at >= commits.start {
-            return Ok(None);
-        }
+        let older = if earlier.at > view.at { view } else { &earlier };
+        let cleared = if cleared_at < commits.start {
+            Some(Vec::new())
+        } else {
+            cleared_quads(older, question, &commits)?
+        };
+        let Some(cleared) = cleared else { return Ok(None) };
         // A bulk load is counted faster by its ranks.
         let entries = |commits| -> Result<u64> {
             Ok(Part::all(view, question.order, &question.keys(), commits)?.iter().map(Part::len).sum())
         };
         let changed = entries(Some(&commits))?;
         let is_near = changed <= 4 * TALLY_STEP_ENTRIES || changed * ENTRIES_PER_LOOK_UP <= entries(None)?;
-        Ok(is_near.then(|| (Arc::new(earlier), counts)))
+        Ok(is_near.then(|| Earlier { view: Arc::new(earlier), counts, cleared }))
     }
 
     /// Notes that `groups` answer `question` for `view`, unless there is no room.
@@ -97,6 +111,51 @@ impl KeptCounts {
             all.remove(0);
         }
     }
+}
+
+/// What `view` has of the graphs that `commits` clear, as in [`Earlier::cleared`]. `None` unless that is little, and can be found.
+fn cleared_quads(view: &View, question: &Question, commits: &Range<Commit>) -> Result<Option<Vec<Entry>>> {
+    let mut graphs = Vec::new();
+    for (_, target) in view.layers.clears.iter().filter(|(commit, _)| commits.contains(commit)) {
+        match target {
+            GraphTarget::One(graph) if !question.graphs.contains(graph) => {}
+            GraphTarget::One(graph) if graph != Id::DEFAULT_GRAPH && graphs.len() < CLEARED_QUADS_MAX => {
+                graphs.push(graph)
+            }
+            _ => return Ok(None),
+        }
+    }
+    graphs.sort_unstable();
+    graphs.dedup();
+    let snapshot = Snapshot(Arc::new(view.clone()));
+    if !graphs.is_empty() && question.order.side() != Side::Subject {
+        return Ok(None);
+    }
+    let Some(pairs) = snapshot.subjects_in(&graphs, |count| count <= CLEARED_QUADS_MAX)? else {
+        return Ok(None);
+    };
+    let subjects =
+        Vec::from_iter(BTreeSet::from_iter(pairs.into_iter().map(|(_, subject)| [subject, Id(0), Id(0)])));
+    let (mut scan, mut matches) = (snapshot.scan(Order::Spo, 1, subjects.clone()), Matches::default());
+    let (mut cleared, mut read) = (Vec::new(), 0);
+    while scan.next(&mut matches, BATCH_ROWS)? {
+        let [_, predicates, objects, of_rows] = &matches.columns;
+        for row in (0..matches.len()).filter(|&row| graphs.binary_search(&of_rows[row]).is_ok()) {
+            let quad = Order::Spo.quad([
+                subjects[matches.key[row] as usize][0],
+                predicates[row],
+                objects[row],
+                of_rows[row],
+            ]);
+            cleared.push(Entry::new(question.order.key(quad).map(|id| id.0), commits.start, false));
+        }
+        read += matches.len();
+        if cleared.len() > CLEARED_QUADS_MAX || read > CLEARED_QUADS_MAX * ENTRIES_PER_LOOK_UP as usize {
+            return Ok(None);
+        }
+    }
+    cleared.sort_unstable_by(Entry::order);
+    Ok(Some(cleared))
 }
 
 impl ShardStore {

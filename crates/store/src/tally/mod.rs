@@ -88,8 +88,7 @@ fn keys_with(prefix: &[u64]) -> Range<Key> {
 struct Work {
     question: Question,
     view: Arc<View>,
-    /// The same layers at the commit of a kept answer, and that answer.
-    earlier: Option<(Arc<View>, Arc<kept::Counts>)>,
+    earlier: Option<kept::Earlier>,
     step_entries: u64,
     /// The next is the last.
     pending: Mutex<Vec<Range<Key>>>,
@@ -136,7 +135,8 @@ impl Tally {
 
     /// The memory that it needs to take one more step, and then to finish.
     pub fn size_bytes(&self) -> usize {
-        let earlier = self.work.earlier.as_ref().map_or(0, |(_, counts)| counts.groups.len());
+        let earlier =
+            self.work.earlier.as_ref().map_or(0, |it| it.counts.groups.len() + 3 * it.cleared.len());
         // A table that grows is there twice, and so is one that becomes a list.
         (3 * self.sums.capacity() + earlier) * size_of::<(Id, i64)>() + self.matches.size_bytes()
     }
@@ -146,8 +146,9 @@ impl Tally {
     pub fn step(&mut self) -> Result<Option<u64>> {
         let work = self.work.clone();
         let Some(keys) = work.pending.lock().pop() else { return Ok(None) };
-        let commits = work.earlier.as_ref().map(|(earlier, _)| commits_between(earlier, &work.view));
+        let commits = work.earlier.as_ref().map(|earlier| commits_between(&earlier.view, &work.view));
         let mut parts = Part::all(&work.view, work.question.order, &keys, commits.as_ref())?;
+        parts.extend(work.earlier.as_ref().and_then(|earlier| Part::of_entries(&earlier.cleared, &keys)));
         let cost = ENTRIES_PER_RANK * (1 + parts.len() as u64);
         let Some(largest) = (0..parts.len()).max_by_key(|&part| parts[part].len()) else {
             return Ok(Some(cost));
@@ -172,9 +173,9 @@ impl Tally {
             work.pending.lock().extend(bounds.windows(2).rev().map(|pair| pair[0]..pair[1]));
             return Ok(Some(cost));
         }
-        let Some((earlier, _)) = &work.earlier else { return self.scan(keys).map(|()| Some(cost + entries)) };
+        let Some(earlier) = &work.earlier else { return self.scan(keys).map(|()| Some(cost + entries)) };
         let parts = Vec::from_iter(others.into_iter().chain([largest]));
-        Ok(Some(cost + entries + self.correct(earlier, &parts, &keys, commits.as_ref())?))
+        Ok(Some(cost + entries + self.correct(&earlier.view, &parts, &keys, commits.as_ref())?))
     }
 
     fn scan(&mut self, keys: Range<Key>) -> Result<()> {
@@ -240,7 +241,7 @@ impl Tally {
     pub fn finish(self) -> Vec<(Id, u64)> {
         let Work { question, view, earlier, pending, .. } = &*self.work;
         assert!(pending.lock().is_empty() && Arc::strong_count(&self.work) == 1, "a count is not complete");
-        let groups = listed(self.sums, earlier.as_ref().map_or(&[], |(_, counts)| &counts.groups));
+        let groups = listed(self.sums, earlier.as_ref().map_or(&[], |it| &it.counts.groups));
         if self.is_whole {
             view.kept_counts.keep(question, view, &groups);
         }

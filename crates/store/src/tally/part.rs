@@ -43,13 +43,16 @@ impl<'a> Part<'a> {
         let wanted =
             memtables.iter().enumerate().filter(|(index, it)| is_wanted(it.first_commit, last_of(*index)));
         for memtable in wanted.map(|(_, memtable)| memtable).chain(&view.overlays) {
-            let entries = &memtable.indexes[order as usize];
-            let [start, end] = [keys.start, keys.end]
-                .map(|key| entries.partition_point(|entry| precedes(&entry.key(), &key)));
-            parts.push(Self::Memtable(&entries[start..end]));
+            parts.extend(Self::of_entries(&memtable.indexes[order as usize], keys));
         }
         parts.retain(|part| part.len() > 0);
         Ok(parts)
+    }
+
+    pub fn of_entries(sorted: &'a [Entry], keys: &Range<Key>) -> Option<Self> {
+        let [start, end] =
+            [keys.start, keys.end].map(|key| sorted.partition_point(|entry| precedes(&entry.key(), &key)));
+        (start < end).then(|| Self::Memtable(&sorted[start..end]))
     }
 
     pub fn len(&self) -> u64 {
