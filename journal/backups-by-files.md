@@ -23,3 +23,15 @@ One replica of each shard uploads its checkpoint, cut into chunks of 2 MiB that 
 | **Each replica downloads the shards that overlap its own, and writes their snapshot as a load's files, with the same ids.** | Chosen. Every ordering is read in its own order, so nothing is sorted. To the log it is an ordinary load, so zones, missed loads and recoveries need nothing new. |
 
 Ids are reserved only when every chunk has been checked and all six orderings have the manifest's count. So a restore that finds damage leaves the cluster as new as it was.
+
+## Figures
+
+`scripts/bulk-times HEXAD backups N`: one replica on eight nodes, to a folder on the same disk. Three cores of a busy machine, once each, with all files in the page cache.
+
+| triples | load | backup | again, after one write | restore |
+| --- | --- | --- | --- | --- |
+| 20 million, 429 MiB | 16 s | 0.8 s | 0.4 s, 13 KiB | 3.7 s |
+| 60 million, 1.3 GiB | 72 s | 2.5 s | 1.0 s, 13 KiB | 14 s |
+
+At those rates a billion take 42 s to back up, and 3 to 4 minutes on three cores to restore. That has not been measured. At 22 GB the disk will count too: a backup reads and writes them once,
+and a restore reads them once and writes them twice, since it keeps a shard's download until it has made the new files.

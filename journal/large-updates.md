@@ -34,3 +34,35 @@ The leader forgets old commits exactly, and kept only their predicates. A `COPY`
 - The sort is the one that repairs use: runs in the store's own format.
 
 The setting `logged_quads_max` sends small updates this way. With it the whole simulation and the fuzzer of requests check this path against their oracles.
+A planted bug in the recheck below is caught by 26 of 40 seeds.
+
+## What went wrong
+
+**A large update never committed on a busy machine.** The first version left its reads to the leader, which forgets at each election and doubts every bulk load. On three cores the update's own sort
+made the leader late, the leader handed over every few seconds, and an update of a million triples got a 409 after 40 attempts, with no other writer. The simulation had not shown it, since its updates last milliseconds.
+
+| option | |
+| --- | --- |
+| Replicate when each graph was last written. | It adds to every entry and to the voters' state, and is still coarse. |
+| Have the leader confirm the reads every half second. | A new leader reads back only 2 MB of the log, and numbering terms writes more than that between two. |
+| **After a conflict, ask the shards.** | Chosen. Each looks at its entries and clears since the snapshot, in the pieces that are that young. If none matches, the reads get the new snapshot. It is exact, and costs nothing without a conflict. |
+
+**An update waited for memory that its own query held,** until its timeout. It now takes half as much if it must, and gives up the attempt after a second.
+
+We also ran every other scenario of the simulation once with `logged_quads_max`, on 40 seeds. Four fail in their own assumptions: three expect a recovery from one cut-off zone to reach whatever its log holds, and one expects
+the layout to come to rest. Such a zone lacks the files of a large update as it would a load's, and the recovery says so. Two zones could always recover every acknowledged write.
+
+## Figures
+
+Nodes of 1 GiB on three cores of a busy machine, once each. Each had one thread for sorting.
+
+| | time | CPU of the node that took it |
+| --- | --- | --- |
+| `COPY` of 10 million generated triples, six nodes | 17 s | 16 s; each other node 0.5 to 1 s |
+| `DELETE WHERE` of those | 14 s | 14 s |
+| `COPY` of 30 million, three nodes in one zone | 25 s | |
+| `INSERT WHERE` of 100 million pairs, six nodes | 236 s | 245 s, and 127 MiB at its peak |
+
+The spool takes 10 to 17 bytes a triple. In the first row sorting batches is a quarter of the CPU, and merging, encoding runs and decoding the spool are most of the rest.
+Six sorts of 100 million entries at about 100 ns each would be 60 s of CPU, so the last row is four times from that: its 16-way merges compare one entry at a time.
+On 16 cores a node of six has six threads for sorting, which by these figures gives over a million triples a second. That has not been measured: `scripts/bulk-times HEXAD updates 100M` does it.

@@ -21,7 +21,7 @@ use crate::load::{StagedFiles, admit_commit, load_folder};
 use crate::replicas::{FetchStaged, are_unchanged};
 use crate::write::{WriteRequest, resolved_write};
 
-/// Half of a node's blocking threads. It also leaves half of the cores to queries.
+/// Half of a node's blocking threads. Sorts also leave a quarter of its cores to queries.
 const SORTS_AT_ONCE_MAX: usize = 8;
 const FILE_BYTES: u64 = 32 << 20;
 /// A replica that takes longer for a file is left to catch up after the commit, if the log can do without it. If not, it gets twice as long.
@@ -66,7 +66,7 @@ impl Spool {
 
         let cores = tokio::runtime::Handle::current().metrics().num_workers();
         let at_once =
-            (cores / 2).min(memory_bytes / ChangeSort::MEMORY_BYTES_MIN).clamp(1, SORTS_AT_ONCE_MAX);
+            (cores * 3 / 4).min(memory_bytes / ChangeSort::MEMORY_BYTES_MIN).clamp(1, SORTS_AT_ONCE_MAX);
         let (turns, fetching) = (
             &Semaphore::new(at_once),
             Fetching { time_max: FETCH_TIME.into(), passed_over: Mutex::default() },
