@@ -118,6 +118,45 @@ fn old_bugs_stay_fixed() -> Result<()> {
     Ok(())
 }
 
+/// Random queries seldom end a chain with a test of a class that is a hub, and then are seldom planned to bring it to the rows.
+#[test]
+fn chains_that_end_in_a_class() -> Result<()> {
+    let mut fuzzer =
+        Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=3").set("scramble_plans", "true"))?;
+    let mut random = StdRng::seed_from_u64(number("HEXAD_FUZZ_SEED", 0) as u64);
+    let mut triples = |count: usize, links: bool| -> String {
+        let triple =
+            |_| match (random.random_range(0..40), random.random_range(0..40), random.random_range(0..8)) {
+                (from, to, 0) if links => format!(":n{from} :p {to} . "),
+                (from, to, 1..5) if links => format!(":n{from} :p :n{to} . "),
+                (member, _, 5) => format!("GRAPH :g {{ :n{member} a :C }} "),
+                (member, _, _) => format!(":n{member} a :C . "),
+            };
+        (0..count).map(triple).collect()
+    };
+    let mut store = store_of(PROLOGUE, &triples(200, true))?;
+    fuzzer.load(&store)?;
+    let chain = "VALUES ?a { :n1 :n2 :n3 } ?a :p ?b . ?b :p ?c . ?c a :C";
+    let queries = [
+        format!("SELECT * {{ {chain} }}"),
+        format!("SELECT DISTINCT ?a {{ {chain} }}"),
+        format!("SELECT ?b (COUNT(*) AS ?n) {{ {chain} }} GROUP BY ?b"),
+        format!("SELECT ?a ?c {{ {chain} FILTER(?b != ?c) ?b a :C }}"),
+    ];
+    for _ in 0..20 {
+        for query in queries.iter().cycle().take(24) {
+            fuzzer.check(&[PROLOGUE, query].concat(), &store).with_context(|| query.clone())?;
+        }
+        let update = format!(
+            "{PROLOGUE} DELETE DATA {{ {} }}; INSERT DATA {{ {} }}",
+            triples(4, false),
+            triples(8, false)
+        );
+        store = fuzzer.check(&update, &store)?.context("the update was not run")?;
+    }
+    Ok(())
+}
+
 fn number(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
 }
