@@ -277,7 +277,7 @@ fn a_parameter_that_would_change_the_meaning_is_refused_and_others_are_ignored()
         "infer=true",
         "reasoning=1",
         "includeInferred=true",
-        "at=1",
+        "at=999999",
         "limit=1",
         "$s=<urn:s>",
         "graph=urn:g",
@@ -294,6 +294,7 @@ fn a_parameter_that_would_change_the_meaning_is_refused_and_others_are_ignored()
             "{parameter}"
         );
     }
+    assert_eq!([query(), update(), get()].map(|request| with("at=1", request)), [200, 400, 404]);
     for parameter in ["using-graph-uri=urn:g", "using-named-graph-uri=urn:g"] {
         assert_eq!([query(), update(), get()].map(|request| with(parameter, request)), [400, 204, 400]);
     }

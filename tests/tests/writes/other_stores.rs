@@ -84,7 +84,7 @@ fn asking_for_the_past_for_inference_or_for_another_dataset_is_refused() {
     };
     for (parameters, headers, advice) in [
         (
-            "at commit snapshot asOf commit_id atCommit version revision-id tag",
+            "commit snapshot asOf commit_id atCommit version revision-id tag",
             "Accept-Datetime Hexad-Commit",
             "latest commit",
         ),
@@ -110,9 +110,9 @@ fn asking_for_the_past_for_inference_or_for_another_dataset_is_refused() {
             }
         }
     }
-    for fields in ["at=", "at=0", "commit=0"] {
+    for (fields, advice) in [("at=", "or by a tag"), ("at=0", "no commit 0"), ("commit=0", "latest commit")] {
         let form = cluster.request(1, "POST", SELECT).body("application/x-www-form-urlencoded", fields);
-        assert_refused(form, 400, "latest commit", fields);
+        assert_refused(form, 400, advice, fields);
     }
     assert!(cluster.select(1, "SELECT * { ?s ?p ?o }").is_empty());
     for request in requests() {
