@@ -44,11 +44,15 @@ async fn at_rest(world: &World, config: TestConfig) -> (TestCluster, BTreeSet<Tr
 /// The node's runs of one ordering, or with `None`, of the dictionary.
 pub fn runs_of(world: &World, node: NodeId, order: Option<Order>) -> Vec<String> {
     // A run ends in its root and a footer. The root begins with the kind of run, and for an index, the ordering.
-    let is_wanted = |bytes: &[u8]| {
-        let (rest, footer) = bytes.split_last_chunk::<28>()?;
-        let root = &rest[rest.len().checked_sub(u32::from_le_bytes(*footer.first_chunk()?) as usize)?..];
-        Some(order.map_or(root.starts_with(&[1]), |order| root.starts_with(&[0, order as u8])))
-    };
+    let is_wanted =
+        |bytes: &[u8]| {
+            let (rest, footer) = bytes.split_last_chunk::<28>()?;
+            let root = &rest[rest.len().checked_sub(u32::from_le_bytes(*footer.first_chunk()?) as usize)?..];
+            Some(order.map_or(
+                root.starts_with(&[1]),
+                |order| matches!(*root, [0 | 2, of, ..] if of == order as u8),
+            ))
+        };
     let runs = world.disk(node).contents().into_iter().filter(|(file, _)| file.ends_with(".run"));
     runs.filter(|(_, bytes)| is_wanted(bytes) == Some(true)).map(|(file, _)| file).collect()
 }

@@ -103,13 +103,13 @@ fn damage_ordering(nodes: &[Node], rank: usize) -> Result<Vec<Damage>> {
     Ok(damage)
 }
 
-/// The root of an index file begins with a zero and the number of its ordering. That of a dictionary begins with a one.
+/// The root of an index file begins with a zero or a two, and the number of its ordering. That of a dictionary begins with a one.
 fn ordering_of(path: &Path) -> Option<u8> {
     let bytes = fs::read(path).ok().filter(|_| path.extension().is_some_and(|it| it == "run"))?;
     let (body, footer) = bytes.split_last_chunk::<FOOTER_BYTES>().filter(|_| bytes.ends_with(b"hexadsto"))?;
     let root_bytes = u32::from_le_bytes(*footer.first_chunk()?) as usize;
     match body.get(body.len().checked_sub(root_bytes)?..)? {
-        [0, ordering, ..] => Some(*ordering),
+        [0 | 2, ordering, ..] => Some(*ordering),
         _ => None,
     }
 }
