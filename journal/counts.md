@@ -41,6 +41,9 @@ Two nodes on four cores, 30 million triples from one load, optimised without LTO
 The first figure of each count shows the ranks alone, and the later ones the kept answer. An empty query takes about 1.5 ms here, so those are at the floor.
 Skipping repeats leaves 16 ns a triple, or 0.6 s on 8 cores for 300 million if it scales. The last two rows gained nothing: one had a bitmap already, and objects must still meet, because of hubs.
 
+On six nodes with 20 million triples, after a write of 20,000 more, the first three rows took 24, 18 and 33 ms of wall time when first asked, and 3 to 7 ms afterwards. bca937f took 36 to 200.
+Larger stores were not measured.
+
 ## What is left
 
 - A first count is a scan, on the node's idle cores, where the file mixes graphs of which only some count, or where two large runs interleave.

@@ -22,3 +22,20 @@ A page without `ORDER BY` goes the same way, by ids. It still reads its whole pa
 
 Five million rows took as much wall time as CPU time, although the next piece's text was meant to be fetched while the last was written: the coordinator did both. Up to three pieces are now fetched by jobs of their own.
 Escaping, the spool and sending still follow each other on one core.
+
+## Figures
+
+Six nodes on four cores, 20 million triples, optimised without LTO, beside other work (load 60 to 150). CPU time of all nodes in ms, three runs in turn with bca937f, the first of them cold. Ordered answers were equal.
+The changes were not measured apart.
+
+| | bca937f | now | aim |
+| --- | --- | --- | --- |
+| `ORDER BY ?label LIMIT 10` | 541, 435, 339 | 284, 80, 88 | a tenth: missed |
+| the same, descending | 364, 238, 267 | 38, 81, 52 | |
+| the same, after a join | 148, 174, 129 | 121, 105, 90 | |
+| `OFFSET 500000` of 950,000 texts | 1,183, 1,121, 850 | 137, 143, 179 | a tenth: missed |
+| `OFFSET 500000` of 4.7 million rows, by an IRI | 4,493, 3,400, 3,431 | 474, 368, 327 | a tenth: about met |
+| `LIMIT 100 OFFSET 0` of those, unordered | 3, 6, 4, in no stable order | 98, 69, 71 | |
+| 4.7 million rows as TSV, wall time | 1,536, 1,569, 1,677 | 1,976, 1,531, 1,301 | a third: missed |
+
+An unordered page now takes 15 ns for each solution, where [paging.md](paging.md) had 50 on other data. Fetching ahead needs idle cores, and there were none, so its gain is not shown.

@@ -23,6 +23,8 @@ Two nodes on four cores, 20 million quads in 100,000 graphs, in ms: the last of 
 | two graphs from `VALUES`; from `FROM` | 604; 196 | 3.4; 1.8 |
 | 100,000 graphs with their sizes | 607 | 60, and 469 the first time |
 
+A `PUT` of 1,000 triples took 32, 19 and 15 ms, on a busy disk. A folder of bca937f gave the same times as a new one, 200 s after it was opened.
+
 The list is a [kept count](counts.md). Nearly all of its 60 ms go to merging the shards' groups and writing them.
 
 ## The graph column
