@@ -60,6 +60,21 @@ So it is right by construction wherever reads are. It costs a whole run when a l
 
 A revert could have compared only the states at its commit and now. That misses a triple that was deleted and put back, so the shards look at every later version. An insert of a quad that is there does not count, since that is how hubs move.
 
+## Cost
+
+Six nodes of 256 MiB, a test build, on six cores of a machine with a load of 45 to 200. `query_time_max` was 5 s, so that `history` of 0 and of an hour would differ within a run of 35 s, on 5 million triples with 50,000 written a second.
+
+| | `history` 0 | an hour |
+| --- | --- | --- |
+| the nodes' CPU seconds in 14 s, steady writes and 150 queries/s | 47, 68, 56 | 61, 55, 53 |
+| the same with growing writes and 100 queries/s | 46, 39, 37 | 42, 36, 42 |
+| queries that failed in those last runs | 0, 7, 96 | 328, 531, 184 |
+| the largest node's memory after a run | 71 to 80 MiB | 73 to 78 MiB |
+| disk, with steady writes | 490 MB | 547 MB |
+
+The machine was so busy that several runs did not keep up, so these say nothing about a cost of 5%. No answer was wrong.
+On three of those cores, `/changes?after=0` gave a million quads in 2.5 s, and 14,500 changes of 20 commits in 64 ms. The revert of a `DROP` of that million took 2.4 s.
+
 ## What remains
 
 - A repair that rebuilds a whole side of a store, in a recovery, has only one snapshot to give. The plan prefers a replica that still has the tags, and otherwise names them and needs `--roll-back`.
