@@ -19,6 +19,13 @@ fn leftover_files(world: &World, node: NodeId) -> Vec<String> {
     world.disk(node).files().into_iter().filter(|file| file.starts_with("shards/0000-4096")).collect()
 }
 
+/// A file of words is derived, so damage to it would leave the replica sound.
+fn damage_a_leftover(world: &World) {
+    let mut files = leftover_files(world, 1);
+    files.retain(|file| !file.ends_with(".words"));
+    assert!(world.disk(1).corrupt(world.random().choose(&files).unwrap()));
+}
+
 #[test]
 fn a_replica_that_was_split_away_goes_early_if_it_is_damaged_or_its_node_restarts() {
     for_each_seed(async |world| {
@@ -34,7 +41,7 @@ fn a_replica_that_was_split_away_goes_early_if_it_is_damaged_or_its_node_restart
         assert_eq!(traffic.check().await, Failures::default());
 
         sleep(Duration::from_secs(10)).await;
-        assert!(world.disk(1).corrupt(world.random().choose(&leftover_files(world, 1)).unwrap()));
+        damage_a_leftover(world);
         cluster.wait_until("the damaged one has gone", || leftover_files(world, 1).is_empty()).await;
         cluster.restart(2).await.unwrap();
         cluster.wait_until("the restarted one has gone", || leftover_files(world, 2).is_empty()).await;
@@ -86,7 +93,7 @@ fn a_replica_that_moved_away_while_it_was_too_far_behind_is_scrubbed_too() {
         world.heal();
         sleep(Duration::from_secs(20)).await;
         world.disk(1).set_capacity(None);
-        assert!(world.disk(1).corrupt(world.random().choose(&leftover_files(world, 1)).unwrap()));
+        damage_a_leftover(world);
         cluster.wait_until("the damaged one has gone", || leftover_files(world, 1).is_empty()).await;
     });
 }
