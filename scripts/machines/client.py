@@ -13,12 +13,15 @@ from .kit import Kit, Phases, add_phase
 
 LG = "http://example.org/lifegraph/"
 LABEL = "http://www.w3.org/2000/01/rdf-schema#label"
+STEM = "chlobenpracar"
+SURVEYED = ["commit", "replica_disk_bytes", "disk_free_bytes", "search_unindexed_bytes", "replica_lag_commits"]
 SMALL_GRAPH_TRIPLES = 1000
 FOUNDING_TRIES = 20
 PROBES = {
     "count": "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }",
     "small-graph": "SELECT * { GRAPH <urn:small> { ?s ?p ?o } }",
-    "search": f'SELECT * {{ ?s <{LABEL}> ?l FILTER(CONTAINS(?l, "Benbrocarchlo")) }}',
+    "search": f'SELECT ?s ?l {{ (?s ?score ?l) <http://jena.apache.org/text#query> (<{LABEL}> "{STEM}*") }}',
+    "search-by-filter": f'SELECT ?s ?l {{ ?s <{LABEL}> ?l FILTER(STRSTARTS(LCASE(?l), "{STEM}")) }}',
     "star": f"SELECT ?c (COUNT(*) AS ?n) {{ ?x a <{LG}Entity>, ?c }} GROUP BY ?c",
 }
 
@@ -84,7 +87,7 @@ def survey(kit: Kit, _: argparse.Namespace) -> None:
         nodes[url] = {name: float(value) for name, value in samples}
     (kit.out / f"metrics-{int(time.time())}.json.xz").write_bytes(lzma.compress(json.dumps(nodes).encode(), preset=1))
     print(len(nodes), "answer; led by", [url for url, node in nodes.items() if node.get("hexad_leader")])
-    for wanted in ("hexad_commit", "hexad_replica_disk_bytes", "hexad_disk_free_bytes", "process_cpu_seconds_total"):
+    for wanted in [f"hexad_{name}" for name in SURVEYED] + ["process_cpu_seconds_total"]:
         sums = sorted(sum(node[name] for name in node if name.partition("{")[0] == wanted) for node in nodes.values())
         print(f"{wanted}: least {sums[0]:.4g}, median {sums[len(sums) // 2]:.4g}, most {sums[-1]:.4g}")
 
