@@ -16,6 +16,7 @@ LABEL = "http://www.w3.org/2000/01/rdf-schema#label"
 STEM = "chlobenpracar"
 SURVEYED = ["commit", "replica_disk_bytes", "disk_free_bytes", "search_unindexed_bytes", "replica_lag_commits"]
 SMALL_GRAPH_TRIPLES = 1000
+SAMPLE_TRIPLES = 1_000_000
 FOUNDING_TRIES = 20
 PROBES = {
     "count": "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }",
@@ -61,8 +62,8 @@ def found(kit: Kit, args: argparse.Namespace) -> None:
     while len(ask_all(kit, "/ready")) < len(kit.urls):
         time.sleep(1)
     if not args.no_bands:
-        # About a hundredth of one machine's part.
-        sample = kit.command("generate", f"--triples={kit.triples}", f"--part=1/{100 * len(kit.urls)}")
+        parts = max(1, int(float(kit.triples.replace("G", "e9").replace("M", "e6").replace("k", "e3")) / SAMPLE_TRIPLES))
+        sample = kit.command("generate", f"--triples={kit.triples}", f"--part=1/{parts}")
         bands = kit.command("cluster", "bands", f"--endpoint={kit.urls[0]}", "-")
         subprocess.run(bands, input=subprocess.check_output(sample), check=True)
 

@@ -27,7 +27,7 @@ server 0 sample --seconds 120 &
 client found "${@:6}"
 on_all load -- --memory 128MiB
 client survey
-client probe count search small-graph
+client probe count search search-by-filter small-graph
 client bench main --rates 50 -- --write-rate 10k --duration 10 --warm-up 2 &
 main_job=$!
 sleep 8
