@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_model::{Error, NodeId};
-use hexad_runtime::{Env, EnvConfig, Message, PeerTls, RpcError, TrafficClass, sim};
+use hexad_runtime::{Env, EnvConfig, Message, Meter, Metered, PeerTls, RpcError, TrafficClass, sim};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -135,6 +135,37 @@ async fn with_tls_only_a_trusted_certificate_gets_in() {
         assert_eq!(one.net.call(2, echo(&"long ".repeat(500_000))).await.is_ok(), gets_in);
     }
     assert_eq!(two.net.traffic().messages_received, 1);
+}
+
+struct NoMeter;
+
+impl Meter for NoMeter {
+    fn report(&mut self, _: usize) {}
+}
+
+#[tokio::test]
+async fn a_long_request_right_behind_the_handshake_is_read_but_a_long_handshake_is_not() {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let PeerTls { server, client, .. } = tls(&identity, &identity).unwrap();
+    let accept = |socket| tokio_rustls::TlsAcceptor::from(server.clone()).accept(Metered::tls(socket));
+    let ((ours, theirs), request) = (tokio::io::duplex(1 << 20), vec![7; 100_000]);
+    let send = async {
+        let connecting =
+            tokio_rustls::TlsConnector::from(client).connect("127.0.0.1".try_into().unwrap(), theirs);
+        let mut stream = connecting.await.unwrap();
+        stream.write_all(&request).await.unwrap();
+        stream
+    };
+    let (accepted, _sender) = tokio::join!(accept(ours), send);
+    let (mut stream, mut read) = (accepted.unwrap(), vec![0; request.len()]);
+    stream.get_mut().0.start(NoMeter);
+    stream.read_exact(&mut read).await.unwrap();
+    assert_eq!(read, request);
+
+    // The start of a handshake record of 16 KiB.
+    let (ours, mut theirs) = tokio::io::duplex(1 << 20);
+    theirs.write_all(&[&[22, 3, 1, 0x40, 0][..], &[0; 15_000]].concat()).await.unwrap();
+    assert!(accept(ours).await.err().unwrap().to_string().contains("too long"));
 }
 
 #[test]

@@ -43,6 +43,7 @@ pub struct Metered<S, M> {
     /// `None` during a TLS handshake.
     meter: Option<M>,
     handshake_bytes: usize,
+    has_paused: bool,
     /// As much of the current header as has come.
     header: [u8; frame::HEADER_BYTES],
     header_bytes: usize,
@@ -69,6 +70,7 @@ impl<S, M: Meter> Metered<S, M> {
             framing,
             meter,
             handshake_bytes: 0,
+            has_paused: false,
             header: [0; frame::HEADER_BYTES],
             header_bytes: 0,
             payload_bytes: 0,
@@ -129,6 +131,13 @@ impl<S: AsyncRead + Unpin, M: Meter> AsyncRead for Metered<S, M> {
         match &self.meter {
             Some(meter) => meter.check_open(context)?,
             None if self.handshake_bytes < HANDSHAKE_BYTES_MAX => {}
+            // The library reads on into the first record of data, which may be longer. Only a pause has it look whether the
+            // handshake is over.
+            None if !self.has_paused => {
+                self.has_paused = true;
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             None => return Poll::Ready(Err(frame::malformed("the TLS handshake is too long"))),
         }
         let before = buffer.filled().len();
