@@ -384,7 +384,7 @@ Each was read beside its old form, by somebody who did not change it.
 | | load: `a_load_that_only_one_zone_could_hold_…` | As strict. It must not commit in 35 s, which is longer than the old refusal took, and must leave nothing. A new test has the loader give up. |
 | | recover: four tests send `Hexad-New-Key` | As strict. Only first sendings have it, and repeats must still get their first commit. |
 | ba7f5a90 | replicas: `lost_runs.rs`, `parents.rs` and one of `damage.rs` keep whole runs | As strict as before. They do not try those recoveries on runs of pieces. |
-| | store: `lost_runs.rs` counts terms after merging | Slightly weaker: in format 14 the count before the merge is not checked. Every term and id still is. |
+| | store: `lost_runs.rs` counts terms after merging | Slightly weaker: in format 14 the count before the merge is not checked. Every term and id still is. Since made as strict again: that count must be the one from before the loss. |
 | | placement: `the_leader_says_why_…` | As strict. The old case can now be split, and has two new lines. |
 | 6e8dccf9 | backup: `a_backup_whose_prefix_was_emptied_…` | As strict. A second claim now succeeds by design, and the loser must also fail to finish. |
 | c6ab2e91 | replicas: `loads_wait_for_the_merging_of_their_runs` | As strict for its old node, with two more cases. |

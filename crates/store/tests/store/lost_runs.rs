@@ -105,6 +105,16 @@ fn lose_runs(env: &Env, dir: &str, mut is_lost: impl FnMut() -> bool) {
 
 /// Repairs the store in `own`, which has applied `history`, and checks it. False if the repair is refused.
 fn is_repaired(env: &Env, history: &[Added], donors: &[&str], logged: Logged) -> bool {
+    let store = repaired(env, history, donors, logged);
+    store.inspect(|store| assert_eq!(store.stats().terms, count_terms(history))).is_some()
+}
+
+fn count_terms(history: &[Added]) -> u64 {
+    history.iter().flat_map(Added::terms).count() as u64
+}
+
+/// As [`is_repaired`], but the caller must check the number of terms.
+fn repaired(env: &Env, history: &[Added], donors: &[&str], logged: Logged) -> Option<ShardStore> {
     let cache = Cache::new(&env.memory);
     let inspect = |dir: &&str| DamagedStore::inspect(env, dir, WHOLE, &cache, Unreadable::Fails).unwrap();
     let logged: LoggedTerms = Arc::new(move |visit| {
@@ -113,9 +123,7 @@ fn is_repaired(env: &Env, history: &[Added], donors: &[&str], logged: Logged) ->
     });
     let mut own = inspect(&"own");
     own.rebuild_dictionary_runs(&Vec::from_iter(donors.iter().map(inspect)), logged).unwrap();
-    if own.repair("repaired", &[]).is_err() {
-        return false;
-    }
+    own.repair("repaired", &[]).ok()?;
     let store = ShardStore::open_existing(env, "repaired", WHOLE, &cache).unwrap();
     store.verify().unwrap();
     let (snapshot, terms) =
@@ -126,12 +134,8 @@ fn is_repaired(env: &Env, history: &[Added], donors: &[&str], logged: Logged) ->
         assert_eq!(found.get(0), term.as_ref());
     }
     // The first id of a term counts.
-    check_terms(&snapshot, &BTreeMap::from_iter(terms.clone().rev().map(|(id, term)| (term.clone(), *id))));
-    drop(snapshot);
-    // The terms of a merge that is half done are counted twice.
-    while env.disk.format().get() >= Format::V14 && store.compact_step().unwrap() {}
-    assert_eq!(store.stats().terms, terms.count() as u64);
-    true
+    check_terms(&snapshot, &BTreeMap::from_iter(terms.rev().map(|(id, term)| (term.clone(), *id))));
+    Some(store)
 }
 
 fn written(history: &[Added]) -> Logged {
@@ -179,16 +183,28 @@ fn lost_pieces_are_written_again_one_by_one_or_taken_by_buckets() {
             let history = random_history(random, &vocabulary);
             replica(env, "own", &history[..12], || random.random_bool(0.7));
             replica(env, "ahead", &history, || random.random_bool(0.7));
+            // The terms of a merge that is half done are counted twice, after the repair just as before the loss.
+            let count =
+                || ShardStore::open_existing(env, "own", WHOLE, &tiny_pieces(env)).unwrap().stats().terms;
+            let check_repair = |counted: u64| {
+                let store =
+                    repaired(env, &history[..12], &["ahead"], Logged::new()).expect("it is not refused");
+                assert_eq!(store.stats().terms, counted, "seed {seed}");
+                while store.compact_step().unwrap() {}
+                assert_eq!(store.stats().terms, count_terms(&history[..12]), "seed {seed}");
+            };
+            let counted = count();
             lose_runs(env, "own", || random.random_bool(0.3));
             let inspect =
                 |dir| DamagedStore::inspect(env, dir, WHOLE, &tiny_pieces(env), Unreadable::Fails).unwrap();
             inspect("own").repair("by-buckets", &[inspect("ahead")]).unwrap();
-            assert!(is_repaired(env, &history[..12], &["ahead"], Logged::new()), "seed {seed}");
+            check_repair(counted);
 
             env.disk.remove_dir("own").unwrap();
             env.disk.rename("by-buckets", "own").unwrap();
+            let counted = count();
             lose_runs(env, "own", || random.random_bool(0.3));
-            assert!(is_repaired(env, &history[..12], &["ahead"], Logged::new()), "seed {seed}");
+            check_repair(counted);
         });
     }
 }
