@@ -88,7 +88,6 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [N1: slow connections gave a false 503](bugs/n1-slow-connections.md)
 - [I1: on busy cores, a fault stops reads for more than 2 s](bugs/i1-fault-on-busy-cores.md)
 - [Other clients are refused beside huge queries, a flood or a fault](bugs/others-refused-beside-hogs.md)
-- [A load that begins during a cold start does not wait](bugs/load-at-a-cold-start.md)
 - [L5: a voter that was left behind on a full disk cannot help to replace the leader](bugs/voter-left-behind-on-a-full-disk.md)
 - [Replicas come back too slowly after a recovery that kept only one](bugs/slow-copying-after-a-recovery.md)
 
@@ -102,6 +101,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [P62: with one vote in each of two zones, a dead voter keeps its vote](bugs/p62-one-vote-in-each-of-two-zones.md)
 
 **Fixed**
+- [A load that begins during a cold start does not wait](bugs/load-at-a-cold-start.md)
 - [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bugs/a1-voters-lower-their-floor.md)
 - [A2: Six voters start without the one that holds the last copy of a write](bugs/a2-start-without-the-last-copy.md)
 - [A3: A `hexad cluster resume` that is cut short loses a shard for good](bugs/a3-interrupted-resume.md)

@@ -1,6 +1,6 @@
 //! Bulk loads into real clusters.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -457,4 +457,23 @@ fn a_loader_keeps_to_its_memory_although_one_partitions_terms_take_twice_as_much
     finish(load, 0);
     assert!((1..MEMORY_MIB << 10).contains(&peak_kib), "{peak_kib} KiB");
     assert_eq!(count(&cluster, 1, "?s ?p ?o FILTER(STRLEN(STR(?o)) > 8192)"), triples);
+}
+
+#[test]
+fn a_load_that_begins_during_a_cold_start_says_that_it_waits_and_then_commits() {
+    let cluster = Cluster::start(3);
+    cluster.kill_all(&[1, 2, 3]);
+    let owner = format!("--owner={}", std::process::id());
+    // It fails, since the two wait for the third.
+    cluster.hexad(&["cluster", "up", "--dir", cluster.dir().to_str().unwrap(), "--only=1,2", &owner]);
+    assert_eq!(cluster.query(1, "ASK { ?s ?p ?o }").status, 503);
+    let mut load = start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(10))]);
+    let mut said = BufReader::new(load.stderr.as_mut().unwrap()).lines();
+    // Ten seconds pass between the two.
+    for line in [said.next(), said.next()].map(|line| line.unwrap().unwrap()) {
+        assert!(line.starts_with("waiting: ") && line.contains("node 3"), "{line}");
+    }
+    cluster.up();
+    finish(load, 0);
+    assert_eq!(count(&cluster, 3, "?s ?p ?o"), 10);
 }

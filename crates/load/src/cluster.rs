@@ -17,7 +17,7 @@ use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, StatusCode};
 
 use crate::liveness::Liveness;
-use crate::patience::{Hindrance, Patience, UNEXPLAINED_MAX};
+use crate::patience::{AFTER_GIVING_UP, Hindrance, Patience, UNEXPLAINED_MAX, UNMENTIONED_MAX};
 use crate::progress::Stop;
 
 /// What the client waits for is said no more often than this.
@@ -92,17 +92,32 @@ impl Cluster {
     }
 
     /// Connects with the admin role if the client has it, and otherwise for a load that is confined to `graph`.
+    ///
+    /// A node that is up and cannot serve is waiting for others, as at a cold start, and so is waited for as they would be.
+    /// It cannot tell its `dead_after` then, so the default counts.
     pub async fn connect_for(connection: Connection, graph: Option<&str>) -> Result<Self> {
-        let started = Instant::now();
+        let (started, last_notice) = (Instant::now(), Mutex::default());
+        let (liveness, mut explained_at) = (Liveness::new(connection.http.clone()), None);
         loop {
-            match Self::try_connect(connection.clone(), graph).await {
-                Err(error)
-                    if Hindrance::of(&error) != Hindrance::Other && started.elapsed() < UNEXPLAINED_MAX =>
-                {
-                    tokio::time::sleep(RETRY_PAUSE).await
-                }
-                connected => return connected,
+            let error = match Self::try_connect(connection.clone(), graph).await {
+                Ok(cluster) => return Ok(cluster),
+                Err(error) => error,
+            };
+            if error.is_unavailable() && liveness.is_healthy(&connection.endpoint).await {
+                explained_at = Some(Instant::now());
             }
+            // An address at which no node has been found is more likely to be wrong than to come up.
+            let since = explained_at.or((Hindrance::of(&error) != Hindrance::Other).then_some(started));
+            if !is_transient(&error)
+                || since.is_none_or(|since| since.elapsed() >= UNEXPLAINED_MAX)
+                || started.elapsed() > hexad_node::Settings::default().dead_after + AFTER_GIVING_UP
+            {
+                return Err(error);
+            }
+            if started.elapsed() > UNMENTIONED_MAX {
+                say_waiting(&last_notice, &error.to_string());
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -183,11 +198,7 @@ impl Cluster {
 
     /// Says on standard error what holds the job up, whether or not that is a terminal.
     pub fn say_waiting(&self, reason: &str) {
-        let mut last = self.last_notice.lock();
-        if last.is_none_or(|last| last.elapsed() >= NOTICE_GAP) {
-            *last = Some(Instant::now());
-            eprintln!("waiting: {reason}");
-        }
+        say_waiting(&self.last_notice, reason);
     }
 
     fn patiently(&self, at_least: Hindrance) -> impl FnMut(&Error) -> bool {
@@ -297,6 +308,14 @@ impl Cluster {
             None if node == ENDPOINT => Ok(self.endpoint.clone()),
             None => Err(Error::Unavailable(format!("node {node} has left the cluster"))),
         }
+    }
+}
+
+fn say_waiting(last_notice: &Mutex<Option<Instant>>, reason: &str) {
+    let mut last = last_notice.lock();
+    if last.is_none_or(|last| last.elapsed() >= NOTICE_GAP) {
+        *last = Some(Instant::now());
+        eprintln!("waiting: {reason}");
     }
 }
 

@@ -79,6 +79,12 @@ impl Liveness {
         silent
     }
 
+    /// Whether a node runs at the URL `base`, whether or not it can serve. A proxy that has none behind it does not pass.
+    pub async fn is_healthy(&self, base: &str) -> bool {
+        let request = self.http.get(format!("{}/health", base.trim_end_matches('/')));
+        request.timeout(ROLL_CALL_TIMEOUT_MIN).send().await.is_ok_and(|reply| reply.status().is_success())
+    }
+
     fn ping_timeout(&self, at_least: Duration) -> Duration {
         at_least.max(2 * *self.slowest_ping.lock()).clamp(PING_TIMEOUT_MIN, PING_TIMEOUT_MAX)
     }

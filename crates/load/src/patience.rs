@@ -11,7 +11,7 @@ use crate::cluster::Cluster;
 
 /// How long to keep trying when no slow or silent node explains the failures.
 pub(crate) const UNEXPLAINED_MAX: Duration = Duration::from_secs(30);
-const AFTER_GIVING_UP: Duration = Duration::from_secs(60);
+pub(crate) const AFTER_GIVING_UP: Duration = Duration::from_secs(60);
 /// A shorter wait is not worth a word.
 pub(crate) const UNMENTIONED_MAX: Duration = Duration::from_secs(3);
 const REVIEW_GAP: Duration = Duration::from_secs(10);
