@@ -355,6 +355,52 @@ mod many_clients {
         overload_and_recover(4);
     }
 
+    /// The leader, or its whole zone, fails for two seconds, while the other nodes get 70% of what all could serve.
+    fn bear_a_fault(is_whole_zone: bool, fault: fn(&World, NodeId), cure: fn(&World, NodeId)) {
+        sim::run(10, async |world| {
+            let cluster = loaded(&world).await;
+            let (rate, leader, layout) =
+                (capacity(&cluster).await * 7 / 10, cluster.leader().unwrap(), cluster.layout());
+            let zone_of = |node| layout.placement.zone_of(node);
+            let (victims, entries): (Vec<_>, Vec<_>) = (1..=NODES)
+                .partition(|&node| node == leader || (is_whole_zone && zone_of(node) == zone_of(leader)));
+            let client_of = any_of(&world, CLIENTS);
+            let queries = (0..rate * 8).map(async |number| {
+                sleep(SECOND * number / rate).await;
+                ask_as(&cluster, &entries, number as usize, client_of()).await
+            });
+            let fault = async {
+                sleep(4 * SECOND).await;
+                victims.iter().for_each(|&node| fault(&world, node));
+                sleep(2 * SECOND).await;
+                victims.iter().for_each(|&node| cure(&world, node));
+            };
+            let outcomes = tokio::join!(biased; join_all(queries), fault).0;
+            let (refused, p99) = (refusals(&outcomes), p99(&outcomes, |_| true));
+            println!("{victims:?}: {refused} of {} refused, p99 {p99:?}", outcomes.len());
+            assert!(refused == 0 && p99 < SECOND);
+        });
+    }
+
+    #[test]
+    fn a_frozen_leader_costs_no_error() {
+        bear_a_fault(false, World::pause, World::resume);
+    }
+
+    #[test]
+    fn a_frozen_zone_costs_no_error() {
+        bear_a_fault(true, World::pause, World::resume);
+    }
+
+    #[test]
+    fn a_zone_that_is_slowed_twentyfold_costs_no_error() {
+        bear_a_fault(
+            true,
+            |world, node| world.set_slowness(node, 20 * SLOWNESS),
+            |world, node| world.set_slowness(node, SLOWNESS),
+        );
+    }
+
     fn flood_beside_others(flooders: usize) {
         sim::run(8, async |world| {
             let cluster = loaded(&world).await;

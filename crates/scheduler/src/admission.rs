@@ -13,6 +13,8 @@
 //! The delays are partly a memory, and after an outage they can stay high for seconds. A node would then answer
 //! nobody. So a class of short queries that it keeps refusing has a floor: one of them at a time is let through.
 //!
+//! Nor do they count once a busy level [has drained](InFlight::has_drained), or during the [grace](crate::grace) after a fault.
+//!
 //! Classes need a query's cost before it runs. Clients send the same few queries with other constants, so each node
 //! remembers what queries of the same shape have cost. A wrong guess costs time and never an answer: a query that
 //! outruns its class is moved down.
@@ -29,10 +31,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::door::Door;
 use crate::floods::Floods;
+use crate::grace::Grace;
 use crate::in_flight::InFlight;
 use crate::tuning::{
-    FLOOD_HARM_MAX, FORECAST_DELAY_MIN, FORECAST_MAX, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN,
-    QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX, UPDATE_TURNS_PER_CORE,
+    FLOOD_HARM_MAX, FORECAST_DELAY_MIN, FORECAST_MAX, GRACE_DELAY_MAX, LEVEL_FACTOR, LONG_QUERY, MORSEL,
+    OUTAGE_MIN, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX,
+    UPDATE_TURNS_PER_CORE,
 };
 use crate::{Class, ClientKey, Scheduler};
 
@@ -53,6 +57,7 @@ pub struct Admission {
     update_turns: Semaphore,
     in_flight: InFlight,
     floods: Floods,
+    grace: Grace,
     door: Door,
     memory: Memory,
     random: Random,
@@ -104,6 +109,7 @@ impl Admission {
             update_turns: Semaphore::new(env.cpu.cores() * UPDATE_TURNS_PER_CORE),
             in_flight: InFlight::default(),
             floods: Floods::default(),
+            grace: Grace::default(),
             door: Door::default(),
             memory: env.memory.clone(),
             random: env.random.clone(),
@@ -170,11 +176,14 @@ impl Admission {
         scheduler: &Scheduler,
     ) -> Result<AdmissionPermit> {
         let class = estimate.main_class;
+        if !class.client.is_flood() {
+            self.grace.count();
+        }
         // Other clients pass a flood in our own queues, but not in the kernel's or on the connections.
         if class.client.is_flood()
             && scheduler.delay_beside_floods() > self.random.duration(FLOOD_HARM_MAX, 2 * FLOOD_HARM_MAX)
         {
-            self.door.shut_to(estimate.client);
+            self.door.shut_to(estimate.client, class);
             return Err(Error::Overloaded(
                 "this client sends far more queries than others, who are waiting".into(),
             ));
@@ -185,17 +194,19 @@ impl Admission {
             && class.is_cheap()
             && scheduler.total_delay(Class::of(class.client, MORSEL / 2)) > FORECAST_DELAY_MIN
         {
-            self.door.shut_to(estimate.client);
+            self.door.shut_to(estimate.client, class);
         }
         verdict
     }
 
     /// Fails if a query of `client` is not even worth parsing. See [`crate::door`].
     pub fn check_door(&self, client: ClientKey) -> Result<()> {
-        if !self.door.turns_away(client) {
+        if !self.door.turns_away(client, |refused| self.has_drained(refused)) {
             return Ok(());
         }
-        self.floods.count(client);
+        if !self.floods.count(client).is_flood() {
+            self.grace.count();
+        }
         Err(Error::Overloaded("this client's last query found no core a moment ago".into()))
     }
 
@@ -219,10 +230,20 @@ impl Admission {
             self.floors.lock().retain(|floor| floor.class != class || floor.permit.strong_count() > 0);
             return Ok(AdmissionPermit { _floor: None });
         }
+        let is_ordinary = !class.client.is_flood() && class != Class::background(class.client);
+        let has_grace = || self.grace.covers_long_wait() && backlog <= GRACE_DELAY_MAX;
+        if is_ordinary && (has_grace() || self.has_drained(class)) {
+            return Ok(AdmissionPermit { _floor: None });
+        }
         self.admit_by_floor(class).ok_or_else(|| {
             let waited_ms = backlog.as_millis();
             Error::Overloaded(format!("queries like this one have waited {waited_ms} ms for a core"))
         })
+    }
+
+    /// Room is never kept for a flood, which is refused for the others' waits.
+    fn has_drained(&self, class: Class) -> bool {
+        !class.client.is_flood() && self.in_flight.has_drained(class)
     }
 
     /// Counts a query towards the forecasts until the result is dropped. Its wait for the commit log is left out, since
@@ -358,6 +379,25 @@ fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
         assert_eq!(starts(OUTAGE_MIN / 2, 100).await, [0, 0, 0], "an election is no outage");
         assert_eq!(starts(OUTAGE_MIN, 100).await, [0, 100, 200]);
         assert_eq!(starts(OUTAGE_MIN, 9_000).await, [0, 1_500, 1_500]);
+    });
+}
+
+#[test]
+fn neither_old_waits_nor_the_door_refuse_a_query_once_a_busy_level_has_drained() {
+    hexad_runtime::sim::run(0, async |world| {
+        let (admission, client) = (Admission::new(&world.start(1)), ClientKey::of("any"));
+        let estimate = admission.estimate(client, 0, 1, Instant::now());
+        for _ in 0..200 {
+            let _in_flight = admission.count_in_flight(&estimate);
+            sleep(2 * MORSEL).await;
+        }
+        let verdicts = || {
+            admission.door.shut_to(client, estimate.main_class);
+            [admission.check_door(client).is_ok(), admission.admit(&estimate, 3 * QUEUE_DELAY_MAX).is_ok()]
+        };
+        assert_eq!(verdicts(), [true; 2]);
+        let _queue = Vec::from_iter((0..200).map(|_| admission.count_in_flight(&estimate)));
+        assert_eq!(verdicts(), [false; 2]);
     });
 }
 

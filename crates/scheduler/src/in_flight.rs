@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::tuning::{SAMPLES_AVERAGED, THROUGHPUT_HALF_LIFE};
+use crate::tuning::{DRAINED_ENDS_MIN, DRAINED_FORECAST, SAMPLES_AVERAGED, THROUGHPUT_HALF_LIFE};
 use crate::{Class, ClientKey};
 
 #[derive(Clone, Default)]
@@ -21,10 +21,20 @@ pub(crate) struct InFlight(Arc<Mutex<FxHashMap<u8, Level>>>);
 struct Level {
     /// How many each client has in flight, if any.
     queries: FxHashMap<ClientKey, u32>,
+    total: u32,
     /// How many have lately ended, and for how long there were any in flight. Both fade.
     ended: f64,
     busy_seconds: f64,
     updated_at: Option<Instant>,
+}
+
+impl Level {
+    /// How long so many `queries` take to end.
+    fn time_for(&self, queries: u32) -> Duration {
+        // Where only a few have ended, that may be chance.
+        let ended = self.ended + f64::from(SAMPLES_AVERAGED);
+        Duration::from_secs_f64(f64::from(queries) * self.busy_seconds / ended)
+    }
 }
 
 /// Counts a query as in flight until it is dropped.
@@ -35,7 +45,10 @@ pub(crate) struct Counted {
 
 impl InFlight {
     pub fn count(&self, class: Class) -> Counted {
-        self.with_level(class, |level| *level.queries.entry(class.client).or_default() += 1);
+        self.with_level(class, |level| {
+            *level.queries.entry(class.client).or_default() += 1;
+            level.total += 1;
+        });
         Counted { all: self.clone(), class }
     }
 
@@ -44,10 +57,18 @@ impl InFlight {
         self.with_level(class, |level| {
             // Clients take turns, so none gets more queries through meanwhile than this one does.
             let turns = level.queries.get(&class.client).unwrap_or(&0) + 1;
-            let ahead: u32 = level.queries.values().map(|&queries| queries.min(turns)).sum();
-            // Where only a few have ended, that may be chance.
-            let ended = level.ended + f64::from(SAMPLES_AVERAGED);
-            Duration::from_secs_f64(f64::from(ahead) * level.busy_seconds / ended)
+            level.time_for(level.queries.values().map(|&queries| queries.min(turns)).sum())
+        })
+    }
+
+    /// Whether many queries of the level of `class` have been ending, and few of it or of lighter ones are left. Any long
+    /// waits that are remembered are then over, and refusing more queries would leave cores idle.
+    pub fn has_drained(&self, class: Class) -> bool {
+        (0..=class.level).rev().all(|number| {
+            self.with_level(Class { level: number, ..class }, |level| {
+                let is_trusted = level.ended >= DRAINED_ENDS_MIN;
+                if is_trusted { level.time_for(level.total) < DRAINED_FORECAST } else { number < class.level }
+            })
         })
     }
 
@@ -68,7 +89,7 @@ impl InFlight {
 impl Drop for Counted {
     fn drop(&mut self) {
         self.all.with_level(self.class, |level| {
-            level.ended += 1.0;
+            (level.ended, level.total) = (level.ended + 1.0, level.total - 1);
             let queries = level.queries.get_mut(&self.class.client).expect("it was counted");
             *queries -= 1;
             if *queries == 0 {

@@ -8,6 +8,8 @@
 //! peers       the failure detector; its pings also bring back each peer's queueing delay
 //! in_flight   the queries that a node has admitted, and how long one more would take
 //! floods      tells a client that floods from the others
+//! hogs        tells a client that takes much of the CPU time from the others
+//! grace       tells the backlog that a fault leaves from an overload
 //! admission   refuses a query that would wait too long in those queues
 //! door        then refuses that client's next few queries without parsing them
 //! hedge       asks another replica as well when one is late
@@ -23,7 +25,9 @@
 mod admission;
 mod door;
 mod floods;
+mod grace;
 mod hedge;
+mod hogs;
 mod in_flight;
 mod job;
 mod peers;

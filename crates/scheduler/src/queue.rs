@@ -91,7 +91,7 @@ struct WaiterKey {
 #[must_use]
 pub(crate) struct Permit {
     queue: Arc<RunQueue>,
-    class: Class,
+    pub class: Class,
     waiting: Option<(WaiterKey, oneshot::Receiver<()>)>,
     /// Whether it has handed its core on.
     pub is_waiting_for_disk: bool,

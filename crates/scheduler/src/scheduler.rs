@@ -18,8 +18,9 @@ use hexad_model::Result;
 use hexad_runtime::{Cpu, Env, Tasks, ThreadPool};
 use tokio::time::Instant;
 
+use crate::hogs::Hogs;
 use crate::queue::{Permit, RunQueue};
-use crate::tuning::{FORECAST_DELAY_MIN, LONG_QUERY, MORSEL};
+use crate::tuning::{FORECAST_DELAY_MIN, HOG_REST_TIMES_MAX, LONG_QUERY, MORSEL};
 use crate::waits::RecentWaits;
 use crate::{Class, Job};
 
@@ -35,6 +36,7 @@ struct Shared {
     background: Arc<RunQueue>,
     background_tasks: Tasks,
     recent_waits: RecentWaits,
+    hogs: Hogs,
 }
 
 /// The morsel that a thread is running.
@@ -102,6 +104,7 @@ impl Scheduler {
             foreground: RunQueue::new(cores),
             background: RunQueue::new(cores),
             recent_waits: RecentWaits::default(),
+            hogs: Hogs::default(),
             background_tasks: env.tasks.in_pool(ThreadPool::Background),
         }))
     }
@@ -113,18 +116,43 @@ impl Scheduler {
         output.expect("nothing stops it early")
     }
 
-    /// As [`Scheduler::run`], but `work` moves to the background threads as soon as `job` is long.
+    /// As [`Scheduler::run`], but `work` moves to the background threads as soon as `job` is long, and for as
+    /// long as its client is a [hog](crate::hogs).
     pub async fn run_movable<F>(&self, job: Arc<Job>, mut work: Pin<Box<F>>) -> F::Output
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        if let Some(output) = self.run_until(&self.0.foreground, &job, work.as_mut(), || job.is_long()).await
-        {
-            return output;
+        loop {
+            let gives_way = || self.gives_way(&job);
+            if let Some(output) = self.run_until(&self.0.foreground, &job, work.as_mut(), gives_way).await {
+                return output;
+            }
+            let (this, job) = (self.clone(), job.clone());
+            let in_background = async move {
+                let may_return = || !this.gives_way(&job);
+                this.run_until(&this.0.background, &job, work.as_mut(), may_return).await.ok_or(work)
+            };
+            match self.0.background_tasks.spawn(in_background).await {
+                Ok(output) => return output,
+                Err(rest) => work = rest,
+            }
         }
-        let this = self.clone();
-        let rest = async move { this.run_until(&this.0.background, &job, work.as_mut(), || false).await };
-        self.0.background_tasks.spawn(rest).await.expect("nothing stops it early")
+    }
+
+    /// Whether `job` belongs on the background threads just now. A hog's look-ups are not worth moving.
+    fn gives_way(&self, job: &Job) -> bool {
+        let class = job.class();
+        let is_costly = job.service() >= MORSEL || !class.is_short();
+        job.is_long() || (is_costly && self.0.hogs.is_hog(class.client))
+    }
+
+    /// A low priority is not enough, since the kernel lets a thread finish its slice, and knows nothing of the messages that
+    /// a hog's jobs send. So a hog leaves its core idle after a morsel of this `cost`, while others are waiting.
+    async fn rest(&self, job: &Job, cost: Duration) {
+        let rest = self.delay_beside_floods().min(cost * HOG_REST_TIMES_MAX);
+        if rest >= MORSEL && self.0.hogs.is_hog(job.class().client) {
+            tokio::time::sleep(rest).await;
+        }
     }
 
     /// Work calls this after handling some `rows`. If the morsel is used up, it lets the queue decide who goes on,
@@ -218,14 +246,18 @@ impl Scheduler {
             (poll, permit) = self.run_morsel(permit, work.as_mut(), &readiness, &waker);
             job.charge_morsel(permit.cost);
             self.0.cpu.simulate(permit.cost).await;
+            let is_foreground = permit.is_of(&self.0.foreground);
+            if !is_foreground {
+                self.rest(job, permit.cost).await;
+            }
             if let Poll::Ready(output) = poll {
-                if !job.is_long() {
+                if is_foreground && !job.is_long() {
                     self.0.recent_waits.record(job.class(), job.waited(), job.arrived);
                 }
                 return Some(output);
             }
             if readiness.is_ready.load(SeqCst) {
-                if !job.is_long() && job.waited() > FORECAST_DELAY_MIN {
+                if is_foreground && !job.is_long() && job.waited() > FORECAST_DELAY_MIN {
                     self.0.recent_waits.record_unfinished(job.class(), job.waited(), job.arrived);
                 }
                 // It joins the queue before its core is handed on, or it could never follow itself, and the
@@ -274,6 +306,7 @@ impl Scheduler {
         });
         let mut permit = CURRENT_PERMIT.take().expect("the guard has not been dropped");
         permit.cost = cost + morsel().simulated_cost;
+        self.0.hogs.charge(permit.class.client, permit.cost, morsel().began);
         if is_foreground && !permit.is_waiting_for_disk {
             self.0.recent_waits.record_morsel(morsel().began.elapsed(), permit.cost);
         }
@@ -463,6 +496,45 @@ mod tests {
             announced.expect_long(1);
             assert_eq!(time_in_foreground(announced).await, Duration::ZERO);
         });
+    }
+
+    #[test]
+    fn fifty_costly_jobs_of_one_client_leave_the_foreground_long_before_any_is_long_unless_it_is_alone() {
+        // Gives the CPU time that they had there, beside so many clients who keep sending look-ups.
+        let time_in_foreground = |others: u32| {
+            sim::run(0, async |world| {
+                let (scheduler, morsels) = (scheduler(&world), Arc::new(parking_lot::Mutex::new(0)));
+                let costly = async |_| {
+                    let (own, job, morsels) =
+                        (scheduler.clone(), Arc::new(job("hog", MORSEL)), morsels.clone());
+                    let work = |job: Arc<Job>| async move {
+                        while job.service() < 40 * MILLISECOND {
+                            let is_here =
+                                |permit: &Option<Permit>| permit.as_ref().unwrap().is_of(&own.0.foreground);
+                            *morsels.lock() += u32::from(CURRENT_PERMIT.with_borrow(is_here));
+                            own.checkpoint(&job, 33_400).await.unwrap();
+                        }
+                    };
+                    scheduler.run_movable(job.clone(), Box::pin(work(job))).await;
+                };
+                let look_ups = async {
+                    for client in (0..others).cycle() {
+                        scheduler.run(&job(&client.to_string(), Duration::ZERO), async {}).await;
+                        sleep(MILLISECOND).await;
+                    }
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    _ = join_all((0..50).map(costly)) => *morsels.lock() * MORSEL,
+                    never = look_ups => never,
+                }
+            })
+        };
+        let [alone, beside_others] = [0, 100].map(time_in_foreground);
+        assert!(
+            alone >= 2_000 * MILLISECOND && beside_others < 100 * MILLISECOND,
+            "{alone:?}, {beside_others:?}"
+        );
     }
 
     #[test]

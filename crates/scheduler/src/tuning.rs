@@ -61,6 +61,41 @@ pub const FLOOD_HARM_MAX: Duration = Duration::from_millis(3);
 /// While floods are refused that wait is forgotten at this pace, even if no other client asks.
 pub const FLOOD_HARM_HALF_LIFE: Duration = Duration::from_millis(250);
 
+/// A client becomes a hog on a node with more than one part in the first of these of its CPU time, and stops being one
+/// with less than one part in the second. So a hog that gives way still gets that much.
+pub const HOG_PARTS: (u32, u32) = (3, 16);
+
+/// A hog has lately had at least this much, which few ordinary queries take on one node, and there are this many others.
+pub const HOG_SERVICE_MIN: Duration = Duration::from_millis(20);
+pub const HOG_OTHERS_MIN: usize = 3;
+
+/// Clients' CPU time is forgotten at this pace. The others wait for about as long before a hog is found.
+pub const HOG_HALF_LIFE: Duration = Duration::from_millis(250);
+
+/// After each morsel a hog rests for as long as others' short queries are waiting, up to this many times that morsel.
+pub const HOG_REST_TIMES_MAX: u32 = 8;
+
+/// A rate is proven once a node has served it for this long without long waits. It is then forgotten at this pace.
+pub const CALM_WINDOW: Duration = Duration::from_secs(2);
+pub const PROVEN_RATE_HALF_LIFE: Duration = Duration::from_secs(120);
+
+/// More than this many times the proven rate is a surge. The clients of one zone in three add as much to the other two.
+pub const SURGE_TIMES_PROVEN: f64 = 1.5;
+
+/// Without a surge, long waits are borne for this long. At 70% of the top rate, the backlog of a whole second drains in it.
+pub const GRACE_MAX: Duration = Duration::from_secs(3);
+
+/// A spell of long waits is over once no query has met one for this long.
+pub const SPELL_GAP_MAX: Duration = Duration::from_secs(1);
+
+/// No query is let in with grace that would wait for longer than this.
+pub const GRACE_DELAY_MAX: Duration = Duration::from_millis(1_400);
+
+/// A level's queries in flight are too few to keep the cores busy for long if they would end within this time. That is
+/// trusted once so many have lately ended, which is about fifty a second.
+pub const DRAINED_FORECAST: Duration = Duration::from_millis(150);
+pub const DRAINED_ENDS_MIN: f64 = 32.0;
+
 /// A query that costs less than this is hardly dearer to answer than to parse and refuse. It is where a level ends.
 pub const CHEAP_QUERY: Duration = Duration::from_millis(4);
 

@@ -77,6 +77,7 @@ fn report_overload(findings: &mut Findings, run: &Run, top_rate: f64, failed_att
     findings.note(what("the slowest answer, ms"), run.answered.max_ms);
     findings.at_most(what("p99 of 429s, ms"), run.refused.p99_ms, 100.0);
     findings.note(what("p99 of this client's own lag, ms"), run.client_lag.p99_ms);
+    findings.note(what("cores that the nodes kept busy"), run.busy_cores());
     findings.exactly(what("failures other than 429"), (run.queries.errors - run.refused.count) as f64, 0.0);
     let repeated = 100.0 * failed_attempts / run.answered.count.max(1) as f64;
     findings.at_most(what("% of answered queries begun again"), repeated, 5.0);
