@@ -42,6 +42,28 @@ The number in flight has no such lag. A level at which fifty or more queries end
 
 A profile of the overload was flat, with no function of ours above 1%. So we did not try to make a refusal cheaper.
 
+## All three, on a quiet machine
+
+`scripts/overload` with steps of 6 s, 300 clients and 10,000 triples/s, three times in turn with `bb4a0c57`, whose figures are in brackets. Three clusters ran at once, each on its own cores: four for six nodes, and sixteen for 99.
+The top rates were given and not searched for. Misses are bold. The three rules were not measured apart here.
+
+| | six, varied, 3,500/s | six, short, 7,875/s | 99, varied, 1,500/s |
+| --- | --- | --- | --- |
+| at three times it, % served (90) | **85**, 98, 91 (58, 68, 83) | **52, 41, 59** (35, 32, 40) | 106–108 (103–119) |
+| cores kept busy | 3.9 (3.3–3.6) | 4.0 (3.6–3.7) | 12 (12–13) |
+| answers' p99, s (2) | 1.0–1.4 (1.1–1.3) | 1.6–2.0 (1.2–1.5) | **2.3–2.5** (2.3–2.5) |
+| refusals' p99, ms (100) | 69–91 (64–106) | **138–214** (179–451) | **129–165** (110–219) |
+| beside huge queries: failures | 0, 0, 0 (769, 288, 890) | 0, 0, 0 (0, 1,203, 257) | **390, 287, 309** (1,245, 1,461, 1,340) |
+| short queries' p99 there, ms (100) | 57–84 | **111–279** | |
+| beside a flood: failures | 0, 0, 0 (0, 0, 2) | **9,534, 5,626, 1,057** (4,603, 5,612, 3,940) | 0, 0, 0 (0, 20, 0) |
+| short queries' p99 there, ms (100) | 95, **127**, 78 (83, 87, 102) | | **241–299** (225–384) |
+| leader killed at 70%: failures | 0, 0 (0, 111, 0) | | |
+
+The time that we gave each run cut off one kill of the leader, and all other faults.
+
+**With short queries the store is the limit.** The client's own lag was 29 to 48 ms, and the nodes' cores are now full. Taking an answer at the half millisecond that the top rate implies, each refusal costs about 100 µs, so 20,000 of them take two of the four cores.
+No rule of admission can cure that, or a flood of them. **On 99 nodes** we did not find why huge queries still cost some failures, or why answers take 2.4 s.
+
 ## Built, and not kept
 
 Holding a flood's refusals for the second that `Retry-After` names should slow any client with a bounded number of connections. It ran only once, in the last line above, where the others did worse beside the flood (a p99 of 491 ms against 78 to 178).

@@ -7,6 +7,8 @@ Found by: [the check of format 14](../runs/check-of-format-14.md#overload-and-fa
 **How it showed.** Beside one client's fifty huge queries, 300 others at half the top rate had failures in eight of nine runs. One flood cost them some on 99 nodes, and with short queries alone. At 70% of the top rate a fault
 cost some in half of the runs. No checked answer was wrong.
 
-Those runs kept only the counts. In two repeats of the first case on a busy machine, the failures that we read were 429s: "queries like this one have waited 147 ms for a core". We have not found why the others wait so long.
+Those runs kept only the counts. In two repeats of the first case on a busy machine, the failures that we read were 429s: "queries like this one have waited 147 ms for a core".
+
+**Fixed in part.** [Three causes are gone](../hogs-and-faults.md). Failures remain beside a flood of short queries, and beside huge queries on 99 nodes of one machine. Of the faults, only a killed leader was measured again on real processes.
 
 **Test.** `scripts/overload --faults all` exits with 1. It needs an idle machine, and is not in CI.
