@@ -65,6 +65,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [The transport](transport.md) and what its queues may hold, [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
 - [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; [data as it is published](published-data.md); and [whole backups](backups.md)
 - [The workbench, and who may do what](workbench-and-access.md)
+- [Browsing in the workbench](workbench-browsing.md)
 - [Access by graph](access-by-graph.md), and [JWTs](jwts.md)
 - [History](history.md): past snapshots, changes and reverts
 

@@ -63,7 +63,7 @@ async function main(url, screenshots) {
   await shown("td", literal);
   const links = page.locator(".tabPanel.active td a");
   const attributes = await links.evaluateAll((all) => all.map((it) => [it.getAttribute("href"), it.getAttribute("style")]));
-  assert.deepEqual(attributes, [[iri, null], [iri, null], [null, null]]);
+  assert.deepEqual(attributes, [iri, iri, "javascript:0"].map((resource) => [`#${new URLSearchParams({ resource })}`, null]));
 
   await run("ASK { ?s ?p ?o }");
   await shown(".booleanResult", "True");

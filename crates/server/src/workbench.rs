@@ -12,7 +12,7 @@ use crate::Server;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const STYLE: &str = "text/css; charset=utf-8";
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 19] = [
     ("/", "text/html; charset=utf-8", include_str!("../workbench/index.html")),
     ("/workbench/style.css", STYLE, include_str!("../workbench/style.css")),
     ("/workbench/main.js", SCRIPT, include_str!("../workbench/main.js")),
@@ -24,6 +24,11 @@ const FILES: [(&str, &str, &str); 14] = [
     ("/workbench/keys.js", SCRIPT, include_str!("../workbench/keys.js")),
     ("/workbench/plan.js", SCRIPT, include_str!("../workbench/plan.js")),
     ("/workbench/cluster.js", SCRIPT, include_str!("../workbench/cluster.js")),
+    ("/workbench/answer.js", SCRIPT, include_str!("../workbench/answer.js")),
+    ("/workbench/browse.js", SCRIPT, include_str!("../workbench/browse.js")),
+    ("/workbench/drafts.js", SCRIPT, include_str!("../workbench/drafts.js")),
+    ("/workbench/labels.js", SCRIPT, include_str!("../workbench/labels.js")),
+    ("/workbench/reading.js", SCRIPT, include_str!("../workbench/reading.js")),
     ("/workbench/yasgui.min.js", SCRIPT, include_str!(concat!(env!("YASGUI_DIR"), "/yasgui.min.js"))),
     ("/workbench/yasgui.min.css", STYLE, include_str!(concat!(env!("YASGUI_DIR"), "/yasgui.min.css"))),
     (

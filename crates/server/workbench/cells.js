@@ -1,7 +1,8 @@
-// The cells of YASGUI's table. It pastes values from the store into HTML, and its sanitiser keeps styles and images, so
+// How a term is shown. YASGUI's table pastes values from the store into HTML, and its sanitiser keeps styles and images, so
 // a writer could cover the page with a link. These cells are built from text nodes, and only then written as HTML.
 
 import { element, span } from "./page.js";
+import { declared } from "./vocabulary.js";
 
 export function drawCellsAsText({ prototype: table }) {
   const columnsOf = table.getColumns;
@@ -9,8 +10,10 @@ export function drawCellsAsText({ prototype: table }) {
     const prefixes = this.yasr.getPrefixes();
     const render = (term, purpose) => {
       if (term === "") return term;
-      // The search box and the sorting take what they are given for HTML too.
-      if (purpose !== "display") return element("div", {}, term.value).innerHTML;
+      // An unbound ?constructor arrives as the function of that name.
+      if (typeof term === "function") term = { type: "literal", value: "" };
+      // The search box and the sorting take what they are given for HTML too. They ask for every row.
+      if (purpose !== "display") return term.value.replaceAll("&", "&amp;").replaceAll("<", "&lt;").replaceAll(">", "&gt;");
       return element("div", {}, cell(term, prefixes, this.persistentConfig.compact)).outerHTML;
     };
     // The first column holds the rows' numbers.
@@ -18,18 +21,18 @@ export function drawCellsAsText({ prototype: table }) {
   };
 }
 
-function cell({ type, value, datatype, "xml:lang": language }, prefixes, isCompact) {
-  if (type === "uri") return element("span", {}, link(value, prefixes, isCompact));
+export function cell({ type, value, datatype = "", "xml:lang": language = "" }, prefixes = declared(), isCompact = false) {
+  if (type === "uri") return element("span", {}, link(value, prefixes));
   if (type === "bnode") return span("nonIri", `_:${value}`);
   if (isCompact || !(language || datatype)) return span("nonIri", value);
-  const suffix = language ? `@${language}` : ["^^", link(datatype, prefixes, false)];
+  const suffix = language ? `@${language}` : ["^^", link(datatype, prefixes, "iri")];
   return span("nonIri", [`"${value}"`, element("sup", {}, suffix)]);
 }
 
-function link(iri, prefixes, isCompact) {
-  const [name, namespace] = Object.entries(prefixes).find(([, namespace]) => iri.startsWith(namespace)) ?? [];
-  // Other schemes, such as "javascript:", lead nowhere.
-  const target = /^(https?|ftp|mailto):/i.test(iri) && { href: iri, target: "_blank", rel: "noopener noreferrer" };
-  const anchor = element("a", { className: "iri", ...target }, namespace ? `${name}:${iri.slice(namespace.length)}` : iri);
-  return namespace || isCompact ? anchor : ["<", anchor, ">"];
+/** It opens the resource's page. `labels.js` gives an unlabelled one its label. */
+export function link(iri, prefixes = declared(), className = "iri unlabelled") {
+  const fitting = Object.entries(prefixes).filter(([, namespace]) => iri.startsWith(namespace));
+  const [name, namespace] = fitting.sort((a, b) => b[1].length - a[1].length)[0] ?? [];
+  const href = `#${new URLSearchParams({ resource: iri })}`;
+  return element("a", { className, href, title: iri }, namespace ? `${name}:${iri.slice(namespace.length)}` : iri);
 }

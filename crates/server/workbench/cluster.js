@@ -3,13 +3,60 @@
 import { ask, bar, byId, bytes, count, element, several, span, table } from "./page.js";
 
 const REQUESTS_SHOWN_MAX = 100;
+const PATIENCE_MS = 8000;
+/** A larger cluster gets a tile for each node, and a card only for the chosen one and the first few in trouble. */
+const CARDS_MAX = 24;
+const TROUBLED_CARDS_MAX = 4;
+const SLOTS = 4096;
+
+let chosenNode, answeredAt, outageSeenAt;
 
 export async function drawCluster() {
+  const warn = (lines) => byId("cluster-problems").replaceChildren(...lines.map((it) => element("p", { className: "warning" }, it)));
+  const signal = AbortSignal.timeout(PATIENCE_MS);
   try {
-    draw(await (await ask("admin/cluster")).json());
+    // A node that is not ready says why in its refusal.
+    const asked = [ask("admin/cluster", { signal }), ask("ready", { signal }).catch((refusal) => refusal)];
+    const [response, { outage, missing_commits, detail }] = await Promise.all(asked);
+    const cluster = await response.json();
+    answeredAt = new Date();
+    const reasons = whyItCannotServe(cluster.nodes, outage ?? missing_commits);
+    outageSeenAt = reasons.length ? (outageSeenAt ?? answeredAt) : undefined;
+    const lines = reasons.map((reason) => `The cluster cannot serve, as seen from this node since ${outageSeenAt.toLocaleTimeString()}. ${reason}`);
+    warn(lines.length || !detail ? lines : [`Not ready: ${detail}`]);
+    draw(cluster);
+    byId("cluster").classList.remove("stale");
   } catch (error) {
-    byId("cluster-summary").replaceChildren(span("problem", error.message));
+    const age = answeredAt ? ` What follows is from ${answeredAt.toLocaleTimeString()}.` : "";
+    warn([`${error.status ? error.message : "The node that serves this page has stopped answering. Try another's address."}${age}`]);
+    byId("cluster").classList.add("stale");
   }
+}
+
+function whyItCannotServe(nodes, outage) {
+  const statuses = nodes.flatMap(({ report }) => report?.status ?? []);
+  const isHeld = new Array(SLOTS).fill(false);
+  for (const { shard, state } of statuses.flatMap((it) => it.replicas)) if (state === "current") isHeld.fill(true, shard.start, shard.end);
+  const lacking = isHeld.filter((it) => !it).length;
+  const noLeader = statuses.some((it) => it.leader) ? undefined : "no voter that answers is the leader";
+  return [
+    (outage ?? noLeader) && `The commit log is down: ${outage ?? noLeader}`,
+    lacking && `No node that answers has a current replica of ${Math.ceil((100 * lacking) / SLOTS)}% of the data, so queries that need those fail.`,
+  ].filter(Boolean);
+}
+
+const stateOf = ({ retiring, report }) => (report ? (retiring ? "retiring" : report.status.state) : "unreachable");
+
+function drawTiles(nodes, commit) {
+  const hasProblem = (node) => node.report?.status.replicas.some((it) => it.problem);
+  const tile = (node) => {
+    const className = `tile ${hasProblem(node) ? "catching-up" : stateOf(node)}`;
+    const onclick = () => ((chosenNode = node.id), drawCluster());
+    return element("button", { className, title: `Node ${node.id}: ${stateOf(node)}`, onclick }, node.id);
+  };
+  const troubled = nodes.filter((node) => stateOf(node) !== "ready" || hasProblem(node));
+  const carded = new Set([...nodes.filter((node) => node.id === chosenNode), ...troubled.slice(0, TROUBLED_CARDS_MAX)]);
+  return [element("div", { className: "tiles" }, nodes.map(tile)), [...carded].map((node) => drawNode(node, commit))];
 }
 
 function draw({ cluster, shards, hubs, nodes }) {
@@ -21,7 +68,8 @@ function draw({ cluster, shards, hubs, nodes }) {
   const drawCopies = (members) => {
     const copies = Object.entries(Object.groupBy(members, (node) => node.copy));
     const title = (number) => (copies.length > 1 ? [element("p", { className: "faint" }, `Copy ${number}`)] : []);
-    return copies.flatMap(([number, nodes]) => [...title(number), ...nodes.map((it) => drawNode(it, commit))]);
+    const drawNodes = (some) => (nodes.length > CARDS_MAX ? drawTiles(some, commit) : some.map((it) => drawNode(it, commit)));
+    return copies.map(([number, some]) => [title(number), drawNodes(some)]);
   };
   const zone = ([name, members]) =>
     element("section", { className: "zone" }, element("h2", {}, `Zone ${name}`), drawCopies(members));
@@ -32,7 +80,7 @@ function draw({ cluster, shards, hubs, nodes }) {
 function drawNode({ id, voter, retiring, report }, commit) {
   const line = (...parts) => element("div", {}, parts);
   const part = report?.status.leader ? " leader" : voter ? " voter" : "";
-  const state = report ? (retiring ? "retiring" : report.status.state) : "unreachable";
+  const state = stateOf({ retiring, report });
   const title = line(element("span", {}, element("b", {}, `Node ${id}`), span("faint", part)), span(`state ${state}`, state));
   if (!report) return element("div", { className: "node" }, title);
   const { replicas } = report.status;

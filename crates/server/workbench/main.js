@@ -1,11 +1,16 @@
-// Joins the parts: the two pages, the examples, and the token.
+// Joins the parts: the pages and their addresses, the examples, the switch for all graphs, and the token.
 
+import { drawData, drawResource, drawSearch } from "./browse.js";
 import { drawCluster } from "./cluster.js";
+import { labelLinks } from "./labels.js";
 import { byId } from "./page.js";
-import { analyze, openTab, setText } from "./query.js";
+import { explain, openExample, openTab, refreshEditor } from "./query.js";
+import { select } from "./reading.js";
 import { examples, learnVocabulary } from "./vocabulary.js";
 
 const REFRESH_MS = 2000;
+/** Ends the queries of the page that is left. */
+let leaving = new AbortController();
 
 /** Without a token, or on a busy store, there are only the general examples. */
 async function offerExamples() {
@@ -14,33 +19,63 @@ async function offerExamples() {
   menu.replaceChildren(menu.options[0], ...examples().map(([title, query]) => new Option(title, query)));
 }
 
+/** Until the user has chosen, it is on if the store would otherwise look empty. */
+async function setSwitch() {
+  const chosen = () => localStorage.getItem("all-graphs");
+  const hasRows = async (pattern) => (await select(`SELECT * { ${pattern} } LIMIT 1`, undefined, "timeout=10")).length > 0;
+  const looksEmpty = async () => !(await hasRows("?s ?p ?o")) && hasRows("GRAPH ?g { ?s ?p ?o }");
+  const guess = chosen() === null && (await looksEmpty().catch(() => false));
+  byId("all-graphs").checked = chosen() === null ? guess : chosen() === "true";
+}
+
 function showPage() {
-  const shown = location.hash === "#cluster" ? "cluster" : "query";
-  for (const page of ["query", "cluster"]) {
-    byId(page).hidden = page !== shown;
-    byId(`${page}-link`).ariaCurrent = page === shown ? "page" : null;
-  }
-  if (shown === "cluster") return drawCluster();
+  const address = new URLSearchParams(location.hash.slice(1));
+  if (address.get("query")) history.replaceState(null, "", "#query"); // Or a reload would open it again.
+  const name = ["cluster", "data", "search", "resource"].find((it) => address.has(it)) ?? "query";
+  const shown = ["query", "cluster"].includes(name) ? name : "browse";
+  for (const page of ["query", "browse", "cluster"]) byId(page).hidden = page !== shown;
+  for (const page of ["query", "data", "cluster"]) byId(`${page}-link`).ariaCurrent = page === name ? "page" : null;
+  leaving.abort();
+  leaving = new AbortController();
+  const [{ signal }, subject] = [leaving, address.get(name)];
+  if (name === "query") return subject ? openTab(address.get("tabTitle"), subject) : refreshEditor();
+  if (name === "cluster") return drawCluster();
+  if (name === "search") byId("words").value = subject;
+  const draw = { data: () => drawData(signal), search: () => drawSearch(subject, signal), resource: () => drawResource(subject, signal) };
+  byId("browse").replaceChildren(draw[name]());
+  byId("browse").scrollTop = 0;
 }
 
 async function keepFresh() {
-  if (!document.hidden) await showPage();
+  if (!document.hidden && !byId("cluster").hidden) await drawCluster();
   setTimeout(keepFresh, REFRESH_MS);
 }
 
-byId("analyze").onclick = analyze;
+async function meetStore() {
+  showPage();
+  setSwitch();
+  await offerExamples();
+}
+
+byId("plan").onclick = () => explain("plan");
+byId("analyze").onclick = () => explain("analyze");
 byId("examples").onchange = ({ target }) => {
-  setText(target.value);
+  openExample(target.selectedOptions[0].text, target.value);
   target.value = "";
+};
+byId("all-graphs").onchange = ({ target }) => localStorage.setItem("all-graphs", target.checked);
+byId("search").onsubmit = (event) => {
+  event.preventDefault();
+  history.pushState(null, "", `#${new URLSearchParams({ search: byId("words").value.trim() })}`);
+  showPage();
 };
 byId("token").value = sessionStorage.getItem("token") ?? "";
 byId("token").onchange = () => {
   sessionStorage.setItem("token", byId("token").value);
-  offerExamples();
+  meetStore();
 };
 addEventListener("hashchange", showPage);
 
-const link = new URLSearchParams(location.hash.slice(1));
-if (link.get("query")) openTab(link.get("tabTitle"), link.get("query"));
-offerExamples();
-keepFresh();
+labelLinks();
+meetStore();
+setTimeout(keepFresh, REFRESH_MS);

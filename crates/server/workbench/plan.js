@@ -1,4 +1,5 @@
-// What `explain=analyze` measured: the totals, then each stage in turn with bars for its rows, bytes and time.
+// The joins and operators of `explain=plan`, or what `explain=analyze` measured:
+// the totals, then each stage in turn with bars for its rows, bytes and time.
 
 import { bar, bytes, count, element, span, table } from "./page.js";
 import { shorten } from "./vocabulary.js";
@@ -11,21 +12,31 @@ export class PlanView {
     this.yasr = yasr;
   }
   canHandleResults() {
-    return Boolean(this.yasr.results?.getData()?.totals);
+    return Boolean(this.yasr.results?.getData()?.plan);
   }
   draw() {
-    this.yasr.resultsEl.append(drawPlan(this.yasr.results.getData(), this.yasr.getPrefixes()));
+    const [answer, declared] = [this.yasr.results.getData(), this.yasr.getPrefixes()];
+    const short = (text) => text.replace(/<([^<>\s]+)>/g, (_, iri) => shorten(iri, declared).short);
+    // A word joiner keeps a line from breaking after a variable's question mark.
+    const step = (text) => element("div", {}, element("code", {}, short(text).replaceAll("?", "?\u2060")));
+    this.yasr.resultsEl.append((answer.totals ? drawAnalysis : drawPlan)(answer, step));
   }
 }
 
-function drawPlan(analysis, declared) {
+function drawPlan({ plan, joins = [] }, step) {
+  const row = (it) => [it.step, step([it.with ?? []].flat().join(" . ")), it.estimated_rows == null ? "" : count(it.estimated_rows)];
+  const operator = ({ operator: name, binds, columns, detail, inputs = [] }) => element("li", {},
+    element("b", {}, name), " ", span("faint", (columns ?? binds ?? []).join(" ")),
+    joins[detail?.join] ? table("", ["Step", "With", "Expected rows"], joins[detail.join].map(row)) : null,
+    element("ul", {}, inputs.map(operator)));
+  return element("ul", { className: "plan" }, operator(plan));
+}
+
+function drawAnalysis(analysis, step) {
   const { totals, stages = [], time_ms } = analysis;
   const figure = (value, label) => element("div", {}, element("b", {}, value), span("faint", label));
   const measure = (stage, field, write) =>
     [write(stage[field]), bar(stage[field], Math.max(...stages.map((other) => other[field])))];
-  const short = (text) => text.replace(/<([^<>\s]+)>/g, (_, iri) => shorten(iri, declared).short);
-  // A word joiner keeps a line from breaking after a variable's question mark.
-  const step = (text) => element("div", {}, element("code", {}, short(text).replaceAll("?", "?\u2060")));
   const row = (stage, index) => [
     [element("b", {}, index + 1), element("div", { className: "faint" }, `on ${stage.tasks}`)],
     stage.steps.map(step),

@@ -1,12 +1,15 @@
 // YASGUI: its tabs, its editor (Yasqe) and its views of an answer (Yasr). We send the requests ourselves,
 // because its own client shows a problem as "[object Object]" and keeps whole answers in the browser's storage.
 
+import { readAnswer, ROWS_SHOWN_MAX } from "./answer.js";
 import { drawCellsAsText } from "./cells.js";
 import { completeFromTheStore } from "./completion.js";
+import { keepDrafts } from "./drafts.js";
 import { LastUpdate } from "./keys.js";
-import { byId, sparql } from "./page.js";
+import { byId, count, element, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
-import { examples, prefixes } from "./vocabulary.js";
+import { ALL_GRAPHS } from "./reading.js";
+import { declared, examples } from "./vocabulary.js";
 
 const { Yasqe, Yasr } = Yasgui;
 const IN_DOUBT =
@@ -20,7 +23,8 @@ drawCellsAsText(Yasr.plugins.table);
 // The table's own CSV leaves out rows in which nothing is bound, and the "_:" of blank nodes.
 const downloadAsShown = Yasr.prototype.download;
 Yasr.prototype.download = function () {
-  return this.drawnPlugin === "table" ? downloadAnswer() : downloadAsShown.call(this);
+  const isPartial = stateOf(yasgui.getTab()).request?.rows;
+  return this.drawnPlugin === "table" || isPartial ? downloadAnswer() : downloadAsShown.call(this);
 };
 Yasr.plugins.table.prototype.download = () => ({ title: "Run this query again and download its answer" });
 Yasr.registerPlugin("plan", PlanView);
@@ -29,10 +33,13 @@ Yasqe.prototype.query = () => run("");
 const yasgui = new Yasgui(byId("yasgui"), {
   // YASGUI would run the text of a link at once, so any page could write to the store by linking to it.
   populateFromUrl: false,
+  persistenceId: null,
+  autoAddOnInit: false,
   requestConfig: { endpoint: new URL("sparql", location.href).href },
   yasqe: { value: examples()[0][1], resizeable: false },
-  yasr: { prefixes: () => Object.fromEntries([...prefixes].map(([namespace, name]) => [name, namespace])) },
+  yasr: { prefixes: declared },
 });
+keepDrafts(yasgui, (isKept) => (byId("unsaved").hidden = isKept));
 
 // YASGUI says so before it has made the tab the current one.
 yasgui.on("tabSelect", () => queueMicrotask(showCommit));
@@ -47,11 +54,25 @@ const ignoreRepeat = (event) => {
 };
 for (const name of ["click", "keydown"]) byId("yasgui").addEventListener(name, ignoreRepeat, { capture: true });
 
-export const analyze = () => run("explain=analyze");
+export const explain = (how) => run(`explain=${how}`);
 
-export const setText = (text) => yasgui.getTab().setQuery(text);
+/** An editor that was made while its page was hidden has measured nothing. */
+export const refreshEditor = () => yasgui.getTab()?.getYasqe().refresh();
 
-export const openTab = (name, value) => yasgui.addTab(true, { name: name ?? undefined, yasqe: { value } });
+export function openTab(name, value) {
+  const textOf = (tab) => tab.getYasqe()?.getValue() ?? tab.getPersistedJson().yasqe.value;
+  const same = yasgui.persistentConfig.getTabs().find((id) => textOf(yasgui.getTab(id)) === value);
+  if (same) yasgui.selectTabId(same);
+  else yasgui.addTab(true, { name: name ?? yasgui.createTabName(), yasqe: { value } });
+  refreshEditor();
+}
+
+/** It takes the place of another example, but never of the user's own text. */
+export function openExample(title, text) {
+  const current = yasgui.getTab()?.getYasqe().getValue();
+  if (current === "" || examples().some(([, example]) => example === current)) yasgui.getTab().setQuery(text);
+  else openTab(title, text);
+}
 
 function stateOf(tab) {
   if (!states.has(tab)) states.set(tab, { request: undefined, lastUpdate: new LastUpdate() });
@@ -72,7 +93,9 @@ async function run(parameters) {
   yasqe.abortQuery();
   const controller = new AbortController();
   const request = { kind: yasqe.getQueryMode(), text: yasqe.getValue(), parameters, signal: controller.signal, isRunning: true };
+  request.graphs = byId("all-graphs").checked ? ALL_GRAPHS : "";
   state.request = request;
+  yasr.rootEl.querySelector(".warning")?.remove();
   yasqe.emit("query", controller, controller); // Turns the button into one that stops the request.
   yasr.setResponse(notice("Running…"));
   showCommit();
@@ -80,14 +103,19 @@ async function run(parameters) {
   const start = performance.now();
   const sent = request.kind === "update" ? sendUpdate(request, state.lastUpdate) : sendQuery(request);
   const outcome = await sent.catch((problem) => failure(yasqe, problem));
-  Object.assign(request, { isRunning: false, commit: outcome.commit });
+  Object.assign(request, { isRunning: false, commit: outcome.commit, rows: outcome.rows });
   if (state.request !== request) return;
   yasqe.emit("queryAbort"); // Turns it back.
   showCommit();
   yasr.setResponse(outcome, Math.round(performance.now() - start));
   // Yasr takes "{{name}}" in a literal for a template. It draws later, so we can put the true values back.
   if (outcome.data?.results) yasr.results.json = outcome.data;
+  if (outcome.rows) yasr.rootEl.prepend(element("p", { className: "warning" }, partial(outcome.rows)));
 }
+
+const partial = (rows) =>
+  `The answer has ${count(rows)} rows. The table shows, sorts and filters the first ${count(ROWS_SHOWN_MAX)}. ` +
+  "Download it for all of them, or use ORDER BY and FILTER.";
 
 /** Saves the node's own answer to the query on show. That may read a later commit, so the file's name gives it. */
 async function downloadAnswer() {
@@ -96,7 +124,7 @@ async function downloadAnswer() {
   if (request.isDownloading) return;
   request.isDownloading = true;
   try {
-    const response = await sparql(request.text, { accept: "text/csv, text/turtle" });
+    const response = await sparql(request.text, { accept: "text/csv, text/turtle", parameters: request.graphs });
     const extension = response.headers.get("Content-Type").includes("csv") ? "csv" : "ttl";
     const download = `${tab.getName()}-commit-${response.headers.get("Hexad-Commit")}.${extension}`;
     const href = URL.createObjectURL(await response.blob());
@@ -111,14 +139,12 @@ async function downloadAnswer() {
 
 const notice = (data) => ({ contentType: "text/plain", data });
 
-async function sendQuery({ text, parameters, signal }) {
-  const accept = parameters ? "application/json" : "application/sparql-results+json, text/turtle";
+async function sendQuery({ text, parameters, graphs, signal }) {
+  const accept = parameters ? "application/json" : "application/sparql-results+json, application/n-triples";
   try {
-    const response = await sparql(text, { accept, parameters, signal });
-    const commit = response.headers.get("Hexad-Commit");
-    const contentType = response.headers.get("Content-Type");
-    const data = contentType.includes("json") ? await response.json() : (await response.text()) || "# No triples.";
-    return { commit, contentType, data };
+    const response = await sparql(text, { accept, parameters: [parameters, graphs].filter(Boolean).join("&"), signal });
+    const answer = parameters ? { contentType: accept, data: await response.json() } : await readAnswer(response);
+    return { commit: response.headers.get("Hexad-Commit"), ...answer };
   } catch (problem) {
     if (signal.aborted) return notice("Stopped.");
     throw problem;
@@ -126,15 +152,16 @@ async function sendQuery({ text, parameters, signal }) {
 }
 
 /** The browser may have sent the update twice, so only a refusal of the update itself shows that nothing changed. */
-async function sendUpdate({ text, parameters, signal }, lastUpdate) {
-  if (parameters) return notice("Only a query can be analyzed. The update was not sent.");
+async function sendUpdate({ text, parameters, graphs, signal }, lastUpdate) {
+  if (parameters) return notice("Only a query can be planned or analyzed. The update was not sent.");
   const isRepeat = lastUpdate.begin(text);
   try {
     const commit = (await sparql(text, { kind: "update", key: lastUpdate.key, signal })).headers.get("Hexad-Commit");
     if (commit === null) throw new Error("The answer names no commit, so it is not from hexad.");
     lastUpdate.isInDoubt = false;
     const remark = isRepeat ? "\nThis run repeated the one before it, so the update was applied only once." : "";
-    return { commit, ...notice(`Committed.${remark}`) };
+    const scope = graphs ? "\n“All graphs” is for queries: where an update names no graph, it means the default graph alone." : "";
+    return { commit, ...notice(`Committed.${remark}${scope}`) };
   } catch (problem) {
     if (signal.aborted) return notice(`Stopped.\n${IN_DOUBT}`);
     lastUpdate.isInDoubt = !(problem.status < 500) || [401, 403, 429].includes(problem.status);

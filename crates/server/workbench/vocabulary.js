@@ -1,10 +1,12 @@
 // The store's own classes and predicates, short names for them, and example queries made from them.
 
-import { sparql } from "./page.js";
+import { ask, sparql } from "./page.js";
+import { sizes } from "./reading.js";
 
-/** Counting everything would make opening the page the heaviest query of the day, so we count a sample. */
+/** The store keeps most counts. Where it would have to scan for longer than this, we count a sample. */
+const COUNTING_SECONDS = 2;
 const SAMPLE_TRIPLES = 200000;
-const TERMS_MAX = 500;
+const TERMS_MAX = 5000;
 const RDF_TYPE = "http://www.w3.org/1999/02/22-rdf-syntax-ns#type";
 
 /** From namespace to prefix. It grows as the store's own namespaces are met. */
@@ -14,9 +16,12 @@ export const prefixes = new Map([
   ["http://www.w3.org/2001/XMLSchema#", "xsd"],
   ["http://www.w3.org/2002/07/owl#", "owl"],
   ["http://www.w3.org/2004/02/skos/core#", "skos"],
-  ["http://purl.org/dc/terms/", "dct"],
+  ["http://purl.org/dc/terms/", "dcterms"],
   ["http://xmlns.com/foaf/0.1/", "foaf"],
 ]);
+
+/** From prefix to namespace. */
+export const declared = () => Object.fromEntries([...prefixes].map(([namespace, name]) => [name, namespace]));
 
 /** Each is { iri, kind }, the commonest first. */
 export const terms = [];
@@ -39,7 +44,18 @@ function nameNamespace(iri) {
   prefixes.set(namespace, taken.has(word) ? `${word}${prefixes.size}` : word);
 }
 
-async function commonest(pattern, kind) {
+async function learnStoredPrefixes() {
+  const stored = await (await ask("prefixes")).json();
+  for (const [namespace, name] of prefixes) if (Object.hasOwn(stored, name)) prefixes.delete(namespace);
+  for (const [name, namespace] of Object.entries(stored)) prefixes.set(namespace, name);
+}
+
+function commonest(pattern, kind) {
+  const counted = sizes(pattern, TERMS_MAX, undefined, `timeout=${COUNTING_SECONDS}`);
+  return counted.then((found) => found.map(([iri]) => ({ iri, kind })), () => sampled(pattern, kind));
+}
+
+async function sampled(pattern, kind) {
   const sample = `SELECT ?term { { ${pattern} } UNION { GRAPH ?g { ${pattern} } } } LIMIT ${SAMPLE_TRIPLES}`;
   const query = `SELECT ?term { { ${sample} } FILTER isIRI(?term) }
                  GROUP BY ?term ORDER BY DESC(COUNT(*)) LIMIT ${TERMS_MAX}`;
@@ -48,6 +64,7 @@ async function commonest(pattern, kind) {
 }
 
 export async function learnVocabulary() {
+  await learnStoredPrefixes();
   const found = await Promise.all([commonest("?s ?term ?o", "predicate"), commonest("?s a ?term", "class")]);
   terms.splice(0, terms.length, ...found.flat());
   terms.forEach(({ iri }) => nameNamespace(iri));

@@ -1,0 +1,41 @@
+// The questions that the workbench asks for itself, and the one way in which an IRI gets into them.
+
+import { sparql } from "./page.js";
+
+/** @typedef {{ type: string, value: string, datatype?: string, "xml:lang"?: string }} Term */
+/** @typedef {Record<string, Term>} Row */
+
+export const ALL_GRAPHS = "union-default-graph=true";
+
+/** @param {string} text */
+export const isIri = (text) => /^[a-z][a-z0-9+.-]*:[^\0- <>"{}|^`\\]*$/i.test(text);
+
+/** @param {string} iri */
+export function quoted(iri) {
+  if (!isIri(iri)) throw new Error(`This is not an IRI: ${iri}`);
+  return `<${iri}>`;
+}
+
+/** @type {(query: string, signal?: AbortSignal, parameters?: string) => Promise<Row[]>} */
+export const select = async (query, signal, parameters = ALL_GRAPHS) => {
+  const options = { parameters, signal };
+  return (await (await sparql(query, options)).json()).results.bindings;
+};
+
+/**
+ * The matches of `pattern` for each IRI at `?term`, the most first. A triple counts once for each graph that has it:
+ * the store keeps those counts, where the union's would take a scan.
+ * @type {(pattern: string, most: number, signal?: AbortSignal, parameters?: string) => Promise<[string, number][]>}
+ */
+export const sizes = async (pattern, most, signal, parameters = "") => {
+  /** @param {string} where */
+  const counted = (where) =>
+    select(`SELECT ?term (COUNT(*) AS ?n) { ${where} } GROUP BY ?term ORDER BY DESC(?n) LIMIT ${most}`,
+      signal, `union-default-graph=false&${parameters}`);
+  const places = pattern.startsWith("GRAPH") ? [pattern] : [pattern, `GRAPH ?g { ${pattern} }`];
+  const sums = new Map();
+  for (const { term, n } of (await Promise.all(places.map(counted))).flat()) {
+    if (term?.type === "uri") sums.set(term.value, (sums.get(term.value) ?? 0) + Number(n.value));
+  }
+  return [...sums].sort((a, b) => b[1] - a[1]);
+};
