@@ -309,6 +309,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [A voter that lost its log while it ran was no stand-in, and an acknowledged write was lost](bugs/log-lost-while-running.md)
 - [A write vanished without an error if the logs that had it were both shortened and overwritten](bugs/log-that-is-shortened-and-overwritten.md)
 - [A zone that was recovered again from a damaged log answered without later writes](bugs/recovered-again-from-a-damaged-log.md)
+- [A shard's last replica was refused the entries that its zone had kept](bugs/last-replica-refused-the-kept-log.md)
 - [All writes wait 2 s for a voter that does not hear the leader](bugs/writes-wait-for-a-deaf-voter.md)
 - [An administrator's load calls that stall get everybody else a 429](bugs/stalled-calls-of-an-administrator.md)
 - [An error about a node's own folder named no path](bugs/error-without-a-path.md)

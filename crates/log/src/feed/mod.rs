@@ -19,7 +19,7 @@ mod upstream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, History, RaftTerms, ShardId};
+use hexad_model::{Commit, Format, History, RaftTerms, ShardId};
 use hexad_runtime::{Memory, Message, Pool, TrafficClass, Unpooled};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -91,6 +91,18 @@ impl Message for Fetch {
     type Reply = FetchReply;
 }
 
+/// As [`Fetch`], but a voter also serves the entries that it keeps only for its zone.
+#[derive(Serialize, Deserialize)]
+struct FetchKept(Fetch);
+
+impl Message for FetchKept {
+    const NAME: &'static str = "log.fetch-kept";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
+    const CANCELLABLE: bool = true;
+    const SINCE: Format = Format::V14;
+    type Reply = FetchReply;
+}
+
 #[derive(Serialize, Deserialize)]
 struct Batch {
     /// Never less than what was asked after.
@@ -123,6 +135,12 @@ pub struct Feed {
 impl Feed {
     pub(crate) fn new(shared: Arc<Shared>, range: ShardId, after: Commit) -> Self {
         Self { upstream: Upstream::of_replica(range), shared, range, after, room: None }
+    }
+
+    /// Has the feed take whatever entries a voter still has, until it is current. That is for a replica that no peer
+    /// can replace: otherwise one that is so far behind gets [`Trimmed`], since it catches up sooner from a copy.
+    pub fn take_kept_entries(&mut self) {
+        self.upstream.takes_kept = true;
     }
 
     /// Whether the last tick holds memory that the node's other feeds may be waiting for. It does until the next is

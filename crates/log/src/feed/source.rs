@@ -6,7 +6,7 @@ use hexad_model::{RaftTerms, Result};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::{BATCH_BYTES, Batch, Fetch, FetchReply, HOLD, relay};
+use super::{BATCH_BYTES, Batch, Fetch, FetchKept, FetchReply, HOLD, relay};
 use crate::client::Shared;
 use crate::entry::{Slice, slices_of};
 use crate::state::FOUNDING_COMMIT;
@@ -18,13 +18,13 @@ const SEARCHED_BYTES_MAX: usize = 8 << 20;
 
 pub(crate) fn serve(shared: &Arc<Shared>) {
     let (node, readers) = (shared.clone(), Arc::new(Semaphore::new(READERS_MAX)));
-    shared.env.net.handle(move |_, fetch: Fetch| {
+    let reply = move |fetch: Fetch, takes_kept| {
         let (node, readers) = (node.clone(), readers.clone());
         async move {
             let bytes_max = fetch.slice_bytes_max;
             let reply = match fetch.group {
                 Some(group) => relay::answer(&node, group, fetch).await?,
-                None => answer(&node, &readers, fetch).await?,
+                None => answer(&node, &readers, fetch, takes_kept).await?,
             };
             if let FetchReply::Batch(batch) = &reply
                 && let Some(slice) = batch.slices.iter().find(|slice| slice.event.len() > bytes_max)
@@ -33,10 +33,18 @@ pub(crate) fn serve(shared: &Arc<Shared>) {
             }
             Ok(reply)
         }
-    });
+    };
+    let own_reply = reply.clone();
+    shared.env.net.handle(move |_, fetch: Fetch| own_reply(fetch, false));
+    shared.env.net.handle(move |_, FetchKept(fetch)| reply(fetch, true));
 }
 
-async fn answer(shared: &Shared, readers: &Arc<Semaphore>, fetch: Fetch) -> Result<FetchReply> {
+async fn answer(
+    shared: &Shared,
+    readers: &Arc<Semaphore>,
+    fetch: Fetch,
+    takes_kept: bool,
+) -> Result<FetchReply> {
     let mut voter = shared.voter()?;
     if !voter.view.borrow().is_voting {
         return Err(shared.unreachable("its copy of the commit log is catching up"));
@@ -52,8 +60,11 @@ async fn answer(shared: &Shared, readers: &Arc<Semaphore>, fetch: Fetch) -> Resu
     if view.is_alone && fetch.layout_version > view.news.layout_version {
         return Err(shared.unreachable("its copy of the commit log is from before other voters joined"));
     }
-    // Older entries are kept only for a recovery. A replica that is so far behind catches up sooner from a copy.
-    if fetch.after < view.trimmable && Some(fetch.after) < voter.store.trim_point(view.trimmable, 0) {
+    // A replica that is so far behind catches up sooner from a copy, if it can get one.
+    if !takes_kept
+        && fetch.after < view.trimmable
+        && Some(fetch.after) < voter.store.trim_point(view.trimmable, 0)
+    {
         return Ok(FetchReply::Gone);
     }
     let last = view.news.commit;

@@ -13,10 +13,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::{Commit, NodeId, ShardId};
-use hexad_runtime::{Task, TrafficClass};
+use hexad_runtime::{Message, Task, TrafficClass};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Batch, Fetch, FetchReply, HOLD};
+use super::{Batch, Fetch, FetchKept, FetchReply, HOLD};
 use crate::client::Shared;
 use crate::record::Trimmed;
 
@@ -50,6 +50,8 @@ pub(super) struct Upstream {
     is_relay: bool,
     /// Whether it has caught up with a source, and has not been told since that it is behind.
     is_current: bool,
+    /// Whether it asks with [`FetchKept`].
+    pub takes_kept: bool,
     /// The sources, best first, and the layout version that they follow from.
     ranking: (Commit, Vec<Source>),
     /// Sources that are asked last, each until its task has seen it catch up.
@@ -64,6 +66,7 @@ impl Upstream {
             range,
             is_relay: false,
             is_current: false,
+            takes_kept: false,
             ranking: (0, Vec::new()),
             left: Vec::new(),
             late: None,
@@ -108,6 +111,7 @@ impl Upstream {
         loop {
             if let Some(fetched) = self.race(shared, after, slice_bytes_max).await? {
                 self.is_current = fetched.as_ref().map_or(self.is_current, Batch::is_current);
+                self.takes_kept &= !self.is_current;
                 return Ok(fetched);
             }
             self.is_current = false;
@@ -124,10 +128,17 @@ impl Upstream {
     ) -> Result<Option<Result<Batch, TooLarge>>, Trimmed> {
         let (sources, range, wait) = (self.sources(shared), self.range, self.is_current);
         let traffic_class = if self.is_relay { TrafficClass::Log } else { TrafficClass::Feed };
+        let net = &shared.env.net;
+        let takes_kept = self.takes_kept && net.format().get() >= FetchKept::SINCE;
         let ask = |(rank, source): (usize, Source)| async move {
             let layout_version = shared.layouts.current().version;
             let fetch = Fetch { range, after, wait, group: source.group, layout_version, slice_bytes_max };
-            (rank, shared.env.net.try_call_on(traffic_class, source.node, fetch).await)
+            let reply = if takes_kept {
+                net.try_call_on(traffic_class, source.node, FetchKept(fetch)).await
+            } else {
+                net.try_call_on(traffic_class, source.node, fetch).await
+            };
+            (rank, reply)
         };
         let mut untried = sources.iter().copied().enumerate();
         let mut calls: FuturesUnordered<_> = untried.next().map(ask).into_iter().collect();

@@ -39,9 +39,18 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
         return std::future::pending().await;
     }
     let is_done = |role| matches!(role, Role::Retired { at, .. } if at <= store.applied());
+    // If no peer has lent a copy, the entries that a voter keeps for its zone are all that is left.
+    let mut takes_kept = replica.missing().is_some();
+    let open_feed = |takes_kept| {
+        let mut feed = shared.log.follow(shard, store.applied());
+        if takes_kept {
+            feed.take_kept_entries();
+        }
+        feed
+    };
     loop {
         replica.rest_until(|role| !is_done(role)).await;
-        let (mut feed, mut delayed) = (shared.log.follow(shard, store.applied()), None);
+        let (mut feed, mut delayed) = (open_feed(takes_kept), None);
         while !is_done(replica.role()) {
             let tick = match delayed.take() {
                 Some(tick) => tick,
@@ -52,6 +61,10 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
             };
             match try_apply(shared, replica, store, &tick).await {
                 Ok(true) => {
+                    takes_kept &= !tick.is_current;
+                    if replica.missing().is_some_and(|commit| commit <= store.applied()) {
+                        replica.note_mended();
+                    }
                     replica.note_progress(tick.is_current);
                     if store.needs_flush() {
                         replica.flush_wanted.notify_one();
@@ -66,7 +79,7 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                     // A large tick is fetched again, since other shards may be waiting for its memory.
                     delayed = Some(tick).filter(|_| !feed.holds_room());
                     if delayed.is_none() {
-                        feed = shared.log.follow(shard, store.applied());
+                        feed = open_feed(takes_kept);
                     }
                     replica.note_progress(false);
                     sleep(DISK_RETRY_GAP).await;

@@ -9,14 +9,14 @@ use hexad_log::LoadRecord;
 use hexad_model::{Error, NodeId, Result};
 use hexad_node::load::Call;
 use hexad_node::recovery::{Plan, Report, inspect, inspect_beside};
-use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
 use hexad_node::{PlacementOrder, ReplicaState};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::{Triple, read_graph};
 use crate::for_each_seed;
 use crate::recovery::triples;
-use crate::two_zones::zones_that_recover;
+use crate::two_zones::{load_on, zones_that_recover};
 
 /// The first zone of six nodes. Node 1 has the first shard, and node 4 the second.
 const ZONE: [NodeId; 2] = [1, 4];
@@ -118,6 +118,52 @@ fn a_voter_keeps_the_log_for_a_node_of_its_zone_that_was_cut_off_for_long() {
             assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..100));
         });
     }
+}
+
+#[test]
+fn a_replica_that_no_peer_can_replace_catches_up_from_the_log_that_its_zone_kept() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, forgetful(TestConfig::with_three_voters(6))).await;
+        write(&cluster, 0..10).await;
+        world.kill(4);
+        write(&cluster, 10..100).await;
+        let log_bytes = |node| cluster.node(node).log().status().disk_bytes;
+        assert!(log_bytes(2) * 2 < log_bytes(1), "the other zones have trimmed their logs");
+
+        [5, 6].into_iter().for_each(|node| world.kill(node));
+        let node = cluster.restart(4).await.unwrap();
+        let is_current = || node.status().replicas.iter().any(|it| it.state == ReplicaState::Current);
+        cluster.wait_until("the last replica has caught up", is_current).await;
+        let (layout, at) = (cluster.layout(), node.log().read_commit().await.unwrap().commit);
+        let mut snapshots = Vec::new();
+        for (shard, holder) in layout.placement.shards().iter().zip(ZONE) {
+            snapshots.push(cluster.node(holder).replicas().snapshot(shard.id, at).await.unwrap());
+        }
+        assert_eq!(read_graph(&layout, at, &snapshots).unwrap(), written(0..100));
+    });
+}
+
+#[test]
+fn the_log_that_a_zone_kept_takes_no_replica_past_a_load_whose_files_it_lacks() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, forgetful(TestConfig::with_three_voters(6))).await;
+        write(&cluster, 0..10).await;
+        world.kill(4);
+        write(&cluster, 10..30).await;
+        let before_load = cluster.node(2).log().read_commit().await.unwrap().commit;
+        load_on(&cluster, cluster.layout().placement.shards()[1].id, vec![5, 6]).await.unwrap();
+        let after_load = cluster.node(2).log().read_commit().await.unwrap().commit;
+        write(&cluster, 30..100).await;
+
+        [5, 6].into_iter().for_each(|node| world.kill(node));
+        let node = cluster.restart(4).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert!((before_load..after_load).contains(&node.status().replicas[0].applied));
+        assert!(try_count_rows(&node, "?s ?p ?o").await.is_err());
+
+        cluster.restart(5).await.unwrap();
+        cluster.wait_until("it has caught up", || node.status().replicas[0].applied > after_load).await;
+    });
 }
 
 /// The zone comes back from a long outage, and only one of its two shards is copied before the others are lost.
