@@ -149,8 +149,8 @@ fn the_log_that_a_zone_kept_takes_no_replica_past_a_load_whose_files_it_lacks() 
         let cluster = TestCluster::start_with(world, forgetful(TestConfig::with_three_voters(6))).await;
         write(&cluster, 0..10).await;
         world.kill(4);
-        write(&cluster, 10..30).await;
-        let before_load = cluster.node(2).log().read_commit().await.unwrap().commit;
+        write(&cluster, 10..29).await;
+        let last_write = cluster.insert(2, &Vec::from_iter(written(29..30))).await.unwrap();
         load_on(&cluster, cluster.layout().placement.shards()[1].id, vec![5, 6]).await.unwrap();
         let after_load = cluster.node(2).log().read_commit().await.unwrap().commit;
         write(&cluster, 30..100).await;
@@ -158,7 +158,7 @@ fn the_log_that_a_zone_kept_takes_no_replica_past_a_load_whose_files_it_lacks() 
         [5, 6].into_iter().for_each(|node| world.kill(node));
         let node = cluster.restart(4).await.unwrap();
         sleep(Duration::from_secs(60)).await;
-        assert!((before_load..after_load).contains(&node.status().replicas[0].applied));
+        assert_eq!(node.status().replicas[0].applied, last_write);
         assert!(try_count_rows(&node, "?s ?p ?o").await.is_err());
 
         cluster.restart(5).await.unwrap();
