@@ -86,7 +86,14 @@ impl Node {
         }
         drop(changes);
         if kinds.is_empty() {
-            return Err(Error::Invalid(format!("commit {number} has changed no triple")));
+            // The same whether or not it has changed a hidden graph.
+            let scope = match rights.read.is_all() {
+                true => "",
+                false => {
+                    " in the graphs that this token may read, and a revert leaves the others as they are"
+                }
+            };
+            return Err(Error::Invalid(format!("commit {number} has changed no triple{scope}")));
         }
 
         let write = |patterns| WriteRequest {
