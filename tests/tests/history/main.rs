@@ -1,6 +1,7 @@
 //! The past, through HTTP and the command line.
 
 mod changes;
+mod limited;
 mod snapshots;
 
 use hexad_tests::Cluster;

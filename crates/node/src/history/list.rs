@@ -74,7 +74,7 @@ impl Node {
                 *commit < end && filter.author.as_ref().is_none_or(|author| *author == note.author)
             };
             let wanted = Vec::from_iter(notes.latest().iter().rev().filter(is_wanted));
-            let names = self.graph_names(&wanted, through).await?;
+            let names = self.graph_names(&wanted, &filter.readable, through).await?;
             for listed in
                 wanted.into_iter().filter_map(|(commit, note)| listed(*commit, note, &names, filter))
             {
@@ -114,17 +114,21 @@ impl Node {
         }
     }
 
+    /// Only of the `readable` graphs, with `None` for a name that is too long.
     async fn graph_names(
         &self,
         notes: &[&(Commit, CommitNote)],
+        readable: &AllowedGraphs,
         at_least: Commit,
-    ) -> Result<FxHashMap<Id, Term>> {
+    ) -> Result<FxHashMap<Id, Option<Term>>> {
         let graphs = notes.iter().flat_map(|(_, note)| &note.graphs);
         let ids =
             graphs.filter_map(|target| if let GraphTarget::One(id) = target { Some(*id) } else { None });
         let (ids, mut names) = (ids.collect(), FxHashMap::default());
         let keep = |id, name: TermRef<'_>| {
-            names.extend((name.encoded().len() <= NAME_BYTES_MAX).then(|| (id, name.to_owned())));
+            if readable.allows_term(name) {
+                names.insert(id, (name.encoded().len() <= NAME_BYTES_MAX).then(|| name.to_owned()));
+            }
             true
         };
         self.visit_terms(ids, at_least, keep).await?;
@@ -136,15 +140,20 @@ impl Node {
 fn listed(
     commit: Commit,
     note: &CommitNote,
-    names: &FxHashMap<Id, Term>,
+    names: &FxHashMap<Id, Option<Term>>,
     filter: &LogFilter,
 ) -> Option<ListedCommit> {
-    let (mut graphs, mut has_more_graphs) = (Vec::new(), note.has_more_graphs);
+    // Any graph that the client may read can be among those that the note lacks.
+    let may_read_any = filter.readable.rules().is_none_or(|rules| !rules.is_empty());
+    let (mut graphs, mut has_more_graphs) = (Vec::new(), note.has_more_graphs && may_read_any);
     for target in &note.graphs {
         match target {
             GraphTarget::One(Id::DEFAULT_GRAPH) => graphs.push(WrittenGraph::Default),
-            GraphTarget::One(id) if !names.contains_key(id) => has_more_graphs = true,
-            GraphTarget::One(id) => graphs.push(WrittenGraph::Named(names[id].clone())),
+            GraphTarget::One(id) => match names.get(id) {
+                Some(Some(name)) => graphs.push(WrittenGraph::Named(name.clone())),
+                Some(None) => has_more_graphs = true,
+                None => {}
+            },
             GraphTarget::Named => graphs.push(WrittenGraph::AllNamed),
             GraphTarget::All => {
                 graphs.retain(|graph| *graph != WrittenGraph::Default);
@@ -153,8 +162,7 @@ fn listed(
         }
     }
     graphs.retain(|graph| graph.is_among(&filter.readable));
-    has_more_graphs &= filter.readable.is_all();
-    let is_seen = filter.readable.is_all() || !graphs.is_empty();
+    let is_seen = filter.readable.is_all() || has_more_graphs || !graphs.is_empty();
     let is_wanted =
         filter.graphs.is_all() || has_more_graphs || graphs.iter().any(|it| it.is_among(&filter.graphs));
     (is_seen && is_wanted).then(|| ListedCommit {

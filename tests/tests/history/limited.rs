@@ -1,0 +1,81 @@
+//! The list of commits and reverts, for tokens that are limited to graphs.
+
+use hexad_tests::Cluster;
+use serde_json::{Value, json};
+
+use crate::{run, update};
+
+fn start() -> Cluster {
+    let (builder, admin) = Cluster::builder().nodes(1).asking_for_tokens();
+    let mut cluster = builder.start();
+    cluster.token = Some(admin);
+    cluster
+}
+
+fn token(cluster: &Cluster, name: &str, limits: &[&str]) -> Option<String> {
+    let args = [&["token", "create", name, "--role", "write"], limits].concat();
+    Some(run(cluster, &args).unwrap().trim().into())
+}
+
+fn insert(cluster: &Cluster, graphs: impl IntoIterator<Item = String>) -> u64 {
+    let quads: String =
+        graphs.into_iter().map(|it| format!("GRAPH <{it}> {{ <urn:s> <urn:p> 1 }}")).collect();
+    update(cluster, &format!("INSERT DATA {{ {quads} }}"))
+}
+
+/// Each commit, with its graphs and whether it may have more.
+fn log(cluster: &Cluster, flags: &[&str]) -> Value {
+    let text = run(cluster, &[&["log", "--json"], flags].concat()).unwrap();
+    let listed: Vec<Value> = serde_json::from_str(&text).unwrap();
+    listed.iter().map(|it| json!([it["commit"], it["graphs"], it["more_graphs"]])).collect()
+}
+
+#[test]
+fn a_commit_is_listed_even_if_the_readable_graph_is_one_too_many_or_has_a_long_name() {
+    let mut cluster = start();
+    let ann = token(&cluster, "ann", &["--read-graph", "urn:open*"]);
+    let hidden = |numbers: std::ops::Range<usize>| numbers.map(|n| format!("urn:hidden{n}"));
+    let many = insert(&cluster, hidden(0..1100).chain(["urn:open1".into()]).chain(hidden(1100..2200)));
+    let [long, _] = ["open", "hidden"].map(|it| insert(&cluster, [format!("urn:{it}{}", "x".repeat(2000))]));
+    assert_eq!(log(&cluster, &["--graph", "urn:open1"]).as_array().unwrap().len(), 3);
+
+    cluster.token = ann;
+    for flags in [&[][..], &["--graph", "urn:open*"], &["--user", "admin"]] {
+        assert_eq!(log(&cluster, flags), json!([[long, [], true], [many, [], true]]), "{flags:?}");
+    }
+    assert_eq!(log(&cluster, &["--graph", "urn:hidden1"]), log(&cluster, &["--graph", "urn:absent"]));
+}
+
+#[test]
+fn a_revert_in_a_graph_that_cannot_be_read_says_so_and_tells_nothing_of_it() {
+    let mut cluster = start();
+    let idle = update(&cluster, "DELETE DATA { <urn:s> <urn:p> 1 }");
+    cluster.token = token(&cluster, "ann", &["--read-graph", "urn:open", "--write-graph", "urn:inbox"]);
+    for commit in [insert(&cluster, ["urn:inbox".into()]), idle] {
+        let complaint = run(&cluster, &["revert", &commit.to_string()]).unwrap_err();
+        assert!(complaint.contains("no triple in the graphs that this token may read"), "{complaint}");
+    }
+}
+
+#[test]
+fn the_changes_bring_back_what_a_limited_revert_has_left_out() {
+    let mut cluster = start();
+    insert(&cluster, ["urn:open".into(), "urn:hidden".into()]);
+    let (admin, dropped) = (cluster.token.clone(), update(&cluster, "DROP ALL"));
+    cluster.token = token(&cluster, "ann", &["--read-graph", "urn:open", "--write-graph", "urn:open"]);
+    run(&cluster, &["revert", &dropped.to_string()]).unwrap();
+
+    cluster.token = admin;
+    let patch = cluster.request(1, "GET", &format!("/changes?after={}", dropped - 1)).send().ok();
+    let file = cluster.dir().join("lost.nq");
+    std::fs::write(
+        &file,
+        Vec::from_iter(patch.text().lines().filter_map(|it| it.strip_prefix("D "))).join("\n") + "\n",
+    )
+    .unwrap();
+    run(&cluster, &["load", file.to_str().unwrap()]).unwrap();
+    assert_eq!(
+        cluster.select(1, "SELECT ?g { GRAPH ?g { ?s ?p ?o } } ORDER BY ?g"),
+        [["<urn:hidden>"], ["<urn:open>"]]
+    );
+}
