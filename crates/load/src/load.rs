@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_log::{LoadOutcome, LoadStep, SizeBound};
-use hexad_model::{Commit, Error, Placement, Result, Term};
+use hexad_model::{Commit, Error, Placement, Result, Term, Timeline};
+use hexad_node::backup::Renumber;
 use hexad_node::load::CountQuads;
 use indicatif::ProgressBar;
 
@@ -117,6 +118,9 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
         };
         let Built { runs, new_terms, lost_races } =
             build(&job, parsed, inputs.empty_at, &mut steps).map_err(abort)?;
+        if let Some(empty_at) = inputs.empty_at {
+            renumber(cluster, empty_at).map_err(abort)?;
+        }
         let commit = steps.run("commit", Amount::Pieces(1), |progress| commit(&job, &runs, progress))?;
         let staged_bytes = runs.files.values().flatten().map(|file| file.bytes.len()).sum();
         let staged =
@@ -223,6 +227,14 @@ fn build(job: &Job<'_>, mut parsed: Parsed, empty_at: Option<Commit>, steps: &mu
     let runs =
         steps.run("index", Amount::Pieces(pieces.len()), |progress| runs::build(job, pieces, progress))?;
     Ok(Built { runs, new_terms, lost_races })
+}
+
+/// A restore's last step before its commit, so that its data is never seen under a number that clients know as other data.
+pub(crate) fn renumber(cluster: &Cluster, empty_at: Commit) -> Result<()> {
+    if cluster.layout().format >= Timeline::SINCE {
+        cluster.fetch_layout(cluster.ask_anyone(&Renumber { empty_at })?)?;
+    }
+    Ok(())
 }
 
 fn commit(job: &Job<'_>, runs: &Runs, progress: &ProgressBar) -> Result<Commit, Failure> {

@@ -292,6 +292,10 @@ impl Loads {
         self.last_insert = commit;
     }
 
+    pub(crate) fn has_insert_after(&self, commit: Commit) -> bool {
+        self.last_insert > commit
+    }
+
     pub fn are_hubs_pinned(&self) -> bool {
         self.open.values().any(|load| load.hubs_pinned_at.is_some())
     }
@@ -477,7 +481,7 @@ impl Loads {
             );
         }
         if let Some(empty_at) = self.open[&load].requires_no_insert_after
-            && self.last_insert > empty_at
+            && self.has_insert_after(empty_at)
         {
             return LoadOutcome::Refused(
                 "the cluster is no longer empty: a write, a load or another restore has committed. Keep clients away \

@@ -102,6 +102,11 @@ pub enum TimelineChange {
         /// Clients may not have seen a later commit yet, so none of those has replaced a snapshot.
         readable: Commit,
     },
+    /// Gives every commit a new number, for a restore. It is refused if a quad has been inserted since `empty_at`.
+    Renumber {
+        empty_at: Commit,
+        now_unix_us: u64,
+    },
 }
 
 impl Record {

@@ -5,6 +5,7 @@
 //!
 //! A recovery may drop commits, and the log then uses their positions again. A client must never see that, so it is
 //! given a [`CommitNumber`]. That equals the position until the first recovery, and jumps ahead at each.
+//! A restore carries on from another cluster, whose clients know numbers too, so it gives all commits new ones.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -82,7 +83,7 @@ struct Milestone {
     commit: Commit,
 }
 
-/// The first commit after a recovery, and its number.
+/// The first commit after a recovery, or the very first after a restore, and its number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Jump {
     commit: Commit,
@@ -141,7 +142,9 @@ impl Timeline {
         let commit = jump.map_or(number, |jump| jump.commit + (number - jump.number));
         // Nobody knows how far the machines that a recovery went without had come.
         if self.number_of(commit) != number {
-            return Err(Error::Gone(format!("if there was a commit {number}, a recovery has dropped it")));
+            return Err(Error::Gone(format!(
+                "if there was a commit {number}, a restore or a recovery has dropped it"
+            )));
         }
         Ok(commit)
     }
@@ -216,10 +219,7 @@ impl Timeline {
         oldest: Commit,
         hold: impl Fn(Commit) -> bool,
     ) -> Vec<String> {
-        let newest_seen = self.jumps.last().map_or(newest_seen, |jump| jump.commit.max(newest_seen));
-        let number = now_unix_us.max(self.number_of(newest_seen) + SKIPPED_NUMBERS_MIN);
-        self.jumps.retain(|jump| jump.commit <= last_kept);
-        self.jumps.push(Jump { commit: last_kept + 1, number });
+        self.renumber_after(last_kept, newest_seen, now_unix_us);
         self.floor = self.floor.min(last_kept).max(oldest);
         // The log's time may begin again.
         self.milestones.clear();
@@ -227,6 +227,14 @@ impl Timeline {
         let lost = Vec::from_iter(lost.map(|(name, _)| name.clone()));
         lost.iter().for_each(|name| _ = self.delete_tag(name));
         lost
+    }
+
+    /// Gives the commits after `last_kept` numbers that no history has used. Their earlier ones are gone.
+    pub fn renumber_after(&mut self, last_kept: Commit, newest_seen: Commit, now_unix_us: u64) {
+        let newest_seen = self.jumps.last().map_or(newest_seen, |jump| jump.commit.max(newest_seen));
+        let number = now_unix_us.max(self.number_of(newest_seen) + SKIPPED_NUMBERS_MIN);
+        self.jumps.retain(|jump| jump.commit <= last_kept);
+        self.jumps.push(Jump { commit: last_kept + 1, number });
     }
 }
 

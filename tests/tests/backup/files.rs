@@ -254,3 +254,39 @@ fn one_that_failed_is_not_restored_and_the_next_uses_its_chunks() {
     run_on(&bucket, &target, &["restore"], 0);
     assert_eq!(dump(&target), dump(&source));
 }
+
+#[test]
+fn no_kind_of_restore_gives_a_number_of_the_old_cluster_to_another_snapshot() {
+    let insert = |cluster: &Cluster, value: usize| {
+        cluster.update(1, &format!("INSERT DATA {{ <urn:a> <urn:p> {value} }}")).ok().commit()
+    };
+    let at = |cluster: &Cluster, number: u64| {
+        cluster.query_request(1, "ASK {}").parameter("at", &number.to_string()).send().status
+    };
+    let source = Cluster::start(1);
+    let (files, quads) = (&place_beside(&source), &format!("{}-quads", place_beside(&source)));
+    let mut known = Vec::from_iter((0..10).map(|value| insert(&source, value)));
+    back_up(&source, files);
+    run(&source, &["backup", quads], 0);
+    known.push(insert(&source, 10));
+    for args in [&["restore", files][..], &["restore", "--on-client", files], &["restore", quads]] {
+        let target = Cluster::start(1);
+        run(&target, args, 0);
+        let own = Vec::from_iter((20..40).map(|value| insert(&target, value)));
+        for &number in &known {
+            let patch = target.request(1, "GET", &format!("/changes?after={number}")).send();
+            assert_eq!([at(&target, number), patch.status], [410; 2], "{number} after {args:?}");
+        }
+        assert_eq!(at(&target, own[0]), 200);
+        known.push(own[0]);
+    }
+
+    // A cluster that has had data keeps its past, under the new numbers.
+    run(&source, &["tag", "create", "before"], 0);
+    source.update(1, "DROP ALL").ok();
+    run(&source, &["restore", files], 0);
+    assert_eq!(at(&source, known[0]), 410);
+    let tagged =
+        run(&source, &["query", "--at=before", "--format=csv", "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"], 0);
+    assert_eq!(tagged.stdout, b"n\r\n11\r\n");
+}

@@ -26,6 +26,13 @@ impl Sequencer {
                     return Ok(Err(Outcome::Refused("no snapshot has aged".into())));
                 }
             }
+            TimelineChange::Renumber { empty_at, now_unix_us } => {
+                if self.state.loads.has_insert_after(empty_at) {
+                    let reason = "the cluster is no longer empty: something was inserted during the restore";
+                    return Ok(Err(Outcome::Refused(reason.into())));
+                }
+                timeline.renumber_after(0, draft.commit, now_unix_us);
+            }
         }
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_timeline(Arc::new(timeline)));
         Ok(Ok(draft.committed()))

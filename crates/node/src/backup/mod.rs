@@ -8,12 +8,14 @@
 //! save     a replica writes its files
 //! stage    a replica makes a load's files of a backup's
 //! extras   the part of the layout that comes along
+//! renumber new commit numbers for a restored cluster
 //! ```
 
 mod chunks;
 mod extras;
 mod jobs;
 mod place;
+mod renumber;
 mod save;
 mod stage;
 
@@ -22,6 +24,7 @@ pub use extras::{AddPrefix, AddToken, GetTokens};
 pub(crate) use jobs::BackupJobs;
 pub use jobs::JobOutcome;
 pub use place::{Place, PlaceAddress};
+pub use renumber::Renumber;
 pub use save::SaveShard;
 pub use stage::{StageBackup, StagedBackup};
 

@@ -26,7 +26,7 @@ use crate::Node;
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Node {
-    /// What clients call `commit`. That changes only in a recovery, so any layout of this epoch knows it.
+    /// What clients call `commit`. That changes only in a recovery, or before a restore commits.
     pub fn number_of(&self, commit: Commit) -> CommitNumber {
         self.log().layout().timeline.number_of(commit)
     }
@@ -68,7 +68,7 @@ impl Node {
         self.change_timeline(TimelineChange::DeleteTag { name }, deadline).await
     }
 
-    async fn change_timeline(&self, change: TimelineChange, deadline: Instant) -> Result<()> {
+    pub(crate) async fn change_timeline(&self, change: TimelineChange, deadline: Instant) -> Result<()> {
         match self.log().append(Record::Timeline(change), deadline).await? {
             Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(()),
             Outcome::Refused(reason) => Err(Error::Invalid(reason)),

@@ -12,7 +12,7 @@ use axum::routing::{post, put};
 use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, ShardId};
-use hexad_node::backup::{AddPrefix, AddToken, GetTokens, SaveShard, StageBackup};
+use hexad_node::backup::{AddPrefix, AddToken, GetTokens, Renumber, SaveShard, StageBackup};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter, GetHistory,
@@ -62,6 +62,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(StageBackup::PATH, post(answer::<StageBackup>))
         .route(GetTokens::PATH, post(answer::<GetTokens>))
         .route(AddPrefix::PATH, post(answer::<AddPrefix>))
+        .route(Renumber::PATH, post(answer::<Renumber>))
         .route(AddToken::PATH, post(answer::<AddToken>))
         .route(FILES_PATH, put(receive_file))
         .route(FORMAT_12_PATH, post(refuse_format_12))

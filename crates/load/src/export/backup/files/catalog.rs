@@ -1,7 +1,7 @@
 //! The backups by files in one place. Each has a manifest, which is written last: without one, chunks are no backup.
 //!
-//! A manifest is named `backup-NUMBER-commit-COMMIT-ID.manifest`. The number orders them, since commits begin again
-//! in a restored cluster. The random id keeps two backups that begin together from sharing a name.
+//! A manifest is named `backup-NUMBER-commit-COMMIT-ID.manifest`. The number orders them, since they may be of
+//! several clusters. The random id keeps two backups that begin together from sharing a name.
 
 use hexad_model::{BUCKETS, Band, Commit, Error, Id, Result, Tokens};
 use hexad_node::backup::{MARKER, Place, ShardBackup};

@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 
 use super::{Restore, is_final, run_job};
 use crate::cluster::RETRY_PAUSE;
-use crate::load::{Failure, Report, conclude};
+use crate::load::{Failure, Report, conclude, renumber};
 use crate::patience::{Hindrance, Patience};
 use crate::progress::{Amount, Steps};
 use crate::session::{Session, unexpected};
@@ -116,6 +116,7 @@ fn prepare(
     if hubs.iter().len() != manifest.hubs.len() || manifest.hubs.iter().any(|&hub| hubs.get(hub).is_none()) {
         return Ok(Err("this cluster has other hubs than the backup"));
     }
+    renumber(session.cluster, restore.empty_at)?;
     Ok(Ok(calls))
 }
 
