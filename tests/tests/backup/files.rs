@@ -290,3 +290,16 @@ fn no_kind_of_restore_gives_a_number_of_the_old_cluster_to_another_snapshot() {
         run(&source, &["query", "--at=before", "--format=csv", "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"], 0);
     assert_eq!(tagged.stdout, b"n\r\n11\r\n");
 }
+
+#[test]
+fn one_of_an_empty_cluster_does_not_take_the_place_of_one_with_data() {
+    let [source, empty] = [(); 2].map(|()| Cluster::start(1));
+    let place = &place_beside(&source);
+    back_up(&source, place);
+    back_up(&source, place);
+    source.update(1, "INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    back_up(&source, place);
+    assert!(complaint(&empty, &["backup", "--files", place], 1).contains("choose a new place"));
+    run(&empty, &["restore", place], 0);
+    assert_eq!(dump(&empty), dump(&source));
+}

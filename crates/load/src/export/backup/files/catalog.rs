@@ -102,6 +102,10 @@ impl<'a> Catalog<'a> {
         Ok(found.unwrap_or(Self { place, entries: Vec::new() }))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// The backup of the commit `at`, or else the latest. A damaged one is never passed over for an older.
     pub async fn read(&self, at: Option<Commit>) -> Result<FilesManifest> {
         let place = &self.place.name;

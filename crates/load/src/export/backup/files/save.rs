@@ -20,8 +20,10 @@ use crate::session::{Session, unexpected, until_allowed};
 pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     cluster.layout().format.require(SINCE, "a backup by files")?;
     let catalog = cluster.runtime.block_on(Catalog::find_or_begin(place))?;
-    // It only says which replicas to prefer, so one that is damaged must not keep a new backup from being made.
-    let earlier = cluster.runtime.block_on(catalog.read(None)).map_or(Vec::new(), |it| it.shards);
+    // One that is damaged must not keep a new backup of data from being made.
+    let latest = cluster.runtime.block_on(catalog.read(None)).ok();
+    let may_hold_data = latest.as_ref().map_or(!catalog.is_empty(), |it| it.quads() > 0);
+    let earlier = latest.map_or(Vec::new(), |it| it.shards);
     let progress = progress_bar("backup", Amount::Pieces(cluster.layout().placement.shards().len()), quiet);
     let session = open_while_no_hub_spreads(cluster, &progress)?;
     let (manifest, new_bytes) = session.while_alive(|| {
@@ -29,6 +31,13 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         session.abandon();
         saved
     })?;
+    if may_hold_data && manifest.quads() == 0 {
+        return Err(Error::Invalid(format!(
+            "the cluster is empty, and its backup would be restored instead of the latest one in {}, so none was made. \
+             Check --endpoint, or run `hexad restore` if you meant that. To back up an empty cluster, choose a new place",
+            place.name
+        )));
+    }
     cluster.runtime.block_on(catalog.add(&manifest))?;
     progress.finish_and_clear();
     if !quiet {
