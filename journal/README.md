@@ -352,5 +352,6 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [N10: the alerts paged nobody when everything was down, and the launcher's logs grew without limit](bugs/n10-alerts-miss-what-vanishes.md)
 - [N8: overload used up the open files](bugs/N8-open-files.md)
 - [N11: a backup on S3 ended at one passing fault](bugs/n11-s3-faults.md)
+- [A deleted built-in prefix returned after a restore](bugs/deleted-prefix-returns.md)
 - [An empty cluster's backup became the latest](bugs/empty-backup-becomes-the-latest.md)
 - [A restore used commit numbers again](bugs/restore-reuses-numbers.md)

@@ -303,3 +303,22 @@ fn one_of_an_empty_cluster_does_not_take_the_place_of_one_with_data() {
     run(&empty, &["restore", place], 0);
     assert_eq!(dump(&empty), dump(&source));
 }
+
+#[test]
+fn a_built_in_prefix_that_was_deleted_stays_so_unless_the_new_cluster_has_set_it() {
+    let source = Cluster::start(1);
+    for name in ["foaf", "owl"] {
+        run(&source, &["prefix", "delete", name], 0);
+    }
+    for kind in [&["--files"][..], &[]] {
+        let (target, place) = (Cluster::start(1), &format!("{}{}", place_beside(&source), kind.len()));
+        run(&source, &[&["backup", place], kind].concat(), 0);
+        run(&target, &["prefix", "set", "owl", "urn:bird:"], 0);
+        for args in [&["restore", place][..], &["restore", "--no-data", place]] {
+            let said = complaint(&target, args, 0);
+            assert!(said.contains("prefix owl was left out") && !said.contains("foaf"), "{said}");
+            let list = String::from_utf8(run(&target, &["prefix", "list"], 0).stdout).unwrap();
+            assert!(!list.contains("foaf") && list.contains("urn:bird:") && list.contains("skos"), "{list}");
+        }
+    }
+}

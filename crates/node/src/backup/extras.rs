@@ -52,11 +52,11 @@ impl Call for AddToken {
     }
 }
 
-/// Sets a prefix unless an administrator has set it to something else. The reply says why it cannot, if it cannot.
+/// Sets or deletes a prefix unless an administrator has set it to something else. The reply says why it cannot, if it cannot.
 #[derive(Serialize, Deserialize)]
 pub struct AddPrefix {
     pub name: String,
-    pub iri: String,
+    pub iri: Option<String>,
 }
 
 impl Call for AddPrefix {
@@ -65,20 +65,14 @@ impl Call for AddPrefix {
 
     async fn answer(self, node: &Node) -> Result<Self::Reply> {
         let (Self { name, iri }, (_, layout)) = (self, confirmed_layout(node.log()).await);
-        if let Some(own) =
-            layout.prefixes.0.get(&name).filter(|&own| Prefixes::default().0.get(&name) != Some(own))
-        {
-            return Ok(if *own == iri {
-                Ok(())
-            } else {
-                Err(format!("in this cluster it stands for <{own}>"))
-            });
+        let own = layout.prefixes.0.get(&name);
+        if own == iri.as_ref() {
+            return Ok(Ok(()));
         }
-        match node
-            .log()
-            .append(Record::SetPrefix { name, iri: Some(iri) }, Instant::now() + Self::TIMEOUT)
-            .await?
-        {
+        if let Some(own) = own.filter(|&own| Prefixes::default().0.get(&name) != Some(own)) {
+            return Ok(Err(format!("in this cluster it stands for <{own}>")));
+        }
+        match node.log().append(Record::SetPrefix { name, iri }, Instant::now() + Self::TIMEOUT).await? {
             Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(Ok(())),
             Outcome::Refused(reason) => Ok(Err(reason)),
             other => Err(Error::Internal(format!("the log answered a prefix with {other:?}"))),

@@ -6,8 +6,8 @@ use hexad_stored::named::Named;
 
 use crate::cluster::Cluster;
 
-/// Names and IRIs.
-pub type OwnPrefixes = Vec<(String, String)>;
+/// Names and IRIs, with `None` for a built-in prefix that has been deleted.
+pub type OwnPrefixes = Vec<(String, Option<String>)>;
 
 #[derive(Clone, Default)]
 pub struct Extras {
@@ -15,10 +15,12 @@ pub struct Extras {
     pub prefixes: OwnPrefixes,
 }
 
-/// Those that a new cluster does not have.
+/// How they differ from those of a new cluster.
 pub fn own_prefixes(layout: &Layout) -> OwnPrefixes {
-    let initial = Prefixes::default().0;
-    layout.prefixes.0.clone().into_iter().filter(|(name, iri)| initial.get(name) != Some(iri)).collect()
+    let (initial, now) = (Prefixes::default().0, &layout.prefixes.0);
+    let names = now.keys().chain(initial.keys().filter(|&name| !now.contains_key(name)));
+    let changed = names.filter(|&name| now.get(name) != initial.get(name));
+    changed.map(|name| (name.clone(), now.get(name).cloned())).collect()
 }
 
 impl Extras {
@@ -36,7 +38,8 @@ impl Extras {
             ),
         };
         for (name, iri) in self.prefixes {
-            report(format!("prefix {name}"), cluster.ask_anyone(&AddPrefix { name, iri })?);
+            let what = if iri.is_some() { "prefix" } else { "deletion of the prefix" };
+            report(format!("{what} {name}"), cluster.ask_anyone(&AddPrefix { name, iri })?);
         }
         for (name, token) in self.tokens {
             report(format!("token {name}"), cluster.ask_anyone(&AddToken { name, token: Named(token) })?);
