@@ -101,3 +101,8 @@ The price is that cores stay idle which the flood could have used. Twelve floods
 A lower threshold would take the larger clients of a Zipf distribution for floods.
 
 [An independent run](runs/check-of-format-14.md#overload-and-faults-under-load) has the figures of the whole, on six nodes and on 99.
+
+## A script is no flood
+
+On a busy machine the differential test `limited::three_nodes` got a 429 as a flood, with one query under way at a time. It changes its token every 25 queries, so its former tokens counted as small clients, and their waits as harm.
+A notebook beside one quiet colleague would have met the same. Such a client still comes last in the queues, but is refused as a flood only if its queries have lately overlapped. The effect on real floods was not timed.

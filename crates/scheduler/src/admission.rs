@@ -181,6 +181,7 @@ impl Admission {
         }
         // Other clients pass a flood in our own queues, but not in the kernel's or on the connections.
         if class.client.is_flood()
+            && self.floods.sends_several_at_once(estimate.client, self.in_flight.has_any_of(class.client))
             && scheduler.delay_beside_floods() > self.random.duration(FLOOD_HARM_MAX, 2 * FLOOD_HARM_MAX)
         {
             self.door.shut_to(estimate.client, class);

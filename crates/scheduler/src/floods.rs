@@ -2,7 +2,8 @@
 //!
 //! Only the entry node can, since only it sees the queries that it refuses. It passes its verdict on in the query's
 //! [`ClientKey`]. A flood gets whatever the others leave: it comes after them in every queue, and is refused as soon as
-//! they begin to wait. A client that has the cluster to itself is no flood, however much it sends.
+//! they begin to wait, unless it waits for each answer. A client that has the cluster to itself is no flood, however much
+//! it sends.
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -33,6 +34,8 @@ struct Count {
     queries: f64,
     /// What `queries` was when it was last found to be far more than the others'.
     excessive: f64,
+    /// Those that came while another of its own was under way.
+    overlapping: f64,
 }
 
 fn logarithm(count: f64) -> f64 {
@@ -58,6 +61,14 @@ impl Floods {
         // Any real traffic has a few busy clients. They are to blame only if they outnumber all the rest.
         if counts.excessive > counts.total / 2.0 { client.as_flood() } else { client }
     }
+
+    /// Notes whether a query of `client` `overlaps` another of its own, and says whether any has lately.
+    pub fn sends_several_at_once(&self, client: ClientKey, overlaps: bool) -> bool {
+        self.0.lock().by_client.get_mut(&client).is_some_and(|count| {
+            count.overlapping += f64::from(overlaps);
+            count.overlapping >= COUNT_MIN
+        })
+    }
 }
 
 impl Counts {
@@ -68,12 +79,29 @@ impl Counts {
         }
         let kept = (-halvings).exp2();
         self.by_client.retain(|_, count| {
-            *count = Count { queries: count.queries * kept, excessive: count.excessive * kept };
+            *count = Count {
+                queries: count.queries * kept,
+                excessive: count.excessive * kept,
+                overlapping: count.overlapping * kept,
+            };
             count.queries >= COUNT_MIN
         });
         self.sum_of_logarithms = self.by_client.values().map(|count| logarithm(count.queries)).sum();
         (self.total, self.excessive, self.halved_at) = (self.total * kept, self.excessive * kept, Some(now));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_waits_for_each_answer_is_told_from_one_that_does_not() {
+    let (floods, client) = (Floods::default(), ClientKey::of("script"));
+    let send = |overlaps| {
+        floods.count(client);
+        floods.sends_several_at_once(client, overlaps)
+    };
+    assert!((0..1_000).all(|_| !send(false)));
+    assert!(send(true) && send(false), "refused queries do not overlap");
+    tokio::time::advance(3 * SHARE_HALF_LIFE).await;
+    assert!(!send(false));
 }
 
 #[tokio::test(start_paused = true)]

@@ -52,6 +52,10 @@ impl InFlight {
         Counted { all: self.clone(), class }
     }
 
+    pub fn has_any_of(&self, client: ClientKey) -> bool {
+        self.0.lock().values().any(|level| level.queries.contains_key(&client))
+    }
+
     /// How long a new query of `class` would take.
     pub fn forecast(&self, class: Class) -> Duration {
         self.with_level(class, |level| {
