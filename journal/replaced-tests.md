@@ -389,3 +389,21 @@ Each was read beside its old form, by somebody who did not change it.
 | 6e8dccf9 | backup: `a_backup_whose_prefix_was_emptied_…` | As strict. A second claim now succeeds by design, and the loser must also fail to finish. |
 | c6ab2e91 | replicas: `loads_wait_for_the_merging_of_their_runs` | As strict for its old node, with two more cases. |
 | | the checker's settings and doors, and the simulations' pieces, waves and cold starts | Stricter. Each old door is tried a fifth less often. |
+
+## Tests that changed after c7846567
+
+Each was read beside its old form, by somebody who did not change it.
+
+| test | verdict |
+| --- | --- |
+| simulation: `requests.rs` draws counts, small graphs and searches | No demand or limit changed. Each old kind of query is asked a fifth less often, and every seed has a new history. One of those [found a bug](bugs/last-replica-refused-the-kept-log.md). |
+| simulation, replicas and backup: `history` is 0 | As strict: old versions go when they did before. So those tests do not try the default of an hour. |
+| update, memory and large_updates: three that expected a 422 | Right, since such updates now commit. They demand the count, and either the peak or that the memory comes back. |
+| replicas: `the_scrub_finds_a_flipped_bit…` | As strict for each file. Word files now take some of its six rounds. |
+| replicas: two of `leftovers.rs` spare word files, and `runs_of` knows the new root | As strict. They damage the same files as before. |
+| replicas: `a_power_cut_just_as_a_member_is_added_takes_no_flag` | As strict. The old form waited for node 1 before it started a member that node 1 may rightly wait for. All must still start and be ready, and the newcomer has no flag. |
+| replicas: `the_log_that_a_zone_kept_takes_no_replica_past_a_load…` | Stricter than its first form: one commit in place of a range. |
+| load: `a_load_that_begins_during_a_cold_start…`, for P151's known bug | It waits 13 s and not 25, and the bug showed sooner. It also demands the notice and the data. |
+| writes: `at=1` is served | As strict. Unknown commits, and `at=` on an update, must still get a 400. |
+| sparql: a `REGEX` pattern with a language, and `text:query`; differential: `DESCRIBE` | Right, since each follows a documented change. Flags with a language are still refused. |
+| workbench: links | As strict. Each must be exactly the resource's page, with no style. |
