@@ -56,7 +56,7 @@ The [reports](results/forty-billion/reports.txt) and [the machines' CPU, disk an
 | a star of 12.1 billion bindings, beside the main job | exact, 10 s | **4.2 s**; all 1,538 counts right | met |
 | all killed and started | 15 s | the log answered after 13 s, and a query of every shard after **16 s** | **missed** |
 
-**Answers.** The oracle found none wrong among the 660 saved from the main job and the two short runs around it. The check of the later runs had not ended when this was written.
+**Answers.** Of 18,679 sampled in all runs, the oracle checked 18,592, and **none was wrong**. The other 87, of the varied mix, follow over a million edges and were left unchecked. That took 112 minutes of CPU.
 Every run audited about 200 written or deleted entities before and after, and found them right. After all faults and the restart the star was asked again, and its counts, which include every entity that any acknowledged write added, were right.
 
 ### The load
