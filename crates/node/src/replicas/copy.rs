@@ -45,6 +45,7 @@ pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_
     for lender in lenders(shared, folder.shard) {
         check_wanted(replica)?;
         let started = Instant::now();
+        let _in_use = shared.lenders_in_use.lock().entry(lender).or_default().clone();
         match copy_from(shared, replica, lender, folder, at_least).await {
             Ok(commit) => {
                 tracing::info!(shard = %folder.shard, lender, commit, took = ?started.elapsed(), "copied a replica");
@@ -66,6 +67,11 @@ pub(super) fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
     let serving =
         placement.shard(shard).map(|shard| shared.peers.preferred_replicas(&placement, shard, &shared.zone));
     let mut lenders = serving.unwrap_or_default();
+    // Each lender has one pace for all that it lends, so copies that run at once go faster from several.
+    lenders.sort_by_cached_key(|node| {
+        let copies = shared.lenders_in_use.lock().get(node).map_or(1, Arc::strong_count) - 1;
+        (shared.peers.is_down(*node), placement.zone_of(*node) != Some(&shared.zone), copies)
+    });
     let other = shared.env.random.choose(placement.members()).map(|member| member.id);
     lenders.extend(other.filter(|other| !lenders.contains(other)));
     lenders.retain(|&node| node != shared.env.node);

@@ -99,6 +99,8 @@ struct Shared {
     scrub_pace: pace::Pace,
     /// See [`copy::give_way`].
     busy_copy_pace: pace::Pace,
+    /// A copy holds a reference to its lender's entry.
+    lenders_in_use: Mutex<BTreeMap<hexad_model::NodeId, Arc<()>>>,
     /// Copies sync one file at a time, so that the commit log never queues behind more.
     copy_syncs: Semaphore,
     /// Whether the replicas' files could not be looked for just now, as when the node's whole folder has gone.
@@ -143,6 +145,7 @@ impl Replicas {
             indexing: Semaphore::new(1),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
             busy_copy_pace: pace::Pace::new(copy::BUSY_BYTES_PER_SECOND),
+            lenders_in_use: Mutex::default(),
             copy_syncs: Semaphore::new(1),
             is_folder_lost: false.into(),
             was_queried: false.into(),

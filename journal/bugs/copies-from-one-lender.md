@@ -1,0 +1,9 @@
+# A node copied all its shards from one peer
+
+Status: fixed
+
+**How it showed.** On fa87a6e4, seed 48 of `the_promises_hold_when_every_connection_takes_three_seconds_to_open` was still moving replicas 90 s after its last fault. Nothing was lost. That seed copies at 2 KiB/s.
+
+**Cause.** A node's choice among lenders depended only on its own id. One with an empty disk took two shards at once from the same peer, in 37 s, while another peer that had both lent nothing.
+
+**Fix.** Among lenders that are equally near and alive, a node prefers the one from which it has fewest copies under way. Different nodes still do not agree on their lenders.
