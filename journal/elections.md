@@ -42,6 +42,22 @@ and nothing happens when all are as busy. The question is a new message, so this
 | A slow follower reports its disk as slow, which needs no new message. | That also decides whether a voter may be removed, which would then be refused on busy machines. |
 | Followers time the leader's answers, and stand. | They cannot tell a slow leader from their own slow link, and a hand-over costs no lease. |
 
+## A lead that wandered
+
+On [399 machines of two cores](runs/forty-billion.md) that rule moved the lead 55 times in 40 minutes. It had two faults. Four stalls of 50 ms lift the mean over 6 ms, and it compared a voter that leads with voters that do not.
+
+- Lateness is now the **median** of the last 31 timers. A process that is slowed is late for most of them, and one that meets a burst of work for a few.
+- After each change of leader, every voter asks the old one how late it is, and again 2 s later. The drop is what leading cost it. **The next leader must be twice as late as that** before it gives way, so it cannot within its first 2 s.
+  The figure halves every ten minutes. A process that is truly slow stays late, so replacing it raises nothing. This needs no new message.
+- A slowdown that ends just as the lead moves looks like the cost of leading. So a leader that has led punctually for 10 s, and is then late for 10 s without a break, gives way regardless.
+
+| whoever leads is stopped for (simulated) | changes of leader, before | now |
+| --- | --- | --- |
+| 100 ms in every 300, for a minute: the median's gain | 33 | 0 |
+| 19 ms in every 20, for two minutes: the second rule's | 70 | 2 at most |
+
+A least time in office was not built. It only slows the wandering, and for that time it keeps a leader that is truly slow.
+
 ## On real processes
 
 `scripts/failover-time`, with 12 nodes on an idle machine of 32 cores, three runs each. No request failed. The runs had exactly as many elections as faults.
@@ -58,4 +74,4 @@ and nothing happens when all are as busy. The question is a new message, so this
 - A leader whose link is slow, and not its process, keeps the lead.
 - A replica stays with a slow voter as its source while that is under 150 ms late.
 
-**Tests.** simulated: the last three of `elections.rs`; replicas: `the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most`; the checker's `throttle`.
+**Tests.** simulated: the last six of `elections.rs`; replicas: `the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most`; the checker's `throttle`.

@@ -136,6 +136,53 @@ fn a_leader_that_runs_a_twentieth_of_the_time_hands_over_to_a_zone_that_is_not_a
     }
 }
 
+/// For `time`, stops whichever node leads for `stall` at a time. Returns how many terms began.
+async fn burden_leaders(cluster: &Cluster, running: Duration, stall: Duration, time: Duration) -> u64 {
+    let (until, term) = (Instant::now() + time, cluster.log(5).status().term);
+    while Instant::now() < until {
+        let leader = cluster.log(5).leader().unwrap();
+        throttle(cluster, &[leader], running, running + stall, stall).await;
+    }
+    cluster.log(5).status().term - term
+}
+
+#[test]
+fn the_lead_stays_if_leading_is_what_makes_a_voter_late_but_leaves_one_that_is_far_slower() {
+    for seed in sim::seeds(0..3) {
+        sim::run(seed, async |world| {
+            let cluster = start_in_newest_format(world, 6).await;
+            let terms = burden_leaders(&cluster, SECOND / 1000, SECOND * 19 / 1000, 120 * SECOND).await;
+            assert!((1..=2).contains(&terms), "seed {seed}: {terms} terms");
+            let slow = cluster.leader();
+            throttle(&cluster, &[slow], SECOND / 200, SECOND / 10, 4 * SECOND).await;
+            assert_ne!(cluster.leader(), slow, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn bursts_of_work_do_not_move_the_lead() {
+    sim::run(1, async |world| {
+        let cluster = start_in_newest_format(world, 6).await;
+        assert_eq!(burden_leaders(&cluster, SECOND / 5, SECOND / 10, 60 * SECOND).await, 0);
+    });
+}
+
+#[test]
+fn a_slow_leader_is_replaced_although_the_last_one_recovered_as_it_handed_over() {
+    sim::run(1, async |world| {
+        let cluster = start_in_newest_format(world, 6).await;
+        let first = cluster.leader();
+        while cluster.log(first).leader() == Some(first) {
+            throttle(&cluster, &[first], SECOND / 200, SECOND / 10, SECOND / 10).await;
+        }
+        sleep(15 * SECOND).await;
+        let second = cluster.leader();
+        throttle(&cluster, &[second], SECOND / 500, SECOND / 25, 13 * SECOND).await;
+        assert_ne!(cluster.leader(), second);
+    });
+}
+
 #[test]
 fn no_election_comes_of_voters_that_are_all_slow_or_of_slow_and_uneven_links() {
     for seed in sim::seeds(0..12) {
