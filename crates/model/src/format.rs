@@ -18,8 +18,9 @@ impl Format {
     /// The first that was recorded. What is from before it is read as this one.
     pub const FIRST: Self = Self(13);
     pub const V14: Self = Self(14);
+    pub const V15: Self = Self(15);
     /// The latest that this build knows, in which it founds a cluster.
-    pub const NEWEST: Self = Self::V14;
+    pub const NEWEST: Self = Self::V15;
 
     /// Fails unless a cluster in this format can do `what`, which came with the format `needed`.
     pub fn require(self, needed: Self, what: &str) -> Result<()> {
