@@ -305,6 +305,25 @@ fn one_of_an_empty_cluster_does_not_take_the_place_of_one_with_data() {
 }
 
 #[test]
+fn a_new_cluster_that_is_used_before_its_restore_spoils_neither_the_place_nor_a_mirror() {
+    let [source, new] = [(); 2].map(|()| Cluster::start(1));
+    let place = &place_beside(&source);
+    for value in 0..50 {
+        source.update(1, &format!("INSERT DATA {{ <urn:a> <urn:p> {value} }}")).ok();
+    }
+    back_up(&source, place);
+    new.update(1, "INSERT DATA { <urn:trial> <urn:p> 1 }").ok();
+    assert!(complaint(&new, &["backup", "--files", place], 1).contains("another cluster"));
+
+    new.update(1, "DROP ALL").ok();
+    let changes = |after: u64| new.request(1, "GET", &format!("/changes?after={after}")).send();
+    let mirrored = changes(0).ok().commit();
+    run(&new, &["restore", place], 0);
+    assert_eq!(dump(&new), dump(&source));
+    assert_eq!(changes(mirrored).status, 410);
+}
+
+#[test]
 fn a_built_in_prefix_that_was_deleted_stays_so_unless_the_new_cluster_has_set_it() {
     let source = Cluster::start(1);
     for name in ["foaf", "owl"] {

@@ -47,6 +47,24 @@ fn a_commit_is_listed_even_if_the_readable_graph_is_one_too_many_or_has_a_long_n
 }
 
 #[test]
+fn the_list_tells_nothing_of_who_wrote_hidden_graphs_or_whether_they_had_triples() {
+    let mut cluster = start();
+    let ann = token(&cluster, "ann", &["--read-graph", "urn:open"]);
+    let of_nothing = update(&cluster, "DROP ALL");
+    let many = insert(&cluster, (0..1100).map(|n| format!("urn:hidden{n}")));
+    let of_hidden = update(&cluster, "DROP ALL");
+    assert_eq!(run(&cluster, &["log"]).unwrap().matches("Z  admin  ").count(), 3);
+
+    cluster.token = ann;
+    let listed = json!([[of_hidden, ["*"], false], [many, [], true], [of_nothing, ["*"], false]]);
+    assert_eq!(log(&cluster, &[]), listed);
+    for flags in [&["log"][..], &["log", "--user", "admin"], &["log", "--user", "bob"]] {
+        let text = run(&cluster, flags).unwrap();
+        assert!(text.lines().any(|line| line == format!("{many}  -  -  (and others)")), "{text}");
+    }
+}
+
+#[test]
 fn a_revert_in_a_graph_that_cannot_be_read_says_so_and_tells_nothing_of_it() {
     let mut cluster = start();
     let idle = update(&cluster, "DELETE DATA { <urn:s> <urn:p> 1 }");

@@ -23,14 +23,22 @@ pub struct LogFilter {
     pub graphs: AllowedGraphs,
     /// No others exist.
     pub readable: AllowedGraphs,
+    /// The name of the client that asks.
+    pub reader: String,
     pub limit: usize,
+}
+
+impl LogFilter {
+    fn wants_author_of(&self, note: &CommitNote) -> bool {
+        self.author.as_ref().is_none_or(|author| *author == note.author)
+    }
 }
 
 #[derive(Debug)]
 pub struct ListedCommit {
     pub commit: Commit,
-    pub time: SystemTime,
-    pub author: String,
+    /// `None` if somebody else made it, perhaps only in graphs that the reader may not read.
+    pub time_and_author: Option<(SystemTime, String)>,
     pub graphs: Vec<WrittenGraph>,
     /// Whether it may have written others too.
     pub has_more_graphs: bool,
@@ -71,7 +79,7 @@ impl Node {
         let (mut end, mut commits, mut names_bytes) = (filter.before.min(latest.commit + 1), Vec::new(), 0);
         for _ in 0..PAGES_MAX {
             let is_wanted = |(commit, note): &&(Commit, CommitNote)| {
-                *commit < end && filter.author.as_ref().is_none_or(|author| *author == note.author)
+                *commit < end && (note.has_more_graphs || filter.wants_author_of(note))
             };
             let wanted = Vec::from_iter(notes.latest().iter().rev().filter(is_wanted));
             let names = self.graph_names(&wanted, &filter.readable, through).await?;
@@ -85,7 +93,8 @@ impl Node {
                 let bytes = |graph: &_| {
                     if let WrittenGraph::Named(name) = graph { name.as_ref().encoded().len() } else { 0 }
                 };
-                names_bytes += listed.author.len() + listed.graphs.iter().map(bytes).sum::<usize>();
+                names_bytes += listed.time_and_author.as_ref().map_or(0, |(_, author)| author.len());
+                names_bytes += listed.graphs.iter().map(bytes).sum::<usize>();
                 commits.push(listed);
             }
             end = notes.latest().first().map_or(end, |(first, _)| end.min(*first));
@@ -143,15 +152,13 @@ fn listed(
     names: &FxHashMap<Id, Option<Term>>,
     filter: &LogFilter,
 ) -> Option<ListedCommit> {
-    // Any graph that the client may read can be among those that the note lacks.
-    let may_read_any = filter.readable.rules().is_none_or(|rules| !rules.is_empty());
-    let (mut graphs, mut has_more_graphs) = (Vec::new(), note.has_more_graphs && may_read_any);
+    let (mut graphs, mut has_long_name) = (Vec::new(), false);
     for target in &note.graphs {
         match target {
             GraphTarget::One(Id::DEFAULT_GRAPH) => graphs.push(WrittenGraph::Default),
             GraphTarget::One(id) => match names.get(id) {
                 Some(Some(name)) => graphs.push(WrittenGraph::Named(name.clone())),
-                Some(None) => has_more_graphs = true,
+                Some(None) => has_long_name = true,
                 None => {}
             },
             GraphTarget::Named => graphs.push(WrittenGraph::AllNamed),
@@ -162,13 +169,19 @@ fn listed(
         }
     }
     graphs.retain(|graph| graph.is_among(&filter.readable));
-    let is_seen = filter.readable.is_all() || has_more_graphs || !graphs.is_empty();
+    // Any graph that the client may read can be among those that the note lacks.
+    let may_read_any = filter.readable.rules().is_none_or(|rules| !rules.is_empty());
+    let has_more_graphs = has_long_name || note.has_more_graphs && may_read_any;
+    let is_surely_seen = filter.readable.is_all() || has_long_name || !graphs.is_empty();
+    let shows_author = is_surely_seen || note.author == filter.reader;
+    // A filter must not give away an author that is hidden.
+    let is_seen = (is_surely_seen || has_more_graphs) && (!shows_author || filter.wants_author_of(note));
     let is_wanted =
         filter.graphs.is_all() || has_more_graphs || graphs.iter().any(|it| it.is_among(&filter.graphs));
     (is_seen && is_wanted).then(|| ListedCommit {
         commit,
-        time: SystemTime::UNIX_EPOCH + Duration::from_millis(note.unix_ms),
-        author: note.author.clone(),
+        time_and_author: shows_author
+            .then(|| (SystemTime::UNIX_EPOCH + Duration::from_millis(note.unix_ms), note.author.clone())),
         graphs,
         has_more_graphs,
     })

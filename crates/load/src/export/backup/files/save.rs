@@ -23,6 +23,7 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     // One that is damaged must not keep a new backup of data from being made.
     let latest = cluster.runtime.block_on(catalog.read(None)).ok();
     let may_hold_data = latest.as_ref().map_or(!catalog.is_empty(), |it| it.quads() > 0);
+    let latest_size = latest.as_ref().map(|it| (it.commit, it.quads()));
     let earlier = latest.map_or(Vec::new(), |it| it.shards);
     let progress = progress_bar("backup", Amount::Pieces(cluster.layout().placement.shards().len()), quiet);
     let session = open_while_no_hub_spreads(cluster, &progress)?;
@@ -31,10 +32,18 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         session.abandon();
         saved
     })?;
-    if may_hold_data && manifest.quads() == 0 {
+    // Numbers only grow, through restores and recoveries too.
+    let is_smaller_stranger =
+        latest_size.is_some_and(|(commit, quads)| manifest.commit <= commit && manifest.quads() < quads);
+    if is_smaller_stranger || may_hold_data && manifest.quads() == 0 {
+        let what = if manifest.quads() == 0 {
+            "the cluster is empty"
+        } else {
+            "this is another cluster, with less data"
+        };
         return Err(Error::Invalid(format!(
-            "the cluster is empty, and its backup would be restored instead of the latest one in {}, so none was made. \
-             Check --endpoint, or run `hexad restore` if you meant that. To back up an empty cluster, choose a new place",
+            "{what}, and its backup would be restored instead of the latest one in {}, so none was made. \
+             Check --endpoint, or run `hexad restore` if you meant that. To back up this cluster, choose a new place",
             place.name
         )));
     }
