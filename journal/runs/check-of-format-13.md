@@ -1,6 +1,6 @@
 # The promises, checked after format 13 and the safe defaults
 
-An independent check, by somebody who wrote none of the code. It added P91 to P110 to [the list](../../docs/internals/promise-list.md).
+An independent check, by somebody who wrote none of the code. It added P91 to P110 to [the list](../../crates/checker/PROMISES.md).
 
 **No run lost an acknowledged write, gave a wrong answer or passed a memory budget. One new guard has a hole that empties a store,** and three known bugs still stop service.
 

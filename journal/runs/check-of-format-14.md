@@ -1,6 +1,6 @@
 # The promises, checked after format 14
 
-An independent check of `c7846567`, by somebody who wrote none of the code. It added P124, P125, P152, P162 to P164 and P190 to [the list](../../docs/internals/promise-list.md), and [reviewed the changed tests](../replaced-tests.md#tests-that-changed-between-6b40646-and-c7846567).
+An independent check of `c7846567`, by somebody who wrote none of the code. It added P124, P125, P152, P162 to P164 and P190 to [the list](../../crates/checker/PROMISES.md), and [reviewed the changed tests](../replaced-tests.md#tests-that-changed-between-6b40646-and-c7846567).
 
 **No run lost an acknowledged write, gave a wrong answer, leaked a hidden graph or passed a memory budget.** P151 is broken [at a cold start](../bugs/load-at-a-cold-start.md), and P162 to P164 [are missed](#overload-and-faults-under-load).
 

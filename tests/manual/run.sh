@@ -16,7 +16,7 @@ python3 -m venv "$packages"
 ln -s "$hexad" "$scratch/hexad"
 PATH=$scratch:$packages/bin:$PATH
 
-lychee --offline --include-fragments --no-progress "$top"/*.md "$top/docs" "$top/journal"
+lychee --offline --include-fragments --no-progress "$top"/{.,.ci,crates/*}/*.md "$top/docs" "$top/journal"
 
 # The pages use the default port, so each gets a network of its own. Its processes end with their namespace.
 for page in tutorial.md using/clients.md; do
