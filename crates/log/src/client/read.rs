@@ -11,6 +11,7 @@
 //! [share](super::sharing) rounds too.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -179,12 +180,14 @@ async fn ask(shared: &Shared, lane: Lane, voter: NodeId, probe: Probe) -> (NodeI
     (voter, answer)
 }
 
-async fn round(shared: &Shared, mut lane: Lane) -> Result<ReadPoint> {
-    if lane == Lane::Queries
-        && let Some(point) = sharing::join_round(shared).await
-    {
-        return Ok(point);
+async fn round(shared: &Shared, lane: Lane) -> Result<ReadPoint> {
+    match lane {
+        Lane::Control => own_round(shared, lane).await,
+        Lane::Queries => sharing::join_round_or(shared, pin!(own_round(shared, lane))).await,
     }
+}
+
+async fn own_round(shared: &Shared, mut lane: Lane) -> Result<ReadPoint> {
     let (started, incarnations) = (Instant::now(), &shared.incarnations);
     let (caller, known_leader, forks) = (incarnations.own(), shared.leader(), shared.env.net.forks());
     // Any answer will do, however old, since all came after the start.

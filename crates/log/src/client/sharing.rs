@@ -1,19 +1,24 @@
 //! Sharing rounds among nodes, so that the leader is not asked once for every query of a large cluster.
 //!
 //! Only the leader knows the last readable commit, so it is in every round. When it is asked very often it says so.
-//! A node that hears this leaves its queries' rounds to a nearby voter for a while, which serves many nodes with one.
-//! That costs a round trip within the zone and a short wait, and so is not done otherwise.
+//! A node that hears this leaves its queries' rounds to a nearby *relay* for a while, which serves many nodes with one.
+//! That costs a round trip within the zone and a short wait, and so is not done otherwise. Only the probes beyond the
+//! leader's limit are told, so just enough nodes share to keep it there, whatever the rate of queries.
 //!
-//! The rule is the same: the voter's round starts after the question has arrived, and so after the caller called.
+//! In a small cluster the relays are the voters. In a large one they are ordinary nodes, so that no voter hears of every query.
+//!
+//! The rule is the same: the relay's round starts after the question has arrived, and so after the caller called. Times
+//! decide only who is asked and when, and never whether an answer is good.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, History, NodeId, Result};
+use hexad_model::{Commit, History, NodeId, Placement, Result};
 use hexad_runtime::{Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Shared;
 use super::history::another_history;
@@ -25,15 +30,22 @@ use crate::voter::messages::News;
 /// A voter is busy after this many probes in one window. That is 2,000 a second, or about a twentieth of a core.
 const BUSY_PROBES: u32 = 200;
 const WINDOW: Duration = Duration::from_millis(100);
+/// With up to this many members, the voters relay.
+const SMALL_CLUSTER_MAX: usize = 48;
+const NODES_PER_RELAY: usize = 32;
 /// How long a voter waits for more nodes to share a round. So it starts at most a thousand a second for them.
 const SLACK: Duration = Duration::from_millis(1);
+/// All other relays together start at most one round in this time. That must be too few to make the leader busy.
+const GAP_PER_RELAY: Duration = Duration::from_micros(800);
 /// After up to twice this long a node asks the leader itself again, and hears whether it is still busy.
 const SHARING_TIME: Duration = Duration::from_secs(1);
-/// A node whose voter has let it down makes its own rounds for this long.
-const DISTRUST_TIME: Duration = Duration::from_secs(2);
-const TIMEOUT_MAX: Duration = Duration::from_millis(250);
+/// A relay that has let a node down is its last choice for this long.
+const DISTRUST_TIME: Duration = Duration::from_secs(10);
+/// And for this long it is no choice at all. On busy machines all are late at times, and nodes must not stay with the voters.
+const EXCLUSION_TIME: Duration = Duration::from_secs(1);
+const HEDGE_AFTER_MAX: Duration = Duration::from_millis(100);
 
-/// Asks a voter for the outcome of its next round. The fields are those of a probe.
+/// Asks a relay for the outcome of its next round. The fields are those of a probe.
 #[derive(Serialize, Deserialize)]
 struct JoinRound {
     caller: Incarnation,
@@ -58,14 +70,18 @@ impl Message for JoinRound {
 pub(crate) struct Sharing {
     /// When this voter's present window began, and the probes that it has answered since.
     probes: Mutex<Option<(Instant, u32)>>,
-    /// It holds until the given time.
-    choice: Mutex<Option<(Choice, Instant)>>,
+    choice: Mutex<Option<Choice>>,
+    /// When each relay last let this node down.
+    distrusted: Mutex<BTreeMap<NodeId, Instant>>,
+    /// When this relay's latest round for others started, or is to start.
+    round_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy)]
-enum Choice {
-    Join { voter: NodeId, time_max: Duration },
-    OwnRounds,
+struct Choice {
+    relay: NodeId,
+    hedge_after: Duration,
+    until: Instant,
 }
 
 impl Sharing {
@@ -78,51 +94,97 @@ impl Sharing {
     }
 
     fn choice(&self) -> Option<Choice> {
-        self.choice.lock().filter(|&(_, until)| Instant::now() < until).map(|(choice, _)| choice)
+        self.choice.lock().filter(|choice| Instant::now() < choice.until)
     }
 
-    fn choose(&self, choice: Choice, time: Duration) {
-        *self.choice.lock() = Some((choice, Instant::now() + time));
+    fn distrust(&self, relay: NodeId) {
+        self.choice.lock().take_if(|choice| choice.relay == relay);
+        self.distrusted.lock().insert(relay, Instant::now());
     }
+
+    /// The time until this relay's next round, if they are `gap` apart. One that comes after a quiet spell does not wait.
+    fn slack(&self, gap: Duration) -> Duration {
+        let (now, mut round_at) = (Instant::now(), self.round_at.lock());
+        let next = round_at.map_or(now, |at| if at > now { at } else { now.max(at + gap) });
+        *round_at.insert(next) - now
+    }
+}
+
+/// A large cluster has one for each stretch of a zone's nodes. Nothing depends on two nodes agreeing on them.
+fn relays(placement: &Placement) -> Vec<NodeId> {
+    if placement.members().len() <= SMALL_CLUSTER_MAX {
+        return placement.voters().map(|voter| voter.id).collect();
+    }
+    let mut zones: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
+    for member in placement.members().iter().filter(|member| !member.voter) {
+        zones.entry(&member.zone).or_default().push(member.id);
+    }
+    let stretches = zones.values().flat_map(|nodes| nodes.chunks(NODES_PER_RELAY));
+    stretches.map(|nodes| nodes[nodes.len() / 2]).collect()
+}
+
+/// The least time between two rounds of a relay that does not vote. Each of three zones may end in a short stretch.
+fn round_gap(placement: &Placement) -> Duration {
+    GAP_PER_RELAY * (placement.members().len() / NODES_PER_RELAY + 3) as u32
 }
 
 /// Notes that `leader` has said that it is busy, in a round that took `round_time`.
 pub(super) fn relieve(shared: &Shared, leader: NodeId, round_time: Duration) {
     let (me, random, layout) = (shared.env.node, &shared.env.random, shared.layouts.current());
-    let mut voters = shared.layouts.voters();
-    if shared.sharing.choice().is_some() || voters.contains(&me) {
+    let (sharing, placement) = (&shared.sharing, &layout.placement);
+    if sharing.choice().is_some() || shared.layouts.voters().contains(&me) {
         return;
     }
-    let cost = |voter| (voter == leader, layout.placement.zone_of(voter) != layout.placement.zone_of(me));
-    random.shuffle(&mut voters);
-    if let Some(voter) = voters.into_iter().min_by_key(|&voter| cost(voter)) {
-        let time_max = (HEDGE_AFTER + 2 * round_time).min(TIMEOUT_MAX);
-        shared
-            .sharing
-            .choose(Choice::Join { voter, time_max }, random.duration(SHARING_TIME, 2 * SHARING_TIME));
+    let (mut relays, mut distrusted) = (relays(placement), sharing.distrusted.lock());
+    distrusted.retain(|_, at| at.elapsed() < DISTRUST_TIME);
+    relays.retain(|relay| distrusted.get(relay).is_none_or(|at| at.elapsed() >= EXCLUSION_TIME));
+    random.shuffle(&mut relays);
+    let cost = |&relay: &NodeId| {
+        (relay == leader, distrusted.get(&relay).copied(), placement.zone_of(relay) != placement.zone_of(me))
+    };
+    *sharing.choice.lock() = relays.into_iter().min_by_key(cost).map(|relay| Choice {
+        relay,
+        hedge_after: round_gap(placement) + (HEDGE_AFTER + 2 * round_time).min(HEDGE_AFTER_MAX),
+        until: Instant::now() + random.duration(SHARING_TIME, 2 * SHARING_TIME),
+    });
+}
+
+/// A snapshot from a relay's round, or else from `own_round`. That begins as soon as the relay fails or is late, and also
+/// finds out what is wrong.
+pub(super) async fn join_round_or(
+    shared: &Shared,
+    mut own_round: impl Future<Output = Result<ReadPoint>> + Unpin,
+) -> Result<ReadPoint> {
+    let Some(Choice { relay, hedge_after, .. }) = shared.sharing.choice() else { return own_round.await };
+    let hedge = async {
+        sleep(hedge_after).await;
+        (&mut own_round).await
+    };
+    let own_outcome = tokio::select! {
+        biased;
+        point = ask(shared, relay) => match point {
+            Ok(point) => return Ok(point),
+            Err(_) => None,
+        },
+        outcome = hedge => Some(outcome),
+    };
+    shared.sharing.distrust(relay);
+    match own_outcome {
+        Some(outcome) => outcome,
+        None => own_round.await,
     }
 }
 
-/// A snapshot from a voter's round. After `None` the node must make its own, which also finds out what is wrong.
-pub(super) async fn join_round(shared: &Shared) -> Option<ReadPoint> {
-    let Choice::Join { voter, time_max } = shared.sharing.choice()? else { return None };
-    let Ok(Ok(point)) = timeout(time_max, ask(shared, voter)).await else {
-        shared.sharing.choose(Choice::OwnRounds, DISTRUST_TIME);
-        return None;
-    };
-    Some(point)
-}
-
-async fn ask(shared: &Shared, voter: NodeId) -> Result<ReadPoint> {
+async fn ask(shared: &Shared, relay: NodeId) -> Result<ReadPoint> {
     let (started, forks) = (Instant::now(), shared.env.net.forks());
     let question = JoinRound {
         caller: shared.incarnations.own(),
         history_through: forks.with_history(History::through),
     };
-    let round = shared.env.net.call(voter, question).await?;
-    forks.learn(&round.history).map_err(|fork| another_history(voter, fork))?;
+    let round = shared.env.net.call(relay, question).await?;
+    forks.learn(&round.history).map_err(|fork| another_history(relay, fork))?;
     shared.incarnations.compare_own(round.caller)?;
-    shared.hear_from(voter, round.news);
+    shared.hear_from(relay, round.news);
     shared.contact.lock().note_confirmed(started);
     Ok(read_point(round.news, round.readable))
 }
@@ -132,9 +194,15 @@ pub(super) fn serve(shared: &Arc<Shared>) {
     shared.env.net.handle(move |from, JoinRound { caller, history_through }| {
         let node = node.clone();
         async move {
-            let (news, readable) = confirm_for_another(&node, SLACK).await?;
+            let ((news, readable), caller) = if node.voter.lock().is_some() {
+                (confirm_for_another(&node, SLACK).await?, node.incarnations.note_caller(from, caller))
+            } else {
+                // Whether the caller has been replaced is for the voters to say, who hear from it every two seconds.
+                let slack = node.sharing.slack(round_gap(&node.layouts.current().placement));
+                (next_round(&node, slack).await?, caller)
+            };
             let history = node.env.net.forks().with_history(|own| own.since(history_through));
-            Ok(SharedRound { news, readable, history, caller: node.incarnations.note_caller(from, caller) })
+            Ok(SharedRound { news, readable, history, caller })
         }
     });
 }
@@ -144,6 +212,11 @@ pub(super) async fn confirm_for_another(node: &Shared, slack: Duration) -> Resul
     if !node.voter()?.view.borrow().is_fresh {
         return Err(node.unreachable("it does not hear the leader either"));
     }
+    next_round(node, slack).await
+}
+
+/// Rounds of this lane are never left to another relay.
+async fn next_round(node: &Shared, slack: Duration) -> Result<(News, Commit)> {
     let point = node.read_commit_in(Lane::Control, slack).await?;
     let (leader, term) = node.leader().map_or((None, 0), |(leader, term)| (Some(leader), term));
     Ok((News { term, leader, commit: point.newest, layout_version: point.layout_version }, point.commit))

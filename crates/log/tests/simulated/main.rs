@@ -11,6 +11,7 @@ mod holes;
 mod keys;
 mod machines;
 mod records;
+mod relays;
 mod restarts;
 mod snapshots;
 mod unreadable;
