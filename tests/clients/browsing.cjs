@@ -5,10 +5,12 @@ const { launch } = require("./browser.cjs");
 
 const EX = "http://example.org/zoo/";
 const MARKUP = "Quagga <img src=x> \\u0022 } #";
+const SCRIPT = "javascript:document.title=1//https://example.org/";
 const ZOO = `DROP SILENT GRAPH <urn:zoo:terms>; INSERT DATA {
   GRAPH <urn:zoo:terms> {
     <${EX}quagga> a owl:Class; rdfs:label "Quägga zebra"@en, "Steppenzebra"@de; rdfs:subClassOf <${EX}equid>, [ owl:onProperty <${EX}eats> ] .
-    <${EX}equid> rdfs:label "equid" . <${EX}odd'&=#%20> rdfs:label ${JSON.stringify(MARKUP)} .
+    [] owl:annotatedSource <${EX}equid> . <${EX}horse> rdfs:subClassOf <${EX}equid> .
+    <${EX}equid> rdfs:label "equid"; rdfs:seeAlso <${SCRIPT}> . <${EX}odd'&=#%20> rdfs:label ${JSON.stringify(MARKUP)} .
   }
   GRAPH <urn:zoo:animals> { ${Array.from({ length: 30 }, (_, n) => `<${EX}animal${n}> a <${EX}quagga> .`).join(" ")} }
 }`;
@@ -50,7 +52,7 @@ async function browsing(page) {
   await see(page, ".blank", /onProperty.*eats/);
   await page.locator(".statements .name", { hasText: "equid" }).click();
   await see(page, ".title", "equid");
-  await see(page, "section:last-child .statements", "Quägga zebra");
+  await see(page, "section:last-child .statements", /Quägga zebra.*annotatedSource/);
   await page.goBack();
   await page.click("text=All 30, as a query");
   await page.click(".tabPanel.active .yasqe_queryButton");
@@ -66,6 +68,12 @@ async function browsing(page) {
   await see(page, "#browse", "No label has");
   await search(`${EX}equid`);
   await see(page, "#named .name", "equid");
+  // Only an IRI of the web is ever a link's own target.
+  await page.click("#named a");
+  assert.equal(await page.getAttribute("text=Open on the web", "href"), `${EX}equid`);
+  await page.click(`.statements a[title="${SCRIPT}"]`);
+  await see(page, "#browse code", SCRIPT);
+  assert.equal(await page.locator("#browse a:not([href^='#'])").count(), 0);
   await page.evaluate(() => (location.hash = "resource=urn:a> ?p ?o } #"));
   await see(page, "#browse .problem", "not an IRI");
 

@@ -10,6 +10,14 @@ import { declared } from "./vocabulary.js";
 /** @typedef {import("./reading.js").Row} Row */
 
 const SYNONYMS = ["http://www.w3.org/2004/02/skos/core#altLabel", "http://www.geneontology.org/formats/oboInOwl#hasExactSynonym"];
+/** A hierarchy comes first on a resource's page, and OWL's blank nodes for lists and annotations last. @type {Record<string, number>} */
+const PLACES = {
+  "http://www.w3.org/2000/01/rdf-schema#subClassOf": -1,
+  "http://www.w3.org/2004/02/skos/core#broader": -1,
+  "http://www.w3.org/1999/02/22-rdf-syntax-ns#first": 1,
+  "http://www.w3.org/2002/07/owl#annotatedSource": 1,
+  "http://www.w3.org/2002/07/owl#annotatedTarget": 1,
+};
 const HITS_MAX = 100;
 const LISTED_MAX = 1000;
 const VALUES_MAX = 20;
@@ -117,6 +125,7 @@ const roles = async (it, signal) => {
 const statements = async (pattern, signal) => {
   const predicates = await select(`SELECT ?p (COUNT(*) AS ?n) { ${pattern("?p")} } GROUP BY ?p ORDER BY ?n ?p LIMIT ${LISTED_MAX}`, signal);
   if (!predicates.length) return remark("None.");
+  predicates.sort((a, b) => (PLACES[a.p.value] ?? 0) - (PLACES[b.p.value] ?? 0));
   /** @param {Row} row */
   const values = async ({ p, n }) => {
     const where = pattern(quoted(p.value));
