@@ -22,7 +22,9 @@ fn errors_name_the_token_and_its_place() {
     let cases = [
         ("SELECT *\nWHERE { ?s ?p ?o ?x }", 2, 18, "unexpected `?x`"),
         ("SELECT * { ?s ?p \"é\" . FILTER(?s + ) }", 1, 36, "unexpected `)`"),
-        ("SELECT * { ?s ?p '''a\nb''' ; ex:p 1 }", 2, 8, "the prefix is not declared"),
+        ("SELECT * { ?s ?p '''a\nb''' ; ex:p 1 }", 2, 8, "the prefix is not declared; add a PREFIX"),
+        ("SELECT *\u{a0}{}", 1, 9, "a no-break space"),
+        ("ASK { ?s ?p “a” }", 1, 13, "a curly quotation mark"),
         ("SELEC * {}", 1, 1, "unexpected `SELEC`"),
         ("ASK { ?s ?p 'open }", 1, 13, "not closed"),
         ("ASK { ?s ?p ?o", 1, 15, "end of the request"),

@@ -1,4 +1,4 @@
-//! Reads the subset of [JSON-LD](https://www.w3.org/TR/json-ld11/) that `docs/using/loading.md` lists, and refuses the rest.
+//! Reads the subset of [JSON-LD](https://www.w3.org/TR/json-ld11/) that this crate's README lists, and refuses the rest.
 //!
 //! The subset has what publishers write, and all that expanding or flattening a document gives. It leaves out the
 //! features on which processors disagree, such as the contexts of types and the maps of nodes. Without those, a

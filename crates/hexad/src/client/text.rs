@@ -53,7 +53,12 @@ impl Text {
 }
 
 fn read_whole(file: File) -> io::Result<String> {
-    if file.metadata()?.is_file() { io::read_to_string(file) } else { io::read_to_string(Stream::new(file)) }
+    let text = if file.metadata()?.is_file() {
+        io::read_to_string(file)
+    } else {
+        io::read_to_string(Stream::new(file))
+    }?;
+    if text.is_empty() { Err(io::Error::other("it is empty")) } else { Ok(text) }
 }
 
 pub fn point_at(text: &str, line: usize, column: usize) -> String {

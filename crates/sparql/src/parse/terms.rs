@@ -83,7 +83,7 @@ impl<'a> Parser<'a, '_> {
                     Some(store) => fail(&format_args!(
                         "the prefix is not declared, and {store}'s magic predicates and functions are not supported"
                     )),
-                    None => fail(&"the prefix is not declared"),
+                    None => fail(&"the prefix is not declared; add a PREFIX line, or store it with `hexad prefix set`"),
                 })?;
                 self.limits.spend(namespace.len() + local.len())?;
                 let mut iri = String::with_capacity(namespace.len() + local.len());

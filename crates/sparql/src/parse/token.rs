@@ -279,6 +279,11 @@ fn scan(text: &str) -> Result<(Kind, usize), &'static str> {
         [b'>' | b'!', b'=', ..] | [b'|', b'|', ..] | [b'&', b'&', ..] | [b'^', b'^', ..] => (Kind::Symbol, 2),
         [b'0'..=b'9' | b'+' | b'-' | b'.', ..] => number(bytes).unwrap_or((Kind::Symbol, 1)),
         [symbol, ..] if b"{}()[];,*/|^?!=>".contains(symbol) => (Kind::Symbol, 1),
+        // These come with text that was copied from a web page or a word processor.
+        [0xC2, 0xA0, ..] => return Err("unexpected character: a no-break space; write an ordinary one"),
+        [0xE2, 0x80, 0x98..=0x9F, ..] => {
+            return Err("unexpected character: a curly quotation mark; write \" or '");
+        }
         _ => return Err("unexpected character"),
     })
 }
