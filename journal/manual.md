@@ -19,3 +19,38 @@ a network namespace; rewriting the port would have tested other text than the re
 value in a single column can be. The recipes read text.
 
 **Rereading the caveats found bugs.** Several warnings described a default that loses data, such as a `PUT` that empties a graph when curl cannot find its file. [The audit](defaults.md) has them all.
+
+## The second cut
+
+With history, search, bands and the rest, the pages had grown to 235 KB. Shorter sentences could not halve that, since nearly each states a rule that holds. The trouble was who had to read them:
+someone who wanted to load a file met the names of `rsync`'s temporary files in the first table.
+
+| way | |
+| --- | --- |
+| delete the corner cases | They are what the tests and the checker hold the product to. |
+| move them to the journal | Nobody keeps the journal current. |
+| **move them to a guide in the crate that implements them** | A page says what to do and what can cost data, and links to the exact rule. The links are checked, and the Debian package has the guides. |
+
+The README and docs/ then had 153 KB, and the guides 93 KB. **So the total grew,** since a page sums up what its guide spells out. The aim of 125 KB is still missed: the promises, limits and figures
+are 37 KB and were left word for word. To see that nothing was lost, we listed each old sentence of whose word triples under 60% were left anywhere, and read those; that found three lost facts.
+One sentence was false: tokens were said not to be in backups, but those by files have them.
+
+## A newcomer's first ten minutes
+
+A model that had read only the README and the pages that it links to took ECO (`eco.owl`, 79,528 triples) from nothing to a data frame in two minutes by the clock. A person reads more slowly, and the wheel
+was packed from a binary of 780f4d12 that was already built, so no compiling is in that time. Packing took 18 s, `pip install` with pandas 17 s, starting 1.3 s and the load 1 s. The browser was Chromium.
+
+| stumble | remedy |
+| --- | --- |
+| The README did not mention the wheel, and its `cargo install` took the slow profile. | It names both. |
+| `scripts/package` always made a release build. | It takes a binary. The trial needed that change first. |
+| The tutorial named an ontology's file, but no place to get one, and said nothing of a port that is taken. | It does now. |
+| Its `CONTAINS` found "Northwestern blot" for "western blot". | It uses `text:query`, as the search box does. |
+| The workbench shows `obo:ECO_0000112`, which a query from Python cannot use, and the error gave no way on. | The error and the tutorial name `hexad prefix set`. |
+| On a term's page, its parents and children were off the screen, below OWL's blank nodes. | The hierarchy comes first, and those last. |
+
+## Input as people save it
+
+We wrote small files again with other line ends, trailing blanks, odd paths and the like: five syntaxes of RDF, a query, an update, the cluster's file, a token and `ca.pem`. None was misread.
+UTF-16 and Windows-1252 are refused as not UTF-8. Three refusals did not name their cause, and now do: a no-break space or a curly quotation mark in SPARQL was only an "unexpected character", and an empty
+file given to `hexad update` got advice about `Content-Length`. Two remain: an empty `ca.pem` gives a TLS error, and an empty token is called unknown.

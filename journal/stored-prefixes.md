@@ -12,9 +12,22 @@ They are in the layout, as tokens are. A node's layout can be old, and a query t
 | Parse with the known layout, and compare once the snapshot is confirmed | No round trip, but the engine must learn of prefixes, and the cache of plans must be emptied by them. |
 | **Parse as sent. If a prefix is missing, confirm the layout, put the declarations before the text, and parse again.** | One round trip and a short second parse, only for requests that rely on them. With a token the layout has just been confirmed. |
 
-The cache of plans needed no change, since the declarations are part of its key. They are one line, so an error's place is moved back by one line. None of this was timed, and the published queries were not run again.
+The cache of plans needed no change, since the declarations are part of its key. They are one line, so an error's place is moved back by one line. None of this was timed.
 
 `hexad update` parses its input to tell one that was cut off, and passed over any that it could not parse. That would have let `DROP GRAPH wp:g ;` through, so it declares stand-ins.
+
+## The published queries
+
+These are those of [wikipathways/SPARQLQueries](https://github.com/wikipathways/SPARQLQueries), sent unchanged to 780f4d12. The store had no WikiPathways data, so this counts the queries that get a 200, and checks no answer.
+No `SERVICE` was allowed; one that no row reaches counts as a 200.
+
+| collection | queries | with the built-in prefixes | with `wp`, `gpml`, `cur`, `dc`, `void`, `pav` and `fn` stored |
+| --- | --- | --- | --- |
+| at 3e314ce, the last commit with 85 | 85 | 6 | 58 |
+| at 797a98d, where they declare their prefixes | 88 | 87 | 87 |
+
+In each, one calls a `SERVICE`. The other 26 are not SPARQL 1.1, and their errors point at the place: 12 have an expression without its brackets in `SELECT`, 11 a variable that is neither grouped nor aggregated,
+two an alias that is already in use, and one a comma that the grammar has no place for.
 
 ## The rest
 
