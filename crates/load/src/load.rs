@@ -210,11 +210,12 @@ fn build(job: &Job<'_>, mut parsed: Parsed, empty_at: Option<Commit>, steps: &mu
         }
         let mut hubs = Vec::new();
         if !cluster.is_confined() {
-            // A term is a hub for ever, so a small load must not make one of what is rare in a large store.
             let shard = job.placement.shards()[0].id;
             let stored_quads =
                 (cluster.ask_shard(shard, &CountQuads { shard })? as f64 / shard.share()) as u64;
-            hubs = numbered.look_up(job, parsed.hub_counts.hubs(stored_quads + parsed.quad_count))?;
+            let open_loads = session.fetch_layout(numbered.complete_at)?.loads.len() as u64;
+            let terms = parsed.hub_counts.hubs(stored_quads, parsed.quad_count, open_loads);
+            hubs = numbered.look_up(job, terms.into_iter())?;
         }
         let pinned_at = session.take(LoadStep::PinHubs(hubs))?;
         Ok::<_, Error>((numbered, session.fetch_layout(pinned_at)?))

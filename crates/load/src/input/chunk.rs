@@ -202,7 +202,7 @@ impl<'a> ChunkBuilder<'a> {
         parsed.segment_bytes_max = parsed.segment_bytes_max.max(segment_bytes_max);
         parsed.chunks.push(chunk);
         parsed.segments.iter_mut().zip(segments).for_each(|(all, segment)| all.push(segment));
-        parsed.hub_counts.add(quad_count, terms.iter().zip(object_counts));
+        parsed.hub_counts.add(terms.iter().zip(object_counts));
         drop(parsed);
         if self.table.size_bytes() > self.budget_bytes + PENDING_BYTES_KEPT {
             self.table = TermTable::default();

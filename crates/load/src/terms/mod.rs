@@ -38,7 +38,7 @@ pub(crate) struct Numbered {
     /// The terms that somebody else numbered while this load did. Each wastes an id and its text.
     pub lost_races: u64,
     /// A commit at which every term is in the dictionary.
-    complete_at: Commit,
+    pub complete_at: Commit,
 }
 
 /// Takes the segments out of `parsed`.
