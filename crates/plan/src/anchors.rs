@@ -20,11 +20,16 @@ impl Program {
             .any(|graphs| graphs.contains(&constant));
         (starts_there(lowest) || matches!(&lowest.kind, Kind::Union(arms) if arms.iter().all(starts_there)))
             && !is_listed
-            && !has_other_use(&self.select, constant)
+            && !has_other_use(&self.select, constant, true)
+    }
+
+    /// Whether the constant occurs as nothing but a subject, so that it does not matter whether it is a hub.
+    pub fn is_only_subject(&self, constant: usize) -> bool {
+        !has_other_use(&self.select, constant, false)
     }
 }
 
-fn has_other_use(select: &Select, constant: usize) -> bool {
+fn has_other_use(select: &Select, constant: usize, may_be_object: bool) -> bool {
     fn tests(formula: &Formula) -> impl Iterator<Item = &Plan> {
         formula.tests.iter().map(|(_, pattern)| pattern)
     }
@@ -36,8 +41,11 @@ fn has_other_use(select: &Select, constant: usize) -> bool {
         let mut is_used = false;
         match &plan.kind {
             Kind::Group(group) => {
-                is_used =
-                    group.triples.iter().any(|it| it.predicate == slot || it.graph == Graph::Named(slot));
+                is_used = group.triples.iter().any(|it| {
+                    it.predicate == slot
+                        || it.graph == Graph::Named(slot)
+                        || it.object == slot && !may_be_object
+                });
                 unvisited.extend(&group.members);
             }
             Kind::Values { rows, .. } => is_used = rows.iter().any(|row| row.contains(&Some(constant))),

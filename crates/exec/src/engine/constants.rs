@@ -109,7 +109,8 @@ fn can_go_with_call(program: &Program, constant: usize, hubs: &Hubs, bands: &Ban
     worker.env.net.format().get() >= CallWithTerm::SINCE
         && program.text_bytes <= ANCHORED_QUERY_BYTES_MAX
         && program.is_anchor(constant)
-        && !hubs.iter().any(|(hub, _)| hub.bucket() == bucket && hub.kind() == kind)
+        && (program.is_only_subject(constant)
+            || !hubs.iter().any(|(hub, _)| hub.bucket() == bucket && hub.kind() == kind))
 }
 
 impl Engine {
