@@ -2,9 +2,9 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 
-use hexad_model::{Result, TermKind};
+use hexad_model::{Id, Inline, Result, Term, TermKind};
 use hexad_plan::Var;
-use hexad_sparql::{Comparison, Evaluator, Expr, compare_ids};
+use hexad_sparql::{Comparison, Evaluator, Expr, Function, compare_ids};
 
 use super::Site;
 use super::clues::ClueFilter;
@@ -65,6 +65,10 @@ fn test_by_ids(expr: &Expr, batch: &Batch) -> Option<Vec<bool>> {
     if let Some((var, comparison, constant)) = expr.as_bound() {
         return each(batch.get(var)?.iter(), |&id| Some(comparison.holds(compare_ids(id, constant)?)));
     }
+    if let Some((var, comparison, date)) = as_bound_on_spelled_date(expr) {
+        let compare = |&id: &Id| has_ordered_spelling(id).then(|| comparison.holds(id.cmp(&date)));
+        return each(batch.get(var)?.iter(), compare);
+    }
     match expr {
         Expr::Not(operand) => {
             let mut passed = test_by_ids(operand, batch)?;
@@ -105,6 +109,23 @@ fn test_by_ids(expr: &Expr, batch: &Batch) -> Option<Vec<bool>> {
         }
         _ => None,
     }
+}
+
+/// For `STR(?date) < "2020-01-31"`, which is how a query compares dates if it is to run on any store.
+fn as_bound_on_spelled_date(expr: &Expr) -> Option<(Var, Comparison, Id)> {
+    let Expr::Compare(comparison, pair) = expr else { return None };
+    let [Expr::Call(Function::Str, operand), Expr::Constant(constant)] = &**pair else { return None };
+    let ([Expr::Column(var)], Some(string)) = (&operand[..], constant.as_ref().encoded().strip_prefix('"'))
+    else {
+        return None;
+    };
+    let date = Inline::id_of(Term::typed(string, "http://www.w3.org/2001/XMLSchema#date").as_ref())?;
+    has_ordered_spelling(date).then_some((*var, *comparison, date))
+}
+
+/// Dates whose years have four digits are spelled in the order of their ids.
+fn has_ordered_spelling(id: Id) -> bool {
+    matches!(Inline::from_id(id), Some(Inline::Date { year: ..=9999, .. }))
 }
 
 struct Filter<'a> {
