@@ -174,6 +174,7 @@ impl Accumulator {
                 let product = Arithmetic::Multiply.apply(meaning, Value::integer(times).meaning())?;
                 self.add_to_total(product.as_ref().map_or(Meaning::Unknown, Value::meaning), times.into())?;
             }
+            State::Extreme { best, .. } if id == best.id && id.is_inline() => {}
             State::Extreme { best, is_max, .. }
                 if ordinal(id)
                     .zip(ordinal(best.id))

@@ -66,6 +66,13 @@ pub fn compare_head(head: &[u8], descending: bool, bound: &[u8]) -> Ordering {
     let (mask, Some((first, rest))) = (if descending { u8::MAX } else { 0 }, bound.split_first()) else {
         return Ordering::Equal;
     };
+    // IRIs mostly share a long start with the bound. No byte of text is 0xFF, so adding one to each carries nothing.
+    let is_same = |(text, bound): &(&[u8; 8], &[u8; 8])| {
+        let [text, bound, ones, mask] = [**text, **bound, [1; 8], [mask; 8]].map(u64::from_ne_bytes);
+        text.wrapping_add(ones) ^ mask == bound
+    };
+    let same = 8 * text.as_chunks().0.iter().zip(rest.as_chunks().0).take_while(is_same).count();
+    let (text, rest) = (&text[same..], &rest[same..]);
     let mut orders = text.iter().zip(rest).map(|(byte, bound)| (byte.wrapping_add(1) ^ mask).cmp(bound));
     (class as u8 ^ mask)
         .cmp(first)
