@@ -21,6 +21,7 @@ mod reference;
 mod requests;
 mod shrink;
 mod templates;
+mod tops;
 mod totals;
 mod world;
 

@@ -11,6 +11,7 @@ use crate::rows::Batch;
 
 /// One thread takes in this many rows within a morsel.
 const FEW_ROWS_MAX: u64 = 1_024;
+const STEADY_SHARE_MIN: f64 = 0.6;
 
 #[derive(Clone)]
 pub(crate) struct Branch {
@@ -22,9 +23,20 @@ pub(crate) struct Branch {
     pub width: usize,
     /// The rows that its operators are expected to take in, added up.
     pub handled_rows: f64,
+    /// How many of its last operators are expected to keep most rows, and the most that any of those takes in.
+    pub steady_ops: usize,
+    pub steady_rows: f64,
 }
 
 impl Branch {
+    /// Notes how many `rows` its last operator is expected to give.
+    pub fn note_rows(&mut self, rows: f64) {
+        if rows < self.steady_rows * STEADY_SHARE_MIN {
+            (self.steady_ops, self.steady_rows) = (0, 0.0);
+        }
+        self.steady_rows = self.steady_rows.max(rows);
+    }
+
     /// The most rows that its cross products make, which no estimate allows for.
     pub fn pairs_without_keys(&self) -> f64 {
         let is_crossed = |build: &&Arc<Relation>| {

@@ -18,6 +18,7 @@ mod matching;
 mod nested;
 mod parts;
 mod rank;
+mod rank_by_text;
 mod reduce;
 mod reshape;
 mod search;
@@ -80,6 +81,7 @@ fn add_operators<'a>(
         Op::Sample(stride) => reshape::sample(*stride),
         Op::Call(call) => coroutine(|input| Ok(service::call(site, call, input)))?,
         Op::Rank(ranking) => rank::best_first(site, *ranking),
+        Op::RankByText(ranking) => rank_by_text::best_first(site, *ranking),
         Op::SkipRepeats => reshape::skip_repeats(),
         Op::Sort => sort::sort(site),
         Op::Slice { offset, limit } => reshape::slice(*offset, *limit),

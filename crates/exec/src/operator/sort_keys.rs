@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 
-use hexad_model::{Id, Result};
+use hexad_model::{Id, Result, TermRef};
 use hexad_plan::{TieBreakers, Var};
 use hexad_runtime::Pool;
 use hexad_sparql::{Expr, ordinal, sort_key};
@@ -206,13 +206,8 @@ impl SortKeys<'_> {
         if let Some((bounds, before)) = &mut self.page {
             return bounds.keep_by_first_key(site, key, rows, before);
         }
-        let mut bounds = Bounds::default();
-        match (self.top, &site.top_bound) {
-            (None | Some(0), _) => {}
-            (_, Some(shared)) => bounds.last.clone_from(&shared.lock()),
-            (Some(top), _) if self.best.len == top => Bounds::set(&mut bounds.last, self.best.note(top - 1)),
-            _ => {}
-        }
+        let last = self.top.map(|_| site.top_bound().lock().clone()).unwrap_or_default();
+        let bounds = Bounds { last, ..Bounds::default() };
         if bounds.last.is_empty() { Ok(rows) } else { bounds.keep_by_first_key(site, key, rows, &mut 0) }
     }
 
@@ -241,8 +236,8 @@ impl SortKeys<'_> {
             self.best.append(rows);
             let all = first_of_each(std::mem::take(&mut self.best), self.distinct);
             self.best = all.take(&by_note(&all)[..top.min(all.len)]);
-            if let Some(shared) = self.site.top_bound.as_ref().filter(|_| top > 0 && self.best.len == top) {
-                let (mut shared, worst) = (shared.lock(), self.best.note(top - 1));
+            if top > 0 && self.best.len == top {
+                let (mut shared, worst) = (self.site.top_bound().lock(), self.best.note(top - 1));
                 if shared.is_empty() || *worst < **shared {
                     Bounds::set(&mut shared, worst);
                 }
@@ -316,14 +311,10 @@ impl ValueKey<'_> {
         let (notes, mut is_full) = (&mut self.notes, false);
         let read = self.reader.for_each(site, rows, |row| {
             notes.bytes.extend_from_slice(rows.note(row.row));
-            let start = notes.bytes.len();
             let value = self.metered.evaluator.value(row)?;
             let (id, term) = row.spell(&value);
-            sort_key(id, term, &mut notes.bytes);
+            append_key(id, term, self.descending, &mut notes.bytes);
             drop(value);
-            if self.descending {
-                notes.bytes[start..].iter_mut().for_each(|byte| *byte = !*byte);
-            }
             notes.end_note();
             if notes.bytes.len() > self.reserved_bytes + UNRESERVED_BYTES_MAX {
                 self.reserved_bytes = notes.bytes.len();
@@ -344,6 +335,15 @@ impl ValueKey<'_> {
         self.reserved_bytes = 0;
         grant.reserve_required(2 * (held_bytes + notes.bytes.len()), "sorting")?;
         Ok(Continue(std::mem::take(notes)))
+    }
+}
+
+#[inline]
+pub(super) fn append_key(id: Id, term: Option<TermRef<'_>>, descending: bool, note: &mut Vec<u8>) {
+    let start = note.len();
+    sort_key(id, term, note);
+    if descending {
+        note[start..].iter_mut().for_each(|byte| *byte = !*byte);
     }
 }
 

@@ -23,9 +23,7 @@ pub(crate) struct Workspace {
     pub spilled_bytes: AtomicU64,
     /// Shared by the slices of a task. Most tasks never need it.
     top_threshold: std::sync::OnceLock<Arc<Mutex<Option<i128>>>>,
-    /// Only a slice has one: the least key beyond which some slice of its task has shown that no row is among the top.
-    pub(super) top_bound: Option<Arc<Mutex<Vec<u8>>>>,
-    top_bound_of_slices: std::sync::OnceLock<Arc<Mutex<Vec<u8>>>>,
+    top_bound: std::sync::OnceLock<Arc<Mutex<Vec<u8>>>>,
     /// One more than the rows that are still to be paid for, or 0 if nothing has been spent.
     spent: AtomicUsize,
     working: Mutex<Working>,
@@ -54,15 +52,13 @@ impl Workspace {
         let mut grant = share.grant();
         grant.reserve_required(row_bytes * batch_rows, "a task")?;
         let working = Working { grant, row_bytes, batch_rows, handled_rows: 0, growth: None, is_even: true };
-        let (is_truncated, spilled_bytes, top_threshold, top_bound, top_bound_of_slices, spent) =
-            Default::default();
+        let (is_truncated, spilled_bytes, top_threshold, top_bound, spent) = Default::default();
         Ok(Self {
             share,
             is_truncated,
             spilled_bytes,
             top_threshold,
             top_bound,
-            top_bound_of_slices,
             spent,
             working: working.into(),
         })
@@ -70,7 +66,12 @@ impl Workspace {
 
     pub fn make_slice_of(&mut self, task: &Self) {
         self.top_threshold = task.top_threshold().clone().into();
-        self.top_bound = Some(task.top_bound_of_slices.get_or_init(Arc::default).clone());
+        self.top_bound = task.top_bound().clone().into();
+    }
+
+    /// Once the task's top-k has enough rows: the start of the least key beyond which no row is among them. Empty before.
+    pub(super) fn top_bound(&self) -> &Arc<Mutex<Vec<u8>>> {
+        self.top_bound.get_or_init(Arc::default)
     }
 
     /// Once the task's top-k has enough rows: the [`hexad_sparql::ordinal`] of the first key of the last of them.

@@ -21,7 +21,7 @@ pub(crate) use self::graph::{
     CHOICES_MAX, Choice, Degree, End, GraphOp, Intersect, Load, Purpose, Reach, id_of, number_of,
 };
 pub(crate) use self::op::{
-    Bounds, Call, Join, JoinKind, Op, Operand, Ranking, ids_per_row, size_bytes, truth,
+    Bounds, Call, Join, JoinKind, Op, Operand, Ranking, TextRanking, ids_per_row, size_bytes, truth,
 };
 pub(crate) use self::pattern::{Match, Place, Test};
 pub(crate) use self::reduce::{Fold, Function, Reduce};

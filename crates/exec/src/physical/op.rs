@@ -99,6 +99,8 @@ pub(crate) enum Op {
         tie_breakers: TieBreakers,
         bounds: Bounds,
     },
+    /// As [`Op::Rank`], by text. Only a cluster of format 15 is sent this.
+    RankByText(TextRanking),
 }
 
 /// The starts of two sort keys. A key is within them unless it differs from one and is beyond it, so an empty one bounds nothing.
@@ -149,7 +151,7 @@ impl Op {
         match self {
             Self::Match(_) => 8,
             Self::Test(_) => 4,
-            Self::Rank(_) => 5,
+            Self::Rank(_) | Self::RankByText(_) => 5,
             // The rows wait while their terms are sought in the order of the dictionary.
             Self::SortKeys { top: Some(_), distinct: None, .. } | Self::SortKeysWithin { .. } => 4,
             Self::SortKeys { distinct: Some(vars), .. } => 4 + vars.len(),
@@ -174,6 +176,7 @@ impl Op {
             | Self::KeepIf { .. }
             | Self::Call(_)
             | Self::Rank(_)
+            | Self::RankByText(_)
             | Self::SortKeysWithin { .. }
             | Self::SkipRepeats
             | Self::SliceEach { .. } => true,
@@ -293,6 +296,35 @@ impl Ranking {
             _ => false,
         };
         ops.insert(ops.len() - ops.iter().rev().take_while(may_follow).count(), Op::Rank(self));
+    }
+}
+
+/// The first or the second key of such an `ORDER BY`, for rows that are beside its text.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct TextRanking {
+    /// If it is the second: the first, and whether that is descending.
+    pub after: Option<(Var, bool)>,
+    pub by: Ranking,
+}
+
+impl TextRanking {
+    /// Adds it to a pipeline, before the joins among the last `steady_ops` that leave its keys alone, if there are any.
+    pub fn push_down(self, ops: &mut Vec<Op>, steady_ops: usize) {
+        let keys = [self.by.var, self.after.map_or(self.by.var, |(var, _)| var)];
+        let may_follow = |op: &&Op| match op {
+            Op::Match(pattern) => {
+                let mut changed = pattern.free().map(|(_, var)| var).chain(pattern.dropped.iter().copied());
+                !changed.any(|var| keys.contains(&var))
+            }
+            Op::Project { vars, .. } => keys.iter().all(|key| vars.contains(key)),
+            // It changes no value that is bound, and only those rule a row out.
+            Op::Nested { outcome: None, .. } => true,
+            _ => false,
+        };
+        let position = ops.len() - ops.iter().rev().take(steady_ops).take_while(may_follow).count();
+        if ops[position..].iter().any(|op| !matches!(op, Op::Project { .. })) {
+            ops.insert(position, Op::RankByText(self));
+        }
     }
 }
 

@@ -99,6 +99,9 @@ impl Describer<'_> {
             Op::SortKeys { top: Some(top), .. } => format!("top {top}"),
             Op::SortKeys { .. } => "make sort keys".into(),
             Op::Rank(ranking) => format!("best first by {}", self.vars_text(&[ranking.var])),
+            Op::RankByText(ranking) => {
+                format!("best first by the text of {}", self.vars_text(&[ranking.by.var]))
+            }
             Op::Call(_) => "call a service".into(),
             Op::SkipRepeats => "skip repeated rows".into(),
             Op::Sample(stride) => format!("keep one row in {stride}"),

@@ -95,6 +95,8 @@ impl Fragment {
             builds: Vec::new(),
             width: vars.iter().count(),
             handled_rows: 0.0,
+            steady_ops: 0,
+            steady_rows: 0.0,
         };
         let (certain, value_counts) = (vars.clone(), Vec::new());
         Self { branches: vec![branch], certain, vars, location, rows, may_repeat: false, value_counts }
@@ -199,6 +201,8 @@ impl Fragment {
             }
             branch.width = branch.width.max(width);
             branch.handled_rows += self.rows + OPERATOR_ROWS;
+            branch.note_rows(self.rows);
+            branch.steady_ops += 1;
         }
         self
     }

@@ -36,6 +36,7 @@ mod statistics;
 mod summary;
 mod test_here;
 mod text;
+mod top;
 mod triple;
 
 use std::sync::Arc;
@@ -141,6 +142,9 @@ impl<'a> Planner<'a> {
             && let Some(rows) = Box::pin(self.late_page(select)).await?
         {
             return Ok((rows, summary::final_ops(select)));
+        }
+        if select.limit.is_some() && select.is_sorted() && !select.stops_early {
+            return Ok((Box::pin(self.top(select)).await?, summary::final_ops(select)));
         }
         let fragment = self.select_at(select, ENTRY).await?;
         Ok((self.received(fragment).await?, summary::final_ops(select)))

@@ -11,7 +11,7 @@ use hexad_sparql::{Accumulator, AggregateKind, Expr};
 use super::fragment::FILTER_CAP_FACTOR;
 use super::{Fragment, Location, Planner, RequiredProperties};
 use crate::dispatch::Start;
-use crate::physical::{ENTRY, Fold, Function, Op, Ranking, Reduce, Route, ShardIndex};
+use crate::physical::{ENTRY, Fold, Function, Op, Reduce, Route, ShardIndex};
 use crate::protocol::Source;
 use crate::rows::Batch;
 
@@ -211,12 +211,7 @@ impl Planner<'_> {
         loop {
             self.truncated = false;
             let fragment = self.solutions(Fragment::unit(), select, cap, &VarSet::default()).await?;
-            // Of the best rows of many tasks, few are in the answer.
-            let keeps_most = needed.is_none_or(|needed| fragment.rows <= needed as f64)
-                || fragment.shards(self.near_shard).len() == 1;
-            let is_answer = place == ENTRY && select.offset == 0 && keeps_most;
-            let text_columns = if is_answer { &select.columns[..] } else { &[] };
-            let fragment = self.run_with_text(fragment, Route::To(vec![place]), text_columns).await?;
+            let fragment = self.send_solutions(fragment, select, place).await?;
             if !self.truncated || needed.is_some_and(|needed| fragment.rows >= needed as f64) {
                 self.truncated = enclosing;
                 let location = if place == ENTRY { Location::Scattered } else { Location::Shard(place) };
@@ -224,6 +219,20 @@ impl Planner<'_> {
             }
             cap = cap.and_then(|cap| cap.checked_mul(CAP_GROWTH));
         }
+    }
+
+    pub(super) async fn send_solutions(
+        &mut self,
+        rows: Fragment,
+        select: &Select,
+        place: ShardIndex,
+    ) -> Result<Fragment> {
+        // Of the best rows of many tasks, few are in the answer.
+        let keeps_most = select.rows_needed().is_none_or(|needed| rows.rows <= needed as f64)
+            || rows.shards(self.near_shard).len() == 1;
+        let is_answer = place == ENTRY && select.offset == 0 && keeps_most;
+        let text_columns = if is_answer { &select.columns[..] } else { &[] };
+        self.run_with_text(rows, Route::To(vec![place]), text_columns).await
     }
 
     /// The solutions, projected and distinct, with their sort keys, and no more from each task than can matter.
@@ -292,9 +301,8 @@ impl Planner<'_> {
             fragment = self.run_tests(fragment, &key.formula, &required).await?;
         }
         let keys = select.order.iter().map(|key| (key.formula.expr.clone(), key.descending)).collect();
-        if let (Some(var), Some(top)) = (ranked_by, top) {
-            let ranking = Ranking { var, descending: select.order[0].descending, top };
-            fragment.branches.iter_mut().for_each(|branch| ranking.push_down(&mut branch.ops));
+        if let Some(top) = top {
+            self.rank_early(&mut fragment, select, top);
         }
         let fragment = fragment
             .then(Op::SortKeys {

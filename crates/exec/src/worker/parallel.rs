@@ -118,6 +118,7 @@ fn takes_any_part(context: &Context, op: &Op) -> bool {
         | Op::Test(_)
         | Op::Project { .. }
         | Op::Rank(_)
+        | Op::RankByText(_)
         | Op::SortKeys { .. }
         | Op::SortKeysWithin { .. }
         | Op::Sample(_)
