@@ -1,25 +1,16 @@
 //! Admission control: a query that would wait too long for the cores is refused before it has done any work.
 //!
-//! There is no fixed limit on the number of queries. The signal is the queueing delay that the query's own [`Class`] can
-//! expect, and while that grows, a [forecast](crate::in_flight) of where it will end.
-//! Costly classes get the smaller share of the cores, so they are the first to back
-//! up, and the first to be refused.
+//! There is no fixed limit on the number of queries. A query is refused if the wait that its [`Class`] can expect is
+//! more than the node [bears](crate::tolerance) just now, which is about a second. Costly classes get the smaller share of
+//! the cores, so they are the first to back up, and the first to be refused.
 //!
-//! A burst drains by itself, and only a queue that stands is overload (Nichols and Jacobson's CoDel, 2012). Once long
-//! queues have lasted for a while, half the usual delay is allowed until they have gone: the cores serve no more for
-//! a long queue than for a short one, and those who are admitted wait much less. The same holds while the memory for
-//! queries is nearly full, since more of them would only make each other spill.
-//!
-//! The delays are partly a memory, and after an outage they can stay high for seconds. A node would then answer
-//! nobody. So a class of short queries that it keeps refusing has a floor: one of them at a time is let through.
-//!
-//! Nor do they count once a busy level [has drained](InFlight::has_drained), or during the [grace](crate::grace) after a fault.
+//! The wait is [forecast](crate::in_flight) from the queries in flight, which shows a queue as soon as it forms and no
+//! longer than it lasts. Where too few enter at this node to tell, the [measured waits](crate::waits) count too.
 //!
 //! Classes need a query's cost before it runs. Clients send the same few queries with other constants, so each node
 //! remembers what queries of the same shape have cost. A wrong guess costs time and never an answer: a query that
 //! outruns its class is moved down.
 
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
@@ -29,14 +20,13 @@ use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::door::Door;
 use crate::floods::Floods;
-use crate::grace::Grace;
 use crate::in_flight::InFlight;
+use crate::tolerance::Tolerance;
 use crate::tuning::{
-    FLOOD_HARM_MAX, FORECAST_DELAY_MIN, FORECAST_MAX, GRACE_DELAY_MAX, LEVEL_FACTOR, LONG_QUERY, MORSEL,
-    OUTAGE_MIN, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX,
-    UPDATE_TURNS_PER_CORE,
+    FLOOD_HARM_MAX, FORECAST_DELAY_MIN, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN, QUEUE_DELAY_MAX,
+    SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX, UNPARSED_REFUSALS_TIME, UPDATE_TURNS_PER_CORE,
+    WAIT_MAX,
 };
 use crate::{Class, ClientKey, Scheduler};
 
@@ -48,33 +38,16 @@ pub struct Admission {
     /// The logarithm of the usual cost in seconds. Costs vary by orders of magnitude, and a plain mean would follow
     /// the largest. The key `None` is for queries whose shape was new.
     log_costs: Cache<Option<u64>, f64>,
-    /// When queries first and last met a long queue, in the latest unbroken spell of that.
-    long_queues: Mutex<Option<(Instant, Instant)>>,
-    /// The classes of short queries that are being refused, or that have a query under way by their floor.
-    floors: Mutex<Vec<Floor>>,
     /// One permit for each core, for the queries that have waited out an outage.
     turns: Semaphore,
     update_turns: Semaphore,
     in_flight: InFlight,
     floods: Floods,
-    grace: Grace,
-    door: Door,
+    tolerance: Tolerance,
+    /// When a client was last told of overload, after its query had been looked at.
+    refused_at: Mutex<Option<Instant>>,
     memory: Memory,
     random: Random,
-}
-
-struct Floor {
-    class: Class,
-    /// When its queries were first and last refused, since one was admitted or there was a pause.
-    refusals: (Instant, Instant),
-    /// That of the latest query that was let through.
-    permit: Weak<()>,
-}
-
-/// A query keeps this for as long as it runs.
-#[must_use]
-pub struct AdmissionPermit {
-    _floor: Option<Arc<()>>,
 }
 
 /// What a query is expected to cost, and what follows from that.
@@ -86,7 +59,8 @@ pub struct Estimate {
     pub first_class: Class,
     /// The class in which it is expected to do most of its waiting.
     pub main_class: Class,
-    delay_max: Duration,
+    /// How long it may wait for the turns of other long queries, if it is one.
+    long_wait_max: Option<Duration>,
     /// How many times the waits of its class count. A long query waits for the others' turns for as long as it runs.
     waits: u32,
 }
@@ -103,14 +77,12 @@ impl Admission {
     pub fn new(env: &Env) -> Self {
         Self {
             log_costs: Cache::new(SHAPES_REMEMBERED),
-            long_queues: Mutex::default(),
-            floors: Mutex::default(),
             turns: Semaphore::new(env.cpu.cores()),
             update_turns: Semaphore::new(env.cpu.cores() * UPDATE_TURNS_PER_CORE),
             in_flight: InFlight::default(),
             floods: Floods::default(),
-            grace: Grace::default(),
-            door: Door::default(),
+            tolerance: Tolerance::new(),
+            refused_at: Mutex::default(),
             memory: env.memory.clone(),
             random: env.random.clone(),
         }
@@ -119,27 +91,29 @@ impl Admission {
     /// The estimate for a query of this `shape`, in a cluster of so many `shards`. The query counts as one that `client` has
     /// sent, whether or not it is then admitted.
     pub fn estimate(&self, client: ClientKey, shape: u64, shards: usize, deadline: Instant) -> Estimate {
-        let key = self.floods.count(client);
+        let key = self.count_arrival(client);
         let log_cost = self.log_costs.get(&Some(shape)).or_else(|| self.log_costs.get(&None));
         let cost = log_cost.map_or(Duration::ZERO, |log_cost| Duration::from_secs_f64(log_cost.exp()));
         let long_cost = LONG_QUERY * shards as u32;
         if cost < long_cost {
             let class = Class::of(key, cost);
-            return Estimate {
-                client,
-                first_class: class,
-                main_class: class,
-                delay_max: QUEUE_DELAY_MAX,
-                waits: 1,
-            };
+            return Estimate { client, first_class: class, main_class: class, long_wait_max: None, waits: 1 };
         }
+        let waits = (cost.div_duration_f64(long_cost) as u32).div_ceil(TOLERATED_LOSS_PARTS);
+        let wait_max = WAIT_MAX.max((deadline - Instant::now()) / TOLERATED_LOSS_PARTS / 2);
         Estimate {
             client,
             first_class: Class::of(key, long_cost / LEVEL_FACTOR),
             main_class: Class::background(key),
-            delay_max: QUEUE_DELAY_MAX.max((deadline - Instant::now()) / TOLERATED_LOSS_PARTS / 2),
-            waits: (cost.div_duration_f64(long_cost) as u32).div_ceil(TOLERATED_LOSS_PARTS),
+            long_wait_max: Some(wait_max),
+            waits,
         }
+    }
+
+    /// Gives the key under which the query is scheduled.
+    fn count_arrival(&self, client: ClientKey) -> ClientKey {
+        self.tolerance.count_arrival();
+        self.floods.count(client)
     }
 
     /// How long a query should wait before it asks to be admitted, if an outage has held it up already.
@@ -169,46 +143,37 @@ impl Admission {
 
     /// Fails if the query should be refused, given the longest `queue_delay` among the nodes that it would use, and the
     /// waits that this node's `scheduler` has seen.
-    pub fn decide(
-        &self,
-        estimate: &Estimate,
-        queue_delay: Duration,
-        scheduler: &Scheduler,
-    ) -> Result<AdmissionPermit> {
+    pub fn decide(&self, estimate: &Estimate, queue_delay: Duration, scheduler: &Scheduler) -> Result<()> {
         let class = estimate.main_class;
-        if !class.client.is_flood() {
-            self.grace.count();
-        }
-        // Other clients pass a flood in our own queues, but not in the kernel's or on the connections.
+        // Other clients pass a flood in our own queues, but not in the kernel's or on the connections. Without a surge it
+        // is only the node's main client.
         if class.client.is_flood()
             && self.floods.sends_several_at_once(estimate.client, self.in_flight.has_any_of(class.client))
             && scheduler.delay_beside_floods() > self.random.duration(FLOOD_HARM_MAX, 2 * FLOOD_HARM_MAX)
+            && self.tolerance.blames_surge()
         {
-            self.door.shut_to(estimate.client, class);
             return Err(Error::Overloaded(
                 "this client sends far more queries than others, who are waiting".into(),
             ));
         }
-        let verdict = self.admit(estimate, queue_delay.max(scheduler.total_delay(class) * estimate.waits));
-        // Unless the very lightest queries wait too, the next one might well be served.
-        if verdict.is_err()
-            && class.is_cheap()
-            && scheduler.total_delay(Class::of(class.client, MORSEL / 2)) > FORECAST_DELAY_MIN
-        {
-            self.door.shut_to(estimate.client, class);
-        }
-        verdict
+        self.admit(estimate, queue_delay.max(scheduler.total_delay(class) * estimate.waits))
     }
 
-    /// Fails if a query of `client` is not even worth parsing. See [`crate::door`].
-    pub fn check_door(&self, client: ClientKey) -> Result<()> {
-        if !self.door.turns_away(client, |refused| self.has_drained(refused)) {
+    /// Notes that a refusal is being sent, and that no lost shard is behind it.
+    pub fn note_refusal(&self) {
+        *self.refused_at.lock() = Some(Instant::now());
+    }
+
+    /// Fails if even a look-up of `client` would be refused, so that its query is not worth parsing. That takes a good part
+    /// of what answering a look-up does, and at three times the top rate would leave no cores for the answers.
+    pub fn check_door(&self, client: ClientKey, scheduler: &Scheduler) -> Result<()> {
+        if self.refused_at.lock().is_none_or(|at| at.elapsed() >= UNPARSED_REFUSALS_TIME) {
             return Ok(());
         }
-        if !self.floods.count(client).is_flood() {
-            self.grace.count();
-        }
-        Err(Error::Overloaded("this client's last query found no core a moment ago".into()))
+        let class = Class::of(self.floods.key_of(client), MORSEL / 2);
+        let look_up =
+            Estimate { client, first_class: class, main_class: class, long_wait_max: None, waits: 1 };
+        self.decide(&look_up, Duration::ZERO, scheduler).inspect_err(|_| _ = self.count_arrival(client))
     }
 
     /// An update's query waits here if any other query would be refused, and keeps the result while it runs. Writers are
@@ -217,78 +182,36 @@ impl Admission {
         timeout((deadline - Instant::now()) / 2, self.update_turns.acquire()).await.ok()?.ok()
     }
 
-    fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<AdmissionPermit> {
-        let (limit, class) = (self.limit(estimate.delay_max, backlog), estimate.main_class);
-        let is_too_late = backlog > FORECAST_DELAY_MIN
-            && class != Class::background(class.client)
-            // A costly query is never let in while a cheaper one would be refused.
-            && (0..=class.level).map(|level| Class { level, ..class }).any(|class| {
-                self.in_flight.forecast(class) > if class.is_cheap() { FORECAST_MAX / 2 } else { FORECAST_MAX }
-            });
-        // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
-        // queue had emptied, and then all admitted until it had overshot again.
-        if !is_too_late && (backlog <= limit || backlog <= self.random.duration(limit, 2 * limit)) {
-            self.floors.lock().retain(|floor| floor.class != class || floor.permit.strong_count() > 0);
-            return Ok(AdmissionPermit { _floor: None });
+    fn admit(&self, estimate: &Estimate, measured: Duration) -> Result<()> {
+        if measured <= FORECAST_DELAY_MIN {
+            return Ok(());
         }
-        let is_ordinary = !class.client.is_flood() && class != Class::background(class.client);
-        let has_grace = || self.grace.covers_long_wait() && backlog <= GRACE_DELAY_MAX;
-        if is_ordinary && (has_grace() || self.has_drained(class)) {
-            return Ok(AdmissionPermit { _floor: None });
+        // A measured wait lags behind the queue. With a sharp limit, all queries would be refused until the queue had
+        // emptied, and then all admitted until it had overshot again.
+        let (class, measured) = (estimate.main_class, self.random.duration(measured / 2, measured));
+        let refusal = |wait: Duration| {
+            Error::Overloaded(format!("queries like this one wait {} ms for a core", wait.as_millis()))
+        };
+        if let Some(wait_max) = estimate.long_wait_max {
+            return if measured <= wait_max { Ok(()) } else { Err(refusal(measured)) };
         }
-        self.admit_by_floor(class).ok_or_else(|| {
-            let waited_ms = backlog.as_millis();
-            Error::Overloaded(format!("queries like this one have waited {waited_ms} ms for a core"))
-        })
-    }
-
-    /// Room is never kept for a flood, which is refused for the others' waits.
-    fn has_drained(&self, class: Class) -> bool {
-        !class.client.is_flood() && self.in_flight.has_drained(class)
+        let wait = self.in_flight.expected_wait(class, measured);
+        // More queries would then only make each other spill.
+        let is_memory_short = self.memory.used(Pool::Query) > self.memory.limit(Pool::Query) / 4 * 3;
+        if self.tolerance.bears(if is_memory_short { 2 * wait } else { wait }) {
+            return Ok(());
+        }
+        // A flood's refusals are no reason to be stricter with the others.
+        if !class.client.is_flood() {
+            self.tolerance.count_refusal();
+        }
+        Err(refusal(wait))
     }
 
     /// Counts a query towards the forecasts until the result is dropped. Its wait for the commit log is left out, since
     /// that says nothing of the cores.
     pub fn count_in_flight(&self, estimate: &Estimate) -> impl Sized + use<> {
         self.in_flight.count(estimate.main_class)
-    }
-
-    /// Notes that a query of `class` is to be refused, and lets it through if the class has been shut out for a while.
-    ///
-    /// That takes a client who keeps asking. Otherwise a large cluster, where each node gets few queries, would refuse none.
-    fn admit_by_floor(&self, class: Class) -> Option<AdmissionPermit> {
-        if !class.is_short() {
-            return None;
-        }
-        let (now, mut floors) = (Instant::now(), self.floors.lock());
-        floors.retain(|floor| now - floor.refusals.1 <= QUEUE_DELAY_MAX || floor.permit.strong_count() > 0);
-        let Some(floor) = floors.iter_mut().find(|floor| floor.class == class) else {
-            floors.push(Floor { class, refusals: (now, now), permit: Weak::new() });
-            return None;
-        };
-        floor.refusals.1 = now;
-        if now - floor.refusals.0 < QUEUE_DELAY_MAX || floor.permit.strong_count() > 0 {
-            return None;
-        }
-        let permit = Arc::new(());
-        (floor.refusals.0, floor.permit) = (now, Arc::downgrade(&permit));
-        Some(AdmissionPermit { _floor: Some(permit) })
-    }
-
-    /// The backlog at which refusals begin, where `usual` is that of the query's class. It also notes `backlog`.
-    fn limit(&self, usual: Duration, backlog: Duration) -> Duration {
-        let strict = usual / 2;
-        if backlog <= strict {
-            return strict;
-        }
-        let (now, mut spell) = (Instant::now(), self.long_queues.lock());
-        let unbroken = spell.filter(|&(_, last)| now - last <= QUEUE_DELAY_MAX);
-        let is_standing = unbroken.is_some_and(|(first, last)| last - first >= 2 * QUEUE_DELAY_MAX);
-        if is_standing || backlog > usual {
-            *spell = Some((unbroken.map_or(now, |(first, _)| first), now));
-        }
-        let is_memory_short = self.memory.used(Pool::Query) > self.memory.limit(Pool::Query) / 4 * 3;
-        if is_standing || is_memory_short { strict } else { usual }
     }
 
     /// Learns from a query that took this much CPU time in the whole cluster.
@@ -303,60 +226,38 @@ impl Admission {
     }
 }
 
-#[test]
-fn a_delay_that_is_allowed_in_a_burst_is_refused_while_long_queues_stand() {
-    hexad_runtime::sim::run(0, async |world| {
-        let admission = Admission::new(&world.start(1));
-        let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
-        let is_admitted = |backlog| admission.admit(&estimate, backlog).is_ok();
-        let mut admitted = Vec::new();
-        for _ in 0..4 {
-            assert!(!is_admitted(3 * QUEUE_DELAY_MAX));
-            admitted.push(is_admitted(QUEUE_DELAY_MAX));
-            tokio::time::sleep(QUEUE_DELAY_MAX * 3 / 4).await;
-        }
-        assert_eq!(admitted, [true, true, true, false]);
-        tokio::time::sleep(QUEUE_DELAY_MAX).await;
-        assert!(is_admitted(QUEUE_DELAY_MAX));
-    });
-}
+#[cfg(test)]
+use crate::tuning::BACKLOG_WAIT_MAX;
 
 #[test]
-fn a_burst_is_allowed_no_more_than_a_standing_queue_while_memory_is_short() {
+fn half_the_wait_is_borne_while_memory_is_short() {
     hexad_runtime::sim::run(0, async |world| {
         let env = world.start(1);
         let admission = Admission::new(&env);
         let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
-        assert!(admission.admit(&estimate, QUEUE_DELAY_MAX).is_ok());
+        let _rival = admission.count_in_flight(&estimate);
+        assert!(admission.admit(&estimate, BACKLOG_WAIT_MAX).is_ok());
         let _held = env.memory.try_reserve(Pool::Query, env.memory.limit(Pool::Query) / 5 * 4).unwrap();
-        assert!(admission.admit(&estimate, QUEUE_DELAY_MAX).is_err());
-        assert!(admission.admit(&estimate, QUEUE_DELAY_MAX / 2).is_ok());
+        assert!(admission.admit(&estimate, BACKLOG_WAIT_MAX).is_err());
+        assert!(admission.admit(&estimate, BACKLOG_WAIT_MAX / 2).is_ok());
     });
 }
 
 #[test]
-fn a_class_of_short_queries_is_never_shut_out_but_gets_only_one_through_at_a_time() {
+fn short_queries_are_never_shut_out_but_get_only_one_through_at_a_time() {
     use crate::tuning::SHORT_QUERY;
 
     hexad_runtime::sim::run(0, async |world| {
         let admission = Admission::new(&world.start(1));
         // Twelve queries are refused or admitted, and none of them ends meanwhile.
-        let admitted = async |cost: Duration, gap: Duration| {
+        let admitted = |cost: Duration| {
             let shape = cost.as_nanos() as u64;
             admission.record(shape, cost);
             let estimate = admission.estimate(ClientKey::default(), shape, 1, Instant::now());
-            let mut permits = Vec::new();
-            for _ in 0..12 {
-                permits.extend(admission.admit(&estimate, 8 * QUEUE_DELAY_MAX));
-                tokio::time::sleep(gap).await;
-            }
-            permits.len()
+            let admitted = (0..12).filter(|_| admission.admit(&estimate, 3 * BACKLOG_WAIT_MAX).is_ok());
+            Vec::from_iter(admitted.map(|_| admission.count_in_flight(&estimate))).len()
         };
-        assert_eq!(admitted(SHORT_QUERY / 2, QUEUE_DELAY_MAX * 2).await, 0, "it is seldom asked for");
-        assert_eq!(admitted(SHORT_QUERY * 2, QUEUE_DELAY_MAX / 2).await, 0, "it is not short");
-        for _ in 0..2 {
-            assert_eq!(admitted(SHORT_QUERY / 2, QUEUE_DELAY_MAX / 2).await, 1);
-        }
+        assert_eq!([SHORT_QUERY * 2, SHORT_QUERY / 2, SHORT_QUERY / 2].map(admitted), [0, 1, 1]);
     });
 }
 
@@ -384,45 +285,43 @@ fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
 }
 
 #[test]
-fn neither_old_waits_nor_the_door_refuse_a_query_once_a_busy_level_has_drained() {
+fn old_waits_refuse_no_query_once_a_busy_level_has_drained() {
     hexad_runtime::sim::run(0, async |world| {
-        let (admission, client) = (Admission::new(&world.start(1)), ClientKey::of("any"));
-        let estimate = admission.estimate(client, 0, 1, Instant::now());
+        let admission = Admission::new(&world.start(1));
+        let estimate = admission.estimate(ClientKey::of("any"), 0, 1, Instant::now());
+        let _rival = admission.count_in_flight(&estimate);
         for _ in 0..200 {
             let _in_flight = admission.count_in_flight(&estimate);
             sleep(2 * MORSEL).await;
         }
-        let verdicts = || {
-            admission.door.shut_to(client, estimate.main_class);
-            [admission.check_door(client).is_ok(), admission.admit(&estimate, 3 * QUEUE_DELAY_MAX).is_ok()]
-        };
-        assert_eq!(verdicts(), [true; 2]);
-        let _queue = Vec::from_iter((0..200).map(|_| admission.count_in_flight(&estimate)));
-        assert_eq!(verdicts(), [false; 2]);
+        assert!(admission.admit(&estimate, 3 * BACKLOG_WAIT_MAX).is_ok());
+        let _queue = Vec::from_iter((0..3_000).map(|_| admission.count_in_flight(&estimate)));
+        assert!(admission.admit(&estimate, 2 * FORECAST_DELAY_MIN).is_err());
+        assert!(admission.admit(&estimate, FORECAST_DELAY_MIN).is_ok(), "they wait for something else");
     });
 }
 
 #[test]
-fn a_refused_look_up_shuts_the_door_to_its_client_alone_and_briefly() {
+fn queries_are_refused_unparsed_just_after_a_refusal_and_only_if_their_clients_look_ups_wait() {
     hexad_runtime::sim::run(0, async |world| {
         let env = world.start(1);
         world.set_slowness(1, 1_000);
         let (admission, scheduler) = (Admission::new(&env), Scheduler::new(&env));
         let (client, now) = (ClientKey::of("eager"), Instant::now());
+        admission.record(0, MORSEL / 2);
         let estimate = admission.estimate(client, 0, 1, now);
-        let refuse = || assert!(admission.decide(&estimate, 3 * QUEUE_DELAY_MAX, &scheduler).is_err());
-        let turned_away = |client| (0..100).filter(|_| admission.check_door(client).is_err()).count();
-        refuse();
-        assert_eq!(turned_away(client), 0, "no look-up has waited");
+        let _queue = Vec::from_iter((0..200).map(|_| admission.count_in_flight(&estimate)));
+        let is_turned_away = |client| admission.check_door(client, &scheduler).is_err();
+        admission.note_refusal();
+        assert!(!is_turned_away(client), "no look-up has waited");
 
         let look_up = async |_| {
             scheduler.run(&crate::Job::for_query(estimate.first_class, now, now, 1), async {}).await
         };
         futures::future::join_all((0..40).map(look_up)).await;
-        refuse();
-        assert_eq!([ClientKey::of("other"), client].map(turned_away), [0, 7]);
-        refuse();
-        sleep(QUEUE_DELAY_MAX).await;
-        assert_eq!(turned_away(client), 0);
+        admission.note_refusal();
+        assert_eq!([ClientKey::of("other"), client].map(is_turned_away), [false, true]);
+        sleep(UNPARSED_REFUSALS_TIME).await;
+        assert!(!is_turned_away(client));
     });
 }

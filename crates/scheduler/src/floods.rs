@@ -2,8 +2,8 @@
 //!
 //! Only the entry node can, since only it sees the queries that it refuses. It passes its verdict on in the query's
 //! [`ClientKey`]. A flood gets whatever the others leave: it comes after them in every queue, and is refused as soon as
-//! they begin to wait, unless it waits for each answer. A client that has the cluster to itself is no flood, however much
-//! it sends.
+//! they begin to wait, unless it waits for each answer or the node has served that rate with ease. A client that has the
+//! cluster to itself is no flood, however much it sends.
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -36,6 +36,8 @@ struct Count {
     excessive: f64,
     /// Those that came while another of its own was under way.
     overlapping: f64,
+    /// The verdict on its latest query.
+    is_flood: bool,
 }
 
 fn logarithm(count: f64) -> f64 {
@@ -55,11 +57,19 @@ impl Floods {
         // The geometric mean, which a few further floods hardly raise.
         let usual = || ((counts.sum_of_logarithms - logarithm(own)) / others as f64).exp();
         if own <= FLOOD_QUERIES_MIN || others == 0 || own <= FLOOD_TIMES_OTHERS * usual() {
+            count.is_flood = false;
             return client;
         }
         counts.excessive += own - std::mem::replace(&mut count.excessive, own);
         // Any real traffic has a few busy clients. They are to blame only if they outnumber all the rest.
-        if counts.excessive > counts.total / 2.0 { client.as_flood() } else { client }
+        count.is_flood = counts.excessive > counts.total / 2.0;
+        if count.is_flood { client.as_flood() } else { client }
+    }
+
+    /// The key that the latest query of `client` was given.
+    pub fn key_of(&self, client: ClientKey) -> ClientKey {
+        let is_flood = self.0.lock().by_client.get(&client).is_some_and(|count| count.is_flood);
+        if is_flood { client.as_flood() } else { client }
     }
 
     /// Notes whether a query of `client` `overlaps` another of its own, and says whether any has lately.
@@ -83,6 +93,7 @@ impl Counts {
                 queries: count.queries * kept,
                 excessive: count.excessive * kept,
                 overlapping: count.overlapping * kept,
+                ..*count
             };
             count.queries >= COUNT_MIN
         });

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::tuning::{DRAINED_ENDS_MIN, DRAINED_FORECAST, SAMPLES_AVERAGED, THROUGHPUT_HALF_LIFE};
+use crate::tuning::{FORECAST_ENDS_MIN, SAMPLES_AVERAGED, THROUGHPUT_HALF_LIFE};
 use crate::{Class, ClientKey};
 
 #[derive(Clone, Default)]
@@ -21,7 +21,6 @@ pub(crate) struct InFlight(Arc<Mutex<FxHashMap<u8, Level>>>);
 struct Level {
     /// How many each client has in flight, if any.
     queries: FxHashMap<ClientKey, u32>,
-    total: u32,
     /// How many have lately ended, and for how long there were any in flight. Both fade.
     ended: f64,
     busy_seconds: f64,
@@ -29,8 +28,11 @@ struct Level {
 }
 
 impl Level {
-    /// How long so many `queries` take to end.
-    fn time_for(&self, queries: u32) -> Duration {
+    /// How long a new query of `client` would take.
+    fn forecast(&self, client: ClientKey) -> Duration {
+        // Clients take turns, so none gets more queries through meanwhile than this one does.
+        let turns = self.queries.get(&client).unwrap_or(&0) + 1;
+        let queries: u32 = self.queries.values().map(|&queries| queries.min(turns)).sum();
         // Where only a few have ended, that may be chance.
         let ended = self.ended + f64::from(SAMPLES_AVERAGED);
         Duration::from_secs_f64(f64::from(queries) * self.busy_seconds / ended)
@@ -45,10 +47,7 @@ pub(crate) struct Counted {
 
 impl InFlight {
     pub fn count(&self, class: Class) -> Counted {
-        self.with_level(class, |level| {
-            *level.queries.entry(class.client).or_default() += 1;
-            level.total += 1;
-        });
+        self.with_level(class, |level| *level.queries.entry(class.client).or_default() += 1);
         Counted { all: self.clone(), class }
     }
 
@@ -56,24 +55,16 @@ impl InFlight {
         self.0.lock().values().any(|level| level.queries.contains_key(&client))
     }
 
-    /// How long a new query of `class` would take.
-    pub fn forecast(&self, class: Class) -> Duration {
-        self.with_level(class, |level| {
-            // Clients take turns, so none gets more queries through meanwhile than this one does.
-            let turns = level.queries.get(&class.client).unwrap_or(&0) + 1;
-            level.time_for(level.queries.values().map(|&queries| queries.min(turns)).sum())
-        })
-    }
-
-    /// Whether many queries of the level of `class` have been ending, and few of it or of lighter ones are left. Any long
-    /// waits that are remembered are then over, and refusing more queries would leave cores idle.
-    pub fn has_drained(&self, class: Class) -> bool {
-        (0..=class.level).rev().all(|number| {
-            self.with_level(Class { level: number, ..class }, |level| {
-                let is_trusted = level.ended >= DRAINED_ENDS_MIN;
-                if is_trusted { level.time_for(level.total) < DRAINED_FORECAST } else { number < class.level }
-            })
-        })
+    /// How long a new query of `class` would wait, where others like it have been `measured` to.
+    pub fn expected_wait(&self, class: Class, measured: Duration) -> Duration {
+        let own = self.with_level(class, |level| {
+            // Measured waits outlast their queue, and would leave the cores idle or have the node answer nobody.
+            let is_plain = level.ended >= FORECAST_ENDS_MIN || (class.is_short() && level.queries.is_empty());
+            level.forecast(class.client).max(if is_plain { Duration::ZERO } else { measured })
+        });
+        // A costly query is never let in while a cheaper one would be refused.
+        let forecast_at = |level| self.with_level(Class { level, ..class }, |it| it.forecast(class.client));
+        (0..class.level).map(forecast_at).fold(own, Duration::max)
     }
 
     fn with_level<T>(&self, class: Class, work: impl FnOnce(&mut Level) -> T) -> T {
@@ -93,7 +84,7 @@ impl InFlight {
 impl Drop for Counted {
     fn drop(&mut self) {
         self.all.with_level(self.class, |level| {
-            (level.ended, level.total) = (level.ended + 1.0, level.total - 1);
+            level.ended += 1.0;
             let queries = level.queries.get_mut(&self.class.client).expect("it was counted");
             *queries -= 1;
             if *queries == 0 {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::tuning::{CHEAP_QUERY, LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SHORT_QUERY};
+use crate::tuning::{LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SHORT_QUERY};
 
 /// Names a client in few bytes. Two clients whose names hash alike merely share their turns.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,11 +51,6 @@ impl Class {
     /// Whether its queries cost less than [`SHORT_QUERY`].
     pub(crate) fn is_short(self) -> bool {
         self.level < level_of(SHORT_QUERY)
-    }
-
-    /// Whether its queries cost less than [`CHEAP_QUERY`].
-    pub(crate) fn is_cheap(self) -> bool {
-        self.level < level_of(CHEAP_QUERY)
     }
 
     /// Stands for all of a client's classes on the background threads, when their delay is reported.

@@ -9,9 +9,8 @@
 //! in_flight   the queries that a node has admitted, and how long one more would take
 //! floods      tells a client that floods from the others
 //! hogs        tells a client that takes much of the CPU time from the others
-//! grace       tells the backlog that a fault leaves from an overload
+//! tolerance   how long a wait is borne: more for a passing backlog, less in an overload
 //! admission   refuses a query that would wait too long in those queues
-//! door        then refuses that client's next few queries without parsing them
 //! hedge       asks another replica as well when one is late
 //! tuning      every constant of the above
 //! ```
@@ -23,9 +22,7 @@
 //! Memory is not shared out here. That is done by reservations, in `hexad-exec`.
 
 mod admission;
-mod door;
 mod floods;
-mod grace;
 mod hedge;
 mod hogs;
 mod in_flight;
@@ -33,10 +30,11 @@ mod job;
 mod peers;
 mod queue;
 mod scheduler;
+mod tolerance;
 pub mod tuning;
 mod waits;
 
-pub use admission::{Admission, AdmissionPermit, Estimate};
+pub use admission::{Admission, Estimate};
 pub use hedge::RetryBudget;
 pub use job::{Class, ClientKey, Expense, Job, Priority};
 pub use peers::{Condition, Health, Peers};

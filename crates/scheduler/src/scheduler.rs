@@ -573,7 +573,7 @@ mod tests {
                 sleep(cost * client / 3).await;
                 let (now, deadline) = (Instant::now(), Instant::now() + Duration::from_secs(60));
                 let estimate = admission.estimate(ClientKey::of(&client.to_string()), 0, 1, deadline);
-                let _permit = admission.decide(&estimate, Duration::ZERO, &scheduler).ok()?;
+                admission.decide(&estimate, Duration::ZERO, &scheduler).ok()?;
                 let _in_flight = admission.count_in_flight(&estimate);
                 let (own, job) =
                     (scheduler.clone(), Arc::new(Job::for_query(estimate.first_class, now, deadline, 1)));

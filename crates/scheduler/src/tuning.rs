@@ -25,13 +25,21 @@ pub const SHORT_WAIT_HALF_LIFE: Duration = Duration::from_secs(2);
 /// Longer waits than this would slow writers no further. They would only take longer to be forgotten.
 pub const SHORT_WAIT_MAX: Duration = Duration::from_millis(100);
 
-/// New queries begin to be refused when their class has waited this long for a core, and all of them are refused
-/// at twice this, which is short enough to answer within a second. Lasting overload is allowed half as much.
+/// A query that has waited this long for cores is overdue, and a queue with such a delay is backed up.
 pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);
 
-/// A query that is forecast to take longer than this is refused. It would miss the second that any query is allowed.
-/// A cheap query is allowed half of this, since hundreds of them at once make each other dearer.
-pub const FORECAST_MAX: Duration = Duration::from_secs(1);
+/// A query that would wait for longer than this is refused. It would miss the second that any query is allowed.
+pub const WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// That limit falls to this as the share of refused queries rises to this. It keeps the cores busy, and the slowest
+/// answers, which take several times as long, within two seconds.
+pub const OVERLOAD_WAIT_MAX: Duration = Duration::from_millis(250);
+pub const OVERLOAD_REFUSED_SHARE: f64 = 0.2;
+
+/// Without a surge, waits up to the first of these are borne for as long as the second. At 70% of the top rate, the
+/// backlog of a stall of three seconds is down to one by then.
+pub const BACKLOG_WAIT_MAX: Duration = Duration::from_secs(5);
+pub const BACKLOG_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// The forecast counts only once queries wait this long for cores. Otherwise they may be waiting for a frozen peer, a
 /// `SERVICE` or their own client, and one more would do no harm.
@@ -79,29 +87,16 @@ pub const HOG_REST_TIMES_MAX: u32 = 8;
 pub const CALM_WINDOW: Duration = Duration::from_secs(2);
 pub const PROVEN_RATE_HALF_LIFE: Duration = Duration::from_secs(120);
 
-/// More than this many times the proven rate is a surge. The clients of one zone in three add as much to the other two.
-pub const SURGE_TIMES_PROVEN: f64 = 1.5;
+/// More than this many times the proven rate, for this long, is a surge. The clients of one zone in three bring the
+/// other two to 1.5 times.
+pub const SURGE_TIMES_PROVEN: f64 = 1.75;
+pub const SURGE_TIME_MIN: Duration = Duration::from_millis(250);
 
-/// Without a surge, long waits are borne for this long. At 70% of the top rate, the backlog of a whole second drains in it.
-pub const GRACE_MAX: Duration = Duration::from_secs(3);
+/// The forecast alone is trusted once so many queries of a level have lately ended, which is about twenty a second.
+pub const FORECAST_ENDS_MIN: f64 = 16.0;
 
-/// A spell of long waits is over once no query has met one for this long.
-pub const SPELL_GAP_MAX: Duration = Duration::from_secs(1);
-
-/// No query is let in with grace that would wait for longer than this.
-pub const GRACE_DELAY_MAX: Duration = Duration::from_millis(1_400);
-
-/// A level's queries in flight are too few to keep the cores busy for long if they would end within this time. That is
-/// trusted once so many have lately ended, which is about fifty a second.
-pub const DRAINED_FORECAST: Duration = Duration::from_millis(150);
-pub const DRAINED_ENDS_MIN: f64 = 32.0;
-
-/// A query that costs less than this is hardly dearer to answer than to parse and refuse. It is where a level ends.
-pub const CHEAP_QUERY: Duration = Duration::from_millis(4);
-
-/// After refusing such a query, a node refuses up to this many of that client's next ones unparsed. With more, a client that
-/// has a few too many would lose most of them.
-pub const UNPARSED_REFUSALS_MAX: u32 = 7;
+/// For this long after a refusal, queries may be refused unparsed. Only a parsed one is told of a lost shard.
+pub const UNPARSED_REFUSALS_TIME: Duration = Duration::from_millis(100);
 
 /// A query that has waited this long for the commit log has met more than an election, whose backlog is small.
 pub const OUTAGE_MIN: Duration = Duration::from_millis(1_300);

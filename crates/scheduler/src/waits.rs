@@ -20,8 +20,8 @@ use tokio::time::Instant;
 
 use crate::peers::faded;
 use crate::tuning::{
-    CLIENTS_SAMPLED, CROWD_MIN, FLOOD_HARM_HALF_LIFE, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED,
-    SHORT_WAIT_HALF_LIFE, SHORT_WAIT_MAX, TIMEOUT_MIN,
+    CLIENTS_SAMPLED, CROWD_MIN, FLOOD_HARM_HALF_LIFE, LONG_QUERY, MORSEL, SAMPLES_AVERAGED,
+    SHORT_WAIT_HALF_LIFE, SHORT_WAIT_MAX, TIMEOUT_MIN, WAIT_MAX,
 };
 use crate::{Class, ClientKey};
 
@@ -119,7 +119,7 @@ impl RecentWaits {
         let (elapsed, cpu_time) = *self.morsels.lock();
         let crowding = elapsed.div_duration_f64(cpu_time.max(MORSEL)).max(1.0);
         // A query cannot have waited for longer than it has existed, and no sample may keep a class out for long.
-        waited.mul_f64(crowding).min(now - arrived).min(4 * QUEUE_DELAY_MAX)
+        waited.mul_f64(crowding).min(now - arrived).min(2 * WAIT_MAX)
     }
 
     /// As [`RecentWaits::record`], for a job that goes on. Many clients' costly jobs take turns, so none may end for long.

@@ -193,7 +193,7 @@ impl Node {
 
     /// Fails if a query of `client` would be refused whatever it is, so that it need not be parsed.
     pub fn check_door(&self, client: &str) -> Result<()> {
-        self.queries.admission.check_door(ClientKey::of(client))
+        self.queries.admission.check_door(ClientKey::of(client), &self.queries.scheduler)
     }
 
     async fn admit_and_run<S: AnswerSink>(
@@ -249,13 +249,15 @@ impl Node {
     ) -> Result<impl Sized + use<'a>> {
         let Queries { scheduler, admission, .. } = &self.queries;
         match admission.decide(estimate, route.backlog, scheduler) {
-            Ok(permit) => Ok(Either::Left(permit)),
-            Err(_) if request.is_part_of_update() => {
-                Ok(Either::Right(admission.wait_as_update(deadline).await))
-            }
+            Ok(()) => Ok(None),
+            Err(_) if request.is_part_of_update() => Ok(admission.wait_as_update(deadline).await),
             Err(refusal) => {
                 let time_max = (deadline - Instant::now()) * 3 / 4;
-                Err(Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await)
+                let error = Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await;
+                if !error.is_unavailable() {
+                    admission.note_refusal();
+                }
+                Err(error)
             }
         }
     }
