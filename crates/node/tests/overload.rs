@@ -134,6 +134,20 @@ fn a_node_that_is_slowed_to_a_quarter_under_load_costs_no_error() {
     lose_a_node_under_load(|world| world.set_slowness(NODES, 4 * SLOWNESS));
 }
 
+fn update_request(number: u32, text: &str) -> UpdateRequest {
+    UpdateRequest {
+        id: number.into(),
+        update: hexad_sparql::parse_update(text, None).unwrap(),
+        key: None,
+        precondition: None,
+        rights: GraphRights::all(),
+        union_default_graph: false,
+        client: "test".into(),
+        deadline: Instant::now() + 120 * SECOND,
+        held_bytes: 0,
+    }
+}
+
 #[test]
 fn updates_that_outrun_the_cores_are_slowed_and_not_refused() {
     sim::run(3, async |world| {
@@ -148,22 +162,33 @@ fn updates_that_outrun_the_cores_are_slowed_and_not_refused() {
             let text = format!(
                 "INSERT {{ <x:r{number}> <x:n> ?n }} WHERE {{ SELECT (COUNT(?d) AS ?n) {{ {chain} }} }}"
             );
-            let request = UpdateRequest {
-                id: number.into(),
-                update: hexad_sparql::parse_update(&text, None).unwrap(),
-                key: None,
-                precondition: None,
-                rights: GraphRights::all(),
-                union_default_graph: false,
-                client: "test".into(),
-                deadline: Instant::now() + 120 * SECOND,
-                held_bytes: 0,
-            };
-            cluster.node(number % NODES + 1).update(request).await
+            cluster.node(number % NODES + 1).update(update_request(number, &text)).await
         };
         let outcomes = join_all((0..rate * SECONDS).map(update)).await;
         let refusals: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
         assert!(refusals.is_empty(), "{} were refused: {}", refusals.len(), refusals[0]);
+    });
+}
+
+#[test]
+fn a_lone_client_is_no_flood_beside_its_own_updates_and_a_probe() {
+    sim::run(11, async |world| {
+        let (cluster, entries) = (loaded(&world).await, Vec::from_iter(1..=NODES));
+        let rate = capacity(&cluster).await;
+        let others = async {
+            for number in 0.. {
+                let text = "INSERT { <x:r> <x:n> ?b } WHERE { <x:0> <x:p> ?a . ?a <x:p> ?b }";
+                let update = cluster.node(number % NODES + 1).update(update_request(number, text)).await;
+                update.unwrap();
+                ask_as(&cluster, &entries, 0, "probe".into()).await.result.unwrap();
+            }
+        };
+        let outcomes = tokio::select! {
+            biased;
+            outcomes = offer(&cluster, &entries, rate) => outcomes,
+            () = others => unreachable!("they go on for ever"),
+        };
+        outcomes.into_iter().for_each(|outcome| outcome.result.unwrap());
     });
 }
 
@@ -399,6 +424,25 @@ mod many_clients {
             |world, node| world.set_slowness(node, 20 * SLOWNESS),
             |world, node| world.set_slowness(node, SLOWNESS),
         );
+    }
+
+    /// As when a host gives its cores to another tenant.
+    #[test]
+    fn a_second_and_a_half_in_which_all_cores_crawl_costs_no_error() {
+        sim::run(12, async |world| {
+            let cluster = loaded(&world).await;
+            let rate = capacity(&cluster).await / 2;
+            let hiccup = async {
+                sleep(3 * SECOND).await;
+                (1..=NODES).for_each(|node| world.set_slowness(node, 10 * SLOWNESS));
+                sleep(3 * SECOND / 2).await;
+                (1..=NODES).for_each(|node| world.set_slowness(node, SLOWNESS));
+            };
+            let outcomes =
+                tokio::join!(biased; offer_as(&cluster, rate, 6, any_of(&world, CLIENTS)), hiccup).0;
+            assert!(p99(&outcomes, |_| true) > SECOND, "no backlog formed");
+            assert_eq!(refusals(&outcomes), 0);
+        });
     }
 
     fn flood_beside_others(flooders: usize) {

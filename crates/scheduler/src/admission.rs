@@ -91,7 +91,29 @@ impl Admission {
     /// The estimate for a query of this `shape`, in a cluster of so many `shards`. The query counts as one that `client` has
     /// sent, whether or not it is then admitted.
     pub fn estimate(&self, client: ClientKey, shape: u64, shards: usize, deadline: Instant) -> Estimate {
-        let key = self.count_arrival(client);
+        self.estimate_as(client, self.count_arrival(client), shape, shards, deadline)
+    }
+
+    /// The same for an update's query. Its `writer` is no further client, beside whom a lone one would seem to flood.
+    pub fn estimate_for_update(
+        &self,
+        writer: ClientKey,
+        shape: u64,
+        shards: usize,
+        deadline: Instant,
+    ) -> Estimate {
+        self.tolerance.count_arrival();
+        self.estimate_as(writer, writer, shape, shards, deadline)
+    }
+
+    fn estimate_as(
+        &self,
+        client: ClientKey,
+        key: ClientKey,
+        shape: u64,
+        shards: usize,
+        deadline: Instant,
+    ) -> Estimate {
         let log_cost = self.log_costs.get(&Some(shape)).or_else(|| self.log_costs.get(&None));
         let cost = log_cost.map_or(Duration::ZERO, |log_cost| Duration::from_secs_f64(log_cost.exp()));
         let long_cost = LONG_QUERY * shards as u32;
@@ -145,11 +167,12 @@ impl Admission {
     /// waits that this node's `scheduler` has seen.
     pub fn decide(&self, estimate: &Estimate, queue_delay: Duration, scheduler: &Scheduler) -> Result<()> {
         let class = estimate.main_class;
-        // Other clients pass a flood in our own queues, but not in the kernel's or on the connections. Without a surge it
-        // is only the node's main client.
+        // Other clients pass a flood in our own queues, but not in the kernel's or on the connections. Until it has
+        // overloaded the node it is only the main client.
         if class.client.is_flood()
             && self.floods.sends_several_at_once(estimate.client, self.in_flight.has_any_of(class.client))
             && scheduler.delay_beside_floods() > self.random.duration(FLOOD_HARM_MAX, 2 * FLOOD_HARM_MAX)
+            && self.floods.has_several_others()
             && self.tolerance.blames_surge()
         {
             return Err(Error::Overloaded(
@@ -186,19 +209,23 @@ impl Admission {
         if measured <= FORECAST_DELAY_MIN {
             return Ok(());
         }
-        // A measured wait lags behind the queue. With a sharp limit, all queries would be refused until the queue had
-        // emptied, and then all admitted until it had overshot again.
-        let (class, measured) = (estimate.main_class, self.random.duration(measured / 2, measured));
+        let class = estimate.main_class;
         let refusal = |wait: Duration| {
             Error::Overloaded(format!("queries like this one wait {} ms for a core", wait.as_millis()))
         };
         if let Some(wait_max) = estimate.long_wait_max {
-            return if measured <= wait_max { Ok(()) } else { Err(refusal(measured)) };
+            return if measured <= self.random.duration(wait_max, wait_max * 3 / 2) {
+                Ok(())
+            } else {
+                Err(refusal(measured))
+            };
         }
         let wait = self.in_flight.expected_wait(class, measured);
+        // With a sharp limit, all queries would be refused for a while, and then all admitted until it was overshot again.
+        let counted = self.random.duration(wait * 2 / 3, wait);
         // More queries would then only make each other spill.
         let is_memory_short = self.memory.used(Pool::Query) > self.memory.limit(Pool::Query) / 4 * 3;
-        if self.tolerance.bears(if is_memory_short { 2 * wait } else { wait }) {
+        if self.tolerance.bears(if is_memory_short { 2 * counted } else { counted }) {
             return Ok(());
         }
         // A flood's refusals are no reason to be stricter with the others.

@@ -1,16 +1,16 @@
 //! Tells a client that floods from the others, by how many queries each sends to this node.
 //!
 //! Only the entry node can, since only it sees the queries that it refuses. It passes its verdict on in the query's
-//! [`ClientKey`]. A flood gets whatever the others leave: it comes after them in every queue, and is refused as soon as
-//! they begin to wait, unless it waits for each answer or the node has served that rate with ease. A client that has the
-//! cluster to itself is no flood, however much it sends.
+//! [`ClientKey`]. A flood gets whatever the others leave: it comes after them in every queue. Once it has overloaded the node
+//! it is refused as soon as they begin to wait, unless it waits for each answer. A client that has the cluster to itself
+//! is no flood, however much it sends.
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::ClientKey;
-use crate::tuning::{FLOOD_QUERIES_MIN, FLOOD_TIMES_OTHERS, SHARE_HALF_LIFE};
+use crate::tuning::{FLOOD_QUERIES_MIN, FLOOD_TIMES_OTHERS, HOG_OTHERS_MIN, SHARE_HALF_LIFE};
 
 /// A client that has sent one query is forgotten after three halvings.
 const COUNT_MIN: f64 = 0.2;
@@ -70,6 +70,11 @@ impl Floods {
     pub fn key_of(&self, client: ClientKey) -> ClientKey {
         let is_flood = self.0.lock().by_client.get(&client).is_some_and(|count| count.is_flood);
         if is_flood { client.as_flood() } else { client }
+    }
+
+    /// One other client may be a mere probe, for which nobody should be refused.
+    pub fn has_several_others(&self) -> bool {
+        self.0.lock().by_client.len() > HOG_OTHERS_MIN
     }
 
     /// Notes whether a query of `client` `overlaps` another of its own, and says whether any has lately.

@@ -288,6 +288,25 @@ impl Peers {
         state.peers.get(&node).is_some_and(|peer| peer.fails_pings(state.timeout()))
     }
 
+    /// Whether a replica of `shard` is failing, and none has lately shown itself fit. That takes a ping, and a node that serves
+    /// well gets none. So the others are pinged from now on, often enough that the next caller need not wait.
+    pub fn may_be_lost(&self, shard: &Shard) -> bool {
+        let state = &mut *self.0.state.lock();
+        let timeout = state.timeout();
+        let is_failing = |peer: &Peer| peer.blamed_at.is_some() || peer.fails_pings(timeout);
+        if !shard.serving().any(|node| state.peers.get(&node).is_some_and(is_failing)) {
+            return false;
+        }
+        let mut is_one_fit = false;
+        for node in shard.serving() {
+            let peer = state.peers.entry(node).or_default();
+            let is_recent = peer.ping_ended_at.is_some_and(|at| at.elapsed() < TIMEOUT_MAX);
+            is_one_fit |= is_recent && !peer.fails_pings(timeout);
+            self.ping_unless_recent(node, peer, timeout);
+        }
+        !is_one_fit
+    }
+
     /// Whether `node` refuses connections, or has been silent or unfit for longer than a lack of cores would explain.
     pub fn is_lost(&self, node: NodeId) -> bool {
         self.0.state.lock().is_lost(&self.0.env.net, node)

@@ -29,6 +29,8 @@ struct State {
     /// How many more have lately come than that rate allows, and since when that has been more than chance.
     excess: f64,
     excessive_since: Option<Instant>,
+    /// Whether a surge has made a queue since the last calm window.
+    has_surge_queued: bool,
     /// How many have lately come, and how many of them were refused. Both fade.
     arrived: f64,
     refused: f64,
@@ -54,6 +56,7 @@ impl State {
         let length = now - self.window.began;
         self.proven_rate *= kept(length, PROVEN_RATE_HALF_LIFE);
         if self.window.is_calm {
+            self.has_surge_queued = false;
             self.proven_rate = self.proven_rate.max(f64::from(self.window.queries) / length.as_secs_f64());
         }
         // A window lasts until the next query, and the time beyond its usual length was idle.
@@ -80,6 +83,7 @@ impl Tolerance {
             proven_rate: 0.0,
             excess: 0.0,
             excessive_since: None,
+            has_surge_queued: false,
             arrived: 0.0,
             refused: 0.0,
             arrived_at: now,
@@ -110,16 +114,18 @@ impl Tolerance {
         self.0.lock().refused += 1.0;
     }
 
-    /// Whether queries keep coming much faster than this node has served them with ease. If so, their rate proves nothing.
+    /// Whether a surge has made a queue, and still lasts. If so, the present rate proves nothing.
     pub fn blames_surge(&self) -> bool {
         let state = &mut *self.0.lock();
-        state.window.is_calm &= !state.is_surge();
-        state.is_surge()
+        let is_to_blame = state.has_surge_queued && state.is_surge();
+        state.window.is_calm &= !is_to_blame;
+        is_to_blame
     }
 
     /// Notes that a query would `wait` for this long, and says whether it is let in.
     pub fn bears(&self, wait: Duration) -> bool {
         let state = &mut *self.0.lock();
+        state.has_surge_queued |= wait > OVERLOAD_WAIT_MAX && state.is_surge();
         if wait <= state.wait_max() {
             return true;
         }

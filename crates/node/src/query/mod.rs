@@ -208,7 +208,11 @@ impl Node {
         let program = &crate::lowering::lower(&self.env().tasks, &request.query).await?;
         let (shape, known_layout) = (program.shape(), self.log().layout());
         let shards = known_layout.placement.shards().len();
-        let estimate = admission.estimate(ClientKey::of(&request.client), shape, shards, deadline);
+        let client = ClientKey::of(&request.client);
+        let estimate = match request.is_part_of_update() {
+            true => admission.estimate_for_update(client, shape, shards, deadline),
+            false => admission.estimate(client, shape, shards, deadline),
+        };
         let (me, zone) = (self.env().node, &self.config().me.zone);
         let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
         let (mut route, routed_at) = (router.choose(&known_layout.placement)?, Instant::now());

@@ -256,13 +256,12 @@ impl<'a> Router<'a> {
     }
 
     /// Gives the error for a query that `refusal` turns away. If a shard is out of reach, that is the news that the
-    /// client needs, and often the cause of the overload. But overload also makes pings late. So if all replicas of
-    /// some shard are failing theirs, this waits for up to `time_max` to see which it is.
+    /// client needs, and often the cause of the overload. But overload also makes pings late. So if a replica of
+    /// some shard is failing its own, and no other has just answered one, this waits for up to `time_max` to see which it is.
     pub async fn explain_refusal(&self, placement: &Placement, refusal: Error, time_max: Duration) -> Error {
         let mut verdicts = FuturesUnordered::new();
         for shard in placement.shards() {
-            if verdicts.len() < DOUBTS_AT_ONCE_MAX && shard.serving().all(|node| self.peers.fails_pings(node))
-            {
+            if verdicts.len() < DOUBTS_AT_ONCE_MAX && self.peers.may_be_lost(shard) {
                 let replicas = Vec::from_iter(shard.serving());
                 verdicts.push(async move { self.peers.are_all_lost(&replicas).await.then_some(shard) });
             }
@@ -460,6 +459,24 @@ mod tests {
                 assert_eq!(matches!(error, Error::Unavailable(_)), lasts > second, "{error}");
             });
         }
+    }
+
+    #[test]
+    fn a_refusal_names_a_lost_shard_of_which_only_one_replica_has_been_tried() {
+        sim::run(1, async |world| {
+            let (placement, peers) = (placement(), start(&world, 7));
+            let explain = async || {
+                let (began, refusal) = (Instant::now(), Error::Overloaded("no core".into()));
+                let error = router(&peers, 0).explain_refusal(&placement, refusal, UNAVAILABLE_AFTER).await;
+                (error.is_unavailable(), began.elapsed())
+            };
+            peers.blame(1);
+            assert!(explain().await.0);
+            let _back = start(&world, 2);
+            sleep(TIMEOUT_MAX).await;
+            assert!(!explain().await.0);
+            assert_eq!(explain().await, (false, Duration::ZERO), "one dead replica slows every refusal");
+        });
     }
 
     /// The error that ends a query whose attempts all fail for `cause` on the replicas of the first shard.
