@@ -254,19 +254,26 @@ impl Admission {
 }
 
 #[cfg(test)]
-use crate::tuning::BACKLOG_WAIT_MAX;
+async fn in_a_surge(env: &Env) -> Admission {
+    let admission = Admission::new(env);
+    for _ in 0..500 {
+        admission.tolerance.count_arrival();
+        sleep(MORSEL).await;
+    }
+    admission
+}
 
 #[test]
 fn half_the_wait_is_borne_while_memory_is_short() {
     hexad_runtime::sim::run(0, async |world| {
         let env = world.start(1);
-        let admission = Admission::new(&env);
+        let admission = in_a_surge(&env).await;
         let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
         let _rival = admission.count_in_flight(&estimate);
-        assert!(admission.admit(&estimate, BACKLOG_WAIT_MAX).is_ok());
+        assert!(admission.admit(&estimate, WAIT_MAX).is_ok());
         let _held = env.memory.try_reserve(Pool::Query, env.memory.limit(Pool::Query) / 5 * 4).unwrap();
-        assert!(admission.admit(&estimate, BACKLOG_WAIT_MAX).is_err());
-        assert!(admission.admit(&estimate, BACKLOG_WAIT_MAX / 2).is_ok());
+        assert!(admission.admit(&estimate, WAIT_MAX).is_err());
+        assert!(admission.admit(&estimate, WAIT_MAX / 3).is_ok());
     });
 }
 
@@ -275,13 +282,13 @@ fn short_queries_are_never_shut_out_but_get_only_one_through_at_a_time() {
     use crate::tuning::SHORT_QUERY;
 
     hexad_runtime::sim::run(0, async |world| {
-        let admission = Admission::new(&world.start(1));
+        let admission = in_a_surge(&world.start(1)).await;
         // Twelve queries are refused or admitted, and none of them ends meanwhile.
         let admitted = |cost: Duration| {
             let shape = cost.as_nanos() as u64;
             admission.record(shape, cost);
             let estimate = admission.estimate(ClientKey::default(), shape, 1, Instant::now());
-            let admitted = (0..12).filter(|_| admission.admit(&estimate, 3 * BACKLOG_WAIT_MAX).is_ok());
+            let admitted = (0..12).filter(|_| admission.admit(&estimate, 3 * WAIT_MAX).is_ok());
             Vec::from_iter(admitted.map(|_| admission.count_in_flight(&estimate))).len()
         };
         assert_eq!([SHORT_QUERY * 2, SHORT_QUERY / 2, SHORT_QUERY / 2].map(admitted), [0, 1, 1]);
@@ -314,14 +321,14 @@ fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
 #[test]
 fn old_waits_refuse_no_query_once_a_busy_level_has_drained() {
     hexad_runtime::sim::run(0, async |world| {
-        let admission = Admission::new(&world.start(1));
+        let admission = in_a_surge(&world.start(1)).await;
         let estimate = admission.estimate(ClientKey::of("any"), 0, 1, Instant::now());
         let _rival = admission.count_in_flight(&estimate);
         for _ in 0..200 {
             let _in_flight = admission.count_in_flight(&estimate);
             sleep(2 * MORSEL).await;
         }
-        assert!(admission.admit(&estimate, 3 * BACKLOG_WAIT_MAX).is_ok());
+        assert!(admission.admit(&estimate, 3 * WAIT_MAX).is_ok());
         let _queue = Vec::from_iter((0..3_000).map(|_| admission.count_in_flight(&estimate)));
         assert!(admission.admit(&estimate, 2 * FORECAST_DELAY_MIN).is_err());
         assert!(admission.admit(&estimate, FORECAST_DELAY_MIN).is_ok(), "they wait for something else");
@@ -333,7 +340,7 @@ fn queries_are_refused_unparsed_just_after_a_refusal_and_only_if_their_clients_l
     hexad_runtime::sim::run(0, async |world| {
         let env = world.start(1);
         world.set_slowness(1, 1_000);
-        let (admission, scheduler) = (Admission::new(&env), Scheduler::new(&env));
+        let (admission, scheduler) = (in_a_surge(&env).await, Scheduler::new(&env));
         let (client, now) = (ClientKey::of("eager"), Instant::now());
         admission.record(0, MORSEL / 2);
         let estimate = admission.estimate(client, 0, 1, now);

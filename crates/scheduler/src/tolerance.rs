@@ -1,8 +1,8 @@
 //! How long a wait this node lets a new query in for. That depends on whether the queue is likely to drain by itself.
 //!
 //! ```text
-//! a backlog    queries come no faster than the node has served them before    BACKLOG_WAIT_MAX, for some seconds
-//! a surge      they keep coming faster, or those seconds are used up          WAIT_MAX
+//! a backlog    queries come no faster than the node has served them before    any, for BACKLOG_TIME_MAX
+//! a surge      they keep coming faster, or that time is used up               WAIT_MAX
 //! an overload  many of them are being refused                                 down to OVERLOAD_WAIT_MAX
 //! ```
 //!
@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::tuning::{
-    BACKLOG_TIME_MAX, BACKLOG_WAIT_MAX, CALM_WINDOW, FLOOD_QUERIES_MIN, OVERLOAD_REFUSED_SHARE,
-    OVERLOAD_WAIT_MAX, PROVEN_RATE_HALF_LIFE, SHARE_HALF_LIFE, SURGE_TIME_MIN, SURGE_TIMES_PROVEN, WAIT_MAX,
+    BACKLOG_TIME_MAX, CALM_WINDOW, FLOOD_QUERIES_MIN, OVERLOAD_REFUSED_SHARE, OVERLOAD_WAIT_MAX,
+    PROVEN_RATE_HALF_LIFE, SHARE_HALF_LIFE, SURGE_TIME_MIN, SURGE_TIMES_PROVEN, WAIT_MAX,
 };
 
 pub(crate) struct Tolerance(Mutex<State>);
@@ -134,7 +134,7 @@ impl Tolerance {
         let lasted = gap.filter(|&gap| gap <= CALM_WINDOW).unwrap_or_default();
         state.backlog_time = (state.backlog_time + lasted).min(BACKLOG_TIME_MAX);
         state.window.is_calm = false;
-        wait <= BACKLOG_WAIT_MAX && state.backlog_time < BACKLOG_TIME_MAX && !state.is_surge()
+        state.backlog_time < BACKLOG_TIME_MAX && !state.is_surge()
     }
 }
 
@@ -185,7 +185,6 @@ mod tests {
     async fn a_wait_of_a_second_is_borne_for_ever_unless_many_queries_are_being_refused() {
         let tolerance = Tolerance::new();
         assert_eq!(borne(&tolerance, 100, 30, WAIT_MAX).await, 30);
-        borne(&tolerance, 100, 1, 2 * BACKLOG_WAIT_MAX).await;
         borne(&tolerance, 500, 1, 2 * SECOND).await;
         assert!(tolerance.bears(OVERLOAD_WAIT_MAX) && !tolerance.bears(2 * OVERLOAD_WAIT_MAX));
         borne(&tolerance, 100, 3, Duration::ZERO).await;

@@ -36,9 +36,8 @@ pub const WAIT_MAX: Duration = Duration::from_secs(1);
 pub const OVERLOAD_WAIT_MAX: Duration = Duration::from_millis(250);
 pub const OVERLOAD_REFUSED_SHARE: f64 = 0.2;
 
-/// Without a surge, waits up to the first of these are borne for as long as the second. At 70% of the top rate, the
-/// backlog of a stall of three seconds is down to one by then.
-pub const BACKLOG_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Without a surge, longer waits are borne for this long. At 70% of the top rate, the backlog of a stall of three seconds
+/// is down to one by then.
 pub const BACKLOG_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// The forecast counts only once queries wait this long for cores. Otherwise they may be waiting for a frozen peer, a
