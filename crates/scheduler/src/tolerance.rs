@@ -26,9 +26,9 @@ struct State {
     window: Window,
     /// The most queries a second in a window without long waits. It fades.
     proven_rate: f64,
-    /// How many more have lately come than that rate allows, and since when that has been more than chance.
+    /// How many more have lately come than that rate allows, and when that was first and last more than chance.
     excess: f64,
-    excessive_since: Option<Instant>,
+    excessive: Option<(Instant, Instant)>,
     /// Whether a surge has made a queue since the last calm window.
     has_surge_queued: bool,
     /// How many have lately come, and how many of them were refused. Both fade.
@@ -66,7 +66,7 @@ impl State {
     }
 
     fn is_surge(&self) -> bool {
-        self.excessive_since.is_some_and(|since| self.arrived_at - since >= SURGE_TIME_MIN)
+        self.excessive.is_some_and(|(first, last)| last - first >= SURGE_TIME_MIN)
     }
 
     fn wait_max(&self) -> Duration {
@@ -82,7 +82,7 @@ impl Tolerance {
             window: Window { began: now, queries: 0, is_calm: true },
             proven_rate: 0.0,
             excess: 0.0,
-            excessive_since: None,
+            excessive: None,
             has_surge_queued: false,
             arrived: 0.0,
             refused: 0.0,
@@ -107,7 +107,13 @@ impl Tolerance {
         let by_chance = FLOOD_QUERIES_MIN + state.proven_rate * SURGE_TIME_MIN.as_secs_f64() / 2.0;
         let allowed = SURGE_TIMES_PROVEN * state.proven_rate * gap.as_secs_f64();
         state.excess = ((state.excess - allowed).max(0.0) + 1.0).min(1.25 * by_chance);
-        state.excessive_since = (state.excess > by_chance).then(|| state.excessive_since.unwrap_or(now));
+        // A busy node reads its requests in fits and starts, so a short lull ends no surge.
+        state
+            .excessive
+            .take_if(|&mut (_, last)| now - last > SURGE_TIME_MIN / 2 && state.excess <= by_chance);
+        if state.excess > by_chance {
+            state.excessive.get_or_insert((now, now)).1 = now;
+        }
     }
 
     pub fn count_refusal(&self) {
@@ -134,7 +140,7 @@ impl Tolerance {
         let lasted = gap.filter(|&gap| gap <= CALM_WINDOW).unwrap_or_default();
         state.backlog_time = (state.backlog_time + lasted).min(BACKLOG_TIME_MAX);
         state.window.is_calm = false;
-        state.backlog_time < BACKLOG_TIME_MAX && !state.is_surge()
+        state.backlog_time < BACKLOG_TIME_MAX && !state.has_surge_queued
     }
 }
 
