@@ -315,7 +315,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use hexad_runtime::sim::{self, World};
-    use hexad_scheduler::tuning::TIMEOUT_MIN;
+    use hexad_scheduler::tuning::{TIMEOUT_MAX, TIMEOUT_MIN};
     use hexad_scheduler::{Health, Scheduler};
     use tokio::time::sleep;
 
