@@ -54,7 +54,7 @@ mod unlisted;
 pub use cache::Cache;
 pub use clears::CLEAR_BYTES_MAX;
 pub use codec::exercise_decoders;
-pub use compaction::{IsUpper, Separation};
+pub use compaction::{IsUpper, MergeChoice, Separation};
 pub use copy::{Checkpoint, graphs_in, highest_ids_in};
 pub use derive::Inherited;
 pub use diff::{Change, DiffPage, diff};

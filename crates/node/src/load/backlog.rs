@@ -35,12 +35,6 @@ const RUNS_PER_LOAD: usize = Order::ALL.len() + 1;
 const SCARCE_PARTS: u64 = 2;
 /// They also wait for every merge that is overdue while runs take one in this many.
 const CROWDED_PARTS: u64 = 4;
-/// A node counts as unread after this long without a query.
-const UNREAD_AFTER: Duration = Duration::from_secs(30);
-/// A query may come all the same, and each of its scans then holds a block of every run.
-const BUDGET_BYTES_PER_RUN: usize = 16 << 20;
-/// The first pass of merges leaves a sixteenth of them, and many more would slow writers.
-const UNREAD_RUNS_MAX: usize = 400;
 
 /// The commit of the last load that has had its turn at this node, and when it was made.
 type LastTurn = Option<(Commit, Instant)>;
@@ -80,15 +74,8 @@ pub(crate) fn are_files_scarce(disk: &Disk, stores: &[Arc<ShardStore>], loads: u
 
 pub(crate) fn report_backlog(node: &Arc<Node>) {
     let (replicas, log, disk) = (node.replicas().clone(), node.log().clone(), node.env().disk.clone());
-    let unread_runs = UNREAD_RUNS_MAX.min(node.env().memory.budget() / BUDGET_BYTES_PER_RUN);
-    let queried_at = parking_lot::Mutex::new(None::<Instant>);
     node.env().net.handle(move |_, AskBacklog { after }| {
-        let mut queried_at = queried_at.lock();
-        if replicas.take_was_queried() {
-            *queried_at = Some(Instant::now());
-        }
-        let allowed_runs =
-            if queried_at.is_none_or(|at| at.elapsed() > UNREAD_AFTER) { unread_runs } else { 0 };
+        let allowed_runs = replicas.allowed_runs();
         let stores = replicas.writable_stores();
         let are_files_scarce = are_files_scarce(&disk, &stores, log.layout().loads.len());
         let is_crowded = run_count(&stores) > disk.open_files_max() / CROWDED_PARTS;

@@ -120,11 +120,11 @@ async fn try_apply(
     if !tick.events.is_empty()
         && (store.flush_backlog() > BACKLOG_RUNS_MAX || must_forget_clears(shared, replica, tick))
     {
-        replica.compaction_wanted.notify_one();
+        replica.hurry_merges();
         return Ok(false);
     }
     let Some(through) = last_commit_with_room_for_files(shared, replica, store, tick) else {
-        replica.compaction_wanted.notify_one();
+        replica.hurry_merges();
         return Ok(false);
     };
     let _applying = (tick.through > store.applied()).then(|| shared.ticks.begin());

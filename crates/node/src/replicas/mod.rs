@@ -23,6 +23,7 @@ mod follow;
 mod indexing;
 mod lend;
 mod life;
+mod merging;
 mod missed_load;
 mod pace;
 mod parents;
@@ -71,6 +72,12 @@ const BUILDS_MAX: usize = 2;
 /// ends. A disk that is close to its quota, or a process that is out of open files, gives no other sign.
 const FAILED_WRITES_TOLERATED: Duration = Duration::from_secs(10);
 const REFUSAL_TIME: Duration = Duration::from_secs(30);
+/// A node counts as unread after this long without a query.
+const UNREAD_AFTER: Duration = Duration::from_secs(30);
+/// A query may come all the same, and each of its scans then holds a block of every run.
+const BUDGET_BYTES_PER_RUN: usize = 6 << 20;
+/// The first pass of merges leaves a sixteenth of them, and many more would slow writers.
+const UNREAD_RUNS_MAX: usize = 400;
 
 #[derive(Clone)]
 pub struct Replicas(Arc<Shared>);
@@ -93,6 +100,7 @@ struct Shared {
     /// When a replica last failed to write, having done so for [`FAILED_WRITES_TOLERATED`].
     kept_failing_at: Mutex<Option<Instant>>,
     compactions: Semaphore,
+    merge_helpers: Semaphore,
     builds: Semaphore,
     /// One replica at a time has the memory to build word files.
     indexing: Semaphore,
@@ -105,8 +113,9 @@ struct Shared {
     copy_syncs: Semaphore,
     /// Whether the replicas' files could not be looked for just now, as when the node's whole folder has gone.
     is_folder_lost: AtomicBool,
-    /// See [`Replicas::take_was_queried`].
+    /// Whether a [snapshot](Replicas::snapshot) has been asked for since `queried_at` was last set.
     was_queried: AtomicBool,
+    queried_at: Mutex<Option<Instant>>,
 }
 
 struct Held {
@@ -141,6 +150,7 @@ impl Replicas {
             ticks: behind::Ticks::default(),
             kept_failing_at: Mutex::default(),
             compactions: Semaphore::new(COMPACTIONS_MAX),
+            merge_helpers: Semaphore::new(merging::HELPERS_MAX.min(env.cpu.cores() - 1)),
             builds: Semaphore::new(BUILDS_MAX),
             indexing: Semaphore::new(1),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
@@ -149,6 +159,7 @@ impl Replicas {
             copy_syncs: Semaphore::new(1),
             is_folder_lost: false.into(),
             was_queried: false.into(),
+            queried_at: Mutex::default(),
         });
         for folder in found {
             shared.hold(folder.shard, Role::Unconfirmed, Some(folder));
@@ -189,9 +200,9 @@ impl Replicas {
         store.snapshot(at).map_err(|error| self.0.cannot_serve(shard, error))
     }
 
-    /// Whether a [snapshot](Self::snapshot) has been asked for since the last call.
-    pub(crate) fn take_was_queried(&self) -> bool {
-        self.0.was_queried.swap(false, Ordering::Relaxed)
+    /// How many runs loads may now leave in a list, if that is more than usual.
+    pub(crate) fn allowed_runs(&self) -> usize {
+        if self.0.is_unread() { self.0.unread_runs_max() } else { 0 }
     }
 
     /// The newest snapshot of the shard that this node has, which is no older than `at_least`.
@@ -290,7 +301,7 @@ impl Replicas {
     /// Has a replica begin the merges that are due, since a load is waiting for them.
     pub(crate) fn wake_compaction(&self, shard: ShardId) {
         if let Some(replica) = self.0.replica(shard) {
-            replica.compaction_wanted.notify_one();
+            replica.hurry_merges();
         }
     }
 
@@ -320,6 +331,18 @@ impl Replicas {
 }
 
 impl Shared {
+    fn is_unread(&self) -> bool {
+        let mut queried_at = self.queried_at.lock();
+        if self.was_queried.swap(false, Ordering::Relaxed) {
+            *queried_at = Some(Instant::now());
+        }
+        queried_at.is_none_or(|at| at.elapsed() > UNREAD_AFTER)
+    }
+
+    fn unread_runs_max(&self) -> usize {
+        UNREAD_RUNS_MAX.min(self.env.memory.budget() / BUDGET_BYTES_PER_RUN)
+    }
+
     async fn store_at(&self, shard: ShardId, at: Commit) -> Result<Arc<ShardStore>> {
         let cannot = |reason: &str| self.cannot_serve(shard, reason);
         let replica = self.replica(shard).ok_or_else(|| cannot("it is not here"))?;

@@ -75,6 +75,8 @@ pub(super) struct Replica {
     pub failing_since: Mutex<Option<Instant>>,
     pub flush_wanted: Notify,
     pub compaction_wanted: Notify,
+    /// When a load, or its own feed, last had to wait for its merges.
+    held_up_at: Mutex<Option<Instant>>,
 }
 
 /// While it lives, the log is told that the replica's store can go on with its feed.
@@ -109,7 +111,18 @@ impl Replica {
             failing_since: Mutex::default(),
             flush_wanted: Notify::new(),
             compaction_wanted: Notify::new(),
+            held_up_at: Mutex::default(),
         }
+    }
+
+    /// To be called when somebody waits for its merges.
+    pub fn hurry_merges(&self) {
+        *self.held_up_at.lock() = Some(Instant::now());
+        self.compaction_wanted.notify_one();
+    }
+
+    pub fn has_held_up_within(&self, time: Duration) -> bool {
+        self.held_up_at.lock().is_some_and(|at| at.elapsed() < time)
     }
 
     pub fn role(&self) -> Role {

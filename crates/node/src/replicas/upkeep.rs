@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Result, ShardId};
+use hexad_model::{Commit, Error, ShardId};
 use hexad_store::{Scrub, ShardStore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,13 +14,6 @@ use super::{Replica, Role, Shared};
 
 /// How soon a disk that failed is tried again.
 pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
-/// After a step of compaction, a replica rests this many times as long. Shards grow alike, so all replicas on a
-/// machine start their large merges together, and without rests would take every core for seconds.
-const REST_PER_STEP: u32 = 5;
-/// A step that takes longer has waited for the disk or for a core, which earns it no rest.
-const STEP_TIME_MAX: Duration = Duration::from_millis(50);
-/// How soon a merge that found no memory is tried again.
-const MERGE_RETRY_GAP: Duration = Duration::from_millis(50);
 /// The horizon moves in steps of this part of the longest query's time.
 const HORIZON_STEPS: u32 = 16;
 /// So a count that was asked for lately has no more than this much of writes to look up.
@@ -32,7 +25,7 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
     tokio::select! {
         biased;
         never = keep_flushing(shared, replica, store) => never,
-        never = keep_compacting(shared, replica, store) => never,
+        never = super::merging::keep_merging(shared, replica, store) => never,
         never = keep_moving_horizon(shared, replica, store) => never,
         never = keep_counts_current(shared, replica, store) => never,
         never = keep_scrubbing(shared, replica, store) => never,
@@ -90,42 +83,6 @@ async fn keep_flushing(shared: &Shared, replica: &Replica, store: &Arc<ShardStor
         // At random, so that the replicas on one machine do not all flush, and then compact, together.
         let pause = shared.env.random.duration(interval / 2, interval);
         let _ = timeout(pause, replica.flush_wanted.notified()).await;
-    }
-}
-
-async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
-    loop {
-        replica.compaction_wanted.notified().await;
-        match compact(shared, store).await {
-            Ok(()) => {}
-            Err(error @ Error::Corrupt(_)) => replica.quarantine(&error),
-            Err(error) => tracing::warn!(shard = %replica.shard, %error, "a compaction must wait"),
-        }
-    }
-}
-
-/// Merges give way to queries, until there are so many runs that queries gain more from having them merged, or
-/// other shards may be waiting for their memory.
-async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
-    loop {
-        store.set_shares_files(shared.shares_files(store.shard()));
-        if !store.needs_compaction() {
-            return Ok(());
-        }
-        let turn = shared.compactions.acquire().await;
-        let (start, stepping) = (Instant::now(), store.clone());
-        let step = move || stepping.compact_step();
-        let has_stepped = if store.is_compaction_urgent() {
-            shared.env.tasks.blocking(step).await?
-        } else {
-            shared.env.tasks.blocking_in_background(step).await?
-        };
-        drop(turn);
-        if !has_stepped {
-            sleep(MERGE_RETRY_GAP).await;
-        } else if !store.is_compaction_overdue() && store.has_room_to_merge() {
-            sleep(start.elapsed().min(STEP_TIME_MAX) * REST_PER_STEP).await;
-        }
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Each list of runs is kept geometric: a run is merged with those after it once they amount to a set share
 //! of it, so the number of runs is logarithmic in the size of the shard. A merge advances in short steps, and smaller
-//! merges go ahead of larger ones, so that rewriting a huge run never lets young ones pile up.
+//! merges go ahead of larger ones, so that rewriting a huge run never lets young ones pile up. Several threads may take steps
+//! at once, each in another list.
 //!
 //! A merge gives up its inputs [a piece at a time](job), so it needs little disk. That frees nothing while old snapshots or
 //! another store hold those files, so the old, large runs are then *spared*, and only the young ones are merged.
@@ -18,6 +19,7 @@ use std::sync::{Arc, Weak};
 
 use hexad_model::{Order, Quad, Result, Side};
 use hexad_runtime::{File, Pool};
+use parking_lot::MutexGuard;
 
 pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
 pub(crate) use index_merge::{
@@ -25,12 +27,13 @@ pub(crate) use index_merge::{
 };
 use job::Job;
 pub(crate) use job::Progress;
+pub use plan::MergeChoice;
 use plan::{Plan, Planner, is_overdue, lists, shortening};
 
 use crate::Retained;
 use crate::entry::Key;
 use crate::piece::piece_bytes;
-use crate::run::Run;
+use crate::run::{Run, Runs};
 use crate::store::{Layers, ShardStore};
 
 /// A merge holds a block and an index page of each input.
@@ -75,6 +78,8 @@ pub(crate) enum Step {
 pub(crate) struct Merges {
     /// Those under way, largest first.
     jobs: Vec<Job>,
+    /// The list and the inputs of each that a thread has taken out of `jobs` for a step.
+    stepping: Vec<(Option<Order>, Vec<u64>)>,
     /// The files that have been merged away and may still be open, with their sizes.
     replaced: Vec<(Weak<File>, u64)>,
     /// How many of the [`lists`] have been separated for a split.
@@ -82,6 +87,24 @@ pub(crate) struct Merges {
 }
 
 impl Merges {
+    fn is_idle(&self) -> bool {
+        self.jobs.is_empty() && self.stepping.is_empty()
+    }
+
+    /// Of each merge that is under way.
+    fn inputs(&self) -> impl Iterator<Item = &Vec<u64>> {
+        self.jobs.iter().map(|job| &job.progress.inputs).chain(self.stepping.iter().map(|(_, inputs)| inputs))
+    }
+
+    fn is_stepping(&self, list: Option<Order>) -> bool {
+        self.stepping.iter().any(|(order, _)| *order == list)
+    }
+
+    /// The position of the smallest job that may take a step.
+    fn next_job(&self, choice: MergeChoice) -> Option<usize> {
+        self.jobs.iter().rposition(|job| choice.covers(job.order) && !self.is_stepping(job.order))
+    }
+
     /// The disk that only snapshots and checkpoints hold.
     fn pinned_bytes(&mut self) -> u64 {
         self.replaced.retain(|(file, _)| file.strong_count() > 0);
@@ -99,7 +122,7 @@ impl ShardStore {
         Planner {
             layers,
             retained,
-            busy: merges.jobs.iter().flat_map(|job| job.progress.inputs.iter().copied()).collect(),
+            busy: merges.inputs().flatten().copied().collect(),
             are_clears_crowded: self.memory.overhead_bytes(Pool::Memtable) > clears_bytes_max,
             spares_old_runs: self.shares_files.load(Relaxed),
             piece_bytes: self.piece_bytes(),
@@ -114,18 +137,18 @@ impl ShardStore {
     }
 
     pub fn needs_compaction(&self) -> bool {
-        let Some(merges) = self.merges.try_lock() else { return true };
+        let merges = self.merges.lock();
         let (layers, retained) = self.layers_and_retained();
-        !merges.jobs.is_empty() || self.planner(&merges, &layers, &retained).next().is_some()
+        !merges.is_idle()
+            || self.planner(&merges, &layers, &retained).next(lists(), MergeChoice::Any).is_some()
     }
 
     /// Whether some merge has been due for long, as after several bulk loads or under very many writes.
     pub fn is_compaction_overdue(&self) -> bool {
-        let Some(merges) = self.merges.try_lock() else { return true };
+        let merges = self.merges.lock();
         let (layers, retained) = self.layers_and_retained();
         let planner = self.planner(&merges, &layers, &retained);
-        let is_later_input =
-            |run: &Run| merges.jobs.iter().any(|job| job.progress.inputs[1..].contains(&run.number()));
+        let is_later_input = |run: &Run| merges.inputs().any(|inputs| inputs[1..].contains(&run.number()));
         lists().any(|order| {
             let runs = layers.runs.list(order);
             is_overdue(order, &runs[planner.spared_count(&runs)..], is_later_input)
@@ -145,11 +168,10 @@ impl ShardStore {
         self.layers().runs.pieces().count()
     }
 
-    /// Whether a further bulk load should wait for merges. Each run is an open file. The orderings may have `allowed_runs`
-    /// if that is more than usual, but not the dictionary, which loaders read.
+    /// Whether a further bulk load should wait for merges. Each run is an open file. A list may have `allowed_runs`
+    /// if that is more than usual.
     pub fn has_too_many_runs(&self, allowed_runs: usize) -> bool {
-        let runs = &self.layers().runs;
-        runs.depth() > LOADED_RUNS_MAX.max(allowed_runs) || runs.dictionaries.len() > LOADED_RUNS_MAX
+        self.layers().runs.depth() > LOADED_RUNS_MAX.max(allowed_runs)
     }
 
     /// How many more runs than usual the longest list has gained since the last bulk load that is not yet merged.
@@ -177,14 +199,19 @@ impl ShardStore {
     /// Does some milliseconds of the most urgent merge. False if there was nothing to do, if it has to wait for old snapshots to
     /// end, or if there is no memory to begin it. An error interrupts that merge and loses nothing.
     pub fn compact_step(&self) -> Result<bool> {
-        let merges = &mut *self.merges.lock();
+        self.compact_step_of(MergeChoice::Any)
+    }
+
+    /// As [`Self::compact_step`], among the merges of `choice`.
+    pub fn compact_step_of(&self, choice: MergeChoice) -> Result<bool> {
+        let mut merges = self.merges.lock();
         let shares_files = self.shares_files.load(Relaxed);
         if !shares_files {
             merges.separated_count = 0;
         }
         let (layers, retained) = self.layers_and_retained();
         let spares_old_runs = merges.pinned_bytes() > layers.runs.bytes() / PINNED_PARTS || shares_files;
-        let planner = Planner { spares_old_runs, ..self.planner(merges, &layers, &retained) };
+        let planner = Planner { spares_old_runs, ..self.planner(&merges, &layers, &retained) };
         // It gives its memory back, and is found again by its floor.
         merges.jobs.pop_if(|job| {
             let runs = layers.runs.list(job.order);
@@ -194,15 +221,16 @@ impl ShardStore {
         });
         let (has_room, mut must_finish) = (self.has_room_to_merge(), false);
         // Only a much smaller merge interrupts one, which bounds how many are under way. A separation may have to wait, so any does.
-        if let Some(plan) = planner.next()
-            && merges.jobs.last().is_none_or(|job| plan.bytes < job.bytes / 8 || job.is_upper.is_some())
+        let current = merges.next_job(choice).map(|position| &merges.jobs[position]);
+        if let Some(plan) = planner.next(lists().filter(|&list| !merges.is_stepping(list)), choice)
+            && current.is_none_or(|job| plan.bytes < job.bytes / 8 || job.is_upper.is_some())
             && (has_room || plan.bytes <= SMALL_MERGE_BYTES)
         {
             must_finish = !has_room;
             merges.jobs.push(Job::new(self, &layers.runs, plan, None));
         }
         drop(layers);
-        self.step_last_job(merges, must_finish)
+        self.step_next_job(merges, choice, must_finish)
     }
 
     /// Does some milliseconds of rewriting the store in place, so that nearly every piece is of one half of the shard only.
@@ -210,14 +238,15 @@ impl ShardStore {
     ///
     /// The store must [share its files](Self::set_shares_files) from before the first step, or merges undo this.
     pub fn separate_step(&self, is_upper: &IsUpper) -> Result<Separation> {
-        let merges = &mut *self.merges.lock();
+        let mut merges = self.merges.lock();
         let Some(order) = lists().nth(merges.separated_count) else { return Ok(Separation::Done) };
-        if merges.jobs.is_empty() {
+        if merges.is_idle() {
             let (layers, retained) = self.layers_and_retained();
             if !layers.unlisted.is_empty() {
+                drop(merges);
                 return self.flush().map(|()| Separation::Advanced);
             }
-            let (planner, runs) = (self.planner(merges, &layers, &retained), layers.runs.list(order));
+            let (planner, runs) = (self.planner(&merges, &layers, &retained), layers.runs.list(order));
             if runs.iter().map(Run::bytes).sum::<u64>() <= planner.piece_bytes {
                 merges.separated_count += 1;
                 return Ok(Separation::Advanced);
@@ -228,26 +257,47 @@ impl ShardStore {
             let plan = Plan::new(order, &runs, first.unwrap_or(0..runs.len()));
             merges.jobs.push(Job::new(self, &layers.runs, plan, is_upper));
         }
-        Ok(if self.step_last_job(merges, false)? { Separation::Advanced } else { Separation::Waiting })
+        Ok(if self.step_next_job(merges, MergeChoice::Any, false)? {
+            Separation::Advanced
+        } else {
+            Separation::Waiting
+        })
     }
 
     /// False if there is none, or if it has to wait.
-    fn step_last_job(&self, merges: &mut Merges, must_finish: bool) -> Result<bool> {
+    fn step_next_job(
+        &self,
+        mut merges: MutexGuard<'_, Merges>,
+        choice: MergeChoice,
+        must_finish: bool,
+    ) -> Result<bool> {
         let before = self.layers().runs.clone();
         let is_much_pinned = merges.pinned_bytes() > self.piece_bytes().max(before.bytes() / PINNED_PARTS);
         let must_wait = |job: &Job| is_much_pinned && job.is_upper.is_some() && job.is_between_pieces();
-        let Some(mut job) = merges.jobs.pop_if(|job| !must_wait(job)) else { return Ok(false) };
-        job.step(self)?;
-        while must_finish && !job.is_done() {
+        let Some(position) = merges.next_job(choice).filter(|&it| !must_wait(&merges.jobs[it])) else {
+            return Ok(false);
+        };
+        let mut job = merges.jobs.remove(position);
+        merges.stepping.push((job.order, job.progress.inputs.clone()));
+        let outcome: Result<()> = MutexGuard::unlocked(&mut merges, || {
             job.step(self)?;
-        }
+            while must_finish && !job.is_done() {
+                job.step(self)?;
+            }
+            Ok(())
+        });
+        merges.stepping.retain(|(order, _)| *order != job.order);
+        outcome?;
         if job.is_between_pieces() {
-            let listed = BTreeSet::from_iter(self.layers().runs.pieces().map(|piece| piece.number()));
-            let replaced = before.pieces().filter(|piece| !listed.contains(&piece.number()));
+            let pieces = |runs: &Runs| Vec::from_iter(runs.list(job.order).iter().flat_map(Run::pieces));
+            let listed = BTreeSet::from_iter(pieces(&self.layers().runs).iter().map(|piece| piece.number()));
+            let replaced = pieces(&before).into_iter().filter(|piece| !listed.contains(&piece.number()));
             merges.replaced.extend(replaced.map(|it| (Arc::downgrade(&it.file().file), it.file().bytes)));
         }
         if !job.is_done() {
-            merges.jobs.push(job);
+            let size = |job: &Job| (job.is_upper.is_some(), job.bytes);
+            let position = merges.jobs.partition_point(|other| size(other) >= size(&job));
+            merges.jobs.insert(position, job);
         } else if job.is_upper.is_some() && lists().nth(merges.separated_count) == Some(job.order) {
             merges.separated_count += 1;
         }

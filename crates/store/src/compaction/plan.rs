@@ -28,6 +28,32 @@ const ENTRIES_PER_CLEAR: u64 = 10_000;
 const YOUNG_PARTS: u64 = 16;
 /// No more runs than this are spared in a list, so that it stays short however long that lasts.
 const SPARED_RUNS_MAX: usize = 12;
+/// Look-ups then pass about eight runs, and each of hundreds of loads is rewritten three or four times.
+const LOADED_DICTIONARIES_WIDTH_MIN: usize = 12;
+
+/// Which of the merges that are due may be begun. While many runs are on their way, a narrow merge is mostly wasted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum MergeChoice {
+    Any,
+    /// Wide ones of the dictionary. No merge of another list goes on.
+    Dictionary,
+    /// Those of full width, in lists with more runs than this.
+    ListsLongerThan(usize),
+}
+
+impl MergeChoice {
+    pub(super) fn covers(self, list: Option<Order>) -> bool {
+        self != Self::Dictionary || list.is_none()
+    }
+
+    fn allows(self, width: usize, runs: usize) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Dictionary => width >= LOADED_DICTIONARIES_WIDTH_MIN,
+            Self::ListsLongerThan(length) => width == MERGE_WIDTH_MAX && runs > length,
+        }
+    }
+}
 
 /// Neighbours in one list that should be merged.
 pub(super) struct Plan {
@@ -61,15 +87,16 @@ pub(super) struct Planner<'a> {
 
 impl Planner<'_> {
     /// The smallest merge that is due. But one that was cut short holds disk, so no other is begun in its place.
-    pub fn next(&self) -> Option<Plan> {
+    pub fn next(&self, lists: impl Iterator<Item = Option<Order>>, choice: MergeChoice) -> Option<Plan> {
         // A merge replaces runs of the manifest, and a flush is due that makes all of them such.
         if !self.layers.unlisted.is_empty() {
             return None;
         }
-        let plans = lists().flat_map(|order| {
+        let plans = lists.filter(|&list| choice.covers(list)).flat_map(|order| {
             let runs = self.layers.runs.list(order);
             let first = self.spared_count(&runs);
-            let ranges = [self.cut_short(&runs, first), self.due(order, &runs, first)];
+            let due = self.due(order, &runs, first).filter(|range| choice.allows(range.len(), runs.len()));
+            let ranges = [self.cut_short(&runs, first), due];
             ranges.map(|range| Some(Plan::new(order, &runs, range?)))
         });
         plans.flatten().min_by_key(|plan| (!(plan.is_begun && self.busy.is_empty()), plan.bytes))

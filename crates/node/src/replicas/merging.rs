@@ -1,0 +1,137 @@
+//! When a replica merges its runs, and on how many cores. That depends on who would pay for it: see [`Pace`] and
+//! journal/merging-amid-loads.md.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_all;
+use hexad_model::{Error, Result};
+use hexad_store::{MergeChoice, ShardStore};
+use tokio::time::{Instant, sleep};
+
+use super::{Replica, Shared};
+
+/// After a step of compaction, a replica rests this many times as long. Shards grow alike, so all replicas on a
+/// machine start their large merges together, and without rests would take every core for seconds.
+const REST_PER_STEP: u32 = 5;
+/// A step that takes longer has waited for the disk or for a core, which earns it no rest.
+const STEP_TIME_MAX: Duration = Duration::from_millis(50);
+/// How soon a merge that found no memory, or was put off, is tried again.
+const MERGE_RETRY_GAP: Duration = Duration::from_millis(50);
+/// With so many open, the runs for a merge of full width are on their way.
+const MANY_LOADS: usize = 16;
+/// The last few of many loads are on the slowest machines, and are left their cores for this long.
+const STRAGGLERS_WAIT_MAX: Duration = Duration::from_secs(300);
+/// For so long after it has held up a load or its feed, a replica puts no merge off.
+const HURRY_TIME: Duration = Duration::from_secs(10);
+/// How many further threads of a node may merge. They leave one of its threads of low priority to other work.
+pub(super) const HELPERS_MAX: usize = 3;
+const HELPER_POLL_GAP: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    /// One thread, which gives way to queries until there are so many runs that they gain more from having them merged, or
+    /// other shards may be waiting for their memory.
+    Usual,
+    /// No query runs, and many loaders need the cores. They read only the dictionary, so that goes first.
+    AmidLoads,
+    /// Merges are far behind, and nobody else needs the cores.
+    CatchingUp,
+}
+
+struct Merging<'a> {
+    shared: &'a Shared,
+    replica: &'a Replica,
+    store: &'a Arc<ShardStore>,
+    many_loads_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+pub(super) async fn keep_merging(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
+    let merging = Merging { shared, replica, store, many_loads_at: None.into() };
+    loop {
+        replica.compaction_wanted.notified().await;
+        let outcome = tokio::select! {
+            biased;
+            outcome = merging.merge_all() => outcome,
+            (error, ..) = select_all((0..HELPERS_MAX).map(|_| Box::pin(merging.help()))) => Err(error),
+        };
+        match outcome {
+            Ok(()) => {}
+            Err(error @ Error::Corrupt(_)) => replica.quarantine(&error),
+            Err(error) => tracing::warn!(shard = %replica.shard, %error, "a compaction must wait"),
+        }
+    }
+}
+
+impl Merging<'_> {
+    fn pace(&self) -> Pace {
+        if !self.shared.is_unread() {
+            return Pace::Usual;
+        }
+        let (loads, mut many_loads_at) = (self.shared.log.layout().loads.len(), self.many_loads_at.lock());
+        match loads {
+            0 => *many_loads_at = None,
+            MANY_LOADS.. => *many_loads_at = Some(Instant::now()),
+            _ => {}
+        }
+        let is_awaited = self.replica.has_held_up_within(HURRY_TIME) || self.store.flush_backlog() > 0;
+        if !is_awaited && many_loads_at.is_some_and(|at| at.elapsed() < STRAGGLERS_WAIT_MAX) {
+            Pace::AmidLoads
+        } else if (is_awaited || loads == 0) && self.store.is_compaction_overdue() {
+            Pace::CatchingUp
+        } else {
+            Pace::Usual
+        }
+    }
+
+    /// Ends when no merge is due or under way.
+    async fn merge_all(&self) -> Result<()> {
+        let Self { shared, store, .. } = *self;
+        loop {
+            store.set_shares_files(shared.shares_files(store.shard()));
+            if !store.needs_compaction() {
+                return Ok(());
+            }
+            let turn = shared.compactions.acquire().await;
+            let start = Instant::now();
+            let has_stepped = if self.pace() == Pace::AmidLoads {
+                let long_lists = MergeChoice::ListsLongerThan(shared.unread_runs_max() / 2);
+                self.step(MergeChoice::Dictionary, true).await? || self.step(long_lists, false).await?
+            } else {
+                self.step(MergeChoice::Any, store.is_compaction_urgent()).await?
+            };
+            drop(turn);
+            if !has_stepped {
+                sleep(MERGE_RETRY_GAP).await;
+            } else if !store.is_compaction_overdue() && store.has_room_to_merge() {
+                sleep(start.elapsed().min(STEP_TIME_MAX) * REST_PER_STEP).await;
+            }
+        }
+    }
+
+    /// Merges a further list whenever the replica is [catching up](Pace::CatchingUp), until that fails.
+    async fn help(&self) -> Error {
+        // Each merge may hold its whole list twice for a while.
+        let has_disk = || self.shared.env.disk.checked_free_bytes() > self.store.disk_bytes() / 2;
+        loop {
+            sleep(HELPER_POLL_GAP).await;
+            while self.pace() == Pace::CatchingUp
+                && has_disk()
+                && let Ok(_turn) = self.shared.merge_helpers.try_acquire()
+            {
+                match self.step(MergeChoice::Any, false).await {
+                    Ok(true) => {}
+                    Ok(false) => break,
+                    Err(error) => return error,
+                }
+            }
+        }
+    }
+
+    async fn step(&self, choice: MergeChoice, is_urgent: bool) -> Result<bool> {
+        let (tasks, store) = (&self.shared.env.tasks, self.store.clone());
+        let step = move || store.compact_step_of(choice);
+        if is_urgent { tasks.blocking(step).await } else { tasks.blocking_in_background(step).await }
+    }
+}
