@@ -19,6 +19,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use crate::liveness::Liveness;
 use crate::patience::{AFTER_GIVING_UP, Hindrance, Patience, UNEXPLAINED_MAX, UNMENTIONED_MAX};
 use crate::progress::Stop;
+use crate::replica_choice::AnswerTimes;
 
 /// What the client waits for is said no more often than this.
 const NOTICE_GAP: Duration = Duration::from_secs(10);
@@ -75,6 +76,7 @@ pub(crate) struct Cluster {
     pub runtime: tokio::runtime::Handle,
     pub stop: Arc<Stop>,
     pub liveness: Liveness,
+    answer_times: AnswerTimes,
     /// Asked for at the start, since a node that cannot reach the log answers no call.
     pub dead_after: Duration,
     last_notice: Mutex<Option<Instant>>,
@@ -152,6 +154,7 @@ impl Cluster {
             runtime: tokio::runtime::Handle::current(),
             stop: Arc::default(),
             liveness: Liveness::new(http),
+            answer_times: AnswerTimes::default(),
             last_notice: Mutex::default(),
             history,
             sent_after: OnceLock::new(),
@@ -228,7 +231,10 @@ impl Cluster {
                 layout.placement.shard(shard).into_iter().flat_map(Shard::serving).collect();
             nodes.shuffle(&mut rand::rng());
             // Further copies come last, so that a slow one does not set the load's pace.
-            nodes.sort_by_key(|&node| layout.placement.copies.number_of(node));
+            nodes.sort_by_cached_key(|&it| {
+                (layout.placement.copies.number_of(it), self.answer_times.expected(it))
+            });
+            nodes.iter().skip(1).for_each(|&node| self.answer_times.pass_over(node));
             Ok(nodes)
         });
         reply.map_err(|error| match error {
@@ -253,11 +259,11 @@ impl Cluster {
             let mut nodes = round()?;
             nodes.sort_by_key(|&node| self.liveness.is_suspect(node));
             for node in nodes {
-                failure =
-                    match self.runtime.block_on(self.post_to::<C>(node, request.clone(), &mut is_in_doubt)) {
-                        Ok(reply) => return Ok(reply),
-                        Err(error) => error,
-                    };
+                let post = self.post_to::<C>(node, request.clone(), &mut is_in_doubt);
+                failure = match self.answer_times.time(node, || self.runtime.block_on(post)) {
+                    Ok(reply) => return Ok(reply),
+                    Err(error) => error,
+                };
                 is_in_doubt |= matches!(failure, Error::Timeout(_));
                 if !is_transient(&failure) || !goes_on(&failure) {
                     break 'rounds;

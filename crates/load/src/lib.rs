@@ -36,6 +36,7 @@ mod parallel;
 mod partitions;
 mod patience;
 mod progress;
+mod replica_choice;
 mod runs;
 mod scratch;
 mod session;

@@ -52,7 +52,8 @@ pub(crate) fn number(job: &Job<'_>, parsed: &mut Parsed, progress: &ProgressBar)
     // Each partition's segments give way to their ids.
     let mut all =
         Numbered { ids: std::mem::take(&mut parsed.segments), new_terms: 0, lost_races: 0, complete_at: 0 };
-    for shards in waves::plan(job.placement.shards(), &job.session.cluster.layout(), parsed.term_bytes) {
+    let layout = job.session.cluster.layout();
+    for shards in waves::plan(job.placement.shards(), &layout, parsed.term_bytes, threads) {
         number_wave(job, shards, &mut all, workers, &id_scratch, progress)?;
     }
     Ok(all)
