@@ -23,7 +23,12 @@ const SPARE_SHARE_MAX: f64 = 0.1;
 /// Every literal begins with one of these. They share one band, since an answer mixes them.
 pub(super) const LITERAL_PREFIXES: [&str; 3] = ["\"", "@", "^"];
 
-pub(super) fn choose(sample: &Sample, has_literal_band: bool) -> Result<Vec<Band>> {
+/// The size of each prefix in `factors` is multiplied by its factor.
+pub(super) fn choose(
+    sample: &Sample,
+    has_literal_band: bool,
+    factors: &[(String, f64)],
+) -> Result<Vec<Band>> {
     if sample.quads < SAMPLE_QUADS_MIN {
         return Err(Error::Invalid(format!(
             "the sample has {} triples, and it takes {SAMPLE_QUADS_MIN} to judge the namespaces' sizes",
@@ -46,20 +51,34 @@ pub(super) fn choose(sample: &Sample, has_literal_band: bool) -> Result<Vec<Band
         ));
     }
     if !has_literal_band || sample.literals.terms < TERMS_MIN {
-        return Ok(lay_out(&chosen));
+        return Ok(lay_out(&weigh(&chosen, factors)?));
     }
     // The first shards, by which a loader judges the store's size, stay with the largest namespace.
     chosen.insert(1, (LITERAL_PREFIXES[0], sample.literals));
     chosen[1..].sort_by(|a, b| b.1.size().total_cmp(&a.1.size()));
-    let mut list = lay_out(&chosen);
+    let mut list = lay_out(&weigh(&chosen, factors)?);
     let shared = list.iter().find(|band| band.prefix == LITERAL_PREFIXES[0]).expect("it was added").clone();
     list.extend(LITERAL_PREFIXES[1..].iter().map(|&prefix| Band { prefix: prefix.into(), ..shared }));
     Ok(list)
 }
 
-fn lay_out(namespaces: &[(&str, Weight)]) -> Vec<Band> {
-    let (ring, total) = (BUCKETS as f64, namespaces.iter().map(|(_, weight)| weight.size()).sum::<f64>());
-    let shares = Vec::from_iter(namespaces.iter().map(|(_, weight)| weight.size() / total * ring));
+fn weigh<'a>(chosen: &[(&'a str, Weight)], factors: &[(String, f64)]) -> Result<Vec<(&'a str, f64)>> {
+    let mut sizes = Vec::from_iter(chosen.iter().map(|(prefix, weight)| (*prefix, weight.size())));
+    for (prefix, factor) in factors {
+        let Some((_, size)) = sizes.iter_mut().find(|(it, _)| it == prefix) else {
+            let name = prefix.strip_prefix('<').unwrap_or(super::LITERALS_NAME);
+            return Err(Error::Invalid(format!(
+                "--weight names {name}, which gets no band. --dry-run lists those that do"
+            )));
+        };
+        *size *= factor;
+    }
+    Ok(sizes)
+}
+
+fn lay_out(namespaces: &[(&str, f64)]) -> Vec<Band> {
+    let (ring, total) = (BUCKETS as f64, namespaces.iter().map(|(_, size)| size).sum::<f64>());
+    let shares = Vec::from_iter(namespaces.iter().map(|(_, size)| size / total * ring));
     // The large ones give up a little, so that the small ones reach the least width.
     let (lack, excess) =
         (|share: f64| (WIDTH_MIN - share).max(0.0), |share: f64| (share - WIDTH_MIN).max(0.0));
@@ -73,8 +92,7 @@ fn lay_out(namespaces: &[(&str, Weight)]) -> Vec<Band> {
         let is_wide = |from: f64, to: f64| to.round() - from.round() >= WIDTH_MIN - 1.0;
         if index + 1 == namespaces.len() || is_wide(start, end) && is_wide(end, ring) {
             let (first, width) = (start.round() as Bucket, (end.round() - start.round()) as Bucket);
-            let band =
-                |&(prefix, _): &(&str, Weight)| Band { prefix: prefix.to_owned(), start: first, width };
+            let band = |&(prefix, _): &(&str, f64)| Band { prefix: prefix.to_owned(), start: first, width };
             list.extend(namespaces[waiting..=index].iter().map(band));
             (start, waiting) = (end, index + 1);
         }
@@ -111,7 +129,7 @@ mod tests {
     use super::*;
 
     /// So many things of each namespace, each the subject of ten triples. Their objects are of `urn:elsewhere:`.
-    fn bands_for(namespaces: &[(String, u32)]) -> Vec<Band> {
+    fn sample_of(namespaces: &[(String, u32)]) -> Sample {
         let things =
             namespaces.iter().flat_map(|(name, count)| (0..*count).map(move |it| format!("<{name}{it}")));
         let things = Vec::from_iter(things);
@@ -121,7 +139,11 @@ mod tests {
         let quads = Vec::from_iter((0..10 * count).map(|it| [it % count, 0, count + it % count, 0]));
         let mut sample = Sample::default();
         sample.add(&Vec::from_iter(terms.iter().map(|term| TermRef::from_encoded(term))), &quads).unwrap();
-        let list = choose(&sample, false).unwrap();
+        sample
+    }
+
+    fn bands_for(namespaces: &[(String, u32)]) -> Vec<Band> {
+        let list = choose(&sample_of(namespaces), false, &[]).unwrap();
         Bands::new(list.clone(), 1).unwrap();
         list
     }
@@ -139,6 +161,14 @@ mod tests {
         let prefixes = Vec::from_iter(list.iter().map(|band| band.prefix.as_str()));
         assert_eq!(prefixes, ["<http://a/obo/GO_", "<http://a/obo/CHEBI_", "<http://b/page/"]);
         assert_eq!(Vec::from_iter(list.iter().map(|band| band.width)), [2011, 1341, 744]);
+    }
+
+    #[test]
+    fn a_weight_widens_its_band_and_must_name_one() {
+        let sample = sample_of(&["http://a/", "http://b/"].map(|name| (name.to_owned(), 1000)));
+        let list = choose(&sample, false, &[("<http://b/".into(), 3.0)]).unwrap();
+        assert_eq!(Vec::from_iter(list.iter().map(|band| band.width)), [1024, 3072]);
+        assert!(choose(&sample, false, &[("<http://c/".into(), 3.0)]).is_err());
     }
 
     #[test]

@@ -21,6 +21,7 @@ use crate::scratch::ScratchSpace;
 use crate::settings::Settings;
 
 const MEMORY_BYTES: usize = 1 << 30;
+const LITERALS_NAME: &str = "(literals)";
 
 #[derive(Debug, clap::Args)]
 pub struct BandsArgs {
@@ -37,6 +38,10 @@ pub struct BandsArgs {
     /// Give literals no band. Searches of all text are then faster, and other queries take more messages
     #[arg(long)]
     hash_literals: bool,
+    /// Count a namespace, as the summary names it, as FACTOR times its size: above 1 if it is asked more than its size
+    /// suggests. The other bands' nodes then need more disk. May be repeated
+    #[arg(long, value_name = "NAMESPACE=FACTOR", value_parser = parse_weight)]
+    weight: Vec<(String, f64)>,
     /// Only show the bands, which can never be changed once they are set
     #[arg(long)]
     dry_run: bool,
@@ -45,12 +50,21 @@ pub struct BandsArgs {
     quiet: bool,
 }
 
+/// Gives the encoded prefix, and the factor.
+fn parse_weight(text: &str) -> Result<(String, f64), String> {
+    let (name, factor) = text.rsplit_once('=').ok_or("expected NAMESPACE=FACTOR")?;
+    let factor = factor.parse().ok().filter(|it| (0.1..=10.0).contains(it));
+    let prefix = if name == LITERALS_NAME { choice::LITERAL_PREFIXES[0].into() } else { format!("<{name}") };
+    Ok((prefix, factor.ok_or("the factor must be a number from 0.1 to 10")?))
+}
+
 pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
     // A sample is often cut out of a larger file, and a statement more or less changes nothing.
     // One thread cuts a sample into the same chunks every time, so repeating the command gives the same bands.
     let settings = Settings { is_lenient: true, ..Settings::new(1, MEMORY_BYTES, std::env::temp_dir()) };
     interruptibly(Cluster::connect(connection).await?, move |cluster| {
-        let list = choice::choose(&read_sample(cluster, &args, &settings)?, !args.hash_literals)?;
+        let list =
+            choice::choose(&read_sample(cluster, &args, &settings)?, !args.hash_literals, &args.weight)?;
         if !args.dry_run {
             cluster.layout().format.require(Bands::SINCE, "setting bands")?;
             cluster.stop.check_signals()?;
@@ -91,7 +105,7 @@ fn print(list: &[Band], shards: usize) {
     for &Band { ref prefix, start, width } in list {
         let name = match prefix.strip_prefix('<') {
             Some(namespace) => namespace,
-            None if prefix == choice::LITERAL_PREFIXES[0] => "(literals)",
+            None if prefix == choice::LITERAL_PREFIXES[0] => LITERALS_NAME,
             None => continue,
         };
         let (end, shards) = ((start + width - 1) % BUCKETS as u16 + 1, usize::from(width) * shards);
