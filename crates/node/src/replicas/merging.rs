@@ -10,7 +10,7 @@ use hexad_model::{Error, Result};
 use hexad_store::{MergeChoice, ShardStore};
 use tokio::time::{Instant, sleep};
 
-use super::{Replica, Shared};
+use super::{Replica, Replicas, Shared};
 
 /// After a step of compaction, a replica rests this many times as long. Shards grow alike, so all replicas on a
 /// machine start their large merges together, and without rests would take every core for seconds.
@@ -38,6 +38,13 @@ enum Pace {
     AmidLoads,
     /// Merges are far behind, and nobody else needs the cores.
     CatchingUp,
+}
+
+impl Replicas {
+    /// The most runs in any list of this node's stores.
+    pub fn longest_list(&self) -> usize {
+        self.writable_stores().iter().map(|store| store.longest_list()).max().unwrap_or(0)
+    }
 }
 
 struct Merging<'a> {

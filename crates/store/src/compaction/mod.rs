@@ -163,6 +163,11 @@ impl ShardStore {
         joined_runs > USUAL_JOINED_RUNS_MAX || runs.depth() > USUAL_RUNS_MAX * 2 / 3
     }
 
+    /// The most runs in any of its lists.
+    pub fn longest_list(&self) -> usize {
+        self.layers().runs.depth()
+    }
+
     /// How many files its runs have in all its lists.
     pub fn run_count(&self) -> usize {
         self.layers().runs.pieces().count()
@@ -171,7 +176,7 @@ impl ShardStore {
     /// Whether a further bulk load should wait for merges. Each run is an open file. A list may have `allowed_runs`
     /// if that is more than usual.
     pub fn has_too_many_runs(&self, allowed_runs: usize) -> bool {
-        self.layers().runs.depth() > LOADED_RUNS_MAX.max(allowed_runs)
+        self.longest_list() > LOADED_RUNS_MAX.max(allowed_runs)
     }
 
     /// How many more runs than usual the longest list has gained since the last bulk load that is not yet merged.

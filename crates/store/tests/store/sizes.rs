@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hexad_model::{Bands, Error, GraphTarget, Id, Order, Quad, ShardChanges, Side, Term};
 use hexad_runtime::{Env, Pool, sim};
-use hexad_store::{Cache, Matches, ShardStore};
+use hexad_store::{Cache, Matches, MergeChoice, ShardStore};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -94,6 +94,24 @@ fn the_runs_of_many_loads_are_no_backlog_of_flushes_and_are_merged_as_a_tree() {
             store.flush().unwrap();
         }
         assert!(store.flush_backlog() > 0);
+    });
+}
+
+#[test]
+fn amid_loads_only_long_lists_are_merged_and_no_run_twice() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let store = open(&env);
+        let mut lengths = Vec::new();
+        for commit in 1..=60 {
+            let mut quads = Quads::default();
+            quads.apply(&numbered_commit(commit, 200));
+            store.adopt(commit, &stage(&env, &quads, &[]), None).unwrap();
+            assert!(!store.compact_step_of(MergeChoice::Dictionary).unwrap());
+            while store.compact_step_of(MergeChoice::ListsLongerThan(40)).unwrap() {}
+            lengths.push(store.longest_list());
+        }
+        assert_eq!(lengths, Vec::from_iter((1..=40).chain(26..=40).chain(26..=30)));
     });
 }
 
@@ -262,6 +280,8 @@ fn readers_see_whole_commits_while_others_write_flush_and_merge() {
         };
         repeat(|store| store.flush().unwrap());
         repeat(|store| _ = store.compact_step().unwrap());
+        repeat(|store| _ = store.compact_step().unwrap());
+        repeat(|store| _ = store.compact_step_of(MergeChoice::ListsLongerThan(20)).unwrap());
         repeat(|store| {
             let at = store.applied();
             let rows = scan(&store.snapshot(at).unwrap(), Order::Pso, 0, &[[Id(0); 3]], 4096).unwrap();
