@@ -17,6 +17,7 @@
 
 pub mod backup;
 mod config;
+mod cpu_use;
 mod hand_over;
 mod history;
 mod hubs;

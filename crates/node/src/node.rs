@@ -34,6 +34,7 @@ pub struct Node {
     pub(crate) history_readers: crate::history::Readers,
     pub(crate) load_quotas: crate::load::Quotas,
     pub(crate) load_turn: crate::load::CommitTurn,
+    pub(crate) cpu_use: parking_lot::Mutex<crate::cpu_use::CpuUse>,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
     pub(crate) last_commit: Arc<LastCommit>,
@@ -87,6 +88,7 @@ impl Node {
             history_readers: crate::history::Readers::new(&env.memory),
             load_quotas: crate::load::Quotas::new(&env.memory),
             load_turn: crate::load::CommitTurn::default(),
+            cpu_use: crate::cpu_use::CpuUse::new(env.cpu.cores()).into(),
             env,
             config,
             identity,

@@ -56,6 +56,14 @@ impl Cpu {
         crate::threads::cores(&Handle::current())
     }
 
+    /// The CPU time of the whole process so far. In a simulation it is zero.
+    pub fn process_time(&self) -> Duration {
+        if self.0.is_some() {
+            return Duration::ZERO;
+        }
+        clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    }
+
     /// Runs `work`, and gives the CPU time that it took, apart from [`Cpu::simulated_cost`].
     pub fn measure<T>(&self, work: impl FnOnce() -> T) -> (T, Duration) {
         if self.0.is_some() {

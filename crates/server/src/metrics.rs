@@ -131,6 +131,12 @@ fn add_node(page: &mut Page, server: &Server) {
     });
     each_replica("hexad_replica_durable_commit", "The last commit that it has synced.", &|it| it.durable);
     each_replica("hexad_replica_disk_bytes", "The size of its files.", &|it| it.disk_bytes);
+    let runs = server.node.replicas().longest_list() as u64;
+    page.gauge(
+        "hexad_replica_runs_max",
+        "The most runs that a scan reads. It falls as loads are merged.",
+        runs,
+    );
     let (unindexed_bytes, word_bytes) = server.node.replicas().unindexed_and_word_bytes();
     page.gauge(
         "hexad_search_index_bytes",
@@ -181,12 +187,7 @@ fn add_resources(page: &mut Page, server: &Server) {
     page.counter("hexad_network_sent_bytes_total", "To other nodes.", traffic.bytes_sent as f64);
     page.counter("hexad_network_received_bytes_total", "From other nodes.", traffic.bytes_received as f64);
     page.counter("hexad_panics_total", "Tasks that met a bug.", env.tasks.panics() as f64);
-    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    page.counter(
-        "process_cpu_seconds_total",
-        "User and system time.",
-        cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
-    );
+    page.counter("process_cpu_seconds_total", "User and system time.", env.cpu.process_time().as_secs_f64());
 }
 
 struct Page(Vec<MetricFamily>);

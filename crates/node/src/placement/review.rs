@@ -23,6 +23,8 @@ use crate::{NodeStatus, ReplicaState, ReplicaStatus};
 
 /// The most shards that are being split at once, as a share of all: a split rewrites all of its shard.
 const SPLITTING_SHARE_MAX: f64 = 0.25;
+/// Nodes whose use of their cores differs by less are taken to be as busy.
+const CPU_PERCENT_STEP: u8 = 4;
 
 /// What the leader knows of one member.
 #[derive(Debug, Clone)]
@@ -184,6 +186,11 @@ impl Review<'_> {
             .is_some_and(|bytes| room > 0 && room >= bytes_to_rewrite(bytes, is_in_place))
     }
 
+    /// With bands, the nodes that hold least may be asked most.
+    fn busyness(&self, node: NodeId) -> u8 {
+        self.status(node).map_or(0, |status| status.cpu_percent / CPU_PERCENT_STEP)
+    }
+
     fn room(&self, node: NodeId) -> u64 {
         self.status(node).map_or(0, NodeStatus::usable_bytes)
     }
@@ -338,10 +345,10 @@ impl Review<'_> {
             // A node that is far fuller than its neighbours waits for one of them, rather than take yet more.
             let able = takers.iter().filter(|&&node| self.can_build(draft, node, shard));
             let position = match able.map(|node| buckets(&holdings[node])).min() {
-                Some(lightest) => idle.iter().position(|&node| {
-                    buckets(&holdings[&node]) < lightest + buckets(&[shard])
-                        && self.can_build(draft, node, shard)
-                }),
+                Some(lightest) => (0..idle.len())
+                    .filter(|&it| buckets(&holdings[&idle[it]]) < lightest + buckets(&[shard]))
+                    .filter(|&it| self.can_build(draft, idle[it], shard))
+                    .min_by_key(|&it| self.busyness(idle[it])),
                 // A zone that lacks a shard counts for no write, which is worse than a crowded disk.
                 None if purpose == Purpose::Durability => (0..idle.len())
                     .max_by_key(|&position| self.room(idle[position]))

@@ -92,6 +92,7 @@ impl Model {
                 log_problem: None,
                 clear_room: hexad_log::ClearRoom::UNLIMITED,
                 replicas: replicas.collect(),
+                cpu_percent: 0,
             };
             (id, Observation::Answered(status))
         };

@@ -7,12 +7,21 @@ const MIB: u64 = 1 << 20;
 /// One review after the nodes `dead` have died, where zone z0 is the nodes 0 to 2 and every shard has 1,000 MiB.
 /// Gives the nodes that build, and what the leader says.
 fn repair(dead: &[NodeId], free_mib: [u64; 3]) -> (Vec<NodeId>, Vec<String>) {
+    repair_among_busy(dead, free_mib, [0; 3])
+}
+
+fn repair_among_busy(
+    dead: &[NodeId],
+    free_mib: [u64; 3],
+    cpu_percent: [u8; 3],
+) -> (Vec<NodeId>, Vec<String>) {
     let mut model = Model::new(&[3, 3, 3], None);
     model.dead.extend(dead);
     let mut observations = model.observe();
     for observation in observations.values_mut() {
         let Observation::Answered(status) = observation else { continue };
         status.free_bytes = free_mib.get(status.id as usize).map_or(u64::MAX, |free| free * MIB);
+        status.cpu_percent = cpu_percent[status.id as usize % 3];
         status.replicas.iter_mut().for_each(|replica| replica.disk_bytes = 1000 * MIB);
     }
     let review = Review {
@@ -29,6 +38,13 @@ fn repair(dead: &[NodeId], free_mib: [u64; 3]) -> (Vec<NodeId>, Vec<String>) {
     let replicas = next.shards().iter().flat_map(|shard| &shard.replicas);
     let builders = replicas.filter(|replica| !replica.serving).map(|replica| replica.node).collect();
     (builders, review.stalled_repairs(&next).iter().map(ToString::to_string).collect())
+}
+
+#[test]
+fn a_lost_shard_goes_to_the_least_busy_node_that_has_room() {
+    assert_eq!(repair_among_busy(&[0], [0, 9000, 2000], [0, 40, 10]).0, [2]);
+    assert_eq!(repair_among_busy(&[0], [0, 2000, 9000], [0, 10, 40]).0, [1]);
+    assert_eq!(repair_among_busy(&[0], [0, 9000, 1300], [0, 40, 10]).0, [1]);
 }
 
 #[test]
