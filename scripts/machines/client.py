@@ -8,16 +8,20 @@ import subprocess
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from .kit import Kit, Phases, add_phase
 
 LG = "http://example.org/lifegraph/"
 LABEL = "http://www.w3.org/2000/01/rdf-schema#label"
 STEM = "chlobenpracar"
-SURVEYED = ["commit", "replica_disk_bytes", "disk_free_bytes", "search_unindexed_bytes", "replica_lag_commits"]
+SURVEYED = ["commit", "replica_runs_max", "replica_disk_bytes", "disk_free_bytes", "search_unindexed_bytes", "replica_lag_commits"]
 SMALL_GRAPH_TRIPLES = 1000
 SAMPLE_TRIPLES = 1_000_000
 FOUNDING_TRIES = 20
+MERGED_RUNS_MAX = 8
+# A machine that is gone costs every step this long.
+READY_SECONDS = 2
 PROBES = {
     "count": "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }",
     "small-graph": "SELECT * { GRAPH <urn:small> { ?s ?p ?o } }",
@@ -29,32 +33,43 @@ PROBES = {
 
 def add_phases(phases: Phases) -> None:
     add_phase(phases, found).add_argument("--no-bands", action="store_true")
-    for run in (ready, survey, pack):
+    for run in (ready, survey, leader, pack):
         add_phase(phases, run)
+    add_phase(phases, settle).add_argument("--seconds", type=float, default=600, help="at most")
     add_phase(phases, watch).add_argument("--seconds", type=float, default=3600)
     phase = add_phase(phases, probe)
     phase.add_argument("names", nargs="+", help=f"of {', '.join(PROBES)}; or NAME=QUERY")
     phase.add_argument("--times", type=int, default=3)
     phase = add_phase(phases, bench)
     phase.add_argument("name")
-    phase.add_argument("--rates", nargs="+", default=["200"], help="in turn, until a step does not keep up")
+    phase.add_argument("--rate", type=int, default=200)
+    phase.add_argument("--check", type=int, default=20, help="answers of each class or template")
+    phase = add_phase(phases, climb)
+    phase.add_argument("name")
+    phase.add_argument("--rates", type=int, nargs="+", required=True, help="rising")
+    phase.add_argument("--first", type=int, help="the one of them to begin with")
+    phase.add_argument("--probe-seconds", type=int, default=8)
+    phase.add_argument("--hold-seconds", type=int, default=60)
+    phase.add_argument("--holds", type=int, default=2, help="how many rates to try to hold, going down")
+    phase.add_argument("--p99-ms", type=float, default=1000)
 
 
-def ask_all(kit: Kit, path: str) -> dict[str, str]:
+def ask_all(kit: Kit, path: str, urls: list[str] | None = None, timeout: float = 5) -> dict[str, str]:
     """By URL, for the nodes that answer with a success."""
+    urls = urls or kit.urls
 
     def ask(url: str) -> str | None:
         try:
-            return kit.request(url + path, timeout=5)[0]
+            return kit.request(url + path, timeout=timeout)[0]
         except OSError:
             return None
 
     with ThreadPoolExecutor(64) as pool:
-        return {url: text for url, text in zip(kit.urls, pool.map(ask, kit.urls), strict=True) if text is not None}
+        return {url: text for url, text in zip(urls, pool.map(ask, urls), strict=True) if text is not None}
 
 
 def found(kit: Kit, args: argparse.Namespace) -> None:
-    """Founds the cluster, and gives it bands from a sample of the graph."""
+    """Founds the cluster, and gives it bands from a sample of the graph. Words after -- go to `hexad cluster bands`."""
     init = kit.command("cluster", "init", f"--endpoint={kit.urls[0]}")
     # It is refused while any node is slow to answer.
     if not any(subprocess.run(init, check=False).returncode == 0 for _ in range(FOUNDING_TRIES)):
@@ -64,7 +79,7 @@ def found(kit: Kit, args: argparse.Namespace) -> None:
     if not args.no_bands:
         parts = max(1, int(float(kit.triples.replace("G", "e9").replace("M", "e6").replace("k", "e3")) / SAMPLE_TRIPLES))
         sample = kit.command("generate", f"--triples={kit.triples}", f"--part=1/{parts}")
-        bands = kit.command("cluster", "bands", f"--endpoint={kit.urls[0]}", "-")
+        bands = kit.command("cluster", "bands", f"--endpoint={kit.urls[0]}", *args.options, "-")
         subprocess.run(bands, input=subprocess.check_output(sample), check=True)
 
 
@@ -80,12 +95,43 @@ def ready(kit: Kit, _: argparse.Namespace) -> None:
             return print(f"serves at {time.time():.1f}; {len(ask_all(kit, '/ready'))} nodes are ready")
 
 
-def survey(kit: Kit, _: argparse.Namespace) -> None:
-    """Keeps every node's metrics, and prints the spread of a few."""
+def read_metrics(kit: Kit) -> dict[str, dict[str, float]]:
     nodes: dict[str, dict[str, float]] = {}
     for url, text in ask_all(kit, "/metrics").items():
         samples = (line.rsplit(" ", 1) for line in text.splitlines() if line[:1] not in "#" and "_bucket" not in line)
         nodes[url] = {name: float(value) for name, value in samples}
+    return nodes
+
+
+def find_voters(kit: Kit, among: list[str] | None = None) -> dict[str, bool]:
+    """By URL, whether each leads."""
+    nodes = {url: json.loads(text) for url, text in ask_all(kit, "/ready", among, READY_SECONDS).items()}
+    return {url: node["leader"] for url, node in nodes.items() if node["voter"]}
+
+
+def leader(kit: Kit, _: argparse.Namespace) -> None:
+    """Prints the voters, and who leads at this moment."""
+    voters = find_voters(kit, list(find_voters(kit)))
+    print(*voters, f"\n{time.time():.1f} led by", *(url for url, leads in voters.items() if leads))
+
+
+def settle(kit: Kit, args: argparse.Namespace) -> None:
+    """Waits until every node has merged and indexed what was loaded."""
+    end = time.time() + args.seconds
+    while time.time() < end:
+        nodes = read_metrics(kit).values()
+        runs = sorted(node["hexad_replica_runs_max"] for node in nodes)
+        merging = sum(count > MERGED_RUNS_MAX for count in runs)
+        indexing = sum(node["hexad_search_unindexed_bytes"] > 0 for node in nodes)
+        print(f"{time.time():.0f} {merging} merge, {indexing} index; runs: {runs[len(runs) // 2]:g}, most {runs[-1]:g}")
+        if merging == indexing == 0:
+            return
+        time.sleep(10)
+
+
+def survey(kit: Kit, _: argparse.Namespace) -> None:
+    """Keeps every node's metrics, and prints the spread of a few."""
+    nodes = read_metrics(kit)
     (kit.out / f"metrics-{int(time.time())}.json.xz").write_bytes(lzma.compress(json.dumps(nodes).encode(), preset=1))
     print(len(nodes), "answer; led by", [url for url, node in nodes.items() if node.get("hexad_leader")])
     for wanted in [f"hexad_{name}" for name in SURVEYED] + ["process_cpu_seconds_total"]:
@@ -94,8 +140,8 @@ def survey(kit: Kit, _: argparse.Namespace) -> None:
 
 
 def watch(kit: Kit, args: argparse.Namespace) -> None:
-    """Prints each change in the replicas of a shard, and in whether the first node serves, with its time."""
-    end, known = time.time() + args.seconds, dict[str, str]()
+    """Prints each change in the replicas of a shard, in the lead, and in whether the first node serves."""
+    end, known, voters = time.time() + args.seconds, dict[str, str](), dict[str, bool]()
     while time.time() < end:
         try:
             shards = json.loads(kit.request(f"{kit.urls[0]}/admin/shards")[0])
@@ -103,6 +149,8 @@ def watch(kit: Kit, args: argparse.Namespace) -> None:
             now["cluster"] = "answers"
         except OSError:
             now = known | {"cluster": "does not answer"}
+        voters = find_voters(kit, list(voters) if any(voters.values()) else None)
+        now["leader"] = " ".join(url for url, leads in voters.items() if leads)
         for name, state in now.items():
             if known.get(name) != state:
                 print(f"{time.time():.1f} {name} {state}")
@@ -110,26 +158,49 @@ def watch(kit: Kit, args: argparse.Namespace) -> None:
         time.sleep(1)
 
 
+def run_step(kit: Kit, name: str, rate: int, check: int, options: list[str]) -> dict[str, Any]:
+    """Runs `hexad bench` through all ready nodes, and gives its figures. It saves the answers for `check`."""
+    endpoints = ",".join(ask_all(kit, "/ready", timeout=READY_SECONDS))
+    prefix, began, before = kit.out / f"{name}-{rate}", time.time(), os.times()
+    words = ["bench", f"--triples={kit.triples}", f"--endpoint={endpoints}", "--clients=300", f"--check={check}"]
+    words += [f"--record={kit.work / 'writes'}", f"--save-answers={kit.work / 'answers'}"]
+    words += [f"--rate={rate}", f"--out={prefix}", f"--traffic-seed={int(began)}", *options]
+    with open(f"{prefix}.txt", "w") as log:
+        status = subprocess.run(kit.command(*words), stdout=log, stderr=log, check=False).returncode
+        after = os.times()
+        cpu = after.children_user + after.children_system - before.children_user - before.children_system
+        print(f"from {began:.0f} to {time.time():.0f}; the client used {cpu:.0f} s of CPU", file=log)
+    with open(f"{prefix}.txt") as log:
+        print(f"{name}: ", *log.readlines()[-2:], sep="", end="")
+    if status != 0:
+        raise SystemExit(status)
+    with open(f"{prefix}.json") as report:
+        return dict(json.load(report)["runs"][0])
+
+
 def bench(kit: Kit, args: argparse.Namespace) -> None:
-    """Runs `hexad bench`, with any words after --, through all ready nodes. It saves the answers for `check`."""
-    endpoints = ",".join(ask_all(kit, "/ready"))
-    common = [f"--triples={kit.triples}", f"--endpoint={endpoints}", "--clients=300", "--check=20"]
-    common += [f"--record={kit.work / 'writes'}", f"--save-answers={kit.work / 'answers'}"]
-    for rate in args.rates:
-        prefix, began, before = kit.out / f"{args.name}-{rate}", time.time(), os.times()
-        words = ["bench", *common, f"--rate={rate}", f"--out={prefix}", f"--traffic-seed={int(began)}", *args.options]
-        with open(f"{prefix}.txt", "w") as log:
-            status = subprocess.run(kit.command(*words), stdout=log, stderr=log, check=False).returncode
-            after = os.times()
-            cpu = after.children_user + after.children_system - before.children_user - before.children_system
-            print(f"from {began:.0f} to {time.time():.0f}; the client used {cpu:.0f} s of CPU", file=log)
-        with open(f"{prefix}.txt") as log:
-            print(*log.readlines()[-2:], sep="", end="")
-        if status != 0:
-            raise SystemExit(status)
-        with open(f"{prefix}.json") as report:
-            if not json.load(report)["runs"][0]["kept_up"]:
-                return
+    """Runs `hexad bench` once, with any words after --."""
+    run_step(kit, args.name, args.rate, args.check, args.options)
+
+
+def climb(kit: Kit, args: argparse.Namespace) -> None:
+    """Looks for the top rate in short steps, and then holds it. Words after -- go to `hexad bench`."""
+
+    def passes(kind: str, rate: int, seconds: int) -> bool:
+        run = run_step(kit, f"{args.name}-{kind}", rate, 1, [f"--duration={seconds}", *args.options])
+        return bool(run["within_limits"] and run["queries"]["p99_ms"] < args.p99_ms)
+
+    # The rates before `low` have passed, and those from `high` on have failed.
+    low, high, step = 0, len(args.rates), args.rates.index(args.first or args.rates[0])
+    while max(low, 1) < high:
+        if passes("probe", args.rates[step], args.probe_seconds):
+            low = step = step + 1
+        else:
+            high, step = step, step - 1
+    for rate in args.rates[: max(low, 1)][::-1][: args.holds]:
+        if passes("held", rate, args.hold_seconds):
+            return print(f"{args.name}: the top rate is {rate}")
+    print(f"{args.name}: no rate was held")
 
 
 def probe(kit: Kit, args: argparse.Namespace) -> None:

@@ -26,17 +26,20 @@ on_all start
 server 0 sample --seconds 120 &
 client found "${@:6}"
 on_all load -- --memory 128MiB
+client settle --seconds 60
 client survey
 client probe count search search-by-filter small-graph
-client bench main --rates 50 -- --write-rate 10k --duration 10 --warm-up 2 &
+client bench main --rate 50 -- --write-rate 10k --duration 10 --warm-up 2 &
 main_job=$!
 sleep 8
 client probe star --times 1
 wait $main_job
 
-server 1 kill
+leader=$(client leader | sed -nE 's/.* led by .*\.([0-9]+)\.([0-9]+):.*/\1 * 250 + \2 - 1/p')
+server $((leader)) kill
 client watch --seconds 2 | tail -n 2
-client bench varied --rates 100 200 -- --write-rate 10k --mix varied --mix-seed 5 --duration 5 --warm-up 2 --failover 0.5
+client climb varied --rates 100 200 --probe-seconds 2 --hold-seconds 5 --holds 1 -- \
+  --write-rate 10k --mix varied --mix-seed 5 --warm-up 2 --failover 0.5
 on_all kill 2>/dev/null || true
 on_all start
 client ready

@@ -29,7 +29,7 @@ def check(kit: Kit, args: argparse.Namespace) -> None:
         if sorted(census) != sorted((args.folder / f"star-{commit}.csv").read_text().split()[1:]):
             raise SystemExit(f"WRONG: the star at commit {commit}")
         print(f"the star's {sum(int(line.split(',')[1]) for line in census)} bindings are right at commit {commit}")
-    kit.hexad(*oracle, f"--check-saved={kit.work / 'answers'}", "--edges-max=1M")
+    kit.hexad(*oracle, f"--check-saved={kit.work / 'answers'}", "--edges-max=500k")
 
 
 def spread(values: list[float]) -> str:
