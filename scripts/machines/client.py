@@ -43,7 +43,6 @@ def add_phases(phases: Phases) -> None:
     phase = add_phase(phases, bench)
     phase.add_argument("name")
     phase.add_argument("--rate", type=int, default=200)
-    phase.add_argument("--check", type=int, default=20, help="answers of each class or template")
     phase = add_phase(phases, climb)
     phase.add_argument("name")
     phase.add_argument("--rates", type=int, nargs="+", required=True, help="rising")
@@ -158,11 +157,11 @@ def watch(kit: Kit, args: argparse.Namespace) -> None:
         time.sleep(1)
 
 
-def run_step(kit: Kit, name: str, rate: int, check: int, options: list[str]) -> dict[str, Any]:
+def run_step(kit: Kit, name: str, rate: int, options: list[str]) -> dict[str, Any]:
     """Runs `hexad bench` through all ready nodes, and gives its figures. It saves the answers for `check`."""
     endpoints = ",".join(ask_all(kit, "/ready", timeout=READY_SECONDS))
     prefix, began, before = kit.out / f"{name}-{rate}", time.time(), os.times()
-    words = ["bench", f"--triples={kit.triples}", f"--endpoint={endpoints}", "--clients=300", f"--check={check}"]
+    words = ["bench", f"--triples={kit.triples}", f"--endpoint={endpoints}", "--clients=300", "--check=20"]
     words += [f"--record={kit.work / 'writes'}", f"--save-answers={kit.work / 'answers'}"]
     words += [f"--rate={rate}", f"--out={prefix}", f"--traffic-seed={int(began)}", *options]
     with open(f"{prefix}.txt", "w") as log:
@@ -180,14 +179,14 @@ def run_step(kit: Kit, name: str, rate: int, check: int, options: list[str]) -> 
 
 def bench(kit: Kit, args: argparse.Namespace) -> None:
     """Runs `hexad bench` once, with any words after --."""
-    run_step(kit, args.name, args.rate, args.check, args.options)
+    run_step(kit, args.name, args.rate, args.options)
 
 
 def climb(kit: Kit, args: argparse.Namespace) -> None:
     """Looks for the top rate in short steps, and then holds it. Words after -- go to `hexad bench`."""
 
     def passes(kind: str, rate: int, seconds: int) -> bool:
-        run = run_step(kit, f"{args.name}-{kind}", rate, 1, [f"--duration={seconds}", *args.options])
+        run = run_step(kit, f"{args.name}-{kind}", rate, [f"--duration={seconds}", *args.options])
         return bool(run["within_limits"] and run["queries"]["p99_ms"] < args.p99_ms)
 
     # The rates before `low` have passed, and those from `high` on have failed.

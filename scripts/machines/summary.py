@@ -5,6 +5,7 @@ import collections
 import csv
 import itertools
 import json
+import random
 import re
 import subprocess
 from pathlib import Path
@@ -15,13 +16,15 @@ from .kit import Kit, Phases, add_phase
 def add_phases(phases: Phases) -> None:
     phase = add_phase(phases, check)
     phase.add_argument("folder", type=Path, help="the client's")
+    phase.add_argument("--of-class", type=int, default=60, help="how many answers to check, in the main mix")
+    phase.add_argument("--of-template", type=int, default=6, help="the same, in the varied mix")
     phase = add_phase(phases, summarise)
     phase.add_argument("folders", type=Path, nargs="+", help="the servers'")
     phase.add_argument("--period", type=int, default=60, help="in seconds")
 
 
 def check(kit: Kit, args: argparse.Namespace) -> None:
-    """Holds the saved answers, and the last answer to the star, against the oracle."""
+    """Holds a random sample of the saved answers, and the last answer to the star, against the oracle."""
     subprocess.run(["tar", "-xf", args.folder / "record.tar.xz", "-C", kit.work], check=True)
     oracle = ["bench", f"--triples={kit.triples}", f"--record={kit.work / 'writes'}"]
     for commit in sorted(int(path.stem.removeprefix("star-")) for path in args.folder.glob("star-*.csv"))[-1:]:
@@ -29,7 +32,15 @@ def check(kit: Kit, args: argparse.Namespace) -> None:
         if sorted(census) != sorted((args.folder / f"star-{commit}.csv").read_text().split()[1:]):
             raise SystemExit(f"WRONG: the star at commit {commit}")
         print(f"the star's {sum(int(line.split(',')[1]) for line in census)} bindings are right at commit {commit}")
-    kit.hexad(*oracle, f"--check-saved={kit.work / 'answers'}", "--edges-max=500k")
+    kinds = collections.defaultdict(list)
+    for line in (kit.work / "answers").read_text().splitlines(keepends=True):
+        answer = json.loads(line)
+        kinds[answer["mix_seed"], answer["shape"]].append(line)
+    with (kit.work / "drawn").open("w") as drawn:
+        for (mix_seed, _), lines in kinds.items():
+            count = args.of_class if mix_seed is None else args.of_template
+            drawn.writelines(random.Random(0).sample(lines, min(count, len(lines))))
+    kit.hexad(*oracle, f"--check-saved={kit.work / 'drawn'}", "--edges-max=500k")
 
 
 def spread(values: list[float]) -> str:

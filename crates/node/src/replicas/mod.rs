@@ -75,7 +75,7 @@ const REFUSAL_TIME: Duration = Duration::from_secs(30);
 /// A node counts as unread after this long without a query.
 const UNREAD_AFTER: Duration = Duration::from_secs(30);
 /// A query may come all the same, and each of its scans then holds a block of every run.
-const BUDGET_BYTES_PER_RUN: usize = 6 << 20;
+const BUDGET_BYTES_PER_RUN: usize = 8 << 20;
 /// The first pass of merges leaves a sixteenth of them, and many more would slow writers.
 const UNREAD_RUNS_MAX: usize = 400;
 
