@@ -94,6 +94,22 @@ The bands lie end to end, each as wide as its namespace's [weight](../crates/loa
 
 The indexes did not grow (89 MiB against 92.5), although we had expected three more bits for each id.
 
+## Traffic
+
+A sample says nothing of what is asked, so `--weight NAMESPACE=FACTOR` takes that from the operator. This is the median node's CPU in each band over the mean of all, without weights:
+66 nodes, 30 million triples, the varied mix with seeds 1 to 5, and one run of 15 s each on a busy machine. Idle work is a quarter of the mean.
+
+| | papers | trials | literals | compounds | proteins | genes | diseases |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| varied mix | 0.6 to 0.9 | 0.7 to 0.8 | 0.7 to 1.1 | 0.9 to 1.0 | **1.2 to 1.8** | 0.9 to 1.2 | 0.9 to 1.3 |
+| main mix | 0.9 | **1.3** | 0.8 | 1.0 | 0.9 | 0.6 | 0.6 |
+| disk | 1.22 | 0.76 | 1.22 | 0.97 | 0.84 | 0.67 | 0.28 |
+
+The bands that could give shards up have the fullest disks, so there is room only for small factors.
+
+**Repair** took the node with the fewest buckets among those with room, and so chose the same few, whatever they were asked. Nodes now report their use of CPU over the last minute, and the least busy of those with room is taken.
+Room still comes first: a node that would be crowded would have its shards split and moved.
+
 ## Setting them safely
 
 The leader takes them only while no counter has been used and no load is open. What may still hash the old way:
@@ -120,4 +136,4 @@ and come 256 at a time. The first 300 queries of a cluster took about 50 message
 - The join order prices a hop as if it woke all shards.
 - A zone's first use of a rare predicate asks every shard, again after ten seconds.
 - The snapshot's round trip is not hidden, which is what four round trips would take.
-- The sample says nothing of traffic, so the busiest band has 1.6 to 1.9 times the mean CPU.
+- Without weights, the busiest band has 1.6 to 1.9 times the mean CPU.
