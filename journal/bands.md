@@ -107,8 +107,8 @@ A sample says nothing of what is asked, so `--weight NAMESPACE=FACTOR` takes tha
 
 The bands that could give shards up have the fullest disks, so there is room only for small factors.
 
-**Repair** took the node with the fewest buckets among those with room, and so chose the same few, whatever they were asked. Nodes now report their use of CPU over the last minute, and the least busy of those with room is taken.
-Room still comes first: a node that would be crowded would have its shards split and moved.
+**Repair** wanted twice the lost shard free, or else took the emptiest disk, and so chose the small bands whatever they were asked. Nodes now report their use of CPU over the last minute, and the least busy of those with room is taken.
+With bands, a node also has room if it would be at most 60% full. Room still comes first: a crowded node would have its shards split and moved.
 
 ## Setting them safely
 

@@ -25,7 +25,7 @@ trap 'on_all kill 2>/dev/null' EXIT
 on_all start
 server 0 sample --seconds 120 &
 client found "${@:6}"
-on_all load -- --memory 128MiB
+on_all load --one-in 2 -- --memory 128MiB
 client settle --seconds 60
 client survey
 client probe count search search-by-filter small-graph

@@ -21,8 +21,9 @@ PROFILE_LINES = 70
 
 
 def add_phases(phases: Phases) -> None:
-    for run in (start, load, kill, digest):
+    for run in (start, kill, digest):
         add_phase(phases, run)
+    add_phase(phases, load).add_argument("--one-in", type=int, default=1, help="of so many machines has a part")
     add_phase(phases, sample).add_argument("--seconds", type=int, default=7200)
     phase = add_phase(phases, profile)
     phase.add_argument("name")
@@ -49,7 +50,10 @@ def kill(kit: Kit, args: argparse.Namespace) -> None:
 
 def load(kit: Kit, args: argparse.Namespace) -> None:
     """Generates and loads this machine's part of the graph. Words after -- go to `hexad load`."""
-    generate = kit.command("generate", f"--triples={kit.triples}", f"--part={args.index}/{len(kit.urls)}")
+    loaders = range(0, len(kit.urls), args.one_in)
+    if args.index not in loaders:
+        return
+    generate = kit.command("generate", f"--triples={kit.triples}", f"--part={loaders.index(args.index)}/{len(loaders)}")
     loader = kit.command("load", f"--endpoint={kit.urls[args.index]}", f"--temp-dir={kit.work}", *args.options, "-")
     with (kit.out / "load.txt").open("a", buffering=1) as log:
         for _try in range(LOAD_TRIES):

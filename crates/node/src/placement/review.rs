@@ -343,11 +343,11 @@ impl Review<'_> {
                 continue;
             }
             // A node that is far fuller than its neighbours waits for one of them, rather than take yet more.
-            let able = takers.iter().filter(|&&node| self.can_build(draft, node, shard));
+            let able = takers.iter().filter(|&&node| self.can_take(draft, &holdings, node, shard));
             let position = match able.map(|node| buckets(&holdings[node])).min() {
                 Some(lightest) => (0..idle.len())
                     .filter(|&it| buckets(&holdings[&idle[it]]) < lightest + buckets(&[shard]))
-                    .filter(|&it| self.can_build(draft, idle[it], shard))
+                    .filter(|&it| self.can_take(draft, &holdings, idle[it], shard))
                     .min_by_key(|&it| self.busyness(idle[it])),
                 // A zone that lacks a shard counts for no write, which is worse than a crowded disk.
                 None if purpose == Purpose::Durability => (0..idle.len())

@@ -14,6 +14,8 @@ use super::{Draft, Review};
 const CROWDED_SHARE: f64 = 0.65;
 /// No node is filled beyond this share for the sake of balance, so no shard moves to and fro.
 const FILLED_SHARE_MAX: f64 = 0.5;
+/// Nor beyond this to spare a busier node a lost shard. The rest is room to grow before it is crowded.
+const REPAIRED_SHARE_MAX: f64 = 0.6;
 
 type Holdings = BTreeMap<NodeId, Vec<ShardId>>;
 
@@ -56,6 +58,15 @@ impl Review<'_> {
     ) -> bool {
         let fits = |bytes| self.fill(draft, holdings, node, bytes) <= FILLED_SHARE_MAX;
         !self.has_bands || self.size_bytes(draft, shard).is_some_and(fits)
+    }
+
+    /// Whether `node` can take a lost shard without being crowded.
+    pub(super) fn can_take(&self, draft: &Draft, holdings: &Holdings, node: NodeId, shard: ShardId) -> bool {
+        let fits = |bytes| self.fill(draft, holdings, node, bytes) <= REPAIRED_SHARE_MAX;
+        self.can_build(draft, node, shard)
+            || self.has_bands
+                && self.can_copy(draft, node, shard)
+                && self.size_bytes(draft, shard).is_some_and(fits)
     }
 
     /// The share of its room that the replicas of `node` would take, with `added_bytes`.

@@ -48,6 +48,22 @@ fn a_lost_shard_goes_to_the_least_busy_node_that_has_room() {
 }
 
 #[test]
+fn with_bands_a_node_that_would_stay_uncrowded_spares_an_emptier_and_busier_one() {
+    let mut model = Model { has_bands: true, shard_bytes_max: u64::MAX, ..Model::new(&[3, 3, 3], None) };
+    model.dead.insert(0);
+    let mut observations = model.observe();
+    // Each disk has 2,000 MiB, and only node 1 has twice the lost shard free.
+    for observation in observations.values_mut() {
+        let Observation::Answered(status) = observation else { continue };
+        let holder = model.placement.shard(status.replicas[0].shard).unwrap().serving().min().unwrap();
+        let held_mib = [900, 100, 250][holder as usize];
+        (status.replicas[0].disk_bytes, status.free_bytes) = (held_mib * MIB, (2000 - held_mib) * MIB);
+        status.cpu_percent = if holder == 1 { 40 } else { 10 };
+    }
+    assert_eq!(model.review(&observations).unwrap().shards_of(2).count(), 2);
+}
+
+#[test]
 fn a_lost_shard_goes_to_the_node_with_the_most_room_if_none_has_twice_its_size() {
     assert_eq!(repair(&[0], [0, 1380, 1300]), (vec![1], vec![]));
     assert_eq!(repair(&[0], [0, 1249, 1250]), (vec![2], vec![]));
