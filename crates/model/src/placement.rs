@@ -170,6 +170,11 @@ impl Placement {
         self.members.iter().map(|member| member.memory_bytes).fold(own_bytes, usize::min)
     }
 
+    /// Whether there are so many members that what each of them asks of the voters adds up to much.
+    pub fn is_large(&self) -> bool {
+        self.members.len() > 48
+    }
+
     pub fn is_one_zone(&self) -> bool {
         self.members.windows(2).all(|pair| pair[0].zone == pair[1].zone)
     }

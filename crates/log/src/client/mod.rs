@@ -425,8 +425,12 @@ impl Shared {
 
     /// Before trying a log that is in trouble again. The more nodes do that, the less often each may.
     pub fn retry_pause(&self) -> Duration {
-        let members = self.layouts.current().placement.members().len() as u32;
-        let pause = Duration::from_millis(20) + Duration::from_micros(200) * members;
+        let placement = &self.layouts.current().placement;
+        // After an election every millisecond counts. But voters that are starting need their cores, and each try may cost
+        // them a handshake.
+        let is_long_outage = placement.is_large() && !self.contact.lock().is_in_touch();
+        let per_member = Duration::from_micros(if is_long_outage { 2_000 } else { 200 });
+        let pause = Duration::from_millis(20) + per_member * placement.members().len() as u32;
         self.env.random.duration(pause / 2, pause)
     }
 }

@@ -30,8 +30,6 @@ use crate::voter::messages::News;
 /// A voter is busy after this many probes in one window. That is 2,000 a second, or about a twentieth of a core.
 const BUSY_PROBES: u32 = 200;
 const WINDOW: Duration = Duration::from_millis(100);
-/// With up to this many members, the voters relay.
-const SMALL_CLUSTER_MAX: usize = 48;
 const NODES_PER_RELAY: usize = 32;
 /// How long a voter waits for more nodes to share a round. So it starts at most a thousand a second for them.
 const SLACK: Duration = Duration::from_millis(1);
@@ -112,7 +110,7 @@ impl Sharing {
 
 /// A large cluster has one for each stretch of a zone's nodes. Nothing depends on two nodes agreeing on them.
 fn relays(placement: &Placement) -> Vec<NodeId> {
-    if placement.members().len() <= SMALL_CLUSTER_MAX {
+    if !placement.is_large() {
         return placement.voters().map(|voter| voter.id).collect();
     }
     let mut zones: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();

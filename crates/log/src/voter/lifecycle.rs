@@ -288,6 +288,8 @@ fn serve(shared: &Arc<Shared>) {
     });
     let node = shared.clone();
     net.handle(move |_, question: Unchanged| {
+        // It is not relayed, so more probes must be.
+        node.sharing.count_probe();
         let (reply, stretch) = oneshot::channel();
         let passed = pass(&node, Input::Unchanged(question, reply));
         async move {

@@ -215,6 +215,7 @@ impl Node {
         };
         let (me, zone) = (self.env().node, &self.config().me.zone);
         let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
+        let router = router.sparing(self.log().leader(), &known_layout.placement, self.env().cpu.cores());
         let (mut route, routed_at) = (router.choose(&known_layout.placement)?, Instant::now());
         let mut _permit = self.admit(request, &estimate, &router, &route, &known_layout, deadline).await?;
 

@@ -4,6 +4,8 @@
 //! unless the queues there are long and another copy's are not. It leaves that copy for a single shard if the replica
 //! there is down, slow or not yet built. Other things being equal, it then stays in its zone.
 //!
+//! In a large cluster of small machines, it also goes round the leader of the commit log, for which every query waits.
+//!
 //! Once a node has let a query down, the query leaves that node's zone altogether: the zone may be cut off, and a
 //! query cannot wait for each of its nodes in turn. Its own zone gets a second chance, since a node is seldom cut
 //! off from that.
@@ -27,6 +29,9 @@ const UNEXPLAINED_FAILURES_MAX: usize = 4;
 const LATE_FAILURES_MAX: usize = 2;
 /// A refused query waits for a verdict on at most this many shards, because refusing has to stay cheap.
 const DOUBTS_AT_ONCE_MAX: usize = 8;
+/// Leading a large cluster takes up to a core. With more than this many, that is too little to give the shard's other
+/// replicas half as much work again.
+const SMALL_MACHINE_CORES_MAX: usize = 2;
 
 /// One query's choice of replicas, from one attempt to the next.
 pub(super) struct Router<'a> {
@@ -36,6 +41,8 @@ pub(super) struct Router<'a> {
     class: Class,
     /// Queries with different lots differ in their second choice, so that two zones share a failed one's work.
     lot: u64,
+    /// It is used only if the other replicas of its shard are in trouble.
+    spared: Option<NodeId>,
     /// The nodes that have failed or stalled this query, the most recent last.
     failures: Vec<Failure>,
 }
@@ -95,7 +102,12 @@ struct ReplicaRank {
 
 impl<'a> Router<'a> {
     pub fn new(peers: &'a Peers, me: NodeId, own_zone: &'a str, class: Class, lot: u64) -> Self {
-        Self { peers, me, own_zone, class, lot, failures: Vec::new() }
+        Self { peers, me, own_zone, class, lot, spared: None, failures: Vec::new() }
+    }
+
+    /// Keeps work off the `leader`, if it needs that. It is taken to have as many `cores` as this node.
+    pub fn sparing(self, leader: Option<NodeId>, placement: &Placement, cores: usize) -> Self {
+        Self { spared: leader.filter(|_| placement.is_large() && cores <= SMALL_MACHINE_CORES_MAX), ..self }
     }
 
     /// A shard with no good replica still gets one, since the query may never need that shard.
@@ -114,12 +126,14 @@ impl<'a> Router<'a> {
             let (zone, Condition { is_down, latency, .. }) = (placement.zone_of(node), condition(node));
             let (copy, is_in_other_zone) = (placement.copies.number_of(node), zone != Some(preferred_zone));
             let is_preferred = !is_in_other_zone && copy == preferred_copy;
+            // More than another copy's replica costs when it is well, and less than when it is troubled.
+            let surcharge = if Some(node) == self.spared { 2 * STEERING_MARGIN } else { Duration::ZERO };
             ReplicaRank {
                 last_failure: self.failures.iter().position(|failure| failure.node == node),
                 is_down,
                 zones_last_failure: failed_zones.iter().rposition(|&failed| failed == zone),
                 is_in_doubtful_zone: is_doubtful(zone),
-                cost: if is_preferred { latency } else { 2 * latency + STEERING_MARGIN },
+                cost: surcharge + if is_preferred { latency } else { 2 * latency + STEERING_MARGIN },
                 is_in_other_zone,
                 tie_break: self.tie_break(zone.unwrap_or_default(), copy),
             }
@@ -127,7 +141,11 @@ impl<'a> Router<'a> {
         let best = |shard: &Shard, copy: (&str, CopyNumber)| {
             // Ranking hundreds of replicas would be a good part of a short query.
             let is_plainly_best = |&node: &NodeId| {
-                self.failures.is_empty() && troubled.is_empty() && placement.copy_of(node) == Some(copy)
+                let is_well = Some(node) != self.spared && !troubled.contains_key(&node);
+                self.failures.is_empty()
+                    && is_well
+                    && placement.copy_of(node) == Some(copy)
+                    && copy.0 == self.own_zone
             };
             shard
                 .serving()
@@ -362,6 +380,24 @@ mod tests {
             peers.blame(1);
             let routes = (0..16).map(|lot| router(&peers, lot).choose(&placement).unwrap().replicas);
             assert_eq!(BTreeSet::from_iter(routes), [vec![2, 4, 7], vec![3, 4, 7]].into());
+        });
+    }
+
+    #[test]
+    fn the_leader_of_many_small_machines_is_spared_unless_its_shard_has_no_other_replica() {
+        sim::run(1, async |world| {
+            let founders = TestConfig::new(60).node(1).founders;
+            let (large, peers) =
+                (initial_placement(&founders, None, Default::default()).unwrap(), start(&world, 7));
+            let first_replicas = |placement: &Placement, cores| -> BTreeSet<_> {
+                let router = |lot| router(&peers, lot).sparing(Some(1), placement, cores);
+                (0..16).map(|lot| router(lot).choose(placement).unwrap().replicas[0]).collect()
+            };
+            assert_eq!(first_replicas(&large, 2), [2, 3].into());
+            assert_eq!(first_replicas(&large, 8), [1].into());
+            assert_eq!(first_replicas(&placement(), 2), [1].into());
+            [2, 3].into_iter().for_each(|node| peers.blame(node));
+            assert_eq!(first_replicas(&large, 2), [1].into());
         });
     }
 
