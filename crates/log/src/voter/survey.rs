@@ -48,7 +48,8 @@ const PAUSE_WHEN_LOST: Duration = Duration::from_secs(2);
 /// A voter that believes itself alone listens this long for a leader: its disk may be from before the others.
 const ALONE_PAUSE: Duration = Duration::from_millis(250);
 
-/// For this long, a silent member is taken to be starting like the voters, and is not reported.
+/// For this long, a silent member is taken to be starting like the voters, and is not reported. In a large cluster the time
+/// runs from the last first answer, since the handshakes with hundreds of members outlast several surveys.
 const MEMBER_GRACE: Duration = Duration::from_secs(3);
 
 type Replies = BTreeMap<NodeId, SurveyReply>;
@@ -75,7 +76,7 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
     if shared.layouts.voters().len() == 1 {
         sleep(ALONE_PAUSE).await;
     }
-    let started = Instant::now();
+    let mut grace_from = Instant::now();
     // The latest answer of each member. In a large cluster, some may be late in every single survey.
     let mut members = BTreeMap::new();
     let mut were_disks_away = false;
@@ -83,7 +84,7 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
     shared.declared_lost.send_replace(BTreeSet::new());
     let mut declarations = shared.declared_lost.subscribe();
     while !voter.view.borrow().is_voting {
-        let finding = match survey(&shared, started, &mut members).await {
+        let finding = match survey(&shared, &mut grace_from, &mut members).await {
             vouched_for @ Some(Finding::Floor { is_vouched_for: true, .. }) => vouched_for,
             // Only a running quorum says which of two histories is the cluster's.
             finding => shared.env.net.forks().rivalry().map(Finding::Lost).or(finding),
@@ -103,7 +104,11 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
 }
 
 /// `None` if it is not conclusive.
-async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId, Seen>) -> Option<Finding> {
+async fn survey(
+    shared: &Shared,
+    grace_from: &mut Instant,
+    members: &mut BTreeMap<NodeId, Seen>,
+) -> Option<Finding> {
     let (layout, incarnation) = (shared.layouts.current(), shared.incarnations.own());
     let (placement, voters) = (&layout.placement, crate::state::voters(&layout));
 
@@ -117,6 +122,9 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
         // What a stand-in remembers may be all that is left of a commit.
         if first.iter().any(|(node, reply)| reply.is_stand_in && !seen.contains_key(node)) {
             return None;
+        }
+        if placement.is_large() && seen.keys().any(|node| !members.contains_key(node)) {
+            *grace_from = Instant::now();
         }
         members.extend(seen);
     }
@@ -214,7 +222,7 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
         let me = placement.member(shared.env.node).filter(|_| can_declare(shared.env.net.format().get()));
         let endpoint = me.map(|me| me.http.as_str());
         if let Some(problem) = roll_call.wait_for_silent(&shared.declared_lost.borrow(), endpoint) {
-            return (started.elapsed() > MEMBER_GRACE).then_some(Finding::Lost(problem));
+            return (grace_from.elapsed() > MEMBER_GRACE).then_some(Finding::Lost(problem));
         }
         if let Some(problem) = roll_call.wait_for_disks().filter(|_| !may_be_founding) {
             return Some(Finding::DisksAway(problem));

@@ -137,3 +137,28 @@ fn the_founder_of_a_cluster_that_has_grown_does_not_found_it_again() {
         assert_eq!(cluster.inserted(2).await, [1, 2, 3].map(quad));
     });
 }
+
+#[test]
+fn a_large_cluster_whose_members_come_one_by_one_raises_no_alarm_and_does_not_besiege_its_voters() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 200, 6).await;
+        cluster.write(0, insert(1)).await;
+        cluster.ids().into_iter().for_each(|node| cluster.world.kill(node));
+        for node in cluster.ids() {
+            cluster.restart(node).await;
+            sleep(SECOND / 50).await;
+            assert_eq!(cluster.log(0).status().missing_commits, None);
+        }
+        let received = |cluster: &Cluster| cluster.nodes[&0].0.net.traffic().messages_received;
+        cluster.settle().await;
+        assert_eq!(cluster.inserted(0).await, [quad(1)]);
+
+        (0..6).for_each(|voter| cluster.world.kill(voter));
+        cluster.restart(0).await;
+        sleep(10 * SECOND).await;
+        let before = received(&cluster);
+        sleep(5 * SECOND).await;
+        let each_second = (received(&cluster) - before) / 5;
+        assert!((100..1_000).contains(&each_second), "{each_second}");
+    });
+}

@@ -334,7 +334,7 @@ impl Network {
             self.0.handlers.send_locally(to, message);
             return Ok(());
         }
-        self.connection(to, M::TRAFFIC_CLASS).opened.wait().await.clone()?;
+        self.connect(to, M::TRAFFIC_CLASS).await?;
         self.connection_with_room(to, M::TRAFFIC_CLASS).await;
         let request = self.encode(&message)?;
         self.0.sent.count(request.len());
@@ -349,6 +349,17 @@ impl Network {
         let existed = self.0.outbound.read().contains_key(&(to, traffic_class));
         self.connection(to, traffic_class).keep_alive();
         existed
+    }
+
+    /// As [`Network::keep_open`], but it never dials.
+    pub fn keep_if_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
+        let connection = self.0.outbound.read().get(&(to, traffic_class)).cloned();
+        connection.inspect(Outbound::keep_alive).is_some()
+    }
+
+    /// Dials if need be, and waits until the connection is open.
+    pub async fn connect(&self, to: NodeId, traffic_class: TrafficClass) -> Result<()> {
+        self.connection(to, traffic_class).opened.wait().await.clone()
     }
 
     /// Whether `to` is being dialled, and its machine has yet to answer.
