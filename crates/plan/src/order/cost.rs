@@ -104,6 +104,13 @@ impl<'a> Model<'a> {
         binding.map(|(_, column)| *column).reduce(Column::meet)
     }
 
+    /// The same for some rows. A nested plan may have any number of values, but those rows have no more than one each.
+    fn column_of(&self, rows: &Outcome, var: Var) -> Option<Column> {
+        let column = self.column(rows.atoms, var)?;
+        let most = if column.domain.is_finite() { column.distinct } else { rows.rows };
+        Some(Column { distinct: column.distinct.min(most), ..column })
+    }
+
     fn ship_row_ns(&self) -> f64 {
         SHIP_ROW_NS * if self.nodes > UNRELAYED_NODES_MAX { RELAYED_TIMES } else { 1.0 }
     }
@@ -218,7 +225,7 @@ impl<'a> Model<'a> {
         let mut combinations = 1.0;
         for column in each(self.around(a.atoms) & b.atoms).flat_map(|atom| &self.telling[atom]) {
             if let (Some(ours), Some(theirs)) =
-                (self.column(a.atoms, column.var), self.column(b.atoms, column.var))
+                (self.column_of(a, column.var), self.column_of(b, column.var))
                 && !shared.contains(&column.var)
             {
                 shared.push(column.var);
@@ -247,7 +254,7 @@ impl<'a> Model<'a> {
     fn matches(&self, from: &Outcome, atom: usize) -> f64 {
         let shared = self.telling[atom]
             .iter()
-            .filter_map(|column| Some(values(self.column(from.atoms, column.var)?, *column)));
+            .filter_map(|column| Some(values(self.column_of(from, column.var)?, *column)));
         pairs(from.rows, self.atoms[atom].rows, shared.product())
     }
 }

@@ -241,6 +241,16 @@ mod tests {
         assert_ne!(first.map(|step| step.action), Some(Action::Extend { atom: 1 }), "{steps:?}");
     }
 
+    /// A path with `*` is given a huge size, so that no plan starts from it.
+    #[test]
+    fn rows_are_not_expected_to_vanish_after_a_path() {
+        let columns = [0, 1].map(|var| Column::of_unknown_domain(var, 1e12))[..].into();
+        let path = Atom { rows: 1e12, columns, access: Access::Nested };
+        let atoms = [anchor(0, 2_000.0), path, edge(1, 2), edge(2, 3)];
+        let steps = steps(&atoms, Spread { shards: 8, nodes: 8 });
+        assert_eq!(steps[steps.len() - 1].rows, 200_000.0, "{steps:?}");
+    }
+
     #[test]
     fn two_lists_of_values_are_expected_to_have_something_in_common() {
         let steps = steps(
