@@ -11,6 +11,7 @@
 //! | `HEXAD_JENA` | a Java class path with Jena on it; on Debian, `/usr/share/java/*` with `libapache-jena-java` |
 
 mod departures;
+mod distinct;
 #[path = "../../failed_transfer.rs"]
 mod failed_transfer;
 mod generate;

@@ -60,6 +60,11 @@ impl Table {
         self.len
     }
 
+    /// Whether its keys have all come in order.
+    pub fn is_sorted(&self) -> bool {
+        self.slots.is_empty()
+    }
+
     /// An upper bound on its size once it has taken `rows` more rows.
     pub fn bytes_with(&self, rows: usize) -> usize {
         let len = self.len + rows;
@@ -164,10 +169,17 @@ impl Table {
         // The old slots go first, so that both are never held at once.
         self.slots = Vec::new();
         self.slots = vec![EMPTY; slots_for(keys)];
-        for number in 0..self.len {
-            let hash = self.hash_of(number);
-            let slot = self.probe(hash, |_| false);
-            self.slots[slot] = hash & HASH_BITS | number as u64;
+        let mut hashes = [0; LOT_ROWS];
+        for start in (0..self.len).step_by(LOT_ROWS) {
+            let lot = start..self.len.min(start + LOT_ROWS);
+            for (hash, number) in hashes.iter_mut().zip(lot.clone()) {
+                *hash = self.hash_of(number);
+                prefetch(self.slots.as_ptr().wrapping_add(self.first_slot(*hash)), 1);
+            }
+            for (&hash, number) in hashes.iter().zip(lot) {
+                let slot = self.probe(hash, |_| false);
+                self.slots[slot] = hash & HASH_BITS | number as u64;
+            }
         }
     }
 

@@ -224,8 +224,7 @@ impl<'a> Model<'a> {
         let mut shared: SmallVec<[Var; 4]> = SmallVec::new();
         let mut combinations = 1.0;
         for column in each(self.around(a.atoms) & b.atoms).flat_map(|atom| &self.telling[atom]) {
-            if let (Some(ours), Some(theirs)) =
-                (self.column_of(a, column.var), self.column_of(b, column.var))
+            if let (Some(ours), Some(theirs)) = (self.column_of(a, column.var), self.column_of(b, column.var))
                 && !shared.contains(&column.var)
             {
                 shared.push(column.var);

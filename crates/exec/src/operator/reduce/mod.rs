@@ -5,6 +5,7 @@
 //! met. When its table is full it writes the table to parts on disk, and later reduces each part alone.
 
 mod groups;
+mod seen;
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
@@ -15,6 +16,7 @@ use hexad_model::Result;
 use hexad_plan::Var;
 
 use self::groups::{Feeding, Finishing, Groups, Position};
+use self::seen::Seen;
 use super::driver::Inner;
 use super::parts::Parts;
 use super::reshape::project;
@@ -32,6 +34,13 @@ const PARTIAL_KEYS_MAX: usize = 256 << 10;
 /// cannot see repeats that are far apart, so only this many rows of a task are let through.
 const PASS_ROWS_MAX: usize = 128 << 10;
 const SAMPLE_ROWS: f64 = 512.0;
+/// So many are let through whenever a large partial table shows that, once full, it would merge less than this share of its rows.
+const FUTILE_PASS_ROWS: usize = 2 << 20;
+const MERGED_SHARE_MIN: f64 = 0.2;
+/// A table of this many keys begins to miss the processor's caches, and is worth doing without.
+const LARGE_KEYS_MIN: f64 = 16_384.0;
+/// So many rows are enough to show that.
+const FIRST_ROWS_MAX: usize = 32 << 10;
 /// A batch is not cut into pieces smaller than this, however short memory is.
 const PIECE_ROWS_MIN: usize = 256;
 /// Groups spill best between pieces, so a piece should add about this much text to them at most.
@@ -51,6 +60,11 @@ struct Reduction<'a> {
     leaving: vec::IntoIter<Range<usize>>,
     /// How many more rows it lets through unmerged, once it has seen a sample.
     rows_to_pass: Option<usize>,
+    /// How many rows the table has found a key for.
+    merged_rows: usize,
+    /// It stands in for the table as far as it can. A try at making one is due when the table has so many keys.
+    seen: Option<Box<Seen>>,
+    seen_due_keys: usize,
     /// The batch in hand, of which the rows from `next_row` on have yet to be cut into pieces.
     batch: Batch,
     next_row: usize,
@@ -100,6 +114,9 @@ pub(super) fn reduce<'a>(site: &'a dyn Site, spec: &'a Reduce, depth: u64) -> Bo
         phase: Phase::Reading,
         leaving: vec::IntoIter::default(),
         rows_to_pass: None,
+        merged_rows: 0,
+        seen: None,
+        seen_due_keys: 0,
         batch: Batch::default(),
         next_row: 0,
         granted_rows: 0,
@@ -154,7 +171,7 @@ impl Reduction<'_> {
     fn take_in(&mut self, input: &mut Input) -> Step {
         let spec = self.spec;
         self.batch = Batch::default();
-        let Some(batch) = input.take() else {
+        let Some(mut batch) = input.take() else {
             if !input.has_ended {
                 return Step::Starved;
             }
@@ -170,9 +187,27 @@ impl Reduction<'_> {
             let is_sparse = seldom_repeats(&batch.slice(0..sample_rows), &spec.keys);
             self.rows_to_pass = Some(if is_sparse { PASS_ROWS_MAX } else { 0 });
         }
+        let has_added = std::mem::take(&mut self.next_row) > 0;
+        if has_added
+            && self.seen.is_none()
+            && self.groups.table.len() as f64 >= self.site.tuned(LARGE_KEYS_MIN)
+        {
+            self.review_large_table();
+        }
         if let Some(fewer) = self.rows_to_pass.and_then(|left| left.checked_sub(batch.len)) {
             self.rows_to_pass = Some(fewer);
             return Step::Rows(project(batch, &spec.keys, matches!(spec.fold, Fold::Weights)));
+        }
+        let mut step = Step::Worked;
+        if let Some(seen) = &mut self.seen {
+            let keys = Batch { notes: None, ..project(batch, &spec.keys, false) };
+            let (new, unknown) = seen.insert(&keys);
+            self.site.spend(keys.len / 2);
+            self.site.note_uneven();
+            (step, batch) = (Step::Rows(keys.take(&new)), keys.take(&unknown));
+        } else if self.groups.table.len() == 0 && batch.len > FIRST_ROWS_MAX {
+            input.batch = Some(batch.slice(FIRST_ROWS_MAX..batch.len));
+            batch = batch.slice(0..FIRST_ROWS_MAX);
         }
         // Every row may make a new group, so a batch that could outgrow the grant goes in as several pieces.
         let mut rows = batch.len;
@@ -182,7 +217,26 @@ impl Reduction<'_> {
             rows = rows.div_ceil(2);
         }
         (self.batch, self.next_row, self.granted_rows) = (batch, 0, rows);
-        Step::Worked
+        step
+    }
+
+    /// Looks for a cheaper way than the table, after it has taken a batch in.
+    fn review_large_table(&mut self) {
+        let (spec, keys) = (self.spec, self.groups.table.len());
+        // Keys that have spilled would be missing from a bitmap.
+        if matches!(spec.fold, Fold::Nothing)
+            && self.parts.is_none()
+            && keys >= self.seen_due_keys
+            && !self.groups.table.is_sorted()
+        {
+            (self.seen, self.seen_due_keys) =
+                (Seen::of(self.site, &self.groups.table, &spec.keys).map(Box::new), 2 * keys);
+        }
+        // Among random keys, the share of repeats grows in proportion to the table.
+        let share_when_full = self.merged_rows as f64 / keys as f64 * (PARTIAL_KEYS_MAX as f64 / keys as f64);
+        if self.seen.is_none() && share_when_full < MERGED_SHARE_MIN {
+            self.rows_to_pass = self.rows_to_pass.map(|_| FUTILE_PASS_ROWS);
+        }
     }
 
     fn cut_piece(&mut self) -> Result<Step> {
@@ -213,7 +267,7 @@ impl Reduction<'_> {
     fn evict(&mut self) -> Result<Step> {
         let Some(range) = self.leaving.next() else {
             if self.can_evict() {
-                self.groups = Groups::new(self.spec);
+                (self.groups, self.merged_rows) = (Groups::new(self.spec), 0);
             }
             self.grant.reserve_required(self.groups.bytes_with(&self.piece.rows), "grouping")?;
             return self.add_piece();
@@ -250,7 +304,9 @@ impl Reduction<'_> {
         self.site.spend(piece.rows.work_rows());
         piece.known_bytes = self.groups.heap_bytes;
         let feeding = self.groups.add(&piece.rows, piece.position, self.depth < SPLITS_MAX)?;
-        if self.groups.table.len() - known < piece.rows.len {
+        let merged_rows = piece.rows.len - (self.groups.table.len() - known);
+        self.merged_rows += merged_rows;
+        if merged_rows > 0 {
             self.site.note_uneven();
         }
         let Some(feeding) = feeding else { return self.after_adding(None) };
