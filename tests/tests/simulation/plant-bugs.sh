@@ -135,6 +135,13 @@ count_zones_that_lack_a_shard() {
     replace crates/log/src/state/zones.rs 'zones.iter().filter(|zone| zone.has(shard))' 'zones.iter().filter(|zone| zone.has(shard) || true)'
 }
 
+# A relay answers from its last round but one, which began before the query did.
+relay_the_last_round() {
+    local file=crates/log/src/client/sharing.rs
+    replace $file 'struct Sharing {' 'struct Sharing { last: Mutex<Option<(News, Commit)>>,'
+    replace $file 'slack).await?, caller)' 'slack).await.map(|new| node.sharing.last.lock().replace(new).unwrap_or(new))?, caller)'
+}
+
 # The test that must catch each bug.
 declare -A tests=(
     [acknowledge_before_sync]=hold_under_faults
@@ -156,7 +163,10 @@ declare -A tests=(
     [count_zones_that_lack_a_shard]=with_dead_nodes
     [recheck_only_clears]=commit_as_loads
     [keep_a_replaced_graph]=an_operator_loses_only
+    [relay_the_last_round]=relayed_snapshots
 )
+# Its suite, unless that is the whole cluster's.
+declare -A suites=([relay_the_last_round]=simulated)
 
 only_patterns=false
 [[ ${1:-} != --patterns ]] || { only_patterns=true; shift; }
@@ -178,7 +188,7 @@ for bug in "${bugs[@]}"; do
         echo "$bug: can be planted"
         continue
     fi
-    test=(cargo test --quiet --target-dir "$root/target/planted-build" --workspace --test simulation "${tests[$bug]}")
+    test=(cargo test --quiet --target-dir "$root/target/planted-build" --workspace --test "${suites[$bug]:-simulation}" "${tests[$bug]}")
     "${test[@]}" --no-run 2>build.log || { cat build.log; exit 2; }
     for ((end = batch; end <= seeds_max; end += batch)); do
         HEXAD_SEEDS=$((end - batch))..$end "${test[@]}" >"$bug.log" 2>&1 && continue

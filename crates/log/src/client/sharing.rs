@@ -41,7 +41,10 @@ const SHARING_TIME: Duration = Duration::from_secs(1);
 const DISTRUST_TIME: Duration = Duration::from_secs(10);
 /// And for this long it is no choice at all. On busy machines all are late at times, and nodes must not stay with the voters.
 const EXCLUSION_TIME: Duration = Duration::from_secs(1);
-const HEDGE_AFTER_MAX: Duration = Duration::from_millis(100);
+/// A relay may take twice as long as the slowest round that this node has joined in this time. Otherwise, on busy machines,
+/// hedges would give the voters their load back.
+const SLOWEST_JOIN_LIFE: Duration = Duration::from_secs(5);
+const HEDGE_AFTER_MAX: Duration = Duration::from_millis(150);
 
 /// Asks a relay for the outcome of its next round. The fields are those of a probe.
 #[derive(Serialize, Deserialize)]
@@ -71,6 +74,8 @@ pub(crate) struct Sharing {
     choice: Mutex<Option<Choice>>,
     /// When each relay last let this node down.
     distrusted: Mutex<BTreeMap<NodeId, Instant>>,
+    /// The longest that this node has lately waited after asking a relay, and when.
+    slowest_join: Mutex<Option<(Duration, Instant)>>,
     /// When this relay's latest round for others started, or is to start.
     round_at: Mutex<Option<Instant>>,
 }
@@ -93,6 +98,17 @@ impl Sharing {
 
     fn choice(&self) -> Option<Choice> {
         self.choice.lock().filter(|choice| Instant::now() < choice.until)
+    }
+
+    fn slowest_join(&self) -> Duration {
+        let recent = self.slowest_join.lock().filter(|(_, at)| at.elapsed() < SLOWEST_JOIN_LIFE);
+        recent.map_or(Duration::ZERO, |(time, _)| time)
+    }
+
+    fn note_join(&self, time: Duration) {
+        if time > self.slowest_join() {
+            *self.slowest_join.lock() = Some((time, Instant::now()));
+        }
     }
 
     fn distrust(&self, relay: NodeId) {
@@ -142,7 +158,7 @@ pub(super) fn relieve(shared: &Shared, leader: NodeId, round_time: Duration) {
     };
     *sharing.choice.lock() = relays.into_iter().min_by_key(cost).map(|relay| Choice {
         relay,
-        hedge_after: round_gap(placement) + (HEDGE_AFTER + 2 * round_time).min(HEDGE_AFTER_MAX),
+        hedge_after: round_gap(placement) + HEDGE_AFTER + 2 * round_time,
         until: Instant::now() + random.duration(SHARING_TIME, 2 * SHARING_TIME),
     });
 }
@@ -154,20 +170,21 @@ pub(super) async fn join_round_or(
     mut own_round: impl Future<Output = Result<ReadPoint>> + Unpin,
 ) -> Result<ReadPoint> {
     let Some(Choice { relay, hedge_after, .. }) = shared.sharing.choice() else { return own_round.await };
+    let (sharing, began) = (&shared.sharing, Instant::now());
     let hedge = async {
-        sleep(hedge_after).await;
+        sleep(hedge_after.max(2 * sharing.slowest_join()).min(HEDGE_AFTER_MAX)).await;
         (&mut own_round).await
     };
-    let own_outcome = tokio::select! {
+    let (is_from_relay, outcome) = tokio::select! {
         biased;
-        point = ask(shared, relay) => match point {
-            Ok(point) => return Ok(point),
-            Err(_) => None,
-        },
-        outcome = hedge => Some(outcome),
+        joined = ask(shared, relay) => (joined.is_ok(), joined.ok().map(Ok)),
+        own = hedge => (false, Some(own)),
     };
-    shared.sharing.distrust(relay);
-    match own_outcome {
+    sharing.note_join(began.elapsed());
+    if !is_from_relay {
+        sharing.distrust(relay);
+    }
+    match outcome {
         Some(outcome) => outcome,
         None => own_round.await,
     }

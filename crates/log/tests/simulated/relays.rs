@@ -105,37 +105,48 @@ fn a_relay_that_is_killed_frozen_or_cut_off_costs_a_short_wait_and_its_nodes_fin
 #[test]
 fn relayed_snapshots_hold_every_acknowledged_write_while_relays_and_leaders_freeze_or_are_cut_off() {
     for seed in sim::seeds(0..3) {
-        sim::run(seed, async |world| {
-            world.set_delay(MILLISECOND, 5 * MILLISECOND);
-            let (cluster, relays, readers) = start_busy(world, 66).await;
-            let (world, acknowledged, end) = (&cluster.world, Cell::new(0), Instant::now() + 6 * SECOND);
-            let term = cluster.log(readers[0]).status().term;
-            let write = async {
-                while Instant::now() < end {
-                    let record = Record::Write(insert(acknowledged.get()));
-                    if let Ok(Outcome::Committed { commit, .. }) = cluster.append(readers[0], record).await {
-                        acknowledged.set(commit);
+        let run = || {
+            sim::run(seed, async |world| {
+                world.set_delay(MILLISECOND, 5 * MILLISECOND);
+                let (cluster, relays, readers) = start_busy(world, 66).await;
+                let (world, acknowledged, end) = (&cluster.world, Cell::new(0), Instant::now() + 6 * SECOND);
+                let term = cluster.log(readers[0]).status().term;
+                let write = async {
+                    while Instant::now() < end {
+                        let record = Record::Write(insert(acknowledged.get()));
+                        if let Ok(Outcome::Committed { commit, .. }) =
+                            cluster.append(readers[0], record).await
+                        {
+                            acknowledged.set(commit);
+                        }
                     }
-                }
-            };
-            let strike = async {
-                for turn in 0..6 {
-                    // A relay that wakes beside a deposed leader has the most to get wrong.
-                    let mut struck = vec![relays[turn % 3]];
-                    struck.extend(cluster.log(readers[0]).leader().filter(|_| turn % 3 == 1));
-                    let fault = [World::pause, World::isolate][turn % 2];
-                    struck.iter().for_each(|&node| fault(world, node));
-                    sleep(world.random().duration(SECOND * 2 / 5, SECOND / 2)).await;
-                    struck.iter().for_each(|&node| world.resume(node));
-                    world.heal();
-                    sleep(SECOND / 2).await;
-                }
-            };
-            let reads = read(&cluster, &readers, 6_000, 6 * SECOND, &acknowledged);
-            let ((), (), Reads { failures, received, .. }) = tokio::join!(biased; write, strike, reads);
-            let relayed: u64 = relays.iter().map(|&relay| received[relay as usize]).sum();
-            assert!(failures == 0 && relayed > 3_000, "seed {seed}: {failures} failed, {relayed} to relays");
-            assert!(acknowledged.get() > 50 && cluster.log(readers[0]).status().term > term, "seed {seed}");
-        });
+                };
+                let strike = async {
+                    for turn in 0..6 {
+                        // A relay that wakes beside a deposed leader has the most to get wrong.
+                        let mut struck = vec![relays[turn % 3]];
+                        struck.extend(cluster.log(readers[0]).leader().filter(|_| turn % 3 == 1));
+                        let fault = [World::pause, World::isolate][turn % 2];
+                        struck.iter().for_each(|&node| fault(world, node));
+                        sleep(world.random().duration(SECOND * 2 / 5, SECOND / 2)).await;
+                        struck.iter().for_each(|&node| world.resume(node));
+                        world.heal();
+                        sleep(SECOND / 2).await;
+                    }
+                };
+                let reads = read(&cluster, &readers, 6_000, 6 * SECOND, &acknowledged);
+                let ((), (), Reads { failures, received, .. }) = tokio::join!(biased; write, strike, reads);
+                let relayed: u64 = relays.iter().map(|&relay| received[relay as usize]).sum();
+                assert!(
+                    failures == 0 && relayed > 3_000,
+                    "seed {seed}: {failures} failed, {relayed} to relays"
+                );
+                assert!(
+                    acknowledged.get() > 50 && cluster.log(readers[0]).status().term > term,
+                    "seed {seed}"
+                );
+            })
+        };
+        assert!(std::panic::catch_unwind(run).is_ok(), "seed {seed}: a check of the snapshots has failed");
     }
 }
