@@ -36,6 +36,8 @@ const SEARCH_LANES: usize = 4;
 const PREFETCHED_KEYS_MAX: usize = 6;
 const SHORT_COLUMN_LEN: u16 = 128;
 const HITS_PER_ROUND: usize = 32;
+/// So many keys are merged with a column, and not sought in it, if it has at most twice as many values.
+const MERGED_KEYS_MIN: usize = 64;
 
 pub(crate) struct IndexBlock {
     bytes: Box<[u8]>,
@@ -260,10 +262,17 @@ impl IndexBlock {
                 });
                 continue;
             }
+            let mut next = seconds.start;
             for (offset, keys) in groups(keys, 1) {
-                let (second, true) = self.seconds.lower_bound(bytes, seconds.clone(), keys[0][1].0) else {
-                    continue;
+                // Where keys are as dense as the entries, it is the very next.
+                let (second, is_there) = match keys[0][1].0 {
+                    key if next < seconds.end && self.seconds.get(bytes, next) == key => (next, true),
+                    key => self.seconds.lower_bound(bytes, next..seconds.end, key),
                 };
+                next = second + usize::from(is_there);
+                if !is_there {
+                    continue;
+                }
                 let entries = self.entries_of(second);
                 let may_repeat = self.flags & DISTINCT_QUADS == 0 || self.graphs.constant().is_none();
                 intersect(&self.thirds, bytes, entries.clone(), keys, 2, |position, entry| {
@@ -423,6 +432,32 @@ fn groups(keys: &[[Id; 3]], column: usize) -> impl Iterator<Item = (usize, &[[Id
     })
 }
 
+/// As [`intersect`], for the keys from `position` on, by one pass over both sides.
+#[inline(never)]
+fn merge(
+    column: &Column,
+    bytes: &[u8],
+    range: Range<usize>,
+    keys: &[[Id; 3]],
+    mut position: usize,
+    level: usize,
+    mut found: impl FnMut(usize, usize),
+) {
+    let mut values = Vec::with_capacity(range.len());
+    column.extend(bytes, range.clone(), &mut values);
+    let (mut hits, mut count, mut index) = ([(0u32, 0u32); BLOCK_ENTRIES_MAX], 0, 0);
+    while let (Some(key), Some(&value)) = (keys.get(position), values.get(index)) {
+        // Without a branch, which could not be predicted.
+        hits[count % BLOCK_ENTRIES_MAX] = (position as u32, index as u32);
+        count += usize::from(key[level] == value);
+        position += usize::from(key[level] <= value);
+        index += usize::from(value <= key[level]);
+    }
+    hits[..count]
+        .iter()
+        .for_each(|&(position, index)| found(position as usize, range.start + index as usize));
+}
+
 /// Calls `found` with the position of each key whose column `level` is among the sorted values of `range`,
 /// and the first index of that value. The shorter side searches the longer.
 #[inline(always)]
@@ -454,6 +489,9 @@ fn intersect(
             }
         }
         return;
+    }
+    if keys.len() - position >= MERGED_KEYS_MIN.max(range.len() / 2) {
+        return merge(column, bytes, range, keys, position, level, found);
     }
     let search = column.search(bytes, range);
     while position < keys.len() {

@@ -145,16 +145,24 @@ impl Layer {
     ) -> Result<bool> {
         let Search::Run(search) = &self.search else { return Ok(false) };
         let (mut index, end_row) = (self.current, matches.len() + room);
-        while let Some(hit) = self.hits.get(index)
-            && hit.key < end_key
-            && !hit.may_continue
-            && matches.len() + hit.entries().len() <= end_row
-            && let block = &search.visits[usize::from(hit.block)].block
-            && is_plain(block, search.visibility[usize::from(hit.block)], hit.entries())
-        {
-            repeat(&mut matches.key, hit.key, hit.entries().len());
-            block.read(request.prefix_len, hit.entries(), &mut matches.columns);
-            index += 1;
+        while let Some(first) = self.hits.get(index) {
+            let block = &search.visits[usize::from(first.block)].block;
+            // Hits that adjoin are decoded together, as all are in a join of two large predicates.
+            let mut end = first.start;
+            while let Some(hit) = self.hits.get(index)
+                && (hit.start, hit.block) == (end, first.block)
+                && hit.key < end_key
+                && !hit.may_continue
+                && matches.len() + hit.entries().len() <= end_row
+                && is_plain(block, search.visibility[usize::from(hit.block)], hit.entries())
+            {
+                repeat(&mut matches.key, hit.key, hit.entries().len());
+                (index, end) = (index + 1, hit.end);
+            }
+            if end == first.start {
+                break;
+            }
+            block.read(request.prefix_len, first.start as usize..end as usize, &mut matches.columns);
         }
         if index == self.current {
             return Ok(false);

@@ -185,6 +185,17 @@ impl<'a> Groups<'a> {
 
     /// Takes the batch in. If it has to be [fed](Groups::feed) to aggregates, from `start` on, that is left to do.
     pub fn add(&mut self, batch: &Batch, start: Position, may_stop: bool) -> Result<Option<Feeding<'a>>> {
+        if self.spec.keys.is_empty()
+            && !batch.is_empty()
+            && matches!(self.spec.fold, Fold::Weights | Fold::Count(_))
+        {
+            self.number(&Batch::blank(1));
+            self.weights[0] = match &batch.weights {
+                Some(weights) => weights.iter().copied().try_fold(self.weights[0], add)?,
+                None => add(self.weights[0], batch.len as u64)?,
+            };
+            return Ok(None);
+        }
         let numbers = self.number(batch);
         let rows = numbers.iter().map(|&number| number as usize).enumerate();
         match &self.spec.fold {
