@@ -306,16 +306,23 @@ impl IndexBlock {
         if entries.is_empty() {
             return;
         }
-        let (bytes, (first, second)) = (&*self.bytes, self.path_to(entries.start));
-        let (last_first, last_second) = self.path_to(entries.end - 1);
+        let (bytes, [firsts, seconds]) = (&*self.bytes, self.branches(&entries));
         if prefix_len == 0 {
             let start_of = |first| self.second_start(self.first_start(first));
-            self.firsts.extend(bytes, first..last_first.max(first) + 1, &mut columns[0]);
-            spread(&mut columns[0], first..last_first.max(first) + 1, entries.clone(), start_of);
+            self.firsts.extend(bytes, firsts.clone(), &mut columns[0]);
+            spread(&mut columns[0], firsts, entries.clone(), start_of);
         }
-        let seconds = second..last_second.max(second) + 1;
         self.seconds.extend(bytes, seconds.clone(), &mut columns[1]);
         spread(&mut columns[1], seconds, entries, |second| self.second_start(second));
+    }
+
+    /// The nodes on the first and second level that lead to some `entries`, of which there is at least one.
+    #[inline]
+    fn branches(&self, entries: &Range<usize>) -> [Range<usize>; 2] {
+        // A long scan takes whole blocks, whose starts need no search.
+        let (first, second) = if entries.start == 0 { (0, 0) } else { self.path_to(entries.start) };
+        let (last_first, last_second) = self.path_to(entries.end - 1);
+        [first..last_first.max(first) + 1, second..last_second.max(second) + 1]
     }
 
     /// Replaces `out` with all entries. `stamp` stands in for the stored ones, and `columns` is scratch space.
@@ -343,36 +350,36 @@ impl IndexBlock {
         }));
     }
 
-    /// Calls `found` for each stretch of `entries` that agrees in its first `columns`, with the first two columns and
-    /// the length. Only the columns after the prefix and among those are filled in.
-    #[inline]
+    /// For each stretch of `entries` that agrees in its first `read_columns`, appends its length to `times`, and those of
+    /// the columns that come after the prefix.
     pub fn sum(
         &self,
         prefix_len: usize,
-        columns: usize,
+        read_columns: usize,
         entries: Range<usize>,
-        mut found: impl FnMut([u64; 2], usize),
+        columns: &mut [Vec<Id>; 4],
+        times: &mut Vec<u64>,
     ) {
         if entries.is_empty() {
             return;
         }
-        if columns <= prefix_len {
-            return found([0, 0], entries.len());
+        if read_columns <= prefix_len {
+            return times.push(entries.len() as u64);
         }
-        let ((mut first, mut second), mut start) = (self.path_to(entries.start), entries.start);
-        while start < entries.end && first < self.first_count.into() {
-            let seconds_end =
-                if prefix_len == 0 { self.first_start(first + 1) } else { self.second_count.into() };
-            let first_value = if prefix_len == 0 { self.firsts.get(&self.bytes, first) } else { 0 };
-            while second < seconds_end && start < entries.end {
-                let value = if columns == 2 { self.seconds.get(&self.bytes, second) } else { 0 };
-                second = if columns == 2 { second + 1 } else { seconds_end };
-                let end = self.second_start(second).clamp(start, entries.end);
-                found([first_value, value], end - start);
-                start = end;
+        let ([firsts, seconds], mut start) = (self.branches(&entries), entries.start);
+        let mut length_until = |second: usize| {
+            let end = self.second_start(second).clamp(start, entries.end);
+            (end - std::mem::replace(&mut start, end)) as u64
+        };
+        if prefix_len == 0 {
+            self.firsts.extend(&self.bytes, firsts.clone(), &mut columns[0]);
+            if read_columns == 1 {
+                return times.extend(firsts.map(|first| length_until(self.first_start(first + 1))));
             }
-            first += 1;
+            spread(&mut columns[0], firsts, seconds.clone(), |first| self.first_start(first));
         }
+        self.seconds.extend(&self.bytes, seconds.clone(), &mut columns[1]);
+        times.extend(seconds.map(|second| length_until(second + 1)));
     }
 
     /// How many distinct pairs of first and second column, and how many entries, sort before `key`.

@@ -106,7 +106,7 @@ pub fn exercise_decoders(bytes: &[u8]) {
             block.prefetch_join(prefix_len, &keys);
             block.join(prefix_len, &keys, |_, found| {
                 block.for_each_dead(found.clone(), drop);
-                block.sum(prefix_len, 2, found.clone(), |_, _| {});
+                block.sum(prefix_len, 2, found.clone(), &mut columns, &mut Vec::new());
                 block.read(prefix_len, found, &mut columns);
             });
         }

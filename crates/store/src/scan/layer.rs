@@ -212,9 +212,9 @@ impl Layer {
         let mut entries = self.entries_through(request, bound);
         // The block's last quad may have older versions in the next block, so it is read as a row.
         entries.end = entries.end.min(block.len() - 1);
-        block.sum(request.prefix_len, columns, entries.clone(), |[first, second], times| {
-            matches.push_sum(self.key, &[first, second, 0, graph], times, request.prefix_len);
-        });
+        matches.times.resize(matches.len(), 1);
+        block.sum(request.prefix_len, columns, entries.clone(), &mut matches.columns, &mut matches.times);
+        matches.complete_sums(self.key, Id(graph), request.prefix_len);
         self.consume(request, entries.end).map(|()| entries.len())
     }
 

@@ -91,10 +91,12 @@ impl Matches {
         (prefix_len..4).for_each(|index| self.columns[index].push(Id(columns[index])));
     }
 
-    pub(super) fn push_sum(&mut self, key: u32, columns: &[u64; 4], times: usize, prefix_len: usize) {
-        self.times.resize(self.len(), 1);
-        self.times.push(times as u64);
-        self.push(key, columns, prefix_len);
+    /// Fills in the rest of the rows that have their `times`, and only some of their columns.
+    pub(super) fn complete_sums(&mut self, key: u32, graph: Id, prefix_len: usize) {
+        let rows = self.times.len();
+        self.key.resize(rows, key);
+        self.columns[prefix_len..3].iter_mut().for_each(|column| column.resize(rows, Id(0)));
+        self.columns[3].resize(rows, graph);
     }
 
     /// Orders two rows of one key.
