@@ -3,7 +3,7 @@
 
 use std::cmp::Ordering;
 
-use hexad_model::{Error, Id, Inline, Result, Term, TermParts};
+use hexad_model::{Error, Id, Inline, Result, Term, TermKind, TermParts};
 use oxrdf::Variable;
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::{self, Expression, GraphPattern};
@@ -288,6 +288,19 @@ impl Expr {
             }
             _ => None,
         }
+    }
+
+    /// The column and the kinds of term that pass, if it asks for nothing but the kind.
+    pub fn as_test_of_kind(&self) -> Option<(usize, Vec<TermKind>)> {
+        let (test, is_negated) = if let Self::Not(test) = self { (&**test, true) } else { (self, false) };
+        let (kind, operands) = match test {
+            Self::Call(Function::IsIri, operands) => (TermKind::Iri, operands),
+            Self::Call(Function::IsBlank, operands) => (TermKind::Blank, operands),
+            Self::Call(Function::IsLiteral, operands) => (TermKind::Literal, operands),
+            _ => return None,
+        };
+        let [Self::Column(column)] = operands[..] else { return None };
+        Some((column, TermKind::ALL.into_iter().filter(|it| (*it == kind) != is_negated).collect()))
     }
 
     /// Whether it is likely to need the text of its columns' terms, because it treats them as strings. Comparisons with

@@ -85,6 +85,9 @@ fn test_by_ids(expr: &Expr, batch: &Batch) -> Option<Vec<bool>> {
             }
             Some(passed)
         }
+        Expr::Call(..) if let Some((var, kinds)) = expr.as_test_of_kind() => {
+            each(batch.get(var)?.iter(), |id| Some(id.kind()? == kinds[0]))
+        }
         Expr::Bound(var) => each(batch.column(*var).iter(), |id| Some(id.is_bound())),
         // The outcome of an `EXISTS` has been found already.
         Expr::Exists(var) => each(batch.get(*var)?.iter(), |&id| Some(id == truth(true))),

@@ -65,6 +65,11 @@ impl Match {
             .collect()
     }
 
+    /// The variable by which the entries of one prefix are sorted.
+    pub fn leading_var(&self) -> Option<Var> {
+        self.free().next().filter(|(column, _)| *column < 3).map(|(_, var)| var)
+    }
+
     /// The variables that it binds, each with its column in the index.
     pub fn free(&self) -> impl Iterator<Item = (usize, Var)> {
         let places = self.places.into_iter().chain(self.graph).enumerate();

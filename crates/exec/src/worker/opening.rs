@@ -4,9 +4,10 @@
 //! and each shard decides for itself, since the task's output is the same.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use hexad_model::{GraphTarget, Hubs, Order, Result};
+use hexad_model::{GraphTarget, Hubs, Id, Order, Result, TermKind};
 use hexad_plan::Var;
 use hexad_store::{Groups, Question};
 
@@ -20,11 +21,19 @@ use crate::rows::Batch;
 /// Rows that name graphs are looked at only if they are this few, and so fit a batch.
 const GRAPH_ROWS_MAX: usize = 8 << 10;
 
-/// The pipeline, with a cheaper `DISTINCT` if it comes straight after a scan that gives equal rows side by side.
+/// The pipeline, with a cheaper `DISTINCT` if it comes straight after a scan that gives equal rows side by side. And ids sort by
+/// their kind, so a scan passes over the kinds that a filter straight after it would refuse.
 pub(super) fn with_sorted_distinct<'a>(source: &Source, ops: &'a [Op]) -> Cow<'a, [Op]> {
     let [Op::Match(scan), next, rest @ ..] = ops else { return ops.into() };
     if !scan.may_be_long || !is_unit(source) {
         return ops.into();
+    }
+    if let (Op::Filter(filter), None) = (next, &scan.within)
+        && let Some((var, kinds)) = filter.as_test_of_kind()
+        && scan.leading_var() == Some(var)
+    {
+        let scan = Match { within: Some(ids_of_kinds(&kinds)), ..scan.clone() };
+        return [&[Op::Match(scan)], &ops[1..]].concat().into();
     }
     let read = Vec::from_iter(scan.free().filter(|(_, var)| !scan.dropped.contains(var)));
     let is_sorted =
@@ -53,6 +62,13 @@ pub(super) fn with_sorted_distinct<'a>(source: &Source, ops: &'a [Op]) -> Cow<'a
         _ => return ops.into(),
     };
     [&[ops[0].clone(), next], rest].concat().into()
+}
+
+fn ids_of_kinds(kinds: &[TermKind]) -> Vec<Range<Id>> {
+    let has_kind = |tag: &u64| Id::from_parts(*tag, 0).kind().is_some_and(|kind| kinds.contains(&kind));
+    let tags = Vec::from_iter((0..=Id::MAX.tag()).filter(has_kind));
+    let start = |tag: u64| Id(tag.saturating_mul(1 << Id::PAYLOAD_BITS));
+    tags.chunk_by(|a, b| a + 1 == *b).map(|tags| start(tags[0])..start(tags[0] + tags.len() as u64)).collect()
 }
 
 fn is_unit(source: &Source) -> bool {
