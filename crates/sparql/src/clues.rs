@@ -20,6 +20,18 @@ impl Expr {
         (self.count(|_| true) <= OPERATORS_MAX).then(|| clues(self))?
     }
 
+    /// Its only column, if it reads nothing of a term but the kind, the language and the datatype.
+    pub fn column_read_by_type(&self) -> Option<usize> {
+        use Function::{Datatype, IsBlank, IsIri, IsLiteral, Lang};
+        let types_read = self.count(|expr| {
+            matches!(expr, Self::Call(Lang | Datatype | IsIri | IsBlank | IsLiteral, it) if matches!(it[..], [Self::Column(_)]))
+        });
+        let reads_no_more =
+            types_read == self.count(|expr| matches!(expr, Self::Column(_) | Self::Exists(_)));
+        let [column] = self.columns()[..] else { return None };
+        (reads_no_more && self.is_deterministic()).then_some(column)
+    }
+
     /// A column whose term, in any row that passes this filter, is a string with these words. There may be none.
     pub fn required_words(&self) -> Option<(usize, Vec<Word>)> {
         use Function::{Contains, LCase, StrEnds, StrStarts};

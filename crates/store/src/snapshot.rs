@@ -203,7 +203,7 @@ impl Snapshot {
         self.terms_within(ids, usize::MAX, out).map(drop)
     }
 
-    /// Gives `wants_more` the position of each of the distinct `ids` with ever longer starts of its term's encoding, until that
+    /// Gives `wants_more` the position of each of the `ids` with ever longer starts of its term's encoding, until that
     /// returns false. It passes over terms that are not in this shard's runs, and may stop before the end of a term.
     pub fn read_heads(&self, ids: &[Id], wants_more: impl FnMut(usize, &[u8]) -> bool) -> Result<()> {
         crate::dictionary::read_heads(&self.0, ids, wants_more)

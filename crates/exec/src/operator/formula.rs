@@ -7,6 +7,7 @@ use hexad_plan::Var;
 use hexad_sparql::{Comparison, Evaluator, Expr, Function, compare_ids};
 
 use super::Site;
+use super::by_type::Represented;
 use super::clues::ClueFilter;
 use super::step::{BoxOperator, Input, Need, Operator, Progress, Step};
 use super::text::{Reader, Values};
@@ -140,6 +141,8 @@ struct Filter<'a> {
     by_rows: Option<Box<RowTest<'a>>>,
     /// The batch that is being tested row by row.
     batch: Option<Batch>,
+    /// The rows that those stand for, if not for themselves.
+    represented: Option<Box<Represented>>,
 }
 
 struct RowTest<'a> {
@@ -153,7 +156,15 @@ struct RowTest<'a> {
 
 pub(super) fn filter<'a>(site: &'a dyn Site, expr: &'a Expr) -> BoxOperator<'a> {
     let is_short = expr.count(|_| true) <= BY_IDS_OPERATORS_MAX;
-    Box::new(Filter { site, expr, is_short, clues: ClueFilter::default(), by_rows: None, batch: None })
+    Box::new(Filter {
+        site,
+        expr,
+        is_short,
+        clues: ClueFilter::default(),
+        by_rows: None,
+        batch: None,
+        represented: None,
+    })
 }
 
 impl Operator for Filter<'_> {
@@ -162,7 +173,7 @@ impl Operator for Filter<'_> {
             None => input.take().map(|batch| self.clues.apply(self.site, self.expr, batch)).transpose()?,
             begun => begun,
         };
-        let Some(batch) = batch.filter(|batch| !batch.is_empty()) else { return Ok(input.lack()) };
+        let Some(mut batch) = batch.filter(|batch| !batch.is_empty()) else { return Ok(input.lack()) };
         let is_begun = self.by_rows.as_ref().is_some_and(|test| !test.passed.is_empty());
         if self.is_short
             && !is_begun
@@ -171,11 +182,15 @@ impl Operator for Filter<'_> {
             self.site.spend(batch.len / 4);
             return Ok(Step::Rows(batch.filter(|row| passed[row])));
         }
+        if self.is_short && !is_begun {
+            self.represented = Represented::take(self.site, self.expr, &mut batch)?.map(Box::new);
+        }
         let test = match &mut self.by_rows {
             Some(test) => test,
             None => self.by_rows.insert(Box::new(RowTest::new(self.site, self.expr)?)),
         };
         Ok(match test.run(self.site, &batch)? {
+            Continue(passed) if let Some(all) = self.represented.take() => Step::Rows(all.filter(&passed)),
             Continue(passed) => Step::Rows(batch.filter(|row| passed[row])),
             Break(step) => {
                 self.batch = Some(batch);

@@ -4,6 +4,7 @@
 //! store, the dictionaries and their memory. They know nothing of tasks, messages or other nodes.
 
 mod bounds;
+mod by_type;
 mod classes;
 mod clues;
 mod coroutine;
