@@ -12,7 +12,7 @@ use spargebra::algebra::AggregateFunction;
 
 use crate::float_sum::FloatSum;
 use crate::value::{Arithmetic, Meaning, Number, Value, check_digits, check_string_size};
-use crate::{Computed, ordinal, sort_key};
+use crate::{Computed, compare_head, ordinal, sort_key};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AggregateKind {
@@ -207,6 +207,19 @@ impl Accumulator {
             },
         }
         Ok(())
+    }
+
+    /// Whether it is a `MIN` or a `MAX` that has a value.
+    pub fn has_extreme(&self) -> bool {
+        matches!(&self.0, State::Extreme { best, .. } if best.id.is_bound())
+    }
+
+    /// Whether its [extreme](Self::has_extreme) beats every term whose encoding starts with `head`. `None` if more would tell.
+    #[inline]
+    pub fn beats(&self, head: &[u8]) -> Option<bool> {
+        let State::Extreme { key, is_max, .. } = &self.0 else { return Some(false) };
+        let order = compare_head(head, false, key);
+        order.is_ne().then_some(order.is_lt() == *is_max)
     }
 
     /// Adds all that `other`, which is of the same kind, has seen.

@@ -4,14 +4,15 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 
 use hexad_model::{Error, Id, Inline, Result, Term, TermRef};
+use hexad_plan::Var;
 use hexad_sparql::{Accumulator, AggregateKind, Computed, Expr, Row as _, STRING_BYTES_MAX};
 
 use crate::budget::Grant;
 use crate::operator::Site;
 use crate::operator::formula::Metered;
-use crate::operator::step::{Progress, Step};
+use crate::operator::step::{Need, Progress, Step};
 use crate::operator::text::{Reader, Values};
-use crate::physical::{Fold, Function, Reduce, truth};
+use crate::physical::{ENTRY, Fold, Function, Reduce, truth};
 use crate::rows::{Batch, Notes, Table, add};
 
 /// All accumulators together may outgrow their reservation by this much before it is raised.
@@ -20,6 +21,12 @@ const UNRESERVED_BYTES_MAX: usize = 32 << 10;
 const INLINE_TEXT_BYTES_MAX: usize = 64;
 /// Groups leave in batches with about this much in their notes, at most.
 const NOTES_BYTES_MAX: usize = 1 << 20;
+/// The text of fewer rows is as soon fetched whole.
+const MASKED_ROWS_MIN: f64 = 256.0;
+/// Two ids, a position and a key in the dictionary.
+const MASKED_ROW_BYTES: usize = 48;
+/// No term has this id, and no text is fetched for it.
+const LOSER: Id = Id::MAX;
 
 impl Function {
     pub(super) fn keeps_text(&self) -> bool {
@@ -70,11 +77,14 @@ struct Argument<'a> {
     metered: Metered<'a>,
     reader: Reader,
     copy_grant: Grant,
+    /// The argument's column, if it has been [masked](Groups::without_losers).
+    masked: Option<Batch>,
 }
 
 impl Feeding<'_> {
-    pub fn reader(&mut self) -> &mut Reader {
-        &mut self.argument.as_mut().expect("only an argument needs text").reader
+    pub fn need<'s>(&'s mut self, batch: &'s Batch) -> Need<'s> {
+        let Argument { reader, masked, .. } = self.argument.as_mut().expect("only an argument needs text");
+        Need::Text(reader, masked.as_ref().unwrap_or(batch))
     }
 }
 
@@ -295,7 +305,7 @@ impl<'a> Groups<'a> {
     ) -> Result<Progress<Option<Position>>> {
         let (function, width) = (&self.functions()[position.function], self.functions().len());
         let expr = function.argument.as_ref().expect("a function without one is fed ids");
-        let Argument { metered, reader, copy_grant } = match argument {
+        let Argument { metered, reader, copy_grant, masked } = match argument {
             Some(argument) => argument,
             None => {
                 let vars = match expr {
@@ -304,15 +314,26 @@ impl<'a> Groups<'a> {
                     _ => expr.columns_needing_terms(),
                 };
                 let reader = Reader::new(vars).starting_at(position.row);
+                let masked = match (expr, &function.kind) {
+                    (Expr::Column(var), AggregateKind::Min | AggregateKind::Max) => {
+                        let slot = |row: usize| groups[row] as usize * width + position.function;
+                        self.without_losers(site, batch, *var, slot)?
+                    }
+                    _ => None,
+                };
                 argument.insert(Argument {
                     metered: Metered::new(site, expr)?,
                     reader,
                     copy_grant: site.grant(),
+                    masked,
                 })
             }
         };
         let mut stop = None;
-        let read = reader.for_each(site, batch, |row| {
+        let read = reader.for_each(site, masked.as_ref().unwrap_or(batch), |row| {
+            if masked.as_ref().is_some_and(|masked| masked.columns[0].1[row.row] == LOSER) {
+                return Ok(Continue(()));
+            }
             let (slot, times) = (groups[row.row] as usize * width + position.function, batch.weight(row.row));
             let mut add = |(id, term): (Id, Option<TermRef<'_>>)| {
                 // The aggregate copies the text, and the groups' grant follows only afterwards.
@@ -342,6 +363,38 @@ impl<'a> Groups<'a> {
             metered.pay(site)
         })?;
         Ok(if stop.is_some() { Continue(stop) } else { read.map_continue(|()| None) })
+    }
+
+    /// The column of `var`, with [`LOSER`] for the terms whose first bytes, where this shard has them, show that they are not the
+    /// extreme of their row's `slot`. The rest of their text is then never read.
+    fn without_losers(
+        &self,
+        site: &dyn Site,
+        batch: &Batch,
+        var: Var,
+        slot: impl Fn(usize) -> usize,
+    ) -> Result<Option<Batch>> {
+        let mut grant = site.grant();
+        if (batch.len as f64) < site.tuned(MASKED_ROWS_MIN)
+            || site.scope().shard == ENTRY
+            || !grant.try_reserve_spillable(batch.len * MASKED_ROW_BYTES)
+        {
+            return Ok(None);
+        }
+        let (mut ids, shard) = (batch.column(var).into_owned(), site.snapshot().shard());
+        let may_lose = |&(row, id): &(usize, Id)| {
+            id.is_stored() && shard.contains(id.bucket()) && self.accumulators[slot(row)].has_extreme()
+        };
+        let (rows, sought): (Vec<_>, Vec<_>) = ids.iter().copied().enumerate().filter(may_lose).unzip();
+        site.snapshot().read_heads(&sought, |position, head| {
+            let loses = self.accumulators[slot(rows[position])].beats(head);
+            if loses == Some(true) {
+                ids[rows[position]] = LOSER;
+            }
+            loses.is_none()
+        })?;
+        site.spend(rows.len());
+        Ok(Some(Batch::blank(batch.len).bind([(var, ids)])))
     }
 
     #[inline]

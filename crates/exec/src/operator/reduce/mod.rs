@@ -159,7 +159,7 @@ impl Operator for Reduction<'_> {
 
     fn need(&mut self) -> Need<'_> {
         match &mut self.phase {
-            Phase::Feeding(feeding) => Need::Text(feeding.reader(), &self.piece.rows),
+            Phase::Feeding(feeding) => feeding.need(&self.piece.rows),
             Phase::Finishing(finishing) => Need::Ids(&mut finishing.values),
             Phase::Merging(_, inner) => inner.need(),
             Phase::Reading | Phase::Evicting | Phase::Ending => unreachable!("these are never blocked"),
