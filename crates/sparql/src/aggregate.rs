@@ -150,29 +150,8 @@ impl Accumulator {
             State::Sample(_) | State::Failed => {}
             State::Extreme { skips_unbound: true, .. } if !id.is_bound() => {}
             _ if !id.is_bound() => self.0 = State::Failed,
-            State::Total { sum, floats, count, .. } => {
-                let value = Value::of(id, term).expect("the id is bound");
-                let meaning = value.meaning();
-                if let Meaning::Number(number) = meaning
-                    && let Some(more) = FloatSum::of(number, times)
-                {
-                    floats.get_or_insert_default().add(more);
-                    *count += u128::from(times);
-                    return Ok(());
-                }
-                // Nearly every sum stays short, and can be kept in place.
-                if let (Sum::Short(sum), Meaning::Number(number)) = (sum, meaning)
-                    && let Some(product) = match times {
-                        1 => Some(number),
-                        _ => number.apply(Arithmetic::Multiply, Number::Integer(times.into())),
-                    }
-                    && let Some(total) = sum.apply(Arithmetic::Add, product)
-                {
-                    (*sum, *count) = (total, *count + u128::from(times));
-                    return Ok(());
-                }
-                let product = Arithmetic::Multiply.apply(meaning, Value::integer(times).meaning())?;
-                self.add_to_total(product.as_ref().map_or(Meaning::Unknown, Value::meaning), times.into())?;
+            State::Total { .. } => {
+                self.add_summand(Value::of(id, term).expect("the id is bound").meaning(), times)?
             }
             State::Extreme { best, .. } if id == best.id && id.is_inline() => {}
             State::Extreme { best, is_max, .. }
@@ -207,6 +186,32 @@ impl Accumulator {
             },
         }
         Ok(())
+    }
+
+    /// As [`Self::add`], for a `SUM` or an `AVG`.
+    #[inline]
+    pub(crate) fn add_summand(&mut self, meaning: Meaning<'_>, times: u64) -> Result<()> {
+        let (State::Total { sum, floats, count, .. }, 1..) = (&mut self.0, times) else { return Ok(()) };
+        if let Meaning::Number(number) = meaning
+            && let Some(more) = FloatSum::of(number, times)
+        {
+            floats.get_or_insert_default().add(more);
+            *count += u128::from(times);
+            return Ok(());
+        }
+        // Nearly every sum stays short, and can be kept in place.
+        if let (Sum::Short(sum), Meaning::Number(number)) = (sum, meaning)
+            && let Some(product) = match times {
+                1 => Some(number),
+                _ => number.apply(Arithmetic::Multiply, Number::Integer(times.into())),
+            }
+            && let Some(total) = sum.apply(Arithmetic::Add, product)
+        {
+            (*sum, *count) = (total, *count + u128::from(times));
+            return Ok(());
+        }
+        let product = Arithmetic::Multiply.apply(meaning, Value::integer(times).meaning())?;
+        self.add_to_total(product.as_ref().map_or(Meaning::Unknown, Value::meaning), times.into())
     }
 
     /// Whether it is a `MIN` or a `MAX` that has a value.

@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 pub use self::math::Math;
 pub(crate) use self::regex::{case_variants, check as check_regex, required_texts};
 pub use self::work::Toll;
-use crate::value::Value;
-use crate::{Comparison, Computed, Expr, Function};
+use crate::value::{Meaning, Value};
+use crate::{Accumulator, Comparison, Computed, Expr, Function};
 
 /// What an expression may depend on besides its row.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +103,12 @@ impl<'e> Evaluator<'e> {
     pub fn value(&mut self, row: &impl Row) -> Result<Option<Computed>> {
         let value = self.state.value(self.expr, row).and_then(|value| self.state.computed(value));
         self.state.end_row(value)
+    }
+
+    /// Adds its value so many `times` to a `SUM` or an `AVG`, without spelling it as a term.
+    pub fn add_to(&mut self, total: &mut Accumulator, row: &impl Row, times: u64) -> Result<()> {
+        let value = self.state.value(self.expr, row);
+        total.add_summand(self.state.end_row(value)?.as_ref().map_or(Meaning::Unknown, Value::meaning), times)
     }
 
     /// To be asked after each row, once its value has been dropped or reserved by the caller. It is `None` until there

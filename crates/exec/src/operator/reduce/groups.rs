@@ -346,6 +346,9 @@ impl<'a> Groups<'a> {
             // A computed value may be long, and is dropped before the task pauses.
             match *expr {
                 Expr::Column(var) => add((row.id(var), row.terms.get(var, row.row)))?,
+                _ if matches!(function.kind, AggregateKind::Sum | AggregateKind::Avg) => {
+                    self.change(slot, |total| metered.evaluator.add_to(total, row, times))?
+                }
                 _ => add(row.spell(&metered.evaluator.value(row)?))?,
             }
             // A batch's size says nothing of how long its texts are, or how often each occurs.
