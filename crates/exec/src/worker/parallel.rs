@@ -68,7 +68,9 @@ pub(super) fn split<'a>(
     if (rows as f64) < rows_min || stops_early || context.header.takes_turns || idle_cores(context) == 0 {
         return Ok(None);
     }
-    let (first, rest) = ops.split_at(ops.iter().take_while(|op| takes_any_part(context, op)).count());
+    let grouped = scan.map_or(0, |scan| grouped_within_slices(scan, ops));
+    let (first, rest) =
+        ops.split_at(grouped + ops[grouped..].iter().take_while(|op| takes_any_part(context, op)).count());
     if physical::size_bytes(ops) > COPIED_OPS_BYTES_MAX {
         return Ok(None);
     }
@@ -129,6 +131,24 @@ fn takes_any_part(context: &Context, op: &Op) -> bool {
         Op::Join(join) => context.input_rows(join.build) <= BUILD_ROWS_MAX,
         Op::Union(arms) => arms.iter().flatten().all(|op| takes_any_part(context, op)),
         _ => false,
+    }
+}
+
+/// How many of `ops` lead up to and include a reduction by the column at which their `scan` is cut, or 0. No group of it lies in two
+/// slices, so each slice finishes its own, in a table that stays small.
+fn grouped_within_slices(scan: &Match, ops: &[Op]) -> usize {
+    let Some(var) = scan.leading_var() else { return 0 };
+    let keeps_column = |op: &&Op| match op {
+        Op::Match(pattern) => !pattern.dropped.contains(&var),
+        Op::Project { vars, .. } => vars.contains(&var),
+        Op::Filter(_) | Op::Extend { .. } => true,
+        _ => false,
+    };
+    let before = ops.iter().take_while(keeps_column).count();
+    if matches!(ops.get(before), Some(Op::Reduce(reduce)) if reduce.keys.contains(&var)) {
+        before + 1
+    } else {
+        0
     }
 }
 
