@@ -10,6 +10,7 @@
 //! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
 //! and `stage` hands that to the [dispatcher](crate::dispatch).
 
+mod by_objects;
 mod census;
 mod chain;
 mod closure;

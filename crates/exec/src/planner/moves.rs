@@ -222,6 +222,8 @@ impl Planner<'_> {
             |fold, complete| Op::Reduce(Reduce { keys: keys.to_vec(), fold, complete, finishes: complete });
         let fragment = if self.is_gathered(&fragment, keys) {
             fragment
+        } else if let Some(objects) = self.scanned_objects(&fragment, keys) {
+            return Box::pin(self.reduce_by_objects(fragment, keys, fold, objects)).await;
         } else {
             self.gather_partials(fragment.then(op(fold.before_shipping(), false)).narrowed(keys), keys)
                 .await?
