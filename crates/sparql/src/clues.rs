@@ -4,7 +4,7 @@ use hexad_model::TermParts;
 use hexad_text::{Clue, Search, Word, words_within};
 use regex_syntax::hir::ClassUnicodeRange;
 
-use crate::eval::{case_variants, required_texts};
+use crate::eval::{case_variants, required_texts, required_words};
 use crate::{Expr, Function};
 
 /// Each is sought by itself.
@@ -34,15 +34,20 @@ impl Expr {
 
     /// A column whose term, in any row that passes this filter, is a string with these words. There may be none.
     pub fn required_words(&self) -> Option<(usize, Vec<Word>)> {
-        use Function::{Contains, LCase, StrEnds, StrStarts};
+        use Function::{Contains, LCase, Regex, StrEnds, StrStarts};
         if let Some((column, words)) = self.as_search() {
             return Some((column, Search::parse(words).ok()?.words().to_vec()));
         }
-        let Self::Call(function @ (Contains | StrStarts | StrEnds), arguments) = self else { return None };
-        let [text, part] = &arguments[..] else { return None };
+        let Self::Call(function @ (Contains | StrStarts | StrEnds | Regex), arguments) = self else {
+            return None;
+        };
+        let [text, part, flags @ ..] = &arguments[..] else { return None };
         // With `STR` it could be an IRI or a number.
         let text = if let Self::Call(LCase, inner) = text { inner.first()? } else { text };
         let Self::Column(column) = text else { return None };
+        if *function == Regex {
+            return Some((*column, required_words(string(part)?, flags.first().map_or(Some(""), string)?)?));
+        }
         Some((*column, words_within(string(part)?, *function == StrStarts)))
     }
 }
@@ -122,4 +127,14 @@ fn every_character_is_among_the_cases_of_its_lower_case() {
         assert!(lower.all(|rest| rest == DOT_ABOVE), "{character}");
     }
     assert!(cases('ς').contains(&'Σ'));
+}
+
+#[test]
+fn every_case_of_an_ascii_letter_folds_to_it() {
+    for letter in 'a'..='z' {
+        for case in cases(letter) {
+            let search = Search::parse(&format!("x{case}x")).unwrap();
+            assert_eq!(search.words()[0].text, format!("x{letter}x").as_bytes(), "{case}");
+        }
+    }
 }

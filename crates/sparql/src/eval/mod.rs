@@ -19,7 +19,7 @@ use oxsdatatypes::{DateTime, DayTimeDuration, Decimal};
 use serde::{Deserialize, Serialize};
 
 pub use self::math::Math;
-pub(crate) use self::regex::{case_variants, check as check_regex, required_texts};
+pub(crate) use self::regex::{case_variants, check as check_regex, required_texts, required_words};
 pub use self::work::Toll;
 use crate::value::{Meaning, Value};
 use crate::{Accumulator, Comparison, Computed, Expr, Function};

@@ -19,7 +19,7 @@ use regex_automata::meta::Regex;
 
 use self::backtrack::Program;
 pub(crate) use self::class::case_variants;
-pub(crate) use self::required::required_texts;
+pub(crate) use self::required::{required_texts, required_words};
 use self::syntax::{Flags, SyntaxError};
 use super::work::Work;
 use crate::value::check_string_size;

@@ -1,10 +1,14 @@
 //! The plain text that any match of a pattern holds.
 
-use super::syntax::{self, Node};
+use hexad_text::{Word, words_within};
+
+use super::syntax::{self, Anchor, Node};
 use crate::clues::ALTERNATIVES_MAX;
 
 /// A longer pattern would need memory to be reserved for its tree.
 const PATTERN_BYTES_MAX: usize = 1 << 10;
+/// Each is looked up on every shard, and more would rule out little more.
+const WORDS_MAX: usize = 8;
 
 /// Texts of which every match holds one, and whether that may be in another case.
 pub(crate) fn required_texts(pattern: &str, flags: &str) -> Option<(Vec<String>, bool)> {
@@ -12,8 +16,23 @@ pub(crate) fn required_texts(pattern: &str, flags: &str) -> Option<(Vec<String>,
     Some((required(&pattern.root)?, pattern.flags.ignore_case))
 }
 
+/// Words that every text with a match has. They are folded, so the flag `i` changes nothing.
+pub(crate) fn required_words(pattern: &str, flags: &str) -> Option<Vec<Word>> {
+    let pattern = (pattern.len() <= PATTERN_BYTES_MAX).then(|| syntax::parse(pattern, flags))?.ok()?;
+    let Node::Sequence(pieces) = &pattern.root else { return None };
+    // Each run of characters, with the piece before it.
+    let words = pieces.chunk_by(|_, next| character(next).is_some()).flat_map(|run| {
+        let text = String::from_iter(run.iter().filter_map(character));
+        words_within(&text, matches!(run[0], Node::Anchor(Anchor::TextStart)))
+    });
+    Some(words.take(WORDS_MAX).collect())
+}
+
+fn character(node: &Node) -> Option<char> {
+    if let Node::Char(character) = node { Some(*character) } else { None }
+}
+
 fn required(node: &Node) -> Option<Vec<String>> {
-    let character = |node: &Node| if let Node::Char(character) = node { Some(*character) } else { None };
     match node {
         Node::Char(character) => Some(vec![character.to_string()]),
         Node::Group(_, body) | Node::Repeat { body, min: 1.., .. } => required(body),
