@@ -20,6 +20,7 @@ mod libraries;
 mod limited;
 mod reference;
 mod requests;
+mod scans;
 mod shrink;
 mod templates;
 mod tops;
