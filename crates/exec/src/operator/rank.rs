@@ -36,7 +36,8 @@ pub(super) fn best_first(site: &dyn Site, ranking: Ranking) -> BoxOperator<'_> {
             }
             site.spend(batch.len / 2);
         }
-        let taken = if waiting.len() > 2 * lot_rows { lot_rows } else { waiting.len() };
+        let has_choice = waiting.len() > 2 * lot_rows && waiting.iter().any(|it| it.0 != waiting[0].0);
+        let taken = if has_choice { lot_rows } else { waiting.len() };
         if taken < waiting.len() {
             waiting.select_nth_unstable(taken);
             lot_rows *= LOT_GROWTH;

@@ -207,8 +207,28 @@ impl SortKeys<'_> {
             return bounds.keep_by_first_key(site, key, rows, before);
         }
         let last = self.top.map(|_| site.top_bound().lock().clone()).unwrap_or_default();
+        let rows = self.without_lost_ties(rows, &last);
         let bounds = Bounds { last, ..Bounds::default() };
         if bounds.last.is_empty() { Ok(rows) } else { bounds.keep_by_first_key(site, key, rows, &mut 0) }
+    }
+
+    /// Counts mostly tie, and ids then decide. If the middle row has the number that the `bound` begins with, this drops those with
+    /// the same number and a greater id.
+    fn without_lost_ties(&self, rows: Batch, bound: &[u8]) -> Batch {
+        let lost = || {
+            let ((var, descending), Key::Ids([tie, ..])) = self.ranked_by.zip(self.keys.get(1))? else {
+                return None;
+            };
+            let (ids, ties, mut key) = (rows.get(var)?, rows.get(*tie)?, Vec::new());
+            let common = *ids.get(rows.len / 2).filter(|id| id.is_inline())?;
+            append_key(common, None, descending, &mut key);
+            let last = Id(u64::from_be_bytes(*bound.strip_prefix(&key[..])?.first_chunk()?));
+            Some(Vec::from_iter(ids.iter().zip(ties).map(|(&id, &tie)| (id == common) & (tie > last))))
+        };
+        match lost() {
+            Some(lost) => rows.filter(|row| !lost[row]),
+            None => rows,
+        }
     }
 
     /// Of many rows that may be among the top, gives a sample. The bound that comes of it rules out most of the rest, in
