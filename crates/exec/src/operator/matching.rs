@@ -452,21 +452,26 @@ fn merge_runs(matches: &mut Matches, pattern: &Match) {
     if !starts_run.contains(&false) {
         return;
     }
-    let mut starts = vec![0];
-    starts.extend((1..matches.len()).filter(|entry| starts_run[entry - 1]));
-    let ends = starts[1..].iter().copied().chain([matches.len()]);
-    let times = starts.iter().zip(ends).map(|(&start, end)| match matches.times.get(start..end) {
-        Some(sums) => sums.iter().sum(),
-        None => (end - start) as u64,
-    });
-    matches.times = if pattern.counted { times.collect() } else { Vec::new() };
-    matches.key = starts.iter().map(|&entry| matches.key[entry]).collect();
-    for column in &mut matches.columns[pattern.prefix_len()..] {
-        *column = starts.iter().map(|&entry| column[entry]).collect();
+    // Without a branch, which could not be predicted.
+    let (mut starts, mut runs) = (vec![0u32; matches.len()], 1);
+    for (entry, starts_run) in (1..).zip(starts_run) {
+        starts[runs] = entry;
+        runs += usize::from(starts_run);
     }
+    starts[runs] = matches.len() as u32;
+    let mut sums = std::mem::take(&mut matches.times);
+    if pattern.counted {
+        sums.iter_mut().fold(0, |total, sum| {
+            *sum += total;
+            *sum
+        });
+        let before = |entry: u32| sums.get((entry as usize).wrapping_sub(1)).copied().unwrap_or(entry.into());
+        matches.times = starts[..=runs].windows(2).map(|run| before(run[1]) - before(run[0])).collect();
+    }
+    keep_entries(matches, pattern.prefix_len(), &starts[..runs]);
 }
 
-/// Keeps the entries at these rising positions. None is a sum.
+/// Keeps the entries at these rising positions, and leaves their `times` alone.
 fn keep_entries(matches: &mut Matches, prefix_len: usize, kept: &[u32]) {
     fn keep<T: Copy>(values: &mut Vec<T>, kept: &[u32]) {
         kept.iter().enumerate().for_each(|(to, &from)| values[to] = values[from as usize]);
