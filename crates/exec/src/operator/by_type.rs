@@ -1,8 +1,9 @@
-//! A filter on `LANG` or `DATATYPE` gives one verdict for all terms of a type, so only one row of each type is tested.
+//! An expression on `LANG` or `DATATYPE` has one value for all terms of a type, so it is evaluated for one row of each.
 //!
 //! A term's encoding begins with its type. The shard reads that much where it lies in its dictionary, however long the text is.
 
 use hexad_model::{Id, Result};
+use hexad_plan::Var;
 use hexad_sparql::Expr;
 
 use super::Site;
@@ -17,7 +18,7 @@ const TYPES_MAX: usize = 64;
 /// A row's key, position and examples.
 const ROW_BYTES: usize = 32;
 
-/// A batch whose examples are being tested in its place.
+/// A batch whose examples are being evaluated in its place.
 pub(super) struct Represented {
     batch: Batch,
     /// For each row, the position of its example.
@@ -26,12 +27,12 @@ pub(super) struct Represented {
 }
 
 impl Represented {
-    /// Leaves only the examples in `batch`, if that is enough for the `filter`.
-    pub fn take(site: &dyn Site, filter: &Expr, batch: &mut Batch) -> Result<Option<Self>> {
+    /// Leaves only the examples in `batch`, if that is enough for `expr`.
+    pub fn take(site: &dyn Site, expr: &Expr, batch: &mut Batch) -> Result<Option<Self>> {
         if (batch.len as f64) < site.tuned(ROWS_MIN) || site.scope().shard == ENTRY {
             return Ok(None);
         }
-        let Some(ids) = filter.column_read_by_type().and_then(|var| batch.get(var)) else { return Ok(None) };
+        let Some(ids) = expr.column_read_by_type().and_then(|var| batch.get(var)) else { return Ok(None) };
         let (shard, mut grant) = (site.snapshot().shard(), site.grant());
         let is_here = |id: &&Id| id.is_stored() && shard.contains(id.bucket());
         if 4 * ids.iter().filter(is_here).count() < ids.len()
@@ -54,6 +55,11 @@ impl Represented {
         examples.iter_mut().for_each(|example| *example = rows.partition_point(|row| row < example) as u32);
         let chosen = batch.take(&rows);
         Ok(Some(Self { batch: std::mem::replace(batch, chosen), examples, _grant: grant }))
+    }
+
+    /// The rows, with `var` bound to the `values` of their examples.
+    pub fn bind(self, var: Var, values: &[Id]) -> Batch {
+        self.batch.bind([(var, self.examples.iter().map(|&example| values[example as usize]).collect())])
     }
 
     /// The rows whose examples have `passed`.

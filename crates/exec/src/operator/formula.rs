@@ -242,10 +242,12 @@ impl<'a> RowTest<'a> {
 struct Extend<'a> {
     site: &'a dyn Site,
     var: Var,
+    expr: &'a Expr,
     metered: Metered<'a>,
     reader: Reader,
     values: Values,
     batch: Batch,
+    represented: Option<Box<Represented>>,
     /// Whether it last broke off for ids, and not for text.
     needs_ids: bool,
     is_evaluated: bool,
@@ -254,7 +256,18 @@ struct Extend<'a> {
 pub(super) fn extend<'a>(site: &'a dyn Site, var: Var, expr: &'a Expr) -> Result<BoxOperator<'a>> {
     let (metered, reader) = (Metered::new(site, expr)?, Reader::new(expr.columns_needing_terms()));
     let (values, batch) = (Values::new(site), Batch::default());
-    Ok(Box::new(Extend { site, var, metered, reader, values, batch, needs_ids: false, is_evaluated: false }))
+    Ok(Box::new(Extend {
+        site,
+        var,
+        expr,
+        metered,
+        reader,
+        values,
+        batch,
+        represented: None,
+        needs_ids: false,
+        is_evaluated: false,
+    }))
 }
 
 impl Operator for Extend<'_> {
@@ -262,6 +275,7 @@ impl Operator for Extend<'_> {
         if self.batch.is_empty() {
             let Some(batch) = input.take() else { return Ok(input.lack()) };
             (self.batch, self.is_evaluated) = (batch, false);
+            self.represented = Represented::take(self.site, self.expr, &mut self.batch)?.map(Box::new);
         }
         self.needs_ids = false;
         if !self.is_evaluated
@@ -276,7 +290,10 @@ impl Operator for Extend<'_> {
         }
         (self.is_evaluated, self.needs_ids) = (true, true);
         Ok(match self.values.take() {
-            Continue(ids) => Step::Rows(std::mem::take(&mut self.batch).bind([(self.var, ids)])),
+            Continue(ids) => Step::Rows(match (std::mem::take(&mut self.batch), self.represented.take()) {
+                (_, Some(all)) => all.bind(self.var, &ids),
+                (batch, None) => batch.bind([(self.var, ids)]),
+            }),
             Break(step) => step,
         })
     }
