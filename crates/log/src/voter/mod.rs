@@ -63,6 +63,7 @@ pub(crate) use self::lost_members::declare_lost;
 use self::mending::Mending;
 use self::messages::{DiskHealth, News, SurveyReply};
 pub use self::oversize::refuse_oversized_entries;
+use self::pacing::Pacing;
 pub(crate) use self::quorum::allows_stand_ins;
 use self::removal::Removal;
 use self::replication::Syncs;
@@ -270,25 +271,25 @@ impl Voter {
         let mut ticks = tokio::time::interval(TICK);
         // A node that was frozen counts that as one tick, and so does not blame its leader for it.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut batch, mut held, mut next_round) = (Vec::new(), Vec::new(), Instant::now());
+        let (mut batch, mut held, mut pacing) = (Vec::new(), Vec::new(), Pacing::new(Instant::now()));
         loop {
             let stepped = tokio::select! {
                 biased;
                 _ = ticks.tick() => self.tick(),
                 _ = inputs.recv_many(&mut batch, INPUTS_PER_STEP) => {
-                    batch.drain(..).try_for_each(|input| self.take(input, &mut held))
+                    batch.drain(..).try_for_each(|input| self.take(input, &mut held, &mut pacing))
                 }
-                () = sleep_until(next_round), if !held.is_empty() => Ok(()),
+                () = sleep_until(pacing.due()), if !held.is_empty() => Ok(()),
             };
             if stepped.is_ok() {
                 self.retry_awaiting_room();
             }
             if stepped.is_ok()
                 && !held.is_empty()
-                && (Instant::now() >= next_round || held.len() >= INPUTS_MAX)
+                && (Instant::now() >= pacing.due() || held.len() >= INPUTS_MAX)
             {
                 held.drain(..).for_each(|request| self.append(request, Instant::now()));
-                next_round = Instant::now() + self.round_gap();
+                pacing.note_round(self.round_gap(), Instant::now());
             }
             if let Err(stop) = stepped.and_then(|()| self.advance().map_err(Stop::Failed)) {
                 return stop;
@@ -298,20 +299,23 @@ impl Voter {
 
     /// The least time between two rounds of records.
     fn round_gap(&self) -> Duration {
-        let shards = self.state.iter().flat_map(|state| state.layout.placement.shards());
-        let replicas: usize = shards.map(|shard| shard.replicas.len()).sum();
-        pacing::round_gap(replicas, self.shared.read_delay.get().map_or(Duration::ZERO, |delay| delay()))
+        let read_delay = self.shared.read_delay.get().map_or(Duration::ZERO, |delay| delay());
+        self.state.as_ref().map_or(Duration::ZERO, |it| pacing::round_gap(&it.layout.placement, read_delay))
     }
 
     /// Records go to `held`, for the next round.
-    fn take(&mut self, input: Input, held: &mut Vec<Request>) -> Result<(), Stop> {
+    fn take(&mut self, input: Input, held: &mut Vec<Request>, pacing: &mut Pacing) -> Result<(), Stop> {
         match input {
             Input::Raft { message, sender } => self.step(*message, sender),
             // It commits nothing. If it waited for a round, its write would then wait a whole gap for the next.
             Input::Append(request) if matches!(*request.append.record, Record::LookUpKey { .. }) => {
                 self.append(request, Instant::now())
             }
-            Input::Append(request) => held.push(request),
+            Input::Append(request) => {
+                let has_company = self.leader.as_ref().is_some_and(|it| !it.awaiting_zones.is_empty());
+                pacing.note_record(&request.append.record, has_company, Instant::now());
+                held.push(request)
+            }
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
             Input::Report(node, report, reply) => drop(reply.send(self.take_report(node, report))),

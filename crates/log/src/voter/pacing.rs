@@ -1,14 +1,28 @@
 //! Group commit: how long the leader gathers records between two rounds.
 //!
-//! Every replica hears of every round, whatever is in it. With a few hundred small writes a second, those messages
-//! cost more than the writes themselves. So a large cluster always commits in fewer and larger rounds, and a smaller
-//! one does while its reads wait for cores. Writers are slowed by that, and never refused. A record that comes after a
-//! quiet spell does not wait.
+//! A round costs each voter three syncs, and every replica hears of it, whatever is in it. With a hundred small writes
+//! a second, that is more than the writes themselves cost. So there are two reasons to wait:
+//!
+//! - The [least gap](round_gap) holds for all records. A large cluster always has one, and a smaller one does while
+//!   its reads wait for cores.
+//! - A stream of independent writes is [gathered](Pacing) for as long as that makes fewer rounds. Writers that each wait
+//!   for their last answer would only be slowed, so they are found out and left alone (journal/group-commit.md).
+//!
+//! Writers are slowed, and never refused. A record that comes after a quiet spell does not wait.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
+
+use hexad_model::{Member, Placement};
+use tokio::time::Instant;
+
+use crate::record::Record;
 
 const UNPACED_REPLICAS: usize = 48;
 const GAP_PER_REPLICA: Duration = Duration::from_micros(150);
+/// Replicas that have machines of their own hear of a round side by side. So only those that share one make a gap
+/// that is longer than [`GATHERING`].
+const GAP_PER_REPLICA_OF_A_HOST: Duration = Duration::from_micros(500);
 /// With few replicas the rounds cost little, so slowing them much would gain the reads nothing.
 const BUSY_GAP_PER_REPLICA_MAX: Duration = Duration::from_micros(1_500);
 /// Longer gaps were measured to gain the reads little more (journal/bugs/i1-fault-on-busy-cores.md).
@@ -18,9 +32,163 @@ const USUAL_READ_DELAY: Duration = Duration::from_millis(5);
 /// The gap is this many times the rest of their delay. That is measured in mid-query, and so is only a part of the whole.
 const GAP_PER_READ_DELAY: u32 = 4;
 
+/// The time between rounds while writes are gathered. It is a quarter of what a write may take.
+pub(super) const GATHERING: Duration = Duration::from_millis(25);
+/// A round costs little beside this many writes, or this many bytes of them, so it waits for no more.
+const GATHERED_WRITES_MAX: usize = 8;
+const GATHERED_BYTES_MAX: usize = 256 << 10;
+/// Each wait costs one credit, and one that pays earns this many. So gathering goes on if a third of the waits pay.
+const CREDIT_EARNED: u32 = 3;
+const CREDIT_MAX: u32 = 8;
+/// How long after the credit has run out gathering is tried again. Trials then cost writers under 3% of their time.
+const TRIAL_GAP: Duration = Duration::from_secs(3);
+
 /// The least time between two rounds, where short queries have lately waited `read_delay` for cores.
-pub(super) fn round_gap(replicas: usize, read_delay: Duration) -> Duration {
-    let for_size = GAP_PER_REPLICA * replicas.saturating_sub(UNPACED_REPLICAS) as u32;
+pub(super) fn round_gap(placement: &Placement, read_delay: Duration) -> Duration {
+    let replicas: usize = placement.shards().iter().map(|shard| shard.replicas.len()).sum();
+    let mut for_size = GAP_PER_REPLICA * replicas.saturating_sub(UNPACED_REPLICAS) as u32;
+    if for_size > GATHERING {
+        let hosts = BTreeSet::from_iter(placement.members().iter().map(Member::host)).len();
+        for_size = for_size.min(GATHERING.max(GAP_PER_REPLICA_OF_A_HOST * (replicas / hosts.max(1)) as u32));
+    }
     let for_reads = read_delay.saturating_sub(USUAL_READ_DELAY) * GAP_PER_READ_DELAY;
     for_size.max(for_reads.min(BUSY_GAP_PER_REPLICA_MAX * replicas as u32)).min(GAP_MAX)
+}
+
+/// Says when the next round is due.
+///
+/// A wait *pays* if a write joins another in its second half. Writers that wait for their answers all come back in the
+/// first half, and after that nobody comes.
+pub(super) struct Pacing {
+    last_round: Instant,
+    gap: Duration,
+    /// Writes are gathered while there is any.
+    credit: u32,
+    next_trial: Instant,
+    round: Round,
+}
+
+/// The records that are held for the next round.
+#[derive(Default)]
+struct Round {
+    records: usize,
+    bytes: usize,
+    is_urgent: bool,
+    has_waited: bool,
+    has_paid: bool,
+}
+
+impl Pacing {
+    pub fn new(now: Instant) -> Self {
+        Self { last_round: now, gap: Duration::ZERO, credit: 0, next_trial: now, round: Round::default() }
+    }
+
+    /// Notes that `record` is held. It `has_company` if another is still unanswered, as a lone writer's never is.
+    pub fn note_record(&mut self, record: &Record, has_company: bool, now: Instant) {
+        // The longer a write that has read something waits, the likelier it is to conflict.
+        let is_blind = matches!(record.without_author(), Record::Write(write) if write.reads.is_none());
+        let (round, waited) = (&mut self.round, now - self.last_round);
+        if is_blind && self.credit == 0 && (has_company || round.records > 0) && now >= self.next_trial {
+            self.credit = CREDIT_EARNED;
+        }
+        round.has_waited |= waited < GATHERING;
+        round.has_paid |= round.records > 0 && waited >= GATHERING / 2;
+        round.records += 1;
+        round.bytes += record.size_bytes();
+        round.is_urgent |= !is_blind || round.records >= GATHERED_WRITES_MAX || round.bytes >= GATHERED_BYTES_MAX;
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.credit > 0 && !self.round.is_urgent
+    }
+
+    /// When the records that are held should be proposed.
+    pub fn due(&self) -> Instant {
+        self.last_round + if self.is_gathering() { self.gap.max(GATHERING) } else { self.gap }
+    }
+
+    /// Notes that they have been. The next round comes after `gap` at the earliest.
+    pub fn note_round(&mut self, gap: Duration, now: Instant) {
+        if self.is_gathering() && self.round.has_waited {
+            self.credit = CREDIT_MAX.min(self.credit - 1 + CREDIT_EARNED * u32::from(self.round.has_paid));
+            self.next_trial = now + TRIAL_GAP;
+        }
+        (self.last_round, self.gap, self.round) = (now, gap, Round::default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_model::{Replica, Shard, ShardId};
+
+    use super::*;
+    use crate::record::{Reads, Write};
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// The rounds and the writes of a minute, and the longest wait in ms. A round is answered after 2 ms. `writers` send again
+    /// 1 to 3 ms after each answer, and another `record` comes whenever `comes` says so of the millisecond.
+    fn run(record: &Record, writers: u32, comes: impl Fn(u32) -> bool) -> (u32, u32, u32) {
+        let start = Instant::now();
+        let (mut pacing, mut returns, mut held) = (Pacing::new(start), Vec::from_iter(0..writers), Vec::new());
+        let (mut rounds, mut writes, mut longest, mut answered_at) = (0, 0, 0, 0);
+        for ms in 0..60_000 {
+            let now = start + MILLISECOND * ms;
+            for _ in 0..returns.extract_if(.., |at| *at == ms).count() + usize::from(comes(ms)) {
+                pacing.note_record(record, ms < answered_at, now);
+                held.push(ms);
+            }
+            if !held.is_empty() && now >= pacing.due() {
+                pacing.note_round(Duration::ZERO, now);
+                (rounds, answered_at, longest) = (rounds + 1, ms + 2, longest.max(ms - held[0]));
+                for _ in held.drain(..) {
+                    writes += 1;
+                    returns.extend((writers > 0).then_some(answered_at + 1 + writes % 3));
+                }
+            }
+        }
+        (rounds, writes, longest)
+    }
+
+    #[test]
+    fn a_stream_of_writes_takes_few_rounds_unless_they_have_read_something() {
+        let comes = |ms: u32| xxhash_rust::xxh3::xxh3_64(&ms.to_le_bytes()).is_multiple_of(10);
+        let (rounds, writes, longest) = run(&Record::Write(Write::default()), 0, comes);
+        assert!(rounds < writes / 2 && MILLISECOND * longest <= GATHERING, "{rounds} {writes} {longest}");
+        let reads = Some(Reads { snapshot: 1, patterns: Vec::new() });
+        assert_eq!(run(&Record::Write(Write { reads, ..Write::default() }), 0, comes), (writes, writes, 0));
+    }
+
+    #[test]
+    fn writers_that_wait_for_their_answers_keep_their_pace() {
+        for writers in [1, 2, 3, 7, 8, 32] {
+            let (_, writes, longest) = run(&Record::Write(Write::default()), writers, |_| false);
+            // A round of eight waits for its last writer.
+            let percent = if writers < 8 { 95 } else { 75 };
+            assert!(writes >= writers * 150 * percent, "{writers} writers made {writes} writes");
+            assert!(writers > 1 || longest == 0);
+        }
+    }
+
+    #[test]
+    fn only_replicas_that_share_machines_make_long_gaps() {
+        let gap = |nodes: u32, nodes_per_host: u32| {
+            let member = |id| Member {
+                id,
+                zone: "a".into(),
+                peer_address: format!("machine{}:{id}", id / nodes_per_host),
+                http: String::new(),
+                voter: false,
+                memory_bytes: 256 << 20,
+            };
+            let (width, serving) = (4096 / nodes as u16, true);
+            let shard = |node: u32| Shard {
+                id: ShardId { start: node as u16 * width, end: (node as u16 + 1) * width },
+                replicas: vec![Replica { node, serving }],
+            };
+            let placement = Placement::new((0..nodes).map(member).collect(), (0..nodes).map(shard).collect());
+            round_gap(&placement, Duration::ZERO)
+        };
+        assert_eq!([gap(32, 1), gap(512, 1), gap(512, 128)], [Duration::ZERO, GATHERING, GAP_MAX]);
+    }
 }

@@ -13,8 +13,8 @@ use crate::storage::{HardState, Store, read_commit_index};
 const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 /// After each read, of at most about 256 KiB. That makes 4 MiB a second.
 const SCRUB_PAUSE: Duration = Duration::from_micros(62_500);
-/// A log that has committed nothing for this long is idle.
-const IDLE_AFTER: Duration = Duration::from_millis(20);
+/// A log that has committed nothing for this long is idle, and not merely between two rounds.
+const IDLE_AFTER: Duration = super::pacing::GATHERING.saturating_mul(2);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
 /// Reads the whole log over and over. The store remembers any damage, and the voter looks at every tick.
