@@ -92,7 +92,7 @@ fn find_candidates(
             inputs.push(Box::new(Input::new(&rest)));
         }
     }
-    for entries in view.memtables().map(|memtable| &memtable.indexes[ORDER as usize]) {
+    for entries in view.memtables().map(|memtable| memtable.index(ORDER)) {
         inputs.push(Box::new(&entries[entries.partition_point(|entry| entry.columns < start)..]));
     }
 

@@ -152,7 +152,7 @@ impl ShardStore {
         mut finish: impl FnMut(u64, W, Option<RunFilter>) -> Result<()>,
     ) -> Result<()> {
         for order in Order::ALL {
-            let inputs = memtables.iter().map(|memtable| &*memtable.indexes[order as usize]).collect();
+            let inputs = memtables.iter().map(|memtable| memtable.index(order)).collect();
             self.write_index(order, inputs, &create, &mut finish)?;
         }
         write_dictionary(
@@ -206,7 +206,7 @@ impl ShardStore {
             sink.finish().map(|()| added.push(NewPiece { number, filter, buckets: None }))
         };
         let result = Order::ALL.into_iter().try_for_each(|order| {
-            let entries = sorted_entries(commit, changes, order);
+            let entries = sorted_entries(&[(commit, changes)], order);
             self.write_index(order, vec![&entries], || self.create_run(), &mut finish)
         });
         let terms = changes.term_ids.iter().zip(changes.terms.iter()).map(|(&id, term)| (commit, id, term));

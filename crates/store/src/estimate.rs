@@ -59,7 +59,7 @@ pub(crate) fn estimate_between(
         add(in_run(run, prefix_len, bounds.as_ref())?);
     }
     for memtable in view.memtables().filter(|memtable| may_have(&memtable.filters[order as usize])) {
-        let entries = &memtable.indexes[order as usize];
+        let entries = memtable.index(order);
         let [start, end] =
             [low, high].map(|key| entries.partition_point(|entry| precedes(&entry.key(), &key)));
         add(in_memtable(&entries[start..end], prefix_len));
@@ -137,7 +137,7 @@ pub(crate) fn heavy_objects(layers: &Layers, at_least: u64) -> Vec<(Id, u64)> {
         }
     }
     for memtable in &layers.memtables {
-        for group in memtable.indexes[Order::Ops as usize].chunk_by(|a, b| a.columns[0] == b.columns[0]) {
+        for group in memtable.index(Order::Ops).chunk_by(|a, b| a.columns[0] == b.columns[0]) {
             let entries = group.iter().filter(|entry| entry.is_insert()).count() as u64;
             let object = Id(group[0].columns[0]);
             if entries > 1 || counts.contains_key(&object) {

@@ -51,9 +51,7 @@ impl Snapshot {
                 && entry.is_insert()
                 && !view.clears.hide(entry, &mut None)
         };
-        for entry in
-            view.memtables().flat_map(|memtable| &memtable.indexes[Order::Spo as usize]).filter(is_wanted)
-        {
+        for entry in view.memtables().flat_map(|memtable| memtable.index(Order::Spo)).filter(is_wanted) {
             let pair = (entry.graph(), Id(entry.columns[0]));
             if pairs.last() != Some(&pair) {
                 count += 1;

@@ -1,12 +1,16 @@
 //! Recent commits, in memory, as plain sorted arrays.
 //!
-//! A memtable never changes, so readers take no lock. Each commit makes a new one, and neighbours of like size
-//! are merged, which keeps their number logarithmic.
+//! A memtable never changes, so readers take no lock. The commits that arrive together make a new one, and neighbours
+//! of like size are merged, which keeps their number logarithmic.
+//!
+//! SOP and OSP are seldom read, so they are not merged. They are derived from SPO and OPS for their first reader,
+//! which is mostly the flush. Their memory is reserved all the same.
 
+use std::borrow::Borrow;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use hexad_model::{Commit, Id, Order, ShardChanges, Side, TermList, TermRef};
+use hexad_model::{Commit, Id, Order, ShardChanges, TermList, TermRef};
 use hexad_runtime::{Memory, Pool, Reservation};
 
 use crate::entry::Entry;
@@ -17,9 +21,12 @@ use crate::gauge::{Gauge, Share};
 /// At most, on average over the orderings.
 const FILTER_BYTES_PER_ENTRY: usize = 2;
 
+/// The orderings that a memtable has from the start.
+const MERGED_ORDERS: [Order; 4] = [Order::Spo, Order::Pso, Order::Ops, Order::Pos];
+
 pub(crate) struct Memtable {
     pub first_commit: Commit,
-    pub indexes: [Vec<Entry>; 6],
+    indexes: [OnceLock<Vec<Entry>>; 6],
     pub filters: [Filter; 6],
     pub terms: MemtableTerms,
     charge: Reservation,
@@ -48,38 +55,38 @@ impl Memtable {
             + size_of::<Self>()
     }
 
-    /// `charge` covers [`Memtable::bytes_for`].
-    pub fn new(commit: Commit, changes: &ShardChanges, charge: Reservation) -> Self {
-        let mut indexes: [Vec<Entry>; 6] = Default::default();
-        for side in Side::BOTH {
-            let (sorted_order, derived_orders) = match side {
-                Side::Subject => (Order::Spo, [Order::Sop, Order::Pso]),
-                Side::Object => (Order::Ops, [Order::Osp, Order::Pos]),
-            };
-            let sorted = sorted_entries(commit, changes, sorted_order);
-            // Each of the other two orderings swaps two neighbouring columns, which leaves far less to sort.
-            let swapped = |column: usize| {
-                let mut entries = sorted.clone();
-                entries.iter_mut().for_each(|entry| entry.columns.swap(column, column + 1));
-                entries
-            };
-            let (mut by_first, mut by_predicate) = (swapped(1), swapped(0));
-            for same_first in by_first.chunk_by_mut(|a, b| a.columns[0] == b.columns[0]) {
+    /// Of one or more `commits`, oldest first. `charge` covers [`Memtable::bytes_for`] each.
+    pub fn new(commits: &[(Commit, &ShardChanges)], charge: Reservation) -> Self {
+        let mut memtable = Self::without_entries(commits[0].0, MemtableTerms::new(commits), charge);
+        for (order, by_predicate) in [(Order::Spo, Order::Pso), (Order::Ops, Order::Pos)] {
+            let sorted = sorted_entries(commits, order);
+            let mut derived = swapped::<0>(&sorted);
+            derived.sort_by_key(|entry| entry.columns[0]);
+            for (order, entries) in [(order, sorted), (by_predicate, derived)] {
+                memtable.filters[order as usize] = Filter::of(order, &entries);
+                memtable.indexes[order as usize] = entries.into();
+            }
+        }
+        memtable
+    }
+
+    fn without_entries(first_commit: Commit, terms: MemtableTerms, charge: Reservation) -> Self {
+        let filters = Order::ALL.map(|_| Filter::new(0));
+        Self { first_commit, indexes: Default::default(), filters, terms, charge, _share: None }
+    }
+
+    /// Its entries in one ordering.
+    #[inline]
+    pub fn index(&self, order: Order) -> &[Entry] {
+        self.indexes[order as usize].get_or_init(|| {
+            assert!(!MERGED_ORDERS.contains(&order));
+            let mut entries =
+                swapped::<1>(self.index(if order == Order::Sop { Order::Spo } else { Order::Ops }));
+            for same_first in entries.chunk_by_mut(|a, b| a.columns[0] == b.columns[0]) {
                 same_first.sort_by_key(|entry| entry.columns[1]);
             }
-            by_predicate.sort_by_key(|entry| entry.columns[0]);
-            indexes[sorted_order as usize] = sorted;
-            indexes[derived_orders[0] as usize] = by_first;
-            indexes[derived_orders[1] as usize] = by_predicate;
-        }
-        Self {
-            first_commit: commit,
-            filters: Order::ALL.map(|order| Filter::of(order, &indexes[order as usize])),
-            indexes,
-            terms: MemtableTerms::new(commit, &changes.term_ids, &changes.terms),
-            charge,
-            _share: None,
-        }
+            entries
+        })
     }
 
     /// Has it count towards `gauge` for as long as anybody keeps it.
@@ -98,43 +105,55 @@ impl Memtable {
         let newest_first = || newer.iter().rev().map(Arc::as_ref).chain([older]);
         // Only the last merge of each part is kept, so the others need no filter, and stay in the processor's cache.
         let terms = merge_all(newest_first().map(|it| &it.terms), MemtableTerms::merge);
-        let mut filters = Order::ALL.map(|_| Filter::new(0));
-        let indexes = Order::ALL.map(|order| {
-            let lists = newest_first().map(|it| &it.indexes[order as usize]);
+        let mut memtable = Self::without_entries(older.first_commit, terms, charge);
+        for order in MERGED_ORDERS {
+            let lists = newest_first().map(|it| it.index(order));
             let merged = merge_all(lists, |older, newer| merge(older, newer, Entry::is_before));
-            let (filter, old_filter) = (&mut filters[order as usize], &older.filters[order as usize]);
+            let (filter, old_filter) =
+                (&mut memtable.filters[order as usize], &older.filters[order as usize]);
             if old_filter.size_bytes() < Filter::bytes_for(order, [merged.len(); 3]) {
                 *filter = Filter::of(order, &merged);
             } else {
                 *filter = old_filter.clone();
-                newer.iter().for_each(|it| filter.add(order, &it.indexes[order as usize]));
+                newer.iter().for_each(|it| filter.add(order, it.index(order)));
             }
-            merged
-        });
-        Some(Self { first_commit: older.first_commit, filters, indexes, terms, charge, _share: None })
+            memtable.indexes[order as usize] = merged.into();
+        }
+        Some(memtable)
     }
 }
 
-/// Merges two or more parts. They come newest first, which is smallest first.
-fn merge_all<'a, T: 'a>(mut parts: impl Iterator<Item = &'a T>, merge_two: impl Fn(&T, &T) -> T) -> T {
-    let (newest, older) = parts.next().zip(parts.next()).expect("a merge has two inputs");
-    parts.fold(merge_two(older, newest), |newer, older| merge_two(older, &newer))
+/// The entries with a column and the next one swapped. That leaves far less to sort than starting afresh would.
+fn swapped<const COLUMN: usize>(entries: &[Entry]) -> Vec<Entry> {
+    let swap = |&(mut entry): &Entry| {
+        entry.columns.swap(COLUMN, COLUMN + 1);
+        entry
+    };
+    entries.iter().map(swap).collect()
 }
 
-/// What a commit adds to one ordering.
-pub(crate) fn sorted_entries(commit: Commit, changes: &ShardChanges, order: Order) -> Vec<Entry> {
+/// Merges two or more parts. They come newest first, which is smallest first.
+fn merge_all<'a, T: ?Sized + 'a, Merged: Borrow<T>>(
+    mut parts: impl Iterator<Item = &'a T>,
+    merge_two: impl Fn(&T, &T) -> Merged,
+) -> Merged {
+    let (newest, older) = parts.next().zip(parts.next()).expect("a merge has two inputs");
+    parts.fold(merge_two(older, newest), |newer, older| merge_two(older, newer.borrow()))
+}
+
+/// What `commits` add to one ordering.
+pub(crate) fn sorted_entries(commits: &[(Commit, &ShardChanges)], order: Order) -> Vec<Entry> {
     let changed = || {
-        let deletes = changes.deletes.iter().map(|change| (change, false));
-        let inserts = changes.inserts.iter().map(|change| (change, true));
-        deletes.chain(inserts).filter(|((side, _), _)| *side == order.side())
+        let lists = commits.iter().flat_map(|&(at, it)| [(at, &it.deletes, false), (at, &it.inserts, true)]);
+        lists.flat_map(|(commit, quads, is_insert)| {
+            let of_side = quads.iter().filter(move |(side, _)| *side == order.side());
+            of_side.map(move |&(_, quad)| Entry::new(order.key(quad).map(|id| id.0), commit, is_insert))
+        })
     };
     let mut sorted = Vec::with_capacity(changed().count());
-    sorted.extend(
-        changed()
-            .map(|(&(_, quad), is_insert)| Entry::new(order.key(quad).map(|id| id.0), commit, is_insert)),
-    );
+    changed().for_each(|entry| sorted.push(entry));
     sorted.sort_unstable_by(Entry::order);
-    sorted.dedup_by_key(|entry| entry.columns);
+    sorted.dedup_by(|a, b| a.is_of_same_quad(b) && a.commit() == b.commit());
     sorted
 }
 
@@ -155,13 +174,21 @@ fn merge<T: Copy>(mut older: &[T], newer: &[T], is_before: impl Fn(&T, &T) -> bo
 }
 
 impl MemtableTerms {
-    fn new(commit: Commit, ids: &[Id], terms: &TermList) -> Self {
+    fn new(changes: &[(Commit, &ShardChanges)]) -> Self {
+        let ids = Vec::from_iter(changes.iter().map(|(_, it)| &*it.term_ids)).concat();
+        let new_terms = || changes.iter().flat_map(|(_, it)| it.terms.iter());
+        let (mut terms, mut commits) = (TermList::default(), Vec::with_capacity(ids.len()));
+        terms.reserve(ids.len(), new_terms().map(|term| term.encoded().len()).sum());
+        new_terms().for_each(|term| terms.push(term));
+        for (commit, changes) in changes {
+            commits.resize(commits.len() + changes.term_ids.len(), *commit);
+        }
         let mut by_id: Vec<_> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
         let hashes = ids.iter().zip(terms.iter()).map(|(id, term)| hash_key(id.bucket(), term.stable_hash()));
         let mut by_hash: Vec<_> = hashes.zip(0..).collect();
         by_id.sort_unstable();
         by_hash.sort_unstable();
-        Self { terms: terms.clone(), ids: ids.to_vec(), commits: vec![commit; ids.len()], by_id, by_hash }
+        Self { terms, ids, commits, by_id, by_hash }
     }
 
     fn merge(older: &Self, newer: &Self) -> Self {

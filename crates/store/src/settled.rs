@@ -89,7 +89,7 @@ impl View {
         let [first, second] = prefix.map(|id| id.0);
         (0..self.memtable_count()).map(move |index| {
             let (memtable, at) = self.memtable(index);
-            let entries = &memtable.indexes[order as usize];
+            let entries = memtable.index(order);
             let rest =
                 &entries[entries.partition_point(|entry| precedes(&entry.key(), &[first, second, 0]))..];
             (&rest[..gallop(rest, |entry| entry.columns[..2] == [first, second])], at)

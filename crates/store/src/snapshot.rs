@@ -105,7 +105,7 @@ impl Snapshot {
         view.clears.add(commit, &changes.clears);
         let mut charge = view.memory.empty(Pool::Query);
         charge.force_grow(Self::overlay_bytes(changes));
-        view.overlays.push(Arc::new(Memtable::new(commit, changes, charge)));
+        view.overlays.push(Arc::new(Memtable::new(&[(commit, changes)], charge)));
         Self(Arc::new(view))
     }
 
@@ -244,7 +244,7 @@ impl Snapshot {
         for run in self.0.runs().index(Order::Pso) {
             graphs.extend(run.summary.graphs.as_ref()?.iter().map(|(graph, _)| *graph));
         }
-        for entry in self.0.memtables().flat_map(|memtable| &memtable.indexes[Order::Pso as usize]) {
+        for entry in self.0.memtables().flat_map(|memtable| memtable.index(Order::Pso)) {
             graphs.insert(entry.graph());
         }
         graphs.remove(&Id::DEFAULT_GRAPH);

@@ -282,18 +282,36 @@ impl ShardStore {
                 return self.write_through(commit, changes);
             }
         }
-        let memtable = Memtable::new(commit, changes, charge).counted_in(self.cache.memtable_bytes());
+        self.add_memtable(&[(commit, changes)], charge);
+        Ok(())
+    }
+
+    /// Makes `commits`, which are the next ones and oldest first, visible as one memtable. That saves merging theirs.
+    /// It does nothing if there is any obstacle, which [`Self::apply`] then deals with.
+    pub fn try_apply_together(&self, commits: &[(Commit, &ShardChanges)]) {
+        let _applying = self.applying.lock();
+        let bytes = commits.iter().map(|(_, changes)| Memtable::bytes_for(changes)).sum();
+        if commits.first().is_some_and(|(first, _)| *first > self.applied())
+            && commits.iter().all(|(_, changes)| !changes.is_empty() && self.check_terms(changes).is_ok())
+            && let Some(charge) = self.memory.try_reserve(Pool::Memtable, bytes)
+        {
+            self.add_memtable(commits, charge);
+        }
+    }
+
+    /// The caller holds `applying`.
+    fn add_memtable(&self, commits: &[(Commit, &ShardChanges)], charge: Reservation) {
+        let memtable = Memtable::new(commits, charge).counted_in(self.cache.memtable_bytes());
         let arranging = self.arranging.lock();
         let mut clears = self.layers().clears.clone();
-        clears.add(commit, &changes.clears);
+        commits.iter().for_each(|(commit, changes)| clears.add(*commit, &changes.clears));
         self.change_layers(|layers, state| {
             layers.memtables.push(memtable);
             layers.clears = clears;
-            state.applied = state.applied.max(commit);
+            state.applied = state.applied.max(commits[commits.len() - 1].0);
         });
         drop(arranging);
         self.merge_memtables();
-        Ok(())
     }
 
     /// A wrong id that reached a memtable would make every flush fail.
@@ -409,8 +427,7 @@ impl ShardStore {
     pub fn stats(&self) -> Stats {
         let layers = self.layers();
         let runs = &layers.runs;
-        let in_memtables =
-            layers.memtables.iter().map(|memtable| memtable.indexes[Order::Spo as usize].len() as u64);
+        let in_memtables = layers.memtables.iter().map(|memtable| memtable.index(Order::Spo).len() as u64);
         let terms_in_memtables = layers.memtables.iter().map(|memtable| memtable.terms.len() as u64);
         Stats {
             entries: runs.index(Order::Spo).iter().map(|run| run.summary.entries).chain(in_memtables).sum(),

@@ -28,7 +28,7 @@ impl ShardStore {
                 .any(|entry| entry.commit() > after && matches(Order::Spo.quad(entry.columns.map(Id))))
         };
         let mut is_touched = layers.clears.iter().any(|(commit, target)| commit > after && may_be_in(target))
-            || layers.memtables.iter().any(|memtable| has_match(&memtable.indexes[Order::Spo as usize]));
+            || layers.memtables.iter().any(|memtable| has_match(memtable.index(Order::Spo)));
         for piece in layers.runs.index(Order::Spo).iter().flat_map(|run| &run.pieces) {
             let has_graph =
                 |graphs: &Vec<(Id, u64)>| graphs.iter().any(|&(it, _)| may_be_in(GraphTarget::One(it)));

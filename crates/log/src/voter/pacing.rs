@@ -95,7 +95,8 @@ impl Pacing {
         round.has_paid |= round.records > 0 && waited >= GATHERING / 2;
         round.records += 1;
         round.bytes += record.size_bytes();
-        round.is_urgent |= !is_blind || round.records >= GATHERED_WRITES_MAX || round.bytes >= GATHERED_BYTES_MAX;
+        round.is_urgent |=
+            !is_blind || round.records >= GATHERED_WRITES_MAX || round.bytes >= GATHERED_BYTES_MAX;
     }
 
     fn is_gathering(&self) -> bool {
@@ -130,7 +131,8 @@ mod tests {
     /// 1 to 3 ms after each answer, and another `record` comes whenever `comes` says so of the millisecond.
     fn run(record: &Record, writers: u32, comes: impl Fn(u32) -> bool) -> (u32, u32, u32) {
         let start = Instant::now();
-        let (mut pacing, mut returns, mut held) = (Pacing::new(start), Vec::from_iter(0..writers), Vec::new());
+        let (mut pacing, mut returns, mut held) =
+            (Pacing::new(start), Vec::from_iter(0..writers), Vec::new());
         let (mut rounds, mut writes, mut longest, mut answered_at) = (0, 0, 0, 0);
         for ms in 0..60_000 {
             let now = start + MILLISECOND * ms;

@@ -200,9 +200,12 @@ pub(crate) fn apply_tick(store: &ShardStore, tick: &Tick) -> Applied {
 
 fn apply_through(store: &ShardStore, tick: &Tick, through: Commit) -> Applied {
     store.note_lineage(&tick.terms, tick.layout_version);
-    for (commit, event) in
-        tick.events.iter().filter(|(commit, _)| *commit > store.applied() && *commit <= through)
-    {
+    let lacking = || tick.events.iter().filter(|(commit, _)| *commit > store.applied() && *commit <= through);
+    store.try_apply_together(&Vec::from_iter(lacking().map_while(|(commit, event)| match event {
+        ShardEvent::Changes(changes) => Some((*commit, changes)),
+        _ => None,
+    })));
+    for (commit, event) in lacking() {
         let applied = match event {
             ShardEvent::Changes(changes) => store.apply(*commit, changes),
             ShardEvent::Adopt { load, files, clears } => {

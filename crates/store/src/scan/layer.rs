@@ -128,7 +128,7 @@ impl Layer {
             }
             Search::Memtable(search) => {
                 let (memtable, at) = request.view.memtable(search.index);
-                Source::Memtable(&memtable.indexes[request.order as usize], at)
+                Source::Memtable(memtable.index(request.order), at)
             }
         }
     }

@@ -171,7 +171,7 @@ impl MemtableSearch {
 
     /// Fills the empty `hits`, which stay empty at the end. Keys and entries each gallop to the other's next.
     pub fn find(&mut self, request: &Request, keys: &[[Id; 3]], hits: &mut Vec<Hit>) {
-        let mut entries = &request.view.memtable(self.index).0.indexes[request.order as usize][..];
+        let mut entries = request.view.memtable(self.index).0.index(request.order);
         if let Some(bounds) = &request.bounds {
             entries = &entries[..entries.partition_point(|entry| precedes(&entry.key(), &bounds.end))];
         }

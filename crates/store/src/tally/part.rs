@@ -43,7 +43,7 @@ impl<'a> Part<'a> {
         let wanted =
             memtables.iter().enumerate().filter(|(index, it)| is_wanted(it.first_commit, last_of(*index)));
         for memtable in wanted.map(|(_, memtable)| memtable).chain(&view.overlays) {
-            parts.extend(Self::of_entries(&memtable.indexes[order as usize], keys));
+            parts.extend(Self::of_entries(memtable.index(order), keys));
         }
         parts.retain(|part| part.len() > 0);
         Ok(parts)
