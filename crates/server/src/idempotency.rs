@@ -54,13 +54,16 @@ impl ClientKey {
     pub fn look_up(server: &Server, head: &Parts, deadline: Instant) -> Self {
         let start = |name: String| {
             let SentAfter(commit) = *head.extensions.get().expect("the listener dates every request");
-            let (log, asked) = (server.node.log().clone(), name.clone());
+            let (node, asked) = (server.node.clone(), name.clone());
             let is_new = head.headers.get(NEW_KEY_HEADER).is_some_and(|value| value == "true");
             let state = async move {
-                match is_new {
+                let (log, began) = (node.log(), Instant::now());
+                let state = match is_new {
                     true => log.look_up_new_key(&asked, commit, deadline).await,
                     false => log.look_up_key(&asked, commit, deadline).await,
-                }
+                };
+                node.write_steps.note("key", began);
+                state
             };
             LookUp { name, log: server.node.log().clone(), state: server.node.env().tasks.spawn(state) }
         };

@@ -135,7 +135,7 @@ impl Server {
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,
             limits: limits::Limits::default(),
             running: running::Running::default(),
-            metrics: metrics::Metrics::new(),
+            metrics: metrics::Metrics::new(&node),
             cluster_report: reports::SharedReport::new(),
             draining: stop,
             settings,

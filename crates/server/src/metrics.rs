@@ -8,7 +8,7 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use hexad_node::{NodeState, ReplicaState};
+use hexad_node::{Node, NodeState, ReplicaState};
 use hexad_runtime::Pool;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
@@ -27,11 +27,12 @@ pub struct Metrics {
     responses: IntCounterVec,
     jobs: IntCounterVec,
     durations: HistogramVec,
+    write_steps: HistogramVec,
     pub sent_bytes: IntCounter,
 }
 
 impl Metrics {
-    pub fn new() -> Self {
+    pub fn new(node: &Node) -> Self {
         let counter =
             |name, help, labels| IntCounterVec::new(Opts::new(name, help), labels).expect(WELL_FORMED);
         let durations = HistogramOpts::new("hexad_request_duration_seconds", "From arrival to the last row.");
@@ -40,8 +41,16 @@ impl Metrics {
         for status in ["429", "500", "503", "504"] {
             responses.with_label_values(&[status]);
         }
+        let steps =
+            HistogramOpts::new("hexad_write_step_seconds", "What writes that entered here waited for.");
+        let write_steps =
+            HistogramVec::new(steps.buckets(DURATION_BUCKETS_SECONDS.into()), &["step"]).expect(WELL_FORMED);
+        let observed = write_steps.clone();
+        node.write_steps
+            .observe_with(move |step, time| observed.with_label_values(&[step]).observe(time.as_secs_f64()));
         Self {
             responses,
+            write_steps,
             jobs: counter("hexad_requests_total", "Queries and updates that were run.", &["kind", "status"]),
             durations: HistogramVec::new(durations.buckets(DURATION_BUCKETS_SECONDS.into()), &["kind"])
                 .expect(WELL_FORMED),
@@ -67,9 +76,17 @@ pub async fn scrape(
     Extension(client): Extension<Client>,
 ) -> Result<Response, Problem> {
     client.require_all_graphs("metrics show the size of the store and its traffic")?;
-    let Metrics { responses, jobs, durations, sent_bytes } = &server.metrics;
-    let mut page =
-        Page([responses.collect(), jobs.collect(), durations.collect(), sent_bytes.collect()].concat());
+    let Metrics { responses, jobs, durations, write_steps, sent_bytes } = &server.metrics;
+    let mut page = Page(
+        [
+            responses.collect(),
+            jobs.collect(),
+            durations.collect(),
+            write_steps.collect(),
+            sent_bytes.collect(),
+        ]
+        .concat(),
+    );
     add_node(&mut page, &server);
     add_resources(&mut page, &server);
     page.0.retain(|family| !family.get_metric().is_empty());

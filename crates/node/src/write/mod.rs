@@ -11,6 +11,7 @@ mod cache;
 mod dictionary;
 mod large;
 mod request;
+mod steps;
 
 use std::collections::BTreeMap;
 
@@ -24,6 +25,7 @@ pub(crate) use self::dictionary::Dictionary;
 use self::dictionary::Found;
 pub use self::large::{Part, Spool, StagedWrite, Step};
 pub use self::request::{Placeholders, WriteRequest};
+pub use self::steps::WriteSteps;
 use crate::Node;
 
 /// A write whose look-up has gone stale this often has its new terms numbered in parts, and into this many.
@@ -59,16 +61,23 @@ impl Node {
         let (mut at_least, mut stale_look_ups) = (0, 0);
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
+            let began = Instant::now();
             let mut found = self.dictionary.look_up(request, at_least).await?;
+            self.write_steps.note("terms", began);
             if stale_look_ups >= STALE_LOOK_UPS_MAX {
                 self.number_in_parts(request, &mut found, stale_look_ups).await?;
             }
             // Only once: the pause itself may be what makes the look-up stale.
             if at_least == 0 && !found.pause.is_zero() {
-                sleep(found.pause.min(request.deadline.saturating_duration_since(Instant::now()) / 2)).await;
+                let began = Instant::now();
+                sleep(found.pause.min(request.deadline.saturating_duration_since(began) / 2)).await;
+                self.write_steps.note("pause", began);
             }
             let record = self.with_author(record(request, &found), request.author.clone(), Some(Vec::new()));
-            match self.log().append(record, request.deadline).await? {
+            let began = Instant::now();
+            let outcome = self.log().append(record, request.deadline).await?;
+            self.write_steps.note("log", began);
+            match outcome {
                 Outcome::Committed { commit, ids: numbered } => {
                     return Ok((commit, self.dictionary.remember(terms, found, numbered)));
                 }

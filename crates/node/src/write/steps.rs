@@ -1,0 +1,23 @@
+//! Where the time of a write goes, for whoever keeps the node's metrics.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+type Observer = Box<dyn Fn(&'static str, Duration) + Send + Sync>;
+
+#[derive(Default)]
+pub struct WriteSteps(OnceLock<Observer>);
+
+impl WriteSteps {
+    /// Has `observer` told the name and the duration of every step. Only the first call counts.
+    pub fn observe_with(&self, observer: impl Fn(&'static str, Duration) + Send + Sync + 'static) {
+        self.0.get_or_init(|| Box::new(observer));
+    }
+
+    /// Notes that `step` has just ended.
+    pub fn note(&self, step: &'static str, began: Instant) {
+        self.0.get().inspect(|observer| observer(step, began.elapsed()));
+    }
+}
