@@ -132,9 +132,8 @@ impl History {
         terms.into_iter().map(|(term, id)| (id, term)).collect()
     }
 
-    /// Errors are left to the caller, which crashes the store if it has armed a fault.
-    fn commit(&mut self, is_bulk: bool) -> hexad_model::Result<()> {
-        let commit = self.store.applied() + self.random.random_range(1..3);
+    /// Makes up the changes of `commit`, and enters them in the model.
+    fn draw_commit(&mut self, commit: Commit, is_bulk: bool) -> (ShardChanges, Vec<(Id, Term)>) {
         let (mut changes, mut terms) = (self.changes(), self.draw_terms());
         let cleared_graph = (is_bulk && self.replaces_graphs).then(|| GraphTarget::One(self.quad().1.graph));
         if is_bulk {
@@ -151,9 +150,29 @@ impl History {
         for (id, term) in &terms {
             self.terms.entry(term.clone()).or_insert((*id, commit));
         }
+        (changes, terms)
+    }
+
+    /// Returns whether the store took the commits in one go.
+    fn commit_together(&mut self) -> bool {
+        let (first, count) = (self.store.applied() + 1, self.random.random_range(2..6));
+        let drawn = Vec::from_iter((first..first + count).map(|commit| self.draw_commit(commit, false).0));
+        let commits = Vec::from_iter((first..).zip(&drawn));
+        self.store.try_apply_together(&commits);
+        let applied_count = self.store.applied() + 1 - first;
+        assert!(applied_count == 0 || applied_count == count);
+        commits.iter().for_each(|(commit, changes)| self.store.apply(*commit, changes).unwrap());
+        applied_count > 0
+    }
+
+    /// Errors are left to the caller, which crashes the store if it has armed a fault.
+    fn commit(&mut self, is_bulk: bool) -> hexad_model::Result<()> {
+        let commit = self.store.applied() + self.random.random_range(1..3);
+        let (changes, terms) = self.draw_commit(commit, is_bulk);
         if !is_bulk {
             return self.store.apply(commit, &changes);
         }
+        let cleared_graph = changes.clears.first().copied();
         let mut quads = Quads::default();
         quads.apply(&changes);
         let files = stage(&self.env, &quads, &terms);
@@ -437,6 +456,22 @@ fn every_snapshot_of_every_history_is_exact() {
             (0..STEPS).for_each(|_| history.step());
         });
     }
+}
+
+#[test]
+fn commits_that_are_applied_together_keep_their_own_snapshots() {
+    let mut taken_together = 0;
+    for seed in 7000..7016 {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let mut history = History::new(world, seed);
+            for _ in 0..STEPS / 4 {
+                taken_together += usize::from(history.commit_together());
+                history.step();
+            }
+        });
+    }
+    assert!(taken_together > 100, "{taken_together}");
 }
 
 #[test]
