@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use hexad_log::Log;
 use hexad_model::{Bucket, Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId, TermList};
-use hexad_runtime::{Env, Message, TrafficClass};
+use hexad_runtime::{Env, Message, Network, TrafficClass};
 use hexad_scheduler::Peers;
 use hexad_scheduler::tuning::{TIMEOUT_MIN, UNAVAILABLE_AFTER};
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::WriteRequest;
 use super::cache::TermCache;
+use super::stragglers::Stragglers;
 use crate::Replicas;
 
 /// With more shards than this, look-ups go through relays.
@@ -84,9 +85,12 @@ struct Part {
 pub(crate) struct Dictionary {
     node: NodeId,
     zone: String,
+    net: Network,
     log: Log,
     peers: Peers,
     cache: TermCache,
+    slow_replicas: Stragglers,
+    slow_relays: Stragglers,
     /// When each shard last took a write without asking for a pause.
     all_clear: Mutex<FxHashMap<ShardId, Instant>>,
 }
@@ -100,9 +104,12 @@ impl Dictionary {
         let dictionary = Arc::new(Self {
             node: env.node,
             zone: zone.to_owned(),
+            net: env.net.clone(),
             log: log.clone(),
             peers: peers.clone(),
             cache: TermCache::new(&env.memory),
+            slow_replicas: Stragglers::default(),
+            slow_relays: Stragglers::default(),
             all_clear: Mutex::default(),
         });
         let relay = dictionary.clone();
@@ -167,7 +174,9 @@ impl Dictionary {
             let request =
                 LookUp { shard: shard.id, at_least: question.at_least, terms: part.terms(question) };
             let replicas = self.peers.preferred_replicas(placement, shard, &self.zone);
-            let reply = self.peers.first_answer(&replicas, request.clone(), part.work()).await;
+            let usual = self.peers.first_answer(&replicas, request.clone(), part.work());
+            let spare = self.ask_second(&replicas, &request);
+            let reply = self.slow_replicas.race(placement.shards().len(), part.work(), usual, spare).await;
             let reply =
                 reply.map_err(|failures| self.all_failed(&format!("shard {}", shard.id), failures))?;
             let reply = self.second_opinion(&replicas, request, part.work(), reply).await;
@@ -179,6 +188,15 @@ impl Dictionary {
             Ok::<_, Error>((part, reply))
         });
         Ok(self.gather(question, found, try_join_all(calls).await?))
+    }
+
+    /// The answer of the second of `nodes`. Whether a writer must pause is left to the usual order of asking.
+    async fn ask_second<M: Message<Reply = Found> + Clone>(
+        &self,
+        nodes: &[NodeId],
+        request: &M,
+    ) -> Option<Found> {
+        self.net.call(*nodes.get(1)?, request.clone()).await.ok().filter(|found| found.pause.is_zero())
     }
 
     /// If `reply` asks for a pause, asks the replicas after the first as well, and gives the reply that asks for
@@ -220,7 +238,9 @@ impl Dictionary {
             let written = part.written.clone();
             let request = Question { terms: part.terms(question), at_least: question.at_least, written };
             // The relay may itself have to ask a second replica.
-            let reply = self.peers.first_answer(&nodes, request, part.work() + self.peers.timeout()).await;
+            let usual = self.peers.first_answer(&nodes, request.clone(), part.work() + self.peers.timeout());
+            let spare = self.ask_second(&nodes, &request);
+            let reply = self.slow_relays.race(placement.shards().len(), part.work(), usual, spare).await;
             Ok::<_, Error>((
                 part,
                 reply.map_err(|failures| self.all_failed(&format!("buckets {}", group.buckets), failures))?,

@@ -12,6 +12,7 @@ mod dictionary;
 mod large;
 mod request;
 mod steps;
+mod stragglers;
 
 use std::collections::BTreeMap;
 
