@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{AnswerRows, Error, GraphRights, NodeId, Result};
+use hexad_log::Reads;
+use hexad_model::{AnswerRows, Error, GraphRights, Id, NodeId, Quad, Result, TermRef};
 use hexad_node::testing::{TestCluster, try_count_rows_as};
-use hexad_node::{AnswerSink, Explain, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest};
+use hexad_node::{AnswerSink, Explain, QueryRequest, ReadScope, SnapshotChoice, UpdateRequest, WriteRequest};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
 
@@ -241,11 +242,18 @@ async fn while_cores_are_full<T>(cluster: &TestCluster, work: impl Future<Output
 }
 
 /// In how many steps the leader's commit advances, during a second in which 400 writes arrive. All must succeed.
-async fn rounds_of_commits(cluster: &TestCluster) -> usize {
+/// Those that `are_blind` have read nothing, and so may be gathered on a calm cluster too.
+async fn rounds_of_commits(cluster: &TestCluster, are_blind: bool) -> usize {
     let leader = cluster.node(cluster.leader().unwrap());
     let write = async |number: u32| {
         sleep(SECOND * number / 400).await;
-        cluster.insert(number % NODES + 1, &[["<x:0", "<x:p", "<x:1"]]).await.unwrap();
+        let mut request = WriteRequest::new(Instant::now() + 30 * SECOND);
+        let [subject, predicate, object] =
+            ["<x:0", "<x:p", "<x:1"].map(|term| request.terms.id(TermRef::from_encoded(term)));
+        request.inserts.push(Quad { subject, predicate, object, graph: Id::DEFAULT_GRAPH });
+        request.reads =
+            (!are_blind).then(|| Reads { snapshot: leader.log().known_commit(), patterns: Vec::new() });
+        cluster.node(number % NODES + 1).write(request).await.unwrap();
     };
     let watch = async {
         let mut commits = BTreeSet::new();
@@ -259,13 +267,21 @@ async fn rounds_of_commits(cluster: &TestCluster) -> usize {
 }
 
 #[test]
+fn a_stream_of_blind_writes_is_committed_in_few_rounds() {
+    sim::run(5, async |world| {
+        let rounds = rounds_of_commits(&loaded(&world).await, true).await;
+        assert!((30..70).contains(&rounds), "{rounds} rounds");
+    });
+}
+
+#[test]
 fn writes_are_committed_in_fewer_rounds_for_as_long_as_short_queries_wait_for_cores() {
     sim::run(5, async |world| {
         let cluster = loaded(&world).await;
-        let before = rounds_of_commits(&cluster).await;
-        let busy = while_cores_are_full(&cluster, rounds_of_commits(&cluster)).await;
+        let before = rounds_of_commits(&cluster, false).await;
+        let busy = while_cores_are_full(&cluster, rounds_of_commits(&cluster, false)).await;
         sleep(10 * SECOND).await;
-        let after = rounds_of_commits(&cluster).await;
+        let after = rounds_of_commits(&cluster, false).await;
         assert!(busy < before / 2 && busy < after / 2, "{before}, {busy} and {after} rounds");
     });
 }

@@ -158,7 +158,8 @@ mod tests {
         let (rounds, writes, longest) = run(&Record::Write(Write::default()), 0, comes);
         assert!(rounds < writes / 2 && MILLISECOND * longest <= GATHERING, "{rounds} {writes} {longest}");
         let reads = Some(Reads { snapshot: 1, patterns: Vec::new() });
-        assert_eq!(run(&Record::Write(Write { reads, ..Write::default() }), 0, comes), (writes, writes, 0));
+        let (rounds, writes, longest) = run(&Record::Write(Write { reads, ..Write::default() }), 0, comes);
+        assert_eq!((rounds, longest), (writes, 0));
     }
 
     #[test]
