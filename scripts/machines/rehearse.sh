@@ -20,7 +20,7 @@ on_all() {
 
 machines=()
 for index in $servers; do machines+=("${zones[index * 3 / count]}=127.12.$((index / 250)).$((index % 250 + 1))"); done
-client prepare "$binary" "${machines[@]}" --triples "$triples" --memory 256MiB --port "$port"
+client prepare "$binary" "${machines[@]}" --triples "$triples" --memory 256MiB --voter-memory 1GiB --port "$port"
 trap 'on_all kill 2>/dev/null' EXIT
 on_all start
 server 0 sample --seconds 120 &
