@@ -1,5 +1,7 @@
 //! What a step is expected to cost, and how many rows it is expected to give.
 
+use std::cell::RefCell;
+
 use hexad_model::Side;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -31,6 +33,8 @@ const ROWS_MAX: f64 = 1e30;
 /// Estimates use this many shared columns of an atom, and as many filtered ones. More would say little, and the
 /// search, which cannot be interrupted, would take seconds for atoms with thousands.
 const TELLING_COLUMNS_MAX: usize = 8;
+/// Fewer columns are combined as soon as the outcome is looked up.
+const REMEMBERED_COLUMNS_MIN: usize = 8;
 
 /// A set of atoms, a bit for each.
 pub(super) type Atoms = u64;
@@ -55,6 +59,8 @@ pub(super) struct Model<'a> {
     neighbours: Vec<Atoms>,
     /// For each variable, the atoms that have it.
     columns: FxHashMap<Var, SmallVec<[(Atoms, Column); 4]>>,
+    /// What [`Model::column`] has found for the centres of large stars.
+    met: RefCell<FxHashMap<(Atoms, Var), Option<Column>>>,
     /// For each atom, its columns that bear on an estimate: some that it shares, and some that a filter reads.
     telling: Vec<SmallVec<[Column; 3]>>,
 }
@@ -90,7 +96,15 @@ impl<'a> Model<'a> {
         };
         let (neighbours, telling) =
             (atoms.iter().map(around).collect(), atoms.iter().map(telling_of).collect());
-        Self { neighbours, telling, atoms, shards: shards as f64, nodes: nodes as f64, columns }
+        Self {
+            neighbours,
+            telling,
+            atoms,
+            shards: shards as f64,
+            nodes: nodes as f64,
+            columns,
+            met: RefCell::default(),
+        }
     }
 
     /// The other atoms that share a variable with one of these.
@@ -100,8 +114,14 @@ impl<'a> Model<'a> {
 
     /// What is known of a variable in the join of the atoms, if one of them binds it.
     fn column(&self, atoms: Atoms, var: Var) -> Option<Column> {
-        let binding = self.columns.get(&var)?.iter().filter(|(one, _)| one & atoms != 0);
-        binding.map(|(_, column)| *column).reduce(Column::meet)
+        let columns = self.columns.get(&var)?;
+        let meet = || {
+            columns.iter().filter(|(one, _)| one & atoms != 0).map(|(_, column)| *column).reduce(Column::meet)
+        };
+        if columns.len() < REMEMBERED_COLUMNS_MIN {
+            return meet();
+        }
+        *self.met.borrow_mut().entry((atoms, var)).or_insert_with(meet)
     }
 
     /// The same for some rows. A nested plan may have any number of values, but those rows have no more than one each.
