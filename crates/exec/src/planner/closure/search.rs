@@ -16,16 +16,20 @@ use crate::protocol::Source;
 
 /// A round's stages cost about as much as this many of its rows.
 const ROUND_ROWS: f64 = 2_000.0;
+/// One round can cost many times all before it. So a search that has used this share of its limit also counts the next, as if it
+/// grew like the last. Any sooner, a class with many leaves would look like an explosion.
+const FORECAST_SHARE_MIN: f64 = 0.125;
 
 impl Planner<'_> {
     /// The nodes that `origins` reach, in [`Path::from`], each with its [`Path::origin`]. Without origins
-    /// it starts from every edge. It gives up once it has cost more than `rows_max` rows.
+    /// it starts from every edge. It gives up once it has cost, or is about to cost, more than `rows_max` rows.
     pub(super) async fn search(
         &mut self,
         origins: Option<Fragment>,
         path: &Path<'_>,
         rows_max: f64,
     ) -> Result<Option<Fragment>> {
+        let mut last_rows = origins.as_ref().map_or(f64::INFINITY, |origins| origins.rows);
         let mut frontier = match origins {
             Some(origins) if path.closure.zero_steps => origins,
             origins => self.advance(origins.unwrap_or_else(Fragment::unit), path).await?,
@@ -42,7 +46,9 @@ impl Planner<'_> {
                 break;
             }
             rows += frontier.rows;
-            if rows + f64::from(round) * ROUND_ROWS > rows_max {
+            let growth = frontier.rows / std::mem::replace(&mut last_rows, frontier.rows).max(1.0);
+            let next_rows = if rows > rows_max * FORECAST_SHARE_MIN { frontier.rows * growth } else { 0.0 };
+            if rows + next_rows + f64::from(round) * ROUND_ROWS > rows_max {
                 self.dispatcher.ending.unneeded.extend(shards.into_iter().map(|shard| (set, shard)));
                 return Ok(None);
             }
