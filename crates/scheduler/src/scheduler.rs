@@ -139,11 +139,12 @@ impl Scheduler {
         }
     }
 
-    /// Whether `job` belongs on the background threads just now. A hog's look-ups are not worth moving.
+    /// Whether `job` belongs on the background threads just now. A hog's short queries stay, unless one job takes what the
+    /// whole query was expected to. Each of their steps would wait there for all else that the machine does.
     fn gives_way(&self, job: &Job) -> bool {
-        let class = job.class();
-        let is_costly = job.service() >= MORSEL || !class.is_short();
-        job.is_long() || (is_costly && self.0.hogs.is_hog(class.client))
+        let (class, service) = (job.class(), job.service());
+        let is_outrun = service >= MORSEL && Class::of(class.client, service).level >= class.level;
+        job.is_long() || ((is_outrun || !class.is_short()) && self.0.hogs.is_hog(class.client))
     }
 
     /// A low priority is not enough, since the kernel lets a thread finish its slice, and knows nothing of the messages that
@@ -535,6 +536,22 @@ mod tests {
             alone >= 2_000 * MILLISECOND && beside_others < 100 * MILLISECOND,
             "{alone:?}, {beside_others:?}"
         );
+    }
+
+    #[test]
+    fn a_hogs_short_query_gives_way_only_once_one_job_takes_what_all_were_expected_to() {
+        sim::run(0, async |world| {
+            let scheduler = scheduler(&world);
+            for (client, ms) in [("hog", 100), ("a", 1), ("b", 1), ("c", 1)] {
+                scheduler.0.hogs.charge(ClientKey::of(client), ms * MILLISECOND, Instant::now());
+            }
+            let gives_way = |(expected_ms, service_ms): (u32, u32)| {
+                let job = job("hog", expected_ms * MILLISECOND);
+                job.add_service(service_ms * MILLISECOND);
+                scheduler.gives_way(&job)
+            };
+            assert_eq!([(20, 2), (20, 20), (100, 0)].map(gives_way), [false, true, true]);
+        });
     }
 
     #[test]
