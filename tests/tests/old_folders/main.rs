@@ -50,6 +50,9 @@ folders! {
     open_load_13: "format-13/open_load",
     hubs_tokens_keys_13: "format-13/hubs_tokens_keys",
     recovered_13: "format-13/recovered",
+    killed_14: "format-14/killed",
+    open_load_14: "format-14/open_load",
+    recovered_14: "format-14/recovered",
 }
 
 #[test]
@@ -62,7 +65,7 @@ fn opens_whole_and_takes_writes(name: &str) {
     old.cluster.up();
     assert_eq!(
         format_of(&old.cluster),
-        if name.starts_with("bca937f") { Format::NEWEST } else { Format::FIRST }
+        name.strip_prefix("format-").map_or(Format::NEWEST, |rest| Format(rest[..2].parse().unwrap()))
     );
     old.check();
     old.contents.check_dump(&old.cluster);
@@ -165,7 +168,7 @@ fn undo_recovery(mut old: OldFolder) {
 
 #[test]
 fn old_backups_are_restored() {
-    for version in ["04a5ad8", "3cbfda1", "bca937f", "format-13"] {
+    for version in ["04a5ad8", "3cbfda1", "bca937f", "format-13", "format-14"] {
         let (unpacked, cluster) =
             (unpack(&format!("{version}/backup")), Cluster::builder().set("shards", "3").start());
         run(&cluster, &["restore", unpacked.path().join("backup").to_str().unwrap()]);
