@@ -14,6 +14,7 @@ mod log_writer;
 mod node;
 mod process;
 mod recover;
+mod surroundings;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -57,6 +58,8 @@ enum Command {
     /// Undo what one commit changed, by a new commit, unless later ones have changed the same triples
     #[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown.")]
     Revert(client::update::RevertArgs),
+    /// Remove the deleted triples, and the terms that only they used, from every node's files
+    Purge(client::purge::Args),
     /// Write the benchmark's graph as N-Triples
     Generate(hexad_bench::GenerateArgs),
     /// Drive the benchmark's traffic against any SPARQL endpoint, and check the answers
@@ -134,6 +137,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Tag(command) => block_on(command.run())?,
         Command::Log(args) => block_on(client::log::run(args))?,
         Command::Revert(args) => return block_on(client::update::revert(args)),
+        Command::Purge(args) => block_on(client::purge::run(args))?,
         Command::Generate(args) => args.run()?,
         Command::Bench(args) => args.run()?,
         Command::Token(command) => block_on(command.run())?,

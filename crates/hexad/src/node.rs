@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::PidFile;
 use crate::config::{self, Config, Entry, Machine};
+use crate::surroundings::NodeFiles;
 use crate::{allocator, certificates, process};
 
 /// From this many nodes on one machine, its voters' control threads are given precedence.
@@ -165,8 +166,9 @@ pub fn run(args: Args) -> Result<()> {
             std::future::pending().await
         };
         let running = OnceLock::new();
+        let files = NodeFiles { dir: args.dir.clone(), log: args.rotate_log.clone() };
         tokio::select! {
-            outcome = plan.serve(stop.clone(), &guard, &running) => return outcome,
+            outcome = plan.serve(stop.clone(), &guard, &running, files) => return outcome,
             never = drain_on_signal => never,
             _ = interrupt.recv() => {}
             () = owner_gone(args.owner) => {}
@@ -271,6 +273,7 @@ impl Plan {
         stop: CancellationToken,
         guard: &allocator::Guard,
         running: &OnceLock<Arc<Node>>,
+        files: NodeFiles,
     ) -> Result<()> {
         let listener = Listener::bind(self.http_address, self.http_tls)
             .with_context(|| format!("cannot listen on {}", self.http_address))?;
@@ -292,6 +295,7 @@ impl Plan {
             started = stop.run_until_cancelled(starting) => started,
         };
         let Some(node) = started.transpose()? else { return Ok(()) };
+        node.set_surroundings(files);
         running.get_or_init(|| node.clone());
         // Before any write is taken. From then on, empty folders mean that data has been lost.
         if let Some(path) = &self.founding_permit {

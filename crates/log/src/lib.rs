@@ -46,10 +46,10 @@ pub use loads::{
     Staged,
 };
 pub use record::{
-    Additions, Authorship, IdempotencyKey, KeyState, Outcome, ReadPattern, ReadPoint, Reads, Record,
-    SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness, Write,
+    Additions, Authorship, IdempotencyKey, KeyState, Outcome, PurgeStep, ReadPattern, ReadPoint, Reads,
+    Record, SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness, Write,
 };
 pub use sequencer::{ClearRoom, PatternIndex};
 pub use state::{CommitNote, Notes, StoreId};
-pub use storage::is_log_gone;
+pub use storage::{LogFiles, is_log_gone};
 pub use voter::refuse_oversized_entries;

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use hexad_model::{GraphTarget, Id, Quad, ShardChanges, Side, TermList};
+use hexad_model::{Erasure, GraphTarget, Id, Quad, ShardChanges, Side, TermList};
 use serde::{Deserialize, Serialize};
 
 use crate::loads::LoadId;
@@ -33,6 +33,7 @@ pub(crate) enum PackedEvent<'a> {
         files: Cow<'a, [String]>,
         clears: Cow<'a, [GraphTarget]>,
     },
+    Erase(Cow<'a, Erasure>),
 }
 
 impl<'a> From<&'a ShardEvent> for PackedEvent<'a> {
@@ -50,6 +51,7 @@ impl<'a> From<&'a ShardEvent> for PackedEvent<'a> {
                 deletes: pack_all(&changes.deletes),
                 inserts: pack_all(&changes.inserts),
             },
+            ShardEvent::Erase(erasure) => Self::Erase(Cow::Borrowed(erasure)),
             &ShardEvent::Adopt { load, ref files, ref clears } => {
                 let files = Cow::Borrowed(&**files);
                 match **clears {
@@ -80,6 +82,7 @@ impl From<PackedEvent<'_>> for ShardEvent {
                     inserts: unpack_all(inserts),
                 })
             }
+            PackedEvent::Erase(erasure) => Self::Erase(erasure.into_owned()),
             PackedEvent::Adopt { load, files, cleared_graph } => {
                 let clears = Vec::from_iter(cleared_graph.map(GraphTarget::One));
                 Self::Adopt { load, files: files.into_owned(), clears }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, BUCKETS, Band, Bands, Bucket, Commit, Format, GraphTarget, Id, NodeId, Placement, Quad,
-    RaftTerms, ShardChanges, TermKind, TermList, Token,
+    AccessPolicy, BUCKETS, Band, Bands, Bucket, Commit, Erasure, Format, GraphTarget, Id, NodeId, Placement,
+    Purge, Quad, RaftTerms, ShardChanges, TermKind, TermList, Token,
 };
 use hexad_stored::named;
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,9 @@ pub enum Record {
     Authored(Authorship, Box<Record>),
     /// Commits nothing, and is answered with [`Outcome::Notes`].
     ReadNotes,
+    Purge(PurgeStep),
+    /// A write whose ids were all found at this commit or later. See [`Record::found_since`].
+    FoundSince(Commit, Box<Record>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -83,6 +86,30 @@ pub struct Authorship {
     pub name: String,
     /// The graphs of a load's files, if they are known and few. The log sees a write's for itself.
     pub loaded_graphs: Option<Vec<Id>>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum PurgeStep {
+    /// Gives up the snapshots before `through`, and takes the place of any earlier purge. The outcome is
+    /// [`Outcome::Conflict`] if an earlier commit has a tag and is not among the `checked_tags`.
+    Begin {
+        through: Commit,
+        checked_tags: Vec<Commit>,
+    },
+    /// Removes the terms of those `ids` that no commit after `unused_through` has inserted. The outcome is
+    /// [`Outcome::Conflict`] if the leader cannot tell which those are. Refused while a load is open.
+    Erase {
+        began_at: Commit,
+        ids: Vec<Id>,
+        unused_through: Commit,
+        /// Every member that can be reached knows that its zone's base is at least this.
+        base: Commit,
+    },
+    End {
+        began_at: Commit,
+    },
+    /// Has the log trimmed up to here as soon as that is safe, however small it is.
+    Trim,
 }
 
 /// A change to which past snapshots are kept.
@@ -115,7 +142,20 @@ impl Record {
         if active >= hexad_model::Timeline::SINCE { Self::Authored(authorship, Box::new(self)) } else { self }
     }
 
-    pub(crate) fn without_author(&self) -> &Self {
+    /// This write with its sender's word that it holds no id from before the erasure at `erased_at`, if there was one.
+    pub fn found_since(self, erased_at: Commit) -> Self {
+        if erased_at > 0 { Self::FoundSince(erased_at, Box::new(self)) } else { self }
+    }
+
+    /// The record itself, and the last erasure that its sender knew of.
+    pub(crate) fn unwrapped(&self) -> (&Self, Commit) {
+        match self.without_author() {
+            Self::FoundSince(erased_at, record) => (record, *erased_at),
+            record => (record, 0),
+        }
+    }
+
+    fn without_author(&self) -> &Self {
         if let Self::Authored(_, record) = self { record } else { self }
     }
 
@@ -125,6 +165,8 @@ impl Record {
         use {LoadRecord as Load, LoadStep as Step};
         // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
         match self {
+            Self::Purge(_) => Purge::SINCE,
+            Self::FoundSince(_, record) => record.since().max(Purge::SINCE),
             Self::SetPrefix { .. } => Format::V14,
             Self::Timeline(_) | Self::ReadNotes => hexad_model::Timeline::SINCE,
             Self::Authored(_, record) => record.since().max(hexad_model::Timeline::SINCE),
@@ -178,7 +220,7 @@ impl Record {
         match self {
             Self::Write(write) | Self::BoundedWrite(write, _) | Self::LargeWrite(write, _) => write.key,
             Self::LookUpKey { key, .. } => Some(*key),
-            Self::Authored(_, record) => record.key(),
+            Self::Authored(_, record) | Self::FoundSince(_, record) => record.key(),
             _ => None,
         }
     }
@@ -225,7 +267,9 @@ impl Record {
                 Self::SetBands(bands) => named::size_bytes(bands),
                 Self::SetPrefix { name, iri } => name.len() + iri.as_ref().map_or(0, String::len),
                 // The limits on a record's size do not depend on who sends it.
-                Self::Authored(_, record) => record.size_bytes() - FIXED_BYTES,
+                Self::Authored(_, record) | Self::FoundSince(_, record) => record.size_bytes() - FIXED_BYTES,
+                Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
+                Self::Purge(_) => 0,
                 Self::Timeline(_) | Self::ReadNotes => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
@@ -249,6 +293,7 @@ impl Record {
                 terms_bytes + clears_bytes + (deletes.len() + inserts.len()) * QUAD_BYTES
             }
             Self::MoveHubEntries { quads, .. } => quads.len() * QUAD_BYTES,
+            Self::Purge(PurgeStep::Erase { ids, .. }) => ids.len() * ID_BYTES,
             _ => return None,
         };
         Some((FIXED_BYTES + shards * SLICE_BYTES + bytes) as u64)
@@ -484,6 +529,10 @@ pub enum Outcome {
         #[serde(with = "named")]
         notes: Box<crate::Notes>,
     },
+    /// Terms were erased at this commit, and the write's ids may be among them. Look all its terms up again.
+    Erased {
+        at: Commit,
+    },
 }
 
 /// A snapshot that holds every write acknowledged before it was asked for, and the layout that goes with it.
@@ -508,6 +557,7 @@ pub enum ShardEvent {
         /// What these graphs held before is removed in the same commit.
         clears: Vec<GraphTarget>,
     },
+    Erase(Erasure),
 }
 
 /// The next stretch of a shard's feed.

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Prefixes, Timeline, Tokens};
+use crate::{
+    AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Prefixes, Purge, Timeline, Tokens,
+};
 
 pub type NodeId = u32;
 
@@ -258,6 +260,8 @@ pub struct Layout {
     pub bands: Bands,
     #[serde(default, skip_serializing_if = "Prefixes::are_initial")]
     pub prefixes: Arc<Prefixes>,
+    #[serde(default, skip_serializing_if = "Purge::is_blank")]
+    pub purge: Purge,
 }
 
 impl Layout {
@@ -276,6 +280,7 @@ impl Layout {
             format: Format::FIRST,
             bands: Bands::NONE,
             prefixes: Arc::default(),
+            purge: Purge::default(),
         }
     }
 

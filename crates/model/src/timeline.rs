@@ -206,6 +206,11 @@ impl Timeline {
         }
     }
 
+    /// Gives up the snapshots before `commit` at once, except those with a tag.
+    pub fn raise_floor(&mut self, commit: Commit) {
+        self.floor = self.floor.max(commit);
+    }
+
     /// Goes on from `last_kept`, with stores that hold all snapshots from `oldest` on, and those that they `hold`.
     /// Returns the tags that are lost.
     ///

@@ -9,6 +9,7 @@
 //! - [`load`] keeps the files of bulk loads until the log adopts them.
 //! - [`backup`] writes shards' files to a folder or S3, and makes a load of them again.
 //! - `history` keeps and names past snapshots.
+//! - `purge` removes what has been deleted from every file.
 //! - `hubs` finds objects that have outgrown their shard, and spreads them.
 //! - `placement` decides where shards live, and moves them as nodes come and go.
 //! - `status` says how this node is doing.
@@ -28,6 +29,7 @@ mod membership;
 mod neighbours;
 mod node;
 mod placement;
+mod purge;
 mod query;
 pub mod recovery;
 mod replicas;
@@ -46,6 +48,7 @@ pub use lowering::Statement;
 pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade};
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_stuck};
+pub use purge::Surroundings;
 pub use query::{Answer, QueryRequest, ReadScope, SnapshotChoice};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};

@@ -33,6 +33,7 @@ pub struct Node {
     pub(crate) backup_jobs: crate::backup::BackupJobs,
     pub(crate) large_write_turn: Arc<tokio::sync::Semaphore>,
     pub(crate) history_readers: crate::history::Readers,
+    pub(crate) purging: crate::purge::Purging,
     pub(crate) load_quotas: crate::load::Quotas,
     pub(crate) load_turn: crate::load::CommitTurn,
     pub(crate) cpu_use: parking_lot::Mutex<crate::cpu_use::CpuUse>,
@@ -87,6 +88,7 @@ impl Node {
             backup_jobs: crate::backup::BackupJobs::new(&env.memory),
             large_write_turn: Arc::new(tokio::sync::Semaphore::new(1)),
             history_readers: crate::history::Readers::new(&env.memory),
+            purging: crate::purge::Purging::default(),
             load_quotas: crate::load::Quotas::new(&env.memory),
             load_turn: crate::load::CommitTurn::default(),
             cpu_use: crate::cpu_use::CpuUse::new(env.cpu.cores()).into(),
@@ -120,6 +122,7 @@ impl Node {
         tasks.spawn(crate::neighbours::keep_connected(node.clone())).detach();
         tasks.spawn(placement::control(node.clone())).detach();
         crate::history::answer_peers(&node);
+        crate::purge::start(&node);
         crate::load::answer_peers(&node);
         crate::load::report_backlog(&node);
         crate::load::give_turns(&node);

@@ -158,7 +158,7 @@ impl Node {
             NodeState::Unreachable
         } else if disk_sickness.is_some() {
             NodeState::CatchingUp
-        } else if is_serving && counts_for_writes && is_in_place {
+        } else if is_serving && counts_for_writes && is_in_place && !self.has_missed_purge(layout.purge) {
             NodeState::Ready
         } else {
             NodeState::CatchingUp

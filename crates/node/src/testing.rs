@@ -120,7 +120,7 @@ impl Node {
     pub async fn look_up(&self, terms: &TermList, at: Commit, deadline: Instant) -> Result<Vec<Option<Id>>> {
         let mut request = WriteRequest::new(deadline);
         let placeholders: Vec<Id> = terms.iter().map(|term| request.terms.id(term)).collect();
-        let found = self.dictionary.look_up(&request, at).await?.ids;
+        let found = self.dictionary.look_up(&request, at, self.log().layout().purge.erased_at).await?.ids;
         let resolve = |id: Id| if id.is_temporary() { found[id.counter() as usize] } else { Some(id) };
         Ok(placeholders.into_iter().map(resolve).collect())
     }

@@ -85,6 +85,7 @@ impl ShardStore {
             runs: runs.names(),
             clears: source.clears.filtered(|commit, _| commit <= at),
             lineage: self.state.lock().lineage.through(at),
+            purged: source.purged.derived_at(at),
         };
         manifest.remove_unlisted_runs(&self.disk, dir)?;
         manifest.write(&self.disk, dir)

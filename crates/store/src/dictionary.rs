@@ -115,12 +115,21 @@ pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut Term
         let in_memtables = || view.memtables().find_map(|memtable| memtable.terms.term(term_key(*id)));
         let term =
             text.get(place).filter(|term| !term.is_empty()).map(TermRef::from_encoded).or_else(in_memtables);
-        out.push(term.ok_or_else(|| Error::Internal(format!("shard {} has no term {id:?}", view.shard)))?);
+        out.push(term.ok_or_else(|| no_term(view, *id))?);
         if out.size_bytes() - start_bytes > max_bytes {
             return Ok(false);
         }
     }
     Ok(true)
+}
+
+/// A request that found an unused term just before its erasure may still ask for it.
+fn no_term(view: &View, id: Id) -> Error {
+    let missing = format!("shard {} has no term {id:?}", view.shard);
+    match view.layers.purged.erased_at {
+        0 => Error::Internal(missing),
+        _ => Error::Unavailable(format!("{missing}, perhaps because a purge has just erased it")),
+    }
 }
 
 /// See [`crate::Snapshot::read_heads`].

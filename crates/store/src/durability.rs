@@ -19,6 +19,7 @@ use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
 use crate::manifest::Manifest;
 use crate::memtable::{Memtable, sorted_entries};
 use crate::piece::{PIECES_SINCE, Piece, piece_name};
+use crate::purge::PurgeChange;
 use crate::run::{Run, RunFilter, Runs};
 use crate::store::ShardStore;
 
@@ -48,6 +49,7 @@ struct Change {
     retained: Retained,
     /// Where the new pieces go, if a merge wrote them. Otherwise each is a run at the end of its list.
     merge: Option<Progress>,
+    purge: Option<PurgeChange>,
     /// The numbers that the [unlisted](crate::unlisted) runs have in the folder, each with the commit that adopted it.
     listed: Vec<(u64, Commit)>,
     added: Vec<NewPiece>,
@@ -72,7 +74,7 @@ impl ShardStore {
         self.disk.hard_link(file, self.run_path(number)).map(|()| number)
     }
 
-    fn remove_runs(&self, numbers: impl IntoIterator<Item = u64>) {
+    pub(crate) fn remove_runs(&self, numbers: impl IntoIterator<Item = u64>) {
         for number in numbers {
             if let Err(error) = self.disk.remove(self.run_path(number)) {
                 tracing::warn!(%error, "an unused run stays on disk until the shard is next opened");
@@ -134,6 +136,7 @@ impl ShardStore {
             durable: commit,
             retained: Retained::default(),
             merge: None,
+            purge: None,
             listed,
             added,
             adopted_at: 0,
@@ -219,6 +222,7 @@ impl ShardStore {
             durable: commit,
             retained: Retained::default(),
             merge: None,
+            purge: None,
             listed: Vec::new(),
             added,
             adopted_at: 0,
@@ -254,6 +258,7 @@ impl ShardStore {
             durable: commit,
             retained: Retained::default(),
             merge: None,
+            purge: None,
             listed: Vec::new(),
             added,
             adopted_at: commit,
@@ -271,6 +276,26 @@ impl ShardStore {
             durable: 0,
             retained,
             merge: Some(progress),
+            purge: None,
+            listed: Vec::new(),
+            added,
+            adopted_at: 0,
+            clears: Vec::new(),
+        })
+    }
+
+    /// `durable` is the commit of an erasure, or zero.
+    pub(crate) fn publish_purge(
+        &self,
+        durable: Commit,
+        added: Vec<NewPiece>,
+        purge: PurgeChange,
+    ) -> Result<()> {
+        self.publish(Change {
+            durable,
+            retained: Retained::default(),
+            merge: None,
+            purge: Some(purge),
             listed: Vec::new(),
             added,
             adopted_at: 0,
@@ -312,9 +337,10 @@ impl ShardStore {
         let (new_runs, pieces) = added.inspect_err(|_| self.remove_runs(numbers.iter().copied()))?;
 
         let mut on_disk = self.on_disk.lock();
-        let runs = Arc::new(match &change.merge {
-            Some(progress) => progress.apply(&on_disk.runs, &pieces),
-            None => on_disk.runs.iter().chain(new_runs).collect(),
+        let runs = Arc::new(match (&change.merge, &change.purge) {
+            (Some(progress), _) => progress.apply(&on_disk.runs, &pieces),
+            (None, Some(purge)) => purge.apply(&on_disk.runs, &pieces),
+            (None, None) => on_disk.runs.iter().chain(new_runs).collect(),
         });
         let durable = on_disk.manifest.durable.max(change.durable);
         let mut clears = self.layers().clears.clone();
@@ -324,11 +350,13 @@ impl ShardStore {
         });
         let retained = on_disk.manifest.retained().shared_with(&change.retained);
         let horizon = on_disk.manifest.horizon.max(retained.oldest);
+        let horizon = change.purge.as_ref().map_or(horizon, |purge| purge.horizon.max(horizon));
         let lineage = if durable > on_disk.manifest.durable {
             self.state.lock().lineage.through(durable)
         } else {
             on_disk.manifest.lineage.clone()
         };
+        let purged = &on_disk.manifest.purged;
         let manifest = Manifest {
             shard: self.shard(),
             durable,
@@ -338,6 +366,7 @@ impl ShardStore {
             clears: clears.without_repeats(&retained),
             retained: Some(retained).filter(|it| *it != Retained::from(horizon)),
             lineage,
+            purged: change.purge.as_ref().map_or_else(|| purged.clone(), |purge| purge.added_to(purged)),
         };
         on_disk.maybe_listed.extend(numbers);
         if let Some(hook) = self.before_sync.as_ref().filter(|_| durable > on_disk.manifest.durable) {
@@ -351,6 +380,10 @@ impl ShardStore {
         self.change_layers(|layers, state| {
             (layers.clears, state.durable_clears) = (clears, manifest.clears.len());
             layers.memtables.retain(|memtable| memtable.first_commit > durable);
+            if let Some(purge) = change.purge {
+                (layers.purged, state.horizon) =
+                    (Arc::new(manifest.purged.clone()), state.horizon.max(purge.horizon));
+            }
             layers.runs = runs.clone();
             layers.unlisted.drain(..change.listed.len());
             layers.unlisted.iter().for_each(|it| Arc::make_mut(&mut layers.runs).extend(it.run()));

@@ -36,6 +36,7 @@ mod graph_subjects;
 mod manifest;
 mod memtable;
 mod piece;
+mod purge;
 mod refilter;
 mod repair;
 mod retained;
@@ -63,6 +64,7 @@ pub use extract::{ExtractedFiles, Extraction};
 pub use file::{DictionaryWriter, RunWriter, verify_file};
 pub use manifest::{Lineage, MANIFEST_FILE};
 pub use piece::{PIECE_BYTES_MAX, PIECE_BYTES_MIN, PIECES_SINCE};
+pub use purge::IdPage;
 pub use refilter::Refilter;
 pub use repair::{
     Damage, DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in,

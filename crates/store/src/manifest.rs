@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clears::ClearLog;
 use crate::piece::{Piece, PieceName, RUN_EXTENSION, piece_name};
+use crate::purge::Purged;
 use crate::run::Runs;
 use crate::{Cache, Retained};
 
@@ -62,6 +63,8 @@ pub(crate) struct Manifest {
     #[serde(with = "rows")]
     pub clears: ClearLog,
     pub lineage: Lineage,
+    #[serde(default, skip_serializing_if = "hexad_stored::is_default")]
+    pub purged: Purged,
 }
 
 impl Stored for Manifest {
@@ -81,6 +84,7 @@ impl Manifest {
             runs: Vec::new(),
             clears: ClearLog::default(),
             lineage: Lineage::default(),
+            purged: Purged::default(),
         }
     }
 

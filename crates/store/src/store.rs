@@ -15,6 +15,7 @@ use crate::gauge::Share;
 use crate::manifest::{Lineage, MANIFEST_FILE, Manifest};
 use crate::memtable::Memtable;
 use crate::piece::RUN_EXTENSION;
+use crate::purge::Purged;
 use crate::run::Runs;
 use crate::snapshot::View;
 use crate::tally::KeptCounts;
@@ -44,6 +45,7 @@ pub(crate) struct Layers {
     pub memtables: Vec<Arc<Memtable>>,
     /// Only those that may still hide something.
     pub clears: ClearLog,
+    pub purged: Arc<Purged>,
 }
 
 impl Layers {
@@ -157,6 +159,7 @@ impl ShardStore {
                 unlisted: Vec::new(),
                 memtables: Vec::new(),
                 clears: manifest.clears.clone(),
+                purged: Arc::new(manifest.purged.clone()),
             }),
             applied: manifest.durable,
             durable: manifest.durable,
@@ -358,7 +361,7 @@ impl ShardStore {
     pub fn snapshot(&self, at: Commit) -> Result<Snapshot> {
         let state = self.state.lock();
         let (layers, horizon, applied) = (state.layers.clone(), state.horizon, state.applied);
-        let is_retained = state.retained.contains(at);
+        let is_retained = state.retained.contains(at) && layers.purged.has_terms_of(at);
         drop(state);
         if !is_retained || at > applied {
             let shard = self.shard;

@@ -1,7 +1,9 @@
 //! The past, through HTTP and the command line.
 
 mod changes;
+mod decoded;
 mod limited;
+mod purge;
 mod snapshots;
 
 use hexad_tests::Cluster;

@@ -24,12 +24,15 @@ mod cluster;
 mod cold_starts;
 mod copies;
 mod dead_nodes;
+#[path = "../history/decoded.rs"]
+mod decoded;
 mod disaster;
 mod faults;
 mod history;
 mod lost_members;
 mod operator;
 mod past;
+mod purges;
 mod releases;
 mod remains;
 mod requests;
@@ -155,6 +158,22 @@ fn the_promises_hold_when_every_connection_takes_three_seconds_to_open() {
 fn past_snapshots_read_as_they_did_under_faults_and_after_a_recovery() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| past::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn purges_under_faults_take_all_deleted_text_and_no_other() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| purges::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn a_zone_that_is_recovered_amid_purges_has_the_text_of_every_triple() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| purges::run_with_disaster(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
 }

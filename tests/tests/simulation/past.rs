@@ -63,7 +63,7 @@ impl Historian<'_> {
             join_all((0..WRITERS).map(|_| clients::keep_writing(cluster, until))),
             split,
             self.keep_tagging(until),
-            self.keep_reverting(until),
+            keep_reverting(cluster, until),
             self.keep_mirroring(until),
             self.keep_reading(until),
         );
@@ -124,21 +124,6 @@ impl Historian<'_> {
             sleep(random.duration(Duration::ZERO, PAUSE_MAX)).await;
         }
         Ok(())
-    }
-
-    async fn keep_reverting(&self, until: Instant) {
-        let cluster @ Cluster { random, .. } = self.cluster;
-        while Instant::now() < until {
-            sleep(random.duration(Duration::ZERO, 2 * PAUSE_MAX)).await;
-            let number = {
-                let writes = &mut cluster.history.borrow_mut().writes;
-                let recent = writes.iter().rev().filter_map(Write::commit).nth(random.below(8) as usize);
-                let Some(commit) = recent else { continue };
-                writes.push(Write { text: format!("REVERT {commit}"), sendings: Vec::new() });
-                writes.len() - 1
-            };
-            clients::send(cluster, number, cluster.any_id()).await;
-        }
     }
 
     /// It has each quad as the row of [`EVERY_QUAD`].
@@ -255,6 +240,21 @@ impl Historian<'_> {
             Err(Error::Gone(_)) if timeline.number_of(plan.commit + 1) > newest => Ok(()),
             other => Err(format!("the recovery uses the number {} again: {other:?}", plan.commit + 1)),
         }
+    }
+}
+
+pub async fn keep_reverting(cluster: &Cluster, until: Instant) {
+    let random = &cluster.random;
+    while Instant::now() < until {
+        sleep(random.duration(Duration::ZERO, 2 * PAUSE_MAX)).await;
+        let number = {
+            let writes = &mut cluster.history.borrow_mut().writes;
+            let recent = writes.iter().rev().filter_map(Write::commit).nth(random.below(8) as usize);
+            let Some(commit) = recent else { continue };
+            writes.push(Write { text: format!("REVERT {commit}"), sendings: Vec::new() });
+            writes.len() - 1
+        };
+        clients::send(cluster, number, cluster.any_id()).await;
     }
 }
 

@@ -44,6 +44,30 @@ recheck_only_clears() {
     replace crates/store/src/touched.rs 'entry.commit() > after && matches(' 'entry.commit() == 0 && matches('
 }
 
+erase_what_was_just_written() {
+    replace crates/log/src/sequencer/purge.rs '_ = ids.remove(id)' '_ = (&mut ids).contains(id)'
+}
+
+take_ids_from_before_an_erasure() {
+    replace crates/log/src/voter/leader.rs 'found_since < erased_at &&' 'found_since > erased_at &&'
+}
+
+keep_erased_ids_for_writes() {
+    replace crates/node/src/write/cache.rs 'found_since >= erased_at' 'found_since >= erased_at || true'
+}
+
+keep_erased_ids_for_queries() {
+    replace crates/exec/src/engine/constants.rs 'if known_by < erased_at' 'if known_by < erased_at && false'
+}
+
+give_a_term_two_ids_in_one_query() {
+    replace crates/exec/src/worker/dictionary.rs 'if snapshot.erased_at() >' 'if false && snapshot.erased_at() >'
+}
+
+recall_erased_terms() {
+    replace crates/log/src/sequencer/mod.rs 'entry.index <= state.layout.purge.erased_at' 'entry.index == 0'
+}
+
 read_before_catching_up() {
     replace crates/node/src/replicas/mod.rs 'self.0.store_at(shard, at).await?;' \
         'self.0.store_at(shard, 0).await?; let at = at.min(store.applied());'
@@ -162,6 +186,12 @@ declare -A tests=(
     [stop_at_a_damaged_entry]=a_recovery_
     [count_zones_that_lack_a_shard]=with_dead_nodes
     [recheck_only_clears]=commit_as_loads
+    [erase_what_was_just_written]=purges_under
+    [take_ids_from_before_an_erasure]=purges_under
+    [keep_erased_ids_for_writes]=purges_under
+    [keep_erased_ids_for_queries]=purges_under
+    [give_a_term_two_ids_in_one_query]=purges_under
+    [recall_erased_terms]=purges_under
     [keep_a_replaced_graph]=an_operator_loses_only
     [relay_the_last_round]=relayed_snapshots
 )

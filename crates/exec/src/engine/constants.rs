@@ -1,6 +1,6 @@
 //! Turns the constants of a query into ids.
 //!
-//! A stored term keeps its id for good, so ids are cached, and can be fetched before the query has its snapshot.
+//! A stored term keeps its id until it is erased, so ids are cached, and can be fetched before the query has its snapshot.
 //! That saves a short query one of its few round trips. If only the constant that it starts from is missing, that is not
 //! fetched at all, but goes along with the first call as its [`Anchor`].
 
@@ -63,8 +63,11 @@ impl Cache {
     ) -> Result<Vec<Id>> {
         let terms = &program.constants;
         // A cached id that is newer than the snapshot may be unknown to a replica, which would make up another.
-        let cached =
-            |term: &Term| self.ids.get(term).filter(|(_, known_by)| *known_by <= context.header.commit);
+        let erased_at = dispatcher.layout.purge.erased_at;
+        let cached = |term: &Term| match self.ids.get(term)? {
+            (_, known_by) if known_by < erased_at => self.ids.remove(term).and(None),
+            found => Some(found).filter(|(_, known_by)| *known_by <= context.header.commit),
+        };
         let known = |term: &Term| Inline::id_of(term.as_ref()).or_else(|| Some(cached(term)?.0));
         let mut ids: Vec<Id> = terms.iter().map(|term| known(term).unwrap_or_default()).collect();
         let unknown: Vec<usize> = (0..terms.len()).filter(|&index| !ids[index].is_bound()).collect();
@@ -114,6 +117,12 @@ fn can_go_with_call(program: &Program, constant: usize, hubs: &Hubs, bands: &Ban
 }
 
 impl Engine {
+    /// Empties the caches that hold the text of terms. No answer depends on that.
+    pub fn forget_terms(&self) {
+        self.constants.ids.clear();
+        self.worker.texts.clear();
+    }
+
     /// Brings the ids of the program's constants into the cache, from replicas that have applied `commit`. This only saves time:
     /// an attempt looks up whatever is missing, and reports any failure.
     pub async fn fetch_constants_ahead(

@@ -10,7 +10,7 @@ use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 
 use super::{Tidy, Worker};
-use crate::protocol::{FindTerms, Intern, Interned, TermsOf, WithEpoch};
+use crate::protocol::{FindTerms, Intern, Interned, Target, TermsOf, WithEpoch};
 
 /// Computed terms stay in memory up to this size, however short it is.
 const SPILL_BYTES_MIN: f64 = 262_144.0;
@@ -18,13 +18,19 @@ const TERMS_PER_CHECKPOINT: usize = 128;
 
 pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithEpoch<Interned>> {
     let read = |snapshot: &Snapshot| {
+        if snapshot.erased_at() > request.target.commit {
+            return Err(worker.cannot("a purge has erased terms since the query began"));
+        }
         let bands = worker.host.bands().at(request.target.commit);
         Ok((snapshot.ids_of(&request.terms, &bands)?, snapshot.applied(), bands))
     };
     let _tidy = Tidy { worker: worker.clone(), attempt: request.target.attempt };
     let state = worker.state(request.target.attempt)?;
     let _alone = state.interning.lock().await;
-    let (stored, known_by, bands) = worker.read(request.target, read).await?;
+    let Target { attempt, shard, commit, .. } = request.target;
+    let snapshot = worker.catch_up(attempt, worker.host.dictionary(shard, commit)).await?;
+    let (stored, known_by, bands) = read(&snapshot).map_err(|error| worker.blame_disk(shard, error))?;
+    drop(snapshot);
     // Stored terms leave nothing behind, so this node needs no word of the end. Before format 14, an entry node may not know that.
     if stored.contains(&None) || worker.env.net.format().get() < Format::V14 {
         state.make_lasting();
@@ -80,7 +86,7 @@ pub(super) async fn terms_of(worker: Arc<Worker>, request: TermsOf) -> Result<Wi
     };
     let terms = worker.read(request.target, read).await.map_err(|error| match error {
         // Before a restart, this replica may have given out the id of a term that is newer than the snapshot.
-        Error::Internal(missing) => worker.cannot(missing),
+        Error::Internal(missing) | Error::Unavailable(missing) => worker.cannot(missing),
         error => error,
     })?;
     Ok((terms, state.as_ref().map(|state| state.epoch)))
@@ -104,7 +110,6 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
-    use crate::protocol::Target;
     use crate::{Host, Limits};
 
     const SHARD: ShardId = ShardId { start: 0, end: BUCKETS as Bucket };

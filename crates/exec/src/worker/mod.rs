@@ -60,6 +60,10 @@ use crate::protocol::{
 pub trait Host: Send + Sync + 'static {
     /// Waits until this node's replica has applied `at`.
     fn snapshot(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>>;
+    /// As [`Host::snapshot`], for a reader of terms alone. After a purge, it may be of a later commit.
+    fn dictionary(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
+        self.snapshot(shard, at)
+    }
     /// A layout at least as new as `version`.
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>>;
     /// The latest stretch of snapshots that have the same quads with this predicate, if the commit log can say.

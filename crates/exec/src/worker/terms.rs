@@ -13,7 +13,7 @@ use super::Context;
 use crate::budget::Grant;
 use crate::operator::{Site, Terms};
 use crate::physical::ShardIndex;
-use crate::protocol::{BRIEF_ROWS_MAX, Intern, TermsOf};
+use crate::protocol::{BRIEF_ROWS_MAX, Intern, Target, TermsOf};
 use crate::rows::{Batch, distinct};
 
 /// The least room that a term is given before the rows are fetched in smaller groups.
@@ -260,7 +260,15 @@ impl Context {
 
     async fn intern_at_once(&self, terms: &[TermRef<'_>]) -> Result<Vec<(Id, Commit)>> {
         let mut requests: BTreeMap<ShardIndex, (TermList, Vec<usize>)> = BTreeMap::new();
-        let (mut found, bands) = (Vec::new(), Site::layout(self).await?.bands.at(self.header.commit));
+        let (layout, mut commit) = (Site::layout(self).await?, self.header.commit);
+        // A shard answers only if it has applied exactly the erasures up to this commit, so that a term has one id throughout.
+        if commit < layout.purge.erased_at {
+            if !layout.timeline.keeps(commit) {
+                return Err(self.worker.cannot("a purge has given up the query's snapshot"));
+            }
+            commit = commit.max(self.header.layout_version);
+        }
+        let (mut found, bands) = (Vec::new(), layout.bands.at(commit));
         for &term in terms {
             let inline = Inline::id_of(term);
             if inline.is_none() {
@@ -271,7 +279,7 @@ impl Context {
             found.push((inline.unwrap_or_default(), 0));
         }
         let calls = requests.iter_mut().map(|(&shard, (terms, _))| {
-            (shard, Intern { target: self.target(shard), terms: std::mem::take(terms) })
+            (shard, Intern { target: Target { commit, ..self.target(shard) }, terms: std::mem::take(terms) })
         });
         for (shard, (interned, epoch)) in self.call_each(calls.collect()).await? {
             self.note_epoch(shard, epoch);

@@ -80,6 +80,10 @@ impl TextCache {
         }
     }
 
+    pub fn clear(&self) {
+        self.texts.clear();
+    }
+
     /// For so many `ids`, which are spread over so many `shards`.
     pub fn search(&self, ids: usize, shards: usize) -> Search<'_> {
         Search { cache: self, misses_left: if ids <= shards * TERMS_PER_SHARD_MAX { FREE_MISSES } else { 0 } }

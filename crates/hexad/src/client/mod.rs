@@ -4,6 +4,7 @@ mod bulk;
 mod cut_off;
 pub mod log;
 pub mod prefix;
+pub mod purge;
 pub mod query;
 mod rows;
 pub mod tag;

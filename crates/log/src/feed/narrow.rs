@@ -2,7 +2,7 @@
 //!
 //! The halves of a split follow the log before they are in the placement, and the whole after it has left.
 
-use hexad_model::{Commit, HubState, Hubs, Quad, Result, ShardChanges, ShardId, Side};
+use hexad_model::{Commit, Erasure, HubState, Hubs, Quad, Result, ShardChanges, ShardId, Side};
 
 use crate::entry::Slice;
 use crate::record::ShardEvent;
@@ -20,11 +20,21 @@ pub(crate) fn events_for(
             events.push((commit, slices[0].decode()?));
             continue;
         }
-        let mut fitted = ShardChanges::default();
+        let (mut fitted, mut erasure) = (ShardChanges::default(), None::<Erasure>);
         for slice in slices {
-            let ShardEvent::Changes(changes) = slice.decode()? else { return Ok(None) };
+            let changes = match slice.decode()? {
+                ShardEvent::Changes(changes) => changes,
+                ShardEvent::Adopt { .. } => return Ok(None),
+                ShardEvent::Erase(mut part) => {
+                    let ids =
+                        std::mem::take(&mut part.ids).into_iter().filter(|id| range.contains(id.bucket()));
+                    erasure.get_or_insert(part).ids.extend(ids);
+                    continue;
+                }
+            };
             add_within(range, changes, |quad| hubs.state(quad.object, commit), &mut fitted, slice.shard);
         }
+        events.extend(erasure.map(|erasure| (commit, ShardEvent::Erase(erasure))));
         if !fitted.is_empty() {
             events.push((commit, ShardEvent::Changes(fitted)));
         }

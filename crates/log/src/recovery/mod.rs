@@ -281,6 +281,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         .with_timeline(layout.timeline.clone())
         .with_access(layout.access.clone())
         .with_prefixes((layout.format >= hexad_model::Format::V14).then(|| layout.prefixes.clone()))
+        .with_purge(layout.purge)
         .with_format(layout.format)
         .with_bands(layout.bands.clone())
         .with_loads(Vec::new());

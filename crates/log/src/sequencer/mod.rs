@@ -12,6 +12,7 @@ mod large_write;
 mod layout;
 mod load;
 mod notes;
+mod purge;
 mod recall;
 mod terms;
 mod timeline;
@@ -44,6 +45,7 @@ pub(crate) struct Sequencer {
     growth: Growth,
     heartbeats: Heartbeats,
     clears: RecentClears,
+    pub purge_needs: purge::Needs,
     limits: Limits,
 }
 
@@ -88,6 +90,8 @@ type Verdict = std::result::Result<Outcome, Outcome>;
 impl Sequencer {
     /// `state` holds every entry of the log, of which the last is `last`. `latest` are entries that end with it.
     pub fn new(state: State, last: Commit, latest: &[Entry], limits: Limits) -> Result<Self> {
+        // Earlier entries may have numbered terms that are gone.
+        let latest = &latest[latest.partition_point(|entry| entry.index <= state.layout.purge.erased_at)..];
         let unknown_through = last - latest.len() as u64;
         let mut sequencer = Self {
             state,
@@ -97,6 +101,7 @@ impl Sequencer {
             heartbeats: Heartbeats::new(last),
             growth: Growth::new(unknown_through),
             clears: RecentClears::default(),
+            purge_needs: purge::Needs::default(),
             limits,
         };
         latest.iter().try_for_each(|entry| sequencer.recall(entry))?;
@@ -191,9 +196,10 @@ impl Sequencer {
             Record::StartHubs { objects } => self.start_hubs(objects, &mut draft),
             Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
-            Record::Authored(..) | Record::ReadNotes => {
+            Record::Authored(..) | Record::FoundSince(..) | Record::ReadNotes => {
                 return Err(Error::Internal("this record has no entry of its own".into()));
             }
+            Record::Purge(step) => self.purge(step, &mut draft),
             Record::Timeline(change) => self.change_timeline(change, &mut draft)?,
             Record::Upgrade { format, known_by } => self.upgrade(*format, known_by, &mut draft),
             Record::SetBands(bands) => self.set_bands(bands, &mut draft),

@@ -20,6 +20,9 @@ impl Sequencer {
                     return Err(Error::Invalid(format!("there is no tag called {name}")));
                 }
             }
+            TimelineChange::Age { .. } if draft.effect.time_ms < self.purge_needs.floor_held_until_ms => {
+                return Ok(Err(Outcome::Refused("a purge is waiting for the floor to be synced".into())));
+            }
             TimelineChange::Age { kept_ms, readable } => {
                 timeline.age(self.state.last_write.min(readable), draft.effect.time_ms, kept_ms);
                 if timeline == *layout.timeline {

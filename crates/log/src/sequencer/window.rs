@@ -204,6 +204,12 @@ impl Window {
         }
     }
 
+    /// All quads that were inserted after `snapshot`, if they are known.
+    pub fn inserted_since(&self, snapshot: Commit) -> Option<impl Iterator<Item = &Quad>> {
+        let is_known = snapshot >= self.forgotten_write.max(self.last_load).max(self.unknown_through);
+        is_known.then(|| self.since(snapshot).flat_map(|written| &written.inserts))
+    }
+
     /// Whether one of `quads` may have been deleted or cleared after `snapshot`.
     pub fn may_have_been_removed(&self, snapshot: Commit, quads: &[Quad]) -> bool {
         let wanted: FxHashSet<&Quad> = quads.iter().collect();

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Bands, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Prefixes, Shard,
-    ShardId, Timeline, Token,
+    AccessPolicy, Bands, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Prefixes, Purge,
+    Shard, ShardId, Timeline, Token,
 };
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,9 @@ pub(crate) struct LayoutChange {
     /// Set only if they have changed.
     #[serde(default, skip_serializing_if = "is_default")]
     prefixes: Option<Arc<Prefixes>>,
+    /// Blank unless it has changed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    purge: Purge,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +73,7 @@ impl LayoutChange {
             format: None,
             bands: Bands::NONE,
             prefixes: None,
+            purge: Purge::default(),
         }
     }
 
@@ -104,6 +108,10 @@ impl LayoutChange {
 
     pub fn with_timeline(self, timeline: Arc<Timeline>) -> Self {
         Self { timeline: Some(timeline).filter(|it| !it.is_blank()), ..self }
+    }
+
+    pub fn with_purge(self, purge: Purge) -> Self {
+        Self { purge, ..self }
     }
 
     pub fn with_format(self, format: Format) -> Self {
@@ -143,6 +151,9 @@ impl LayoutChange {
                 Some(token) => tokens.insert(name, token),
                 None => tokens.remove(&name),
             };
+        }
+        if !self.purge.is_blank() {
+            layout.purge = self.purge;
         }
         layout.prefixes = self.prefixes.clone().unwrap_or(layout.prefixes);
         layout.timeline = self.timeline.clone().unwrap_or(layout.timeline);

@@ -69,6 +69,11 @@ impl Notes {
         self.pages.iter().find(|(stored_at, _)| *stored_at >= end).or(self.pages.last()).copied()
     }
 
+    /// Whether a term is a page, and so is needed although no triple uses it.
+    pub fn is_page(term: TermRef<'_>) -> bool {
+        matches!(term.parts(), TermParts::Blank(label) if label.starts_with(PAGE_PREFIX))
+    }
+
     pub fn of_page(page: TermRef<'_>) -> Result<Self> {
         let label = if let TermParts::Blank(label) = page.parts() { label } else { "" };
         let bytes = label.strip_prefix(PAGE_PREFIX).and_then(|text| BASE64_URL_SAFE_NO_PAD.decode(text).ok());

@@ -28,6 +28,7 @@ mod writer;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::Disk;
@@ -75,6 +76,31 @@ pub(crate) fn largest_segment_bytes(disk: &Disk) -> u64 {
     segments.filter_map(|segment| disk.open(segment.path()).ok()?.len().ok()).max().unwrap_or(0)
 }
 
+/// What a purge needs to know of the files of entries in a node's folder.
+pub struct LogFiles {
+    /// The first commit of the oldest segment.
+    pub first_commit: Option<Commit>,
+    /// The paths of those that are set aside.
+    pub set_aside: Vec<String>,
+}
+
+impl LogFiles {
+    /// No power cut brings back a file that this has not found. This blocks.
+    pub fn find(disk: &Disk) -> Result<Self> {
+        let names = [disk.list(FOLDER)?, disk.list(DISCARDED_FOLDER)?].concat();
+        for folder in [FOLDER, DISCARDED_FOLDER, crate::recovery::FOLDER] {
+            if disk.exists(folder)? {
+                disk.sync_dir(folder)?;
+            }
+        }
+        let set_aside = names.iter().filter(|name| open::name_before_set_aside(name).is_some());
+        Ok(Self {
+            first_commit: names.iter().filter_map(|name| Segment::named(name)).map(|it| it.first).min(),
+            set_aside: set_aside.map(|name| format!("{FOLDER}/{name}")).collect(),
+        })
+    }
+}
+
 pub(crate) struct Store {
     disk: Disk,
     pub key_files: KeyFiles,
@@ -84,6 +110,8 @@ pub(crate) struct Store {
     pub is_end_unknown: bool,
     /// The last entry that the voter may have helped to acknowledge before the store was opened.
     pub acknowledged_at_start: Commit,
+    /// A segment that holds this commit or an earlier one is closed, however small, so that it can be removed.
+    pub purged_through: AtomicU64,
     tail: Mutex<Tail>,
     segments: Mutex<VecDeque<Segment>>,
     /// Only the [`Writer`] uses it.

@@ -252,6 +252,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         synced_at_start,
         is_end_unknown: synced_at_start > synced,
         acknowledged_at_start,
+        purged_through: 0.into(),
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),
         note: Mutex::new(note),

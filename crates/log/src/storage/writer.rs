@@ -4,6 +4,7 @@
 //! [note](super::synced), where no other program can take it. The leader proposes no write that this [`Room`] does not hold.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_model::{Commit, Error, Result};
 use hexad_runtime::File;
@@ -310,7 +311,10 @@ impl Writer {
         };
         // The leader counts on the room. So a segment is closed only once the next holds as much, and on a full disk it is not.
         let room_bytes = self.room().held_bytes.max(RESERVE_BYTES);
-        if last.bytes < self.segment_bytes || disk.free_bytes().is_ok_and(|free| free < room_bytes) {
+        let is_purged = last.bytes > 0 && last.first <= self.store.purged_through.load(Relaxed);
+        if (last.bytes < self.segment_bytes && !is_purged)
+            || disk.free_bytes().is_ok_and(|free| free < room_bytes)
+        {
             return Ok((last, file));
         }
         let segment = Segment::new(next);

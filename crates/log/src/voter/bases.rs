@@ -233,6 +233,10 @@ impl Voter {
         let voters = state.layout.placement.voters();
         let mut waits: Vec<(&str, Commit)> =
             voters.filter_map(|it| Some((it.zone.as_str(), self.heard_from(it)?.trimmed_through))).collect();
+        let for_purge = self.leader.as_ref().map_or(0, |leader| leader.sequencer.purge_needs.trimmed_through);
+        waits.extend(
+            state.zones.iter().filter(|(_, zone)| zone.base < for_purge).map(|(name, _)| (name, for_purge)),
+        );
         let Some(bases) = self.leader.as_mut().map(|leader| &mut leader.bases) else { return };
         bases.reports.retain(|&node, _| state.zones.node(node).is_some());
         bases.free_to_leave.clear();

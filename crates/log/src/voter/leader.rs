@@ -213,7 +213,7 @@ impl Voter {
 
     fn decide(&mut self, append: &Append, filed: Option<Filed>, waited: Duration) -> Result<Answer> {
         let Append { term, request, sent_after, record: authored } = append;
-        let record = authored.without_author();
+        let (record, found_since) = authored.unwrapped();
         if !self.can_propose() || *term != self.raw.raft.term {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
@@ -244,6 +244,11 @@ impl Voter {
         }
         if *sent_after < sequencer.state().requests.forgotten_through() && !is_idempotent(record) {
             return Ok(Answer::Now(AppendReply::Forgotten));
+        }
+        let erased_at = sequencer.state().layout.purge.erased_at;
+        if found_since < erased_at && matches!(record, Record::Write(_) | Record::BoundedWrite(..)) {
+            // Only once that is committed, since the writer waits for the shards to apply it.
+            return Ok(Answer::After(erased_at, Outcome::Erased { at: erased_at }));
         }
         if let Record::SetPlacement { layout_version, placement } = record
             && *layout_version == sequencer.state().layout.version

@@ -86,7 +86,7 @@ impl Pacing {
     /// Notes that `record` is held. It `has_company` if another is still unanswered, as a lone writer's never is.
     pub fn note_record(&mut self, record: &Record, has_company: bool, now: Instant) {
         // The longer a write that has read something waits, the likelier it is to conflict.
-        let is_blind = matches!(record.without_author(), Record::Write(write) if write.reads.is_none());
+        let is_blind = matches!(record.unwrapped().0, Record::Write(write) if write.reads.is_none());
         let (round, waited) = (&mut self.round, now - self.last_round);
         if is_blind && self.credit == 0 && (has_company || round.records > 0) && now >= self.next_trial {
             self.credit = CREDIT_EARNED;

@@ -107,6 +107,9 @@ impl Voter {
         let passed = nth_highest(whole.map(|(_, zone)| zone.base), zones_needed(placement));
         let allowed = if config.has_replicas { passed } else { Commit::MAX };
         let through = wanted.and_then(|wanted| self.store.trim_point(wanted.min(allowed), 0));
+        // Not to the end of one of this voter's segments, since another's may end later.
+        let through = through
+            .max(Some(leader.sequencer.purge_needs.trimmed_through.min(safe).min(pinned).min(allowed)));
         // The next leader knows the time only from a commit, and would otherwise refuse unknown keys all over again.
         let has_loss_ended =
             state.keys.loss_left(state.time_ms).is_some() && state.keys.loss_left(leader.time_ms()).is_none();
@@ -121,6 +124,8 @@ impl Voter {
     /// Starts to move this voter's snapshot up to where the leader allows.
     pub(super) fn trim(&mut self) {
         let trimmable = self.state.as_ref().map_or(0, |state| state.trimmable.min(self.applied));
+        let purged = self.state.as_ref().map_or(0, |state| state.layout.purge.through);
+        self.store.purged_through.store(purged, Ordering::Relaxed);
         let (config, reporter) = (&self.shared.config, &self.shared.reporter);
         let base = if config.has_replicas { reporter.base() } else { Commit::MAX };
         // Like a pin, the zone's need should give way well before it would cost the writers anything.

@@ -44,7 +44,7 @@ fn racing_writers_get_the_same_id_and_the_shard_gets_it_once() {
         let events = cluster.events(4, ALL_BUCKETS, 0).await.into_iter();
         let delivered = events.flat_map(|(_, event)| match event {
             ShardEvent::Changes(changes) => changes.term_ids,
-            ShardEvent::Adopt { .. } => Vec::new(),
+            ShardEvent::Adopt { .. } | ShardEvent::Erase(_) => Vec::new(),
         });
         let (mut delivered, mut expected) = (delivered.collect::<Vec<_>>(), [first[0], first[1], second[0]]);
         delivered.sort();

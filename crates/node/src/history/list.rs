@@ -123,7 +123,7 @@ impl Node {
         }
     }
 
-    /// Only of the `readable` graphs, with `None` for a name that is too long.
+    /// Only of the `readable` graphs, with `None` for a name that is too long, or erased.
     async fn graph_names(
         &self,
         notes: &[&(Commit, CommitNote)],
@@ -133,7 +133,10 @@ impl Node {
         let graphs = notes.iter().flat_map(|(_, note)| &note.graphs);
         let ids =
             graphs.filter_map(|target| if let GraphTarget::One(id) = target { Some(*id) } else { None });
-        let (ids, mut names) = (ids.collect(), FxHashMap::default());
+        let (ids, erased) = self.partition_by_erasure(ids.collect(), at_least).await?;
+        // Nobody can tell any more who may read those.
+        let mut names =
+            FxHashMap::from_iter(erased.into_iter().filter(|_| readable.is_all()).map(|id| (id, None)));
         let keep = |id, name: TermRef<'_>| {
             if readable.allows_term(name) {
                 names.insert(id, (name.encoded().len() <= NAME_BYTES_MAX).then(|| name.to_owned()));

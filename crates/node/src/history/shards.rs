@@ -81,7 +81,7 @@ pub(super) fn answer_peers(node: &Arc<Node>) {
 
 impl Node {
     /// `None` if the shard has been split.
-    pub(super) async fn ask_shard<M: Message + Clone>(
+    pub(crate) async fn ask_shard<M: Message + Clone>(
         &self,
         shard: ShardId,
         request: M,

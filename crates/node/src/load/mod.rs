@@ -34,6 +34,7 @@ mod staging;
 mod turns;
 mod writing;
 
+pub(crate) use self::staging::FOLDER as STAGING_FOLDER;
 pub(crate) use backlog::{CommitTurn, admit as admit_commit, are_files_scarce, report_backlog};
 pub use bands::SetBands;
 pub use calls::{

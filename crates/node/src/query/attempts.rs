@@ -295,7 +295,9 @@ impl Query<'_> {
             sleep(Admission::backoff(failing_for).clamp(TIMEOUT_MIN, TIMEOUT_MAX)).await;
         }
         // A replica that has moved, split or been rebuilt has no history from before then.
-        let is_outdated = failing_for.is_some() || log.layout().placement != failed.layout.placement;
+        let is_outdated = failing_for.is_some()
+            || log.layout().placement != failed.layout.placement
+            || log.layout().purge != failed.layout.purge;
         let point = if is_outdated { self.node.read_point(self.request).await? } else { failed.point };
         Ok((point, log.layout_at_least(point.layout_version).await?))
     }

@@ -89,6 +89,10 @@ impl Host for NodeHost {
         Box::pin(self.replicas.snapshot(shard, at))
     }
 
+    fn dictionary(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
+        Box::pin(self.replicas.dictionary(shard, at))
+    }
+
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
         Box::pin(self.log.layout_at_least(version))
     }
@@ -270,6 +274,11 @@ impl Node {
     /// Lets queries read the uncommitted `changes` of an update that holds `request_bytes` of the query memory.
     pub(crate) fn share_overlay(&self, changes: Overlay, request_bytes: usize) -> SharedOverlay {
         self.queries.engine.share_overlay(changes, request_bytes)
+    }
+
+    pub(crate) fn forget_cached_terms(&self) {
+        self.queries.engine.forget_terms();
+        self.dictionary.forget_terms();
     }
 
     /// Lets `SERVICE` reach other endpoints. Only the first call counts.

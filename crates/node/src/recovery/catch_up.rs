@@ -34,7 +34,7 @@ impl Replayer {
         }
         let staged = load::intact_files(store.disk())?;
         let can_replay = |event: &ShardEvent| match event {
-            ShardEvent::Changes(_) => true,
+            ShardEvent::Changes(_) | ShardEvent::Erase(_) => true,
             ShardEvent::Adopt { load, files, .. } => {
                 files.iter().all(|file| staged.contains(&(*load, shard, file.clone())))
             }
@@ -66,6 +66,7 @@ impl Replayer {
     pub fn follow(&self, route: &Route, store: &DamagedStore, copy: &OrderingCopy) -> Result<()> {
         let apply = |(commit, event): &(Commit, ShardEvent)| match event {
             ShardEvent::Changes(changes) => copy.apply(*commit, changes),
+            ShardEvent::Erase(_) => Ok(()),
             ShardEvent::Adopt { load, files, clears } => {
                 let open = |name: &String| load::open_staged(store.disk(), *load, store.shard(), name);
                 copy.adopt(*commit, files.iter().map(open), clears)

@@ -198,6 +198,7 @@ fn for_each_logged_term(
             changes.term_ids.iter().zip(changes.terms.iter()).for_each(|(&id, term)| visit(commit, id, term));
             Ok(())
         }
+        ShardEvent::Erase(_) => Ok(()),
         ShardEvent::Adopt { load, files, .. } => {
             let open =
                 |name| disks.iter().filter_map(move |disk| load::open_staged(disk, load, shard, name).ok());

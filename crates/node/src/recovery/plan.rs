@@ -511,6 +511,7 @@ impl<'a> Survivors<'a> {
             hubs: Arc::new(hubs),
             loads: Vec::new(),
             bands: newest.bands.in_force_by(cut.commit + 1),
+            purge: latest.purge.recovered(cut.commit),
             // The stores may hold runs of a format whose commit is dropped.
             format: self
                 .reports

@@ -16,7 +16,7 @@ use super::apply::{
 use crate::membership::last_commit;
 use crate::{Identity, load};
 
-const UNDONE_FOLDER: &str = "undone-recovery";
+pub(crate) const UNDONE_FOLDER: &str = "undone-recovery";
 
 /// What undoing a recovery means for one folder.
 pub enum Undo {

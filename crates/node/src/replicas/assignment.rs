@@ -39,6 +39,8 @@ pub(super) async fn follow_placement(shared: Arc<Shared>) {
         }
         for (replica, at, read_until) in retired {
             let (shard, is_due) = (replica.shard, Instant::now() >= read_until || replica.store().is_none());
+            // A purge does not wait for queries, which start again elsewhere.
+            let is_due = is_due || layout.purge.is_erasing() || at <= layout.purge.ended_at;
             // A node that has left the cluster is in no zone, and hears of no base.
             let is_member = layout.placement.member(shared.env.node).is_some();
             let is_due = is_due && (!is_member || shared.log.has_base(at));
@@ -119,6 +121,15 @@ async fn delete(shared: &Shared, shard: ShardId) {
     let is_unwanted = move |folder: Folder| folder.shard == shard && folder.generation < first_kept;
     match shared.env.retry_io(move |disk| folders::remove_if(disk, is_unwanted)).await {
         Ok(()) => tracing::info!(%shard, "deleted a replica that has moved on"),
-        Err(error) => tracing::warn!(%shard, %error, "cannot delete a replica that has moved on"),
+        Err(error) => {
+            tracing::warn!(%shard, %error, "cannot delete a replica that has moved on, and will try again");
+            let (env, gap) = (shared.env.clone(), shared.settings.review_interval);
+            let retry = async move {
+                while env.retry_io(move |disk| folders::remove_if(disk, is_unwanted)).await.is_err() {
+                    sleep(gap).await;
+                }
+            };
+            shared.env.tasks.spawn(retry).detach();
+        }
     }
 }

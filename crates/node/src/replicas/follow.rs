@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::missed_load::Adoption;
 use super::upkeep::DISK_RETRY_GAP;
-use super::{Replica, Role, Shared, clear_room};
+use super::{Replica, Role, Shared, clear_room, purging};
 
 /// A tick with no more entries than this is applied without a change of thread.
 const INLINE_ENTRIES_MAX: usize = 256;
@@ -123,6 +123,9 @@ async fn try_apply(
         replica.hurry_merges();
         return Ok(false);
     }
+    if !purging::may_erase(shared, replica, store, tick)? {
+        return Ok(false);
+    }
     let Some(through) = last_commit_with_room_for_files(shared, replica, store, tick) else {
         replica.hurry_merges();
         return Ok(false);
@@ -208,6 +211,7 @@ fn apply_through(store: &ShardStore, tick: &Tick, through: Commit) -> Applied {
     for (commit, event) in lacking() {
         let applied = match event {
             ShardEvent::Changes(changes) => store.apply(*commit, changes),
+            ShardEvent::Erase(erasure) => store.erase(*commit, erasure),
             ShardEvent::Adopt { load, files, clears } => {
                 crate::load::adopt(store, *commit, *load, files, clears)
             }

@@ -128,8 +128,10 @@ async fn remove_set_aside(
         while !shared.log.has_base(point.newest) || store.durable() < point.newest {
             sleep(RETRY_GAP_MIN).await;
         }
-        if let Err(error) = shared.env.retry_io(move |disk| folders::remove_if(disk, is_set_aside)).await {
+        // A failure may leave it under its unfinished name, which no listing above would show.
+        while let Err(error) = shared.env.retry_io(move |disk| folders::remove_if(disk, is_set_aside)).await {
             tracing::warn!(shard = %kept.shard, %error, "cannot remove a folder that was set aside");
+            sleep(RETRY_GAP_MAX).await;
         }
     }
     std::future::pending().await

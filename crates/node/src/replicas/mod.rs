@@ -27,6 +27,7 @@ mod merging;
 mod missed_load;
 mod pace;
 mod parents;
+mod purging;
 mod recheck;
 mod replay;
 mod replica;

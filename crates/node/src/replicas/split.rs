@@ -25,7 +25,13 @@ pub(super) async fn derive(shared: &Shared, replica: &Replica, whole: ShardId, f
     with_store(shared, whole, at, |store| separate(shared, replica, store, at, layout)).await?;
     // That may have taken many minutes, which the half need not replay.
     let (at, layout) = commit_while_splitting(shared, whole).await?;
-    derive_at(shared, replica, whole, folder, at, layout).await
+    derive_at(shared, replica, whole, folder, at, layout).await?;
+    // The half would lack terms that its other replicas have at that commit.
+    let store = shared.store_at(whole, at).await?;
+    if store.snapshot(store.applied())?.erased_at() > at {
+        return Err(shared.cannot_serve(whole, "a purge has erased terms meanwhile"));
+    }
+    Ok(())
 }
 
 async fn commit_while_splitting(shared: &Shared, whole: ShardId) -> Result<(Commit, Arc<Layout>)> {

@@ -49,9 +49,16 @@ impl<'a> View<'a> {
         reads: &[Read],
         changes: &mut Changes,
     ) -> Result<Self> {
+        let erased_at = node.log().layout().purge.erased_at;
         let overlay = overlay(node, request, reads, changes).await?;
         // Taken after the overlay's terms were numbered, so that the shards can spell them.
         let at = node.log().read_commit().await?;
+        // A later erasure makes the commit conflict.
+        if overlay.is_some()
+            && node.log().layout_at_least(at.layout_version).await?.purge.erased_at > erased_at
+        {
+            return Err(hexad_model::Error::Conflict("a purge may have erased the overlay's terms".into()));
+        }
         Ok(Self { node, request, dataset, base_iri: None, at, overlay })
     }
 

@@ -1,6 +1,7 @@
-//! The ids of terms that this node has met lately. An id never changes, so nothing is ever invalidated.
+//! The ids of terms that this node has met lately. Each is kept with the last erasure before it was found, and
+//! holds until the next.
 
-use hexad_model::{Id, TermRef};
+use hexad_model::{Commit, Id, TermRef};
 use hexad_runtime::{Memory, Pool, Reservation};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -18,14 +19,14 @@ const SHARDS: usize = 8;
 #[derive(Clone)]
 struct Bytes;
 
-impl Weighter<Box<str>, Id> for Bytes {
-    fn weight(&self, term: &Box<str>, _: &Id) -> u64 {
+impl Weighter<Box<str>, (Id, Commit)> for Bytes {
+    fn weight(&self, term: &Box<str>, _: &(Id, Commit)) -> u64 {
         (term.len() + ENTRY_BYTES) as u64
     }
 }
 
 pub(super) struct TermCache {
-    ids: Cache<Box<str>, Id, Bytes, FxBuildHasher>,
+    ids: Cache<Box<str>, (Id, Commit), Bytes, FxBuildHasher>,
     _memory: Reservation,
 }
 
@@ -44,13 +45,18 @@ impl TermCache {
         Self { ids, _memory: reservation }
     }
 
-    pub fn get(&self, term: TermRef<'_>) -> Option<Id> {
-        if term.encoded().len() > TERM_BYTES_MAX { None } else { self.ids.get(term.encoded()) }
+    pub fn get(&self, term: TermRef<'_>, erased_at: Commit) -> Option<Id> {
+        let found = if term.encoded().len() > TERM_BYTES_MAX { None } else { self.ids.get(term.encoded()) };
+        found.filter(|&(_, found_since)| found_since >= erased_at).map(|(id, _)| id)
     }
 
-    pub fn insert(&self, term: TermRef<'_>, id: Id) {
+    pub fn clear(&self) {
+        self.ids.clear();
+    }
+
+    pub fn insert(&self, term: TermRef<'_>, id: Id, erased_at: Commit) {
         if term.encoded().len() <= TERM_BYTES_MAX {
-            self.ids.insert(term.encoded().into(), id);
+            self.ids.insert(term.encoded().into(), (id, erased_at));
         }
     }
 }

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_log::Log;
-use hexad_model::{Bucket, Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId, TermList};
+use hexad_model::{
+    Bucket, Commit, Error, Format, Id, Layout, NodeId, Placement, Purge, Result, Shard, ShardId, TermList,
+};
 use hexad_runtime::{Env, Message, Network, TrafficClass};
 use hexad_scheduler::Peers;
 use hexad_scheduler::tuning::{TIMEOUT_MIN, UNAVAILABLE_AFTER};
@@ -41,6 +43,21 @@ struct Question {
     at_least: Commit,
     /// A bucket of each shard that the write changes.
     written: Vec<Bucket>,
+    /// No id will do that was found before this commit. It is no later than `at_least`.
+    #[serde(skip)]
+    erased_at: Commit,
+}
+
+/// A question with its `erased_at`.
+#[derive(Clone, Serialize, Deserialize)]
+struct QuestionAfterErasure(Question, Commit);
+
+impl Message for QuestionAfterErasure {
+    const NAME: &'static str = "node.look_up_after_erasure";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    const CANCELLABLE: bool = true;
+    const SINCE: Format = Purge::SINCE;
+    type Reply = Found;
 }
 
 impl Message for Question {
@@ -117,11 +134,25 @@ impl Dictionary {
             let relay = relay.clone();
             async move { relay.ask_shards(&relay.log.layout().placement, &question).await }
         });
+        let relay = dictionary.clone();
+        env.net.handle(move |_, QuestionAfterErasure(question, erased_at)| {
+            let (relay, question) = (relay.clone(), Question { erased_at, ..question });
+            async move { relay.ask_shards(&relay.log.layout().placement, &question).await }
+        });
         dictionary
     }
 
-    /// Looks up the terms of `request` on replicas that have applied `at_least`.
-    pub(crate) async fn look_up(&self, request: &WriteRequest, at_least: Commit) -> Result<Found> {
+    pub fn forget_terms(&self) {
+        self.cache.clear();
+    }
+
+    /// Looks up the terms of `request` on replicas that have applied `at_least`, and the erasure at `erased_at`.
+    pub(crate) async fn look_up(
+        &self,
+        request: &WriteRequest,
+        at_least: Commit,
+        erased_at: Commit,
+    ) -> Result<Found> {
         let give_up = Instant::now() + UNAVAILABLE_AFTER;
         let rounds = async {
             loop {
@@ -129,7 +160,7 @@ impl Dictionary {
                 let layout = self.log.layout();
                 let placement = &layout.placement;
                 let (terms, written) = (request.terms.terms().clone(), written_buckets(&layout, request));
-                let question = Question { terms, at_least, written };
+                let question = Question { terms, at_least: at_least.max(erased_at), written, erased_at };
                 let found = if placement.shards().len() > DIRECT_SHARDS_MAX {
                     self.ask_relays(placement, &question).await
                 } else {
@@ -152,10 +183,16 @@ impl Dictionary {
     }
 
     /// Completes `found` with the ids that the log gave to the terms that were missing.
-    pub(super) fn remember(&self, terms: &TermList, found: Found, numbered: Vec<Id>) -> Vec<Id> {
+    pub(super) fn remember(
+        &self,
+        terms: &TermList,
+        found: Found,
+        numbered: Vec<Id>,
+        erased_at: Commit,
+    ) -> Vec<Id> {
         let mut numbered = numbered.into_iter();
         let ids = terms.iter().zip(found.ids).filter_map(|(term, id)| {
-            id.or_else(|| numbered.next().inspect(|&id| self.cache.insert(term, id)))
+            id.or_else(|| numbered.next().inspect(|&id| self.cache.insert(term, id, erased_at)))
         });
         ids.collect()
     }
@@ -236,17 +273,30 @@ impl Dictionary {
             }
             nodes.extend(Some(self.node).filter(|node| !nodes.contains(node)));
             let written = part.written.clone();
-            let request = Question { terms: part.terms(question), at_least: question.at_least, written };
-            // The relay may itself have to ask a second replica.
-            let usual = self.peers.first_answer(&nodes, request.clone(), part.work() + self.peers.timeout());
-            let spare = self.ask_second(&nodes, &request);
-            let reply = self.slow_relays.race(placement.shards().len(), part.work(), usual, spare).await;
+            let request = Question { terms: part.terms(question), written, ..*question };
+            let (shards, work) = (placement.shards().len(), part.work());
+            let reply = match question.erased_at {
+                0 => self.ask_relay(&nodes, request, shards, work).await,
+                at => self.ask_relay(&nodes, QuestionAfterErasure(request, at), shards, work).await,
+            };
             Ok::<_, Error>((
                 part,
                 reply.map_err(|failures| self.all_failed(&format!("buckets {}", group.buckets), failures))?,
             ))
         });
         Ok(self.gather(question, found, try_join_all(calls).await?))
+    }
+
+    async fn ask_relay<M: Message<Reply = Found> + Clone>(
+        &self,
+        nodes: &[NodeId],
+        request: M,
+        shards: usize,
+        work: Duration,
+    ) -> Result<Found, Vec<Error>> {
+        // The relay may itself have to ask a second replica.
+        let usual = self.peers.first_answer(nodes, request.clone(), work + self.peers.timeout());
+        self.slow_relays.race(shards, work, usual, self.ask_second(nodes, &request)).await
     }
 
     /// A replica that is only outrun, or late, is worth waiting for.
@@ -270,7 +320,8 @@ impl Dictionary {
         count: usize,
         index_of: impl Fn(Bucket) -> usize,
     ) -> (Found, Vec<Part>) {
-        let ids: Vec<Option<Id>> = question.terms.iter().map(|term| self.cache.get(term)).collect();
+        let ids: Vec<Option<Id>> =
+            question.terms.iter().map(|term| self.cache.get(term, question.erased_at)).collect();
         let (mut parts, layout) = (vec![Part::default(); count], self.log.layout());
         for (position, term) in
             question.terms.iter().enumerate().filter(|(position, _)| ids[*position].is_none())
@@ -288,7 +339,7 @@ impl Dictionary {
             for (position, id) in part.positions.into_iter().zip(reply.ids) {
                 found.ids[position] = id;
                 match id {
-                    Some(id) => self.cache.insert(question.terms.get(position), id),
+                    Some(id) => self.cache.insert(question.terms.get(position), id, question.erased_at),
                     None => found.absent_at = found.absent_at.min(reply.absent_at),
                 }
             }

@@ -60,10 +60,11 @@ impl Node {
         let terms = request.terms.terms();
         self.check_look_up_fits(terms)?;
         let (mut at_least, mut stale_look_ups) = (0, 0);
+        let mut erased_at = self.log().layout().purge.erased_at;
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
             let began = Instant::now();
-            let mut found = self.dictionary.look_up(request, at_least).await?;
+            let mut found = self.dictionary.look_up(request, at_least, erased_at).await?;
             self.write_steps.note("terms", began);
             if stale_look_ups >= STALE_LOOK_UPS_MAX {
                 self.number_in_parts(request, &mut found, stale_look_ups).await?;
@@ -74,19 +75,21 @@ impl Node {
                 sleep(found.pause.min(request.deadline.saturating_duration_since(began) / 2)).await;
                 self.write_steps.note("pause", began);
             }
-            let record = self.with_author(record(request, &found), request.author.clone(), Some(Vec::new()));
+            let record = record(request, &found).found_since(erased_at);
+            let record = self.with_author(record, request.author.clone(), Some(Vec::new()));
             let began = Instant::now();
             let outcome = self.log().append(record, request.deadline).await?;
             self.write_steps.note("log", began);
             match outcome {
                 Outcome::Committed { commit, ids: numbered } => {
-                    return Ok((commit, self.dictionary.remember(terms, found, numbered)));
+                    return Ok((commit, self.dictionary.remember(terms, found, numbered, erased_at)));
                 }
                 Outcome::Repeated { commit } => return Ok((commit, Vec::new())),
                 Outcome::KeyReused { commit } => return Err(Error::KeyReused { commit }),
                 Outcome::StaleLookup { at_least: commit } => {
                     (at_least, stale_look_ups) = (commit, stale_look_ups + 1)
                 }
+                Outcome::Erased { at } => erased_at = at,
                 Outcome::Conflict => return Err(Error::Conflict("what the update read has changed".into())),
                 Outcome::Refused(reason) => return Err(Error::Unavailable(reason)),
                 other => return Err(Error::Internal(format!("the log answered a write with {other:?}"))),

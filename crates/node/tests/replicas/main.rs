@@ -31,6 +31,7 @@ mod moves;
 mod notes;
 mod old_voters;
 mod parents;
+mod purge;
 mod recovery;
 mod refusals;
 mod repair;

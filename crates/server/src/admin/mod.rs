@@ -2,6 +2,7 @@
 
 mod bulk;
 mod nodes;
+mod purge;
 mod shards;
 pub mod tokens;
 
@@ -14,5 +15,9 @@ pub use self::nodes::{ORDER_STUCK, answer_peers};
 use crate::Server;
 
 pub fn routes() -> Router<Arc<Server>> {
-    nodes::routes().merge(shards::routes()).merge(tokens::routes()).merge(bulk::routes())
+    nodes::routes()
+        .merge(shards::routes())
+        .merge(tokens::routes())
+        .merge(bulk::routes())
+        .merge(purge::routes())
 }

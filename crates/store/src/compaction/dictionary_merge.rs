@@ -1,4 +1,4 @@
-//! Merging dictionary runs, a bucket at a time: first its terms, then its hashes. Terms are never removed.
+//! Merging dictionary runs, a bucket at a time: first its terms, then its hashes. Only a [purge](crate::purge) removes terms.
 //!
 //! A merge can also cut a dictionary back to an earlier commit. The hashes do not say which of them are of later terms, so it
 //! remembers the bucket's ids that it has left out.
@@ -100,7 +100,9 @@ pub(crate) struct DictionaryMerge {
     through: Commit,
     /// The one that is being merged.
     bucket: Bucket,
-    /// The keys of its terms that are of later commits, in order.
+    /// The keys of terms that are left out whatever their commits, in order.
+    erased_keys: Vec<u64>,
+    /// The keys of its terms that have been left out, in order.
     later_keys: Vec<u64>,
     writer: DictionaryWriter<Sink>,
     piece_bytes: u64,
@@ -121,12 +123,18 @@ impl DictionaryMerge {
             buckets,
             through,
             bucket: buckets.start,
+            erased_keys: Vec::new(),
             later_keys: Vec::new(),
             writer: sink.into_dictionary(),
             piece_bytes,
             text: Text::default(),
         };
         merge.go_on(runs, buckets)
+    }
+
+    /// Has it leave out the terms with these sorted keys.
+    pub fn without(self, erased_keys: Vec<u64>) -> Self {
+        Self { erased_keys, ..self }
     }
 
     /// Has the same piece go on with the next `buckets`, from other `runs`.
@@ -189,7 +197,7 @@ impl DictionaryMerge {
                 && let Some((block, symbols)) = input.terms.block(&input.piece.terms)?
             {
                 let arrival = input.piece.arrival(block, input.left.start);
-                if arrival.commit > self.through {
+                if arrival.commit > self.through || self.erased_keys.binary_search(&key).is_ok() {
                     self.later_keys.push(key);
                 } else {
                     self.text.clear();

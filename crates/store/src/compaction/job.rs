@@ -74,6 +74,8 @@ pub(super) struct Job {
     pub bytes: u64,
     /// Set in a separation.
     pub is_upper: Option<IsUpper>,
+    /// Set if it is a [sweep](super::sweep) of what had been deleted by this commit.
+    pub sweeps_through: Option<Commit>,
     has_oldest_run: bool,
     filter: Option<GrowingFilter>,
     writing: Option<Writing>,
@@ -103,6 +105,7 @@ impl Job {
             progress: Progress { inputs: list[plan.range].iter().map(Run::number).collect(), outputs, floor },
             bytes: plan.bytes,
             is_upper,
+            sweeps_through: None,
             has_oldest_run,
             filter,
             writing: None,

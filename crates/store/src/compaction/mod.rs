@@ -12,12 +12,13 @@ mod dictionary_merge;
 mod index_merge;
 mod job;
 mod plan;
+mod sweep;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use hexad_model::{Order, Quad, Result, Side};
+use hexad_model::{Commit, Order, Quad, Result, Side};
 use hexad_runtime::{File, Pool};
 use parking_lot::MutexGuard;
 
@@ -84,6 +85,10 @@ pub(crate) struct Merges {
     replaced: Vec<(Weak<File>, u64)>,
     /// How many of the [`lists`] have been separated for a split.
     separated_count: usize,
+    /// For each ordering, the commit through which this process has [swept](sweep) it.
+    swept_through: [Commit; 6],
+    /// See [`ShardStore::without_dictionary_merges`].
+    is_dictionary_taken: bool,
 }
 
 impl Merges {
@@ -97,7 +102,7 @@ impl Merges {
     }
 
     fn is_stepping(&self, list: Option<Order>) -> bool {
-        self.stepping.iter().any(|(order, _)| *order == list)
+        self.stepping.iter().any(|(order, _)| *order == list) || (list.is_none() && self.is_dictionary_taken)
     }
 
     /// The position of the smallest job that may take a step.
@@ -222,6 +227,7 @@ impl ShardStore {
             let runs = layers.runs.list(job.order);
             job.is_between_pieces()
                 && job.is_upper.is_none()
+                && job.sweeps_through.is_none()
                 && job.range_in(&runs).start < planner.spared_count(&runs)
         });
         let (has_room, mut must_finish) = (self.has_room_to_merge(), false);
@@ -269,6 +275,20 @@ impl ShardStore {
         })
     }
 
+    /// Runs `work` while nothing merges the dictionary. A merge that was under way loses the piece that it was writing, and is
+    /// found again by its floor. The caller holds `applying`, so there is one at a time.
+    pub(crate) fn without_dictionary_merges<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.merges.lock().is_dictionary_taken = true;
+        while self.merges.lock().stepping.iter().any(|(order, _)| order.is_none()) {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        let interrupted = Vec::from_iter(self.merges.lock().jobs.extract_if(.., |job| job.order.is_none()));
+        drop(interrupted);
+        let outcome = work();
+        self.merges.lock().is_dictionary_taken = false;
+        outcome
+    }
+
     /// False if there is none, or if it has to wait.
     fn step_next_job(
         &self,
@@ -303,6 +323,8 @@ impl ShardStore {
             let size = |job: &Job| (job.is_upper.is_some(), job.bytes);
             let position = merges.jobs.partition_point(|other| size(other) >= size(&job));
             merges.jobs.insert(position, job);
+        } else if let Some((order, through)) = job.order.zip(job.sweeps_through) {
+            merges.swept_through[order as usize] = through;
         } else if job.is_upper.is_some() && lists().nth(merges.separated_count) == Some(job.order) {
             merges.separated_count += 1;
         }

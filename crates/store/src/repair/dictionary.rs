@@ -1,8 +1,8 @@
 //! Putting a dictionary together from those of several replicas, each damaged in other places.
 //!
 //! Replicas merge their runs at different times, so their files differ. But both tables of a dictionary are in the order
-//! of buckets, and terms are never removed. So a replica that has synced at least as much has all of a bucket's terms,
-//! if none of its pages for that bucket is damaged.
+//! of buckets, and only an erasure removes terms. So a replica that has synced at least as much, and no further erasure, has
+//! all of a bucket's terms, if none of its pages for that bucket is damaged.
 
 use hexad_model::{BUCKETS, Bucket, Commit, Result, ShardId};
 
@@ -20,7 +20,9 @@ pub(super) fn sources<'a>(
 ) -> Option<Vec<(ShardId, &'a DamagedStore)>> {
     let own_term = own.manifest.lineage.terms.term_at(own.durable());
     let has_every_commit = |donor: &&DamagedStore| {
-        donor.durable() >= own.durable() && donor.manifest.lineage.terms.term_at(own.durable()) == own_term
+        donor.durable() >= own.durable()
+            && donor.manifest.lineage.terms.term_at(own.durable()) == own_term
+            && donor.manifest.purged.erased_at <= own.durable()
     };
     let stores = [own].into_iter().chain(donors.iter().filter(has_every_commit));
     let stores: Vec<_> = stores.map(|store| (store, intact_buckets(store))).collect();

@@ -5,6 +5,7 @@ mod histories;
 mod lost_runs;
 mod model;
 mod pieces;
+mod purge;
 mod repair;
 mod search;
 mod sizes;

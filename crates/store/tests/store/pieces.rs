@@ -24,7 +24,7 @@ fn start(world: &World, format: Format) -> (Env, ShardStore, SimDisk) {
 }
 
 /// Nearly all of it goes into the dictionary, so that one list is most of the store.
-fn texts(commit: u64) -> ShardChanges {
+pub fn texts(commit: u64) -> ShardChanges {
     let (mut changes, mut random) = (ShardChanges::default(), StdRng::seed_from_u64(commit));
     for counter in commit * 1000..(commit + 1) * 1000 {
         let term = Term::iri(&format!("urn:{:x}", random.random::<u128>()));

@@ -93,7 +93,14 @@ impl ConfinedClient {
                 let graph = node.intern(&terms, Instant::now() + LoadRecord::TIMEOUT).await?[0];
                 let confinement =
                     Confinement { owner: self.owner.clone(), graph, hash_key: node.env().random.u128() };
-                LoadRecord::OpenConfined { token, confinement }.answer(node).await
+                let outcome = LoadRecord::OpenConfined { token, confinement }.answer(node).await?;
+                match outcome {
+                    LoadOutcome::Done(load) if has_lost_its_graph(node, load, &terms).await? => {
+                        LoadRecord::Step(load, LoadStep::Abort).answer(node).await?;
+                        Ok(LoadOutcome::Wait("a purge is under way".into()))
+                    }
+                    outcome => Ok(outcome),
+                }
             }
             LoadRecord::Step(load, step) => {
                 let description = match LoadRecord::Describe(load, None).answer(node).await? {
@@ -177,6 +184,18 @@ impl ConfinedClient {
             _ => Err(Error::Invalid("this load belongs to another client".into())),
         }
     }
+}
+
+/// Whether the id that `load` has for the one term of `graph` was erased just before it opened. None is while it is open.
+async fn has_lost_its_graph(node: &Node, load: LoadId, graph: &hexad_model::TermList) -> Result<bool> {
+    if node.log().layout_at_least(load).await?.purge.erased_at == 0 {
+        return Ok(false);
+    }
+    let id = node.intern(graph, Instant::now() + LoadRecord::TIMEOUT).await?[0];
+    Ok(match LoadRecord::Describe(load, None).answer(node).await? {
+        LoadOutcome::Open(description) => description.confinement.is_some_and(|it| it.graph != id),
+        _ => false,
+    })
 }
 
 fn needs_admin() -> Error {

@@ -219,6 +219,10 @@ impl StagedWrite {
     async fn try_commit(&self, request: &WriteRequest, is_in_doubt: &mut bool) -> Result<Commit> {
         let session = &*self.session.0;
         let (node, deadline) = (&session.node, session.deadline);
+        // Nothing is erased while the load is open, but what was read before that may have brought ids along.
+        if request.reads.as_ref().is_some_and(|reads| reads.snapshot < session.layout.purge.erased_at) {
+            return Err(Error::Conflict("a purge has erased terms meanwhile".into()));
+        }
         let mut write = resolved_write(request, &intern(session, request.terms.terms()).await?);
         let graph = if let [only] = *self.graphs { Some(only) } else { None };
         let additions = Additions { graph, quads: self.counts.inserts };

@@ -1,0 +1,56 @@
+//! What a purge must see to outside a node's folder.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use hexad_model::{CommitNumber, Result};
+use hexad_node::Surroundings;
+
+pub struct NodeFiles {
+    pub dir: PathBuf,
+    /// The launcher's log of this node, which has the text of slow queries.
+    pub log: Option<PathBuf>,
+}
+
+impl Surroundings for NodeFiles {
+    /// Those of any node, since one that a recovery has left out is no member any more.
+    fn set_aside(&self) -> Result<Vec<String>> {
+        let dir = std::path::absolute(&self.dir)?;
+        let entries = match dir.parent().map(fs::read_dir) {
+            // A recovery could not have made one there either.
+            Some(Err(error)) if error.kind() == ErrorKind::PermissionDenied => None,
+            entries => entries.transpose()?,
+        };
+        let mut paths = Vec::new();
+        for entry in entries.into_iter().flatten() {
+            let entry = entry?;
+            if [".before-epoch-", ".undone-epoch-"]
+                .iter()
+                .any(|it| entry.file_name().to_string_lossy().contains(it))
+            {
+                paths.push(entry.path().display().to_string());
+            }
+        }
+        Ok(paths)
+    }
+
+    fn empty_log(&self, purge: CommitNumber) -> Result<()> {
+        Ok(self.log.as_deref().map_or(Ok(()), |log| empty_once(log, &purge.to_string()))?)
+    }
+}
+
+/// The note beside the log keeps a restart from emptying it again.
+fn empty_once(log: &Path, purge: &str) -> io::Result<()> {
+    let note = log.with_added_extension("purged");
+    if fs::read_to_string(&note).is_ok_and(|noted| noted == purge) {
+        return Ok(());
+    }
+    for path in [log, &log.with_added_extension("1")] {
+        match File::options().write(true).truncate(true).open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            file => file?.sync_all()?,
+        }
+    }
+    fs::write(note, purge)
+}

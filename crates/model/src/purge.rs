@@ -1,0 +1,76 @@
+//! A purge removes what has been deleted from every file. This is what the log records of it.
+//!
+//! It is the only thing that takes a term out of a dictionary. The id is not given out again, so it never means another
+//! term. But the term gets a new id if it is written again, so **an id that was found by its text holds only until the next
+//! erasure**. `journal/purge.md` lists who keeps such ids, and how each is fenced.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Commit, Format, HubState, Id, Layout};
+
+/// How far the latest purge has come. All is zero in a cluster that has had none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    /// It removes what had been deleted by this commit.
+    pub through: Commit,
+    pub began_at: Commit,
+    /// The last [`Erasure`], of this purge or an earlier one.
+    pub erased_at: Commit,
+    /// When a purge last had no term left to erase. Nodes may then still have old files to remove.
+    pub ended_at: Commit,
+}
+
+impl Purge {
+    pub const SINCE: Format = Format::V15;
+
+    pub fn is_blank(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn is_erasing(&self) -> bool {
+        self.ended_at < self.began_at
+    }
+
+    pub fn has_ended(&self) -> bool {
+        !self.is_blank() && !self.is_erasing()
+    }
+
+    /// After a recovery that goes on from `last_kept`. A store that is rolled back does not regain its terms, so the
+    /// first new commit counts as an erasure. A purge whose end is dropped goes on.
+    pub fn recovered(self, last_kept: Commit) -> Self {
+        if self.is_blank() {
+            return self;
+        }
+        Self {
+            through: self.through.min(last_kept),
+            began_at: self.began_at.min(last_kept + 1),
+            erased_at: last_kept + 1,
+            ended_at: if self.ended_at <= last_kept { self.ended_at } else { 0 },
+        }
+    }
+}
+
+/// One shard's slice of a commit that removes terms.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Erasure {
+    pub ids: Vec<Id>,
+    /// No snapshot from this one on uses them, and none of those that are `tagged`. Any other may.
+    pub floor: Commit,
+    pub tagged: Vec<Commit>,
+    /// The shard can no longer be rolled back to before this commit. It is at least the floor.
+    pub horizon: Commit,
+}
+
+impl Layout {
+    /// The snapshots that stores keep for a tag on `commit`: its own, and the one before each hub that was then spreading.
+    pub fn snapshots_kept_for(&self, commit: Commit) -> impl Iterator<Item = Commit> {
+        let spreading =
+            self.hubs.iter().filter(move |&(id, _)| self.hubs.state(id, commit) == HubState::Spreading);
+        spreading.map(|(_, hub)| hub.spreading_from - 1).chain([commit])
+    }
+
+    /// The [`Erasure::horizon`] that one would have now. A recovery thus never goes back to before the purge began.
+    pub fn erasure_horizon(&self) -> Commit {
+        self.timeline.floor().max(self.purge.began_at)
+    }
+}

@@ -1,0 +1,158 @@
+//! `hexad purge`: removing what has been deleted from every file of every node.
+//!
+//! ```text
+//! Begin    a commit: the snapshots before it are given up
+//! sweep    each replica merges its orderings whole, which drops the deleted quads    replicas::purging
+//! Erase…   commits: the terms that no stored quad uses leave their dictionaries      terms
+//! End      a commit: each node gets rid of its old log, staged files and logs        remains
+//! ```
+//!
+//! The layout says how far it has come, and every part follows the layout. So a purge goes on through any crash, with or
+//! without the client that began it, and a node that was away does its part when it returns.
+
+mod remains;
+mod terms;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use hexad_log::{Outcome, PurgeStep, Record};
+use hexad_model::{AllowedGraphs, Commit, Error, Layout, Purge, Result};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::remains::Remains;
+use crate::{Changes, Node};
+
+const RETRY_GAP: Duration = Duration::from_millis(500);
+const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a node's process has outside its folder.
+pub trait Surroundings: Send + Sync + 'static {
+    /// The paths of whole folders that a recovery has set aside. This blocks.
+    fn set_aside(&self) -> Result<Vec<String>>;
+    /// Empties its log, unless it has done so for the purge with this number. This blocks.
+    fn empty_log(&self, purge: hexad_model::CommitNumber) -> Result<()>;
+}
+
+#[derive(Default)]
+pub(crate) struct Purging {
+    surroundings: OnceLock<Box<dyn Surroundings>>,
+    /// The end of the last purge after which this process has found no old file.
+    cleaned_for: AtomicU64,
+    /// What keeps this node from erasing terms, if it leads.
+    obstacle: Mutex<Option<String>>,
+}
+
+pub(crate) fn start(node: &Arc<Node>) {
+    remains::answer_peers(node);
+    terms::answer_peers(node);
+    node.env().tasks.spawn(remains::keep_cleaning(node.clone())).detach();
+    node.env().tasks.spawn(terms::keep_erasing(node.clone())).detach();
+}
+
+impl Node {
+    /// Only the first call counts.
+    pub fn set_surroundings(&self, surroundings: impl Surroundings) {
+        let _ = self.purging.surroundings.set(Box::new(surroundings));
+    }
+
+    /// Begins to remove all that has been deleted so far, and returns the commit by which that was. Only after
+    /// [`Error::Timeout`] may a failure have changed anything.
+    pub async fn begin_purge(&self, deadline: Instant) -> Result<Commit> {
+        self.log().layout().format.require(Purge::SINCE, "a purge")?;
+        self.check_nothing_is_set_aside().await?;
+        while Instant::now() + APPEND_TIMEOUT < deadline {
+            let point = self.read_commit(deadline).await?;
+            let (through, layout) = (point.commit, self.log().layout_at_least(point.layout_version).await?);
+            // Stores would keep the snapshot from before that hub began to spread.
+            if layout.hubs.last_commit_without_spreading(through) == through {
+                let checked_tags = self.check_tags(&layout, through).await?;
+                match self
+                    .log()
+                    .append(Record::Purge(PurgeStep::Begin { through, checked_tags }), deadline)
+                    .await?
+                {
+                    Outcome::Committed { .. } | Outcome::Repeated { .. } => return Ok(through),
+                    Outcome::Conflict => {}
+                    other => return Err(Error::Internal(format!("the log answered a purge with {other:?}"))),
+                }
+            }
+            sleep(RETRY_GAP).await;
+        }
+        Err(Error::Unavailable("a hub is spreading, or tags keep changing; nothing was changed".into()))
+    }
+
+    /// What the latest purge is waiting for, a line each. It is done if there are none.
+    pub async fn purge_waits(&self, deadline: Instant) -> Result<Vec<String>> {
+        let layout = self.log().layout_at_least(self.read_commit(deadline).await?.layout_version).await?;
+        if layout.purge.is_blank() {
+            return Err(Error::Invalid("no purge has been begun".into()));
+        }
+        let mut waits = Vec::from_iter(
+            layout.purge.is_erasing().then(|| "unused terms have yet to be erased".to_owned()),
+        );
+        for (node, remains) in self.ask_for_remains(&layout).await {
+            let lines = match remains {
+                Ok(remains) => remains.into_lines(),
+                Err(error) => {
+                    vec![format!("it must answer, or be retired and have its disk wiped ({error})")]
+                }
+            };
+            waits.extend(lines.into_iter().map(|line| format!("node {node}: {line}")));
+        }
+        Ok(waits)
+    }
+
+    /// Those of a node that is away are found when it returns.
+    async fn check_nothing_is_set_aside(&self) -> Result<()> {
+        let mut named = Vec::new();
+        for (node, remains) in self.ask_for_remains(&self.log().layout()).await {
+            let paths = remains.into_iter().flat_map(|remains| remains.set_aside);
+            named.extend(paths.map(|path| format!("{path} on node {node}")));
+        }
+        if named.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Conflict(format!(
+            "these are set aside, and may hold the only copy of a write: {}. A node removes those in `log` and `shards` \
+             once it has caught up; remove the others when you are sure that you do not need them. Nothing was changed",
+            named.join(", ")
+        )))
+    }
+
+    /// Fails if a tag has a triple that the snapshot `through` has not. Returns the commits of those that it has checked.
+    async fn check_tags(&self, layout: &Layout, through: Commit) -> Result<Vec<Commit>> {
+        let (mut verdicts, mut holders) = (BTreeMap::new(), BTreeSet::new());
+        for (name, &tag) in layout.timeline.tags().iter().filter(|(_, tag)| **tag < through) {
+            for commit in layout.snapshots_kept_for(tag) {
+                let has_deleted = match verdicts.get(&commit) {
+                    Some(&verdict) => verdict,
+                    None => self.has_lost_triples(commit, through).await?,
+                };
+                verdicts.insert(commit, has_deleted);
+                holders.extend(has_deleted.then_some(name.as_str()));
+            }
+        }
+        if holders.is_empty() {
+            return Ok(verdicts.into_keys().collect());
+        }
+        Err(Error::Conflict(format!(
+            "these tags hold deleted triples: {}. Delete them first, with `hexad tag delete`. Nothing was changed",
+            Vec::from_iter(holders).join(", ")
+        )))
+    }
+
+    async fn has_lost_triples(&self, after: Commit, through: Commit) -> Result<bool> {
+        let all = AllowedGraphs::ALL;
+        let mut changes = Changes::open(self, [after, through, through], &all).await?;
+        while let Some(batch) = changes.next().await? {
+            if batch.iter().any(|change| !change.is_insert) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,122 @@
+//! The replicas' part in a [purge](crate::purge), apart from the erasures that come with their feeds.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_log::{ShardEvent, Tick};
+use hexad_model::{Commit, Error, Purge, Result, ShardId};
+use hexad_store::{Lineage, MANIFEST_FILE, ShardStore, Snapshot};
+use tokio::time::sleep;
+
+use super::folders::FOLDER;
+use super::{Replica, Replicas, Role, Shared};
+use crate::purge::Remains;
+
+const RETRY_GAP: Duration = Duration::from_millis(250);
+const GAP_AFTER_ERROR: Duration = Duration::from_secs(5);
+
+/// Has the store sweep whenever the layout has a purge that it has not swept for, however long ago that began.
+pub(super) async fn keep_sweeping(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
+    let mut layouts = shared.log.watch_layout();
+    while layouts.wait_for(|layout| layout.purge.through > store.swept_through()).await.is_ok() {
+        match sweep_step(shared, replica, store).await {
+            Ok(true) => {}
+            Ok(false) => sleep(RETRY_GAP).await,
+            Err(error) => {
+                match error {
+                    Error::Corrupt(_) => replica.quarantine(&error),
+                    _ => tracing::warn!(shard = %replica.shard, %error, "a purge must wait"),
+                }
+                sleep(GAP_AFTER_ERROR).await;
+            }
+        }
+    }
+    std::future::pending().await
+}
+
+/// False if it has to wait.
+async fn sweep_step(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Result<bool> {
+    let layout = shared.log.layout();
+    let Purge { through, began_at, .. } = layout.purge;
+    // As for any move of the horizon, except that it does not wait for queries.
+    let may_forget = shared.log.has_base(began_at) && layout.loads.iter().all(|&load| load >= through);
+    if !may_forget || replica.role() != Role::Assigned || shared.shares_files(replica.shard) {
+        return Ok(false);
+    }
+    if store.durable() < through && store.applied() >= through {
+        replica.flush_wanted.notify_one();
+    }
+    store.set_horizon_within(through, &layout);
+    let (_turn, store) = (shared.compactions.acquire().await, store.clone());
+    shared.env.tasks.blocking_in_background(move || store.sweep_step(through)).await
+}
+
+/// Whether the erasures of `tick` may be applied yet. An erasure raises the horizon, and the zone may need the store as it
+/// was at its base. The leader has waited for the bases of all nodes that it could reach. On any other this fails, so that
+/// the replica is copied, and its folder stays until the base has passed.
+pub(super) fn may_erase(
+    shared: &Shared,
+    replica: &Replica,
+    store: &ShardStore,
+    tick: &Tick,
+) -> Result<bool, (Commit, Error)> {
+    for (commit, event) in &tick.events {
+        // If no peer has lent a copy, this may be the last, and must go on.
+        if let ShardEvent::Erase(erasure) = event
+            && *commit > store.applied()
+            && replica.role() == Role::Assigned
+            && replica.missing().is_none()
+            && !shared.log.has_base(erasure.horizon)
+        {
+            // A node that has just started does not know its base yet.
+            let is_known = shared.log.standing().is_recorded;
+            return if is_known {
+                Err((*commit, Error::Unavailable("its zone has missed a purge".into())))
+            } else {
+                Ok(false)
+            };
+        }
+    }
+    Ok(true)
+}
+
+impl Replicas {
+    /// See [`hexad_exec::Host::dictionary`].
+    pub(crate) async fn dictionary(&self, shard: ShardId, at: Commit) -> Result<Snapshot> {
+        match self.0.log.layout().purge.is_blank() {
+            true => self.snapshot(shard, at).await,
+            false => self.latest_snapshot(shard, at).await,
+        }
+    }
+
+    /// Adds what the folders of replicas still hold, going by what is on the disk. This blocks.
+    pub(crate) fn find_remains(&self, purge: Purge, remains: &mut Remains) -> Result<()> {
+        let disk = &self.0.env.disk;
+        let stores = Vec::from_iter(self.0.held.read().values().filter_map(|held| held.replica.store()));
+        for path in disk.list(FOLDER)?.into_iter().map(|name| format!("{FOLDER}/{name}")) {
+            let manifest_path = format!("{path}/{MANIFEST_FILE}");
+            if let Some(store) = stores.iter().find(|store| store.manifest_path() == manifest_path) {
+                if store.swept_through() < purge.through {
+                    remains.has_unswept_store = true;
+                    remains.old.push(format!("{path} has yet to be merged"));
+                } else if store.applied() < purge.erased_at {
+                    remains.old.push(format!("{path} has yet to erase its terms"));
+                } else if let Some(file) = store.unpurged_files()?.first() {
+                    remains.old.push(format!("{file} has yet to be removed; restart the node if that lasts"));
+                }
+                // Or a power cut could bring back what was removed.
+                disk.sync_dir(&path)?;
+            } else if path.ends_with(".part") {
+                remains.unfinished.push(format!("{path} is being written; restart the node if that lasts"));
+            } else {
+                if matches!(Lineage::read(disk, &path), Ok(Some((_, durable))) if (1..purge.ended_at).contains(&durable))
+                {
+                    remains.old.push(format!("{path} has yet to be replaced"));
+                }
+                remains.set_aside.push(path);
+            }
+        }
+        disk.sync_dir(FOLDER)
+    }
+}

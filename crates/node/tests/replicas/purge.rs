@@ -1,0 +1,162 @@
+//! Each kind of request that holds an unused term's id is stalled at each of its waits in turn, while a purge erases the term.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use hexad_log::{LoadOutcome, LoadRecord};
+use hexad_model::{Commit, Error, GraphRights, Result, Term};
+use hexad_node::load::Call;
+use hexad_node::load::confined::ConfinedClient;
+use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
+use hexad_node::{Node, RevertRequest, UpdateRequest};
+use hexad_runtime::sim;
+use tokio::time::{Instant, sleep};
+
+const GHOSTS: &str = "<ghost> <haunts> 'ghost' . GRAPH <crypt> { <a> <b> <c>, <d> }";
+
+fn deadline() -> Instant {
+    Instant::now() + Duration::from_secs(50)
+}
+
+async fn update(node: &Arc<Node>, text: &str) -> Result<Commit> {
+    let update = hexad_sparql::parse_update(text, Some("x:/")).unwrap();
+    let (rights, client) = (GraphRights::all(), "test".into());
+    let request = UpdateRequest {
+        id: 0,
+        update,
+        key: None,
+        precondition: None,
+        rights,
+        union_default_graph: false,
+        client,
+        deadline: deadline(),
+        held_bytes: 0,
+    };
+    node.update(request).await
+}
+
+/// `request` is given the commit that has deleted the ghosts, and `check` its outcome.
+fn stall_everywhere<T>(
+    logged_quads_max: Option<usize>,
+    request: impl AsyncFn(&Arc<Node>, Commit) -> T,
+    check: impl AsyncFn(&Arc<Node>, T),
+) {
+    let (mut overtaken, mut has_ended) = (0, false);
+    for polls in 1.. {
+        sim::run(0, async |world| {
+            let mut config = TestConfig { shards: Some(2), ..TestConfig::new(3) };
+            config.settings.logged_quads_max = logged_quads_max;
+            let cluster = TestCluster::start_with(&world, config).await;
+            let node = cluster.node(cluster.leader().unwrap() % 3 + 1);
+            update(&node, &format!("INSERT DATA {{ <a> <ends> 'st' . {GHOSTS} }}")).await.unwrap();
+            let deleted = update(&node, &format!("DELETE DATA {{ {GHOSTS} }}")).await.unwrap();
+
+            let (mut running, mut left) = (pin!(request(&node, deleted)), polls);
+            let early = poll_fn(|context| {
+                left -= 1;
+                match running.as_mut().poll(context) {
+                    Poll::Pending if left == 0 => Poll::Ready(None),
+                    polled => polled.map(Some),
+                }
+            });
+            let early = early.await;
+            has_ended = early.is_some();
+            node.begin_purge(deadline()).await.unwrap();
+            // It cannot end while the request has a load open.
+            let give_up = Instant::now() + Duration::from_secs(10);
+            while !node.log().layout().purge.has_ended() && Instant::now() < give_up {
+                sleep(Duration::from_millis(50)).await;
+            }
+            overtaken += usize::from(!has_ended && node.log().layout().purge.erased_at > 0);
+            check(&node, if let Some(outcome) = early { outcome } else { running.await }).await;
+        });
+        if has_ended {
+            break;
+        }
+    }
+    assert!(overtaken > 0);
+}
+
+#[test]
+fn an_update_sees_and_keeps_the_terms_that_it_has_brought_back() {
+    let text =
+        format!("INSERT DATA {{ {GHOSTS} }} ; INSERT {{ <a> <saw> ?o }} WHERE {{ <ghost> <haunts> ?o }}");
+    for logged_quads_max in [None, Some(1)] {
+        stall_everywhere(
+            logged_quads_max,
+            async |node, _| update(node, &text).await,
+            async |node, outcome| {
+                assert!(matches!(outcome, Ok(_) | Err(Error::Unavailable(_))), "{outcome:?}");
+                for pattern in [GHOSTS, "<a> <saw> 'ghost'"] {
+                    assert_eq!(count_rows(node, pattern).await, usize::from(outcome.is_ok()));
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn a_revert_brings_its_triples_back_with_their_text_or_not_at_all() {
+    let revert = async |node: &Arc<Node>, commit| {
+        let (rights, client) = (GraphRights::all(), "test".into());
+        node.revert(&RevertRequest { commit, key: None, rights, client, deadline: deadline() }).await
+    };
+    for logged_quads_max in [None, Some(1)] {
+        stall_everywhere(logged_quads_max, revert, async |node, outcome| {
+            assert!(matches!(outcome, Ok(_) | Err(Error::Gone(_))), "{outcome:?}");
+            for pattern in [GHOSTS, "?s ?p ?o FILTER(?o != 'st')"] {
+                assert_eq!(count_rows(node, pattern).await, usize::from(outcome.is_ok()));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_confined_load_has_the_id_that_its_graph_has() {
+    let open = async |node: &Arc<Node>, _| {
+        let client = ConfinedClient::new("ann".into(), "x:/crypt").unwrap();
+        loop {
+            match client.append(node, LoadRecord::Open { token: 1 }).await.unwrap() {
+                LoadOutcome::Done(load) => break load,
+                outcome => assert!(matches!(outcome, LoadOutcome::Wait(_)), "{outcome:?}"),
+            }
+        }
+    };
+    stall_everywhere(None, open, async |node, load| {
+        let Ok(LoadOutcome::Open(it)) = LoadRecord::Describe(load, None).answer(node).await else { panic!() };
+        let ids = node.intern(&[Term::iri("x:/crypt").as_ref()].into_iter().collect(), deadline()).await;
+        assert_eq!(ids.unwrap(), [it.confinement.unwrap().graph]);
+    });
+}
+
+#[test]
+fn a_query_has_one_id_for_a_term() {
+    let pattern = "SELECT DISTINCT ?name { { VALUES ?name { 'ghost' } } UNION { ?s <ends> ?end BIND(CONCAT('gho', ?end) AS ?name) } }";
+    // It must not ask for the text, which would fail.
+    let pattern = format!("SELECT (1 AS ?one) {{ {pattern} }}");
+    stall_everywhere(
+        None,
+        async |node, _| try_count_rows(node, &pattern).await,
+        async |_, rows| assert_eq!(rows, Ok(1)),
+    );
+}
+
+/// A large cluster's writers ask relays, which have caches of their own.
+#[test]
+fn no_relay_gives_out_an_erased_id() {
+    sim::run(0, async |world| {
+        let cluster =
+            TestCluster::start_with(&world, TestConfig { shards: Some(50), ..TestConfig::new(3) }).await;
+        let node = cluster.node(1);
+        update(&node, &format!("INSERT DATA {{ {GHOSTS} }}")).await.unwrap();
+        update(&node, &format!("DELETE DATA {{ {GHOSTS} }}")).await.unwrap();
+        node.begin_purge(deadline()).await.unwrap();
+        // Before the end, which empties the caches.
+        cluster.wait_until("the terms are erased", || node.log().layout().purge.erased_at > 0).await;
+        update(&node, &format!("INSERT DATA {{ {GHOSTS} }}")).await.unwrap();
+        assert_eq!(count_rows(&node, GHOSTS).await, 1);
+    });
+}

@@ -1,0 +1,64 @@
+# Purge
+
+## The problem
+
+Terms were never removed, so a dropped donor's name stayed in the dictionary, its word file, the commit log and the log of slow queries.
+A term is stored on one shard and may be used on any. Writers, loaders, queries and two caches hold ids without their text. Removing a term too early loses a live triple's text for good.
+
+## Options
+
+Only the last was built, so the others have no figures.
+
+| option | why not, or why |
+| --- | --- |
+| Dump, and load into a new cluster | Safe, but it takes twice the machines, and a stop of all writes. |
+| Stop writes while every replica works out its unused terms | Simple to fence, but writes stop for as long as a merge of everything, and replicas that judge differently diverge. |
+| Count references | Every write pays, in clusters that never purge. |
+| Keep the id under a hash of the text | No cache would go stale, but a name can be found from its hash. |
+| Blank the text and keep the entry | The first plan. Each repair assumes that a term is listed under its hash, a confined loader could use the blank id, and a mistake would give a wrong answer. |
+| **Remove the entry, by a commit** | What is left is an ordinary piece, which repairs, search, splits and backups need not know of. A missing term is an error. The id is not given out again, since the log has the counters. |
+
+A replica rewrites the pieces as it applies that commit, so its queries wait meanwhile. Hiding the ids at once and rewriting later would avoid that, at the price of a filter in every reader of the dictionary.
+
+## Why no live triple loses its text
+
+1. **The term is unused up to some commit.** One replica of every shard scans its SPO, which has each quad once and never passes one on. Any stored insert counts as a use, visible or not. So a mistake in the check of tags, or in the merges before, leaves text behind and takes none.
+2. **It is unused from there to the erasure.** The leader strikes out the ids that later commits have inserted. If it does not remember all of those, the shards scan their newer runs again.
+3. **All replicas agree,** since the erasure is in their feeds, and one manifest makes it durable with its commit. A donor that has erased more is not used for a repair by buckets.
+4. **No earlier snapshot is read.** The commit carries the floor and the tags, and the store refuses any other snapshot from then on.
+5. **Nobody uses the id afterwards:**
+
+| who may hold it | the fence |
+| --- | --- |
+| a write, or its node's or a relay's cache | The record and each cached id name the last erasure that they came after. The leader sends an older one back. |
+| the leader's memory of new terms | It is emptied, and a new leader recalls no entry from before the erasure. |
+| a load, a large update, a dump, a backup | Nothing is erased while one is open. |
+| a confined load, which numbers its graph before it opens | It numbers it again afterwards. |
+| a revert, or an update that has read | An erasure conflicts with all earlier reads. A large one may not have those rechecked. |
+| an update's overlay | It is made again if an erasure came before its snapshot. |
+| a query's cached constants | Each has the commit at which it was found. |
+| a running query, which could get a second id for a term | A shard numbers terms only for an attempt that began after its last erasure. |
+| a recovery that goes back to before the erasure | The erasure raises the horizon, and waits until the zones' bases have passed that. The first new commit counts as an erasure. |
+
+That all text is gone is judged from the disks. Each node lists its folders, syncs them, and says what is left.
+
+## Evidence
+
+- The simulation runs purge after purge in the usual storm, while a few terms keep dying and returning in all four columns, beside loads, large updates, reverts and splits. It ends with a power cut, and decodes every file. A second scenario recovers one zone just after an erasure, in half of the seeds without its log.
+- `crates/node/tests/replicas/purge.rs` stalls an update, a revert, a confined load and a query at each of their waits in turn, for a whole purge.
+- `crates/store/tests/store/purge.rs` erases amid half-done merges, and beside one on another thread.
+
+## What went wrong on the way
+
+- The first version waited only for two zones' bases, and with one zone for none. In 3 of 120 seeds a zone that had lost its log could then not be recovered: one store's horizon was past another's end.
+  It now waits for every member that answers. A replica of any other is copied, so that its old folder stays until the base has passed.
+- A node that had lost its vote removed its log without syncing the folder, and a power cut brought the text back (2 of 300 seeds).
+- A replica's folder stayed until the next start if its removal met a failed sync. That only cost disk before, but a purge waited for it for ever. Both removals are now tried again.
+
+## What is left
+
+- Each batch of unused terms costs a scan of every SPO. A batch has 65,536 ids at most, and fewer on small nodes. That suits erasing a donor, and is slow after dropping a release. No purge has been timed on a large store.
+- Loads that always overlap hold it up for ever. It says so.
+- A recovery cannot rebuild a lost piece from the log's terms if an erasure has changed that piece: the digest differs. It then needs another replica's buckets.
+- If no peer can lend a copy, a replica that was away applies the erasure although its zone's base is behind. That zone then needs its log to be recovered alone.
+- A number or a date that has become a hub stays in the layout, without its triples.

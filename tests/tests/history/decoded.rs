@@ -1,0 +1,26 @@
+//! Searching a node's files for text. Runs are compressed, so a search of their bytes would miss it.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use hexad_model::Result;
+use hexad_runtime::{File, Memory, Pool};
+use hexad_store::{Cache, for_each_term_in};
+
+/// Those of `files` that have `text` in their bytes or their terms. A word file is made from its run alone, and so counts
+/// unless that run is there and is clean.
+pub fn files_with(text: &str, files: &BTreeMap<impl AsRef<Path>, Vec<u8>>) -> Result<Vec<PathBuf>> {
+    let (memory, mut verdicts) = (Memory::new(128 << 20), BTreeMap::new());
+    let cache = Cache::new(&memory);
+    for (path, bytes) in files.iter().map(|(path, bytes)| (path.as_ref(), bytes)) {
+        let mut has_it = String::from_utf8_lossy(bytes).contains(text);
+        if path.extension().is_some_and(|it| it == "words") {
+            has_it |= verdicts.get(&path.with_extension("run")) != Some(&false);
+        } else {
+            let file = File::in_memory(bytes.clone(), memory.empty(Pool::Query));
+            for_each_term_in(file, 0, &cache, &mut |_, _, term| has_it |= term.encoded().contains(text))?;
+        }
+        verdicts.insert(path.to_owned(), has_it);
+    }
+    Ok(verdicts.into_iter().filter_map(|(path, has_it)| has_it.then_some(path)).collect())
+}

@@ -1,0 +1,119 @@
+//! `hexad purge`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use hexad_tests::{Cluster, contents, wait_until};
+
+use crate::{decoded, run, update};
+
+const SECRET: &str = "zebulon";
+const COUNT: &str = "SELECT (COUNT(*) AS ?count) (SUM(STRLEN(STR(?o))) AS ?length) { GRAPH ?g { ?s ?p ?o } }";
+
+fn start() -> Cluster {
+    let builder = Cluster::builder().nodes(3).set("shards", "2").set("piece_bytes_min", "65536");
+    builder.set("review_interval", "100ms").set("http.slow_query", "0s").start()
+}
+
+fn load(cluster: &Cluster, name: &str) {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("donors.nq");
+    let quad = |it| format!("<urn:{name}:{it}> <urn:note> \"{name} gave sample {it}\" <urn:{name}> .\n");
+    fs::write(&path, String::from_iter((0..3000).map(quad))).unwrap();
+    run(cluster, &["load", path.to_str().unwrap()]).unwrap();
+}
+
+/// The folder must not be changing.
+fn files_with_secret(folder: &Path) -> Vec<PathBuf> {
+    decoded::files_with(SECRET, &contents(folder)).unwrap()
+}
+
+#[test]
+fn deleted_text_is_in_no_file_afterwards_and_all_else_is_as_it_was() {
+    let cluster = start();
+    load(&cluster, "alice");
+    // Enough for a page of the list of commits, which is a term that no triple uses.
+    (0..260).for_each(|it| {
+        _ = update(&cluster, &format!("INSERT DATA {{ GRAPH <urn:visits> {{ <urn:a> <urn:p> {it} }} }}"))
+    });
+    run(&cluster, &["tag", "create", "harmless"]).unwrap();
+    let expected = cluster.select(1, COUNT);
+    load(&cluster, SECRET);
+    let name = format!("GRAPH <urn:alice> {{ <urn:alice:1> <urn:{SECRET}:knows> '{SECRET} Smith'@en }}");
+    let named = update(&cluster, &format!("INSERT DATA {{ {name} }}"));
+    run(&cluster, &["tag", "create", "cited"]).unwrap();
+    wait_until("the text is indexed", || cluster.metric(1, "hexad_search_unindexed_bytes") == 0.0);
+    let find = format!("SELECT (COUNT(*) AS ?count) {{ {name} }}");
+    assert_eq!(cluster.select(2, &find), [["1"]]);
+    update(&cluster, &format!("DROP GRAPH <urn:{SECRET}> ; DELETE DATA {{ {name} }}"));
+
+    let refusal = run(&cluster, &["purge"]).unwrap_err();
+    assert!(refusal.contains("409") && refusal.contains("triples: cited."), "{refusal}");
+    run(&cluster, &["tag", "delete", "cited"]).unwrap();
+    let folder = cluster.data_dir(2);
+    for path in [folder.join("before-recovery/1"), folder.with_extension("before-epoch-1")] {
+        fs::create_dir_all(&path).unwrap();
+        let refusal = run(&cluster, &["purge"]).unwrap_err();
+        assert!(refusal.contains("before-") && refusal.contains("1 on node 2"), "{refusal}");
+        fs::remove_dir(path).unwrap();
+    }
+    fs::remove_dir(folder.join("before-recovery")).unwrap();
+    assert_eq!(cluster.request(1, "POST", "/admin/purge").parameter("graph", "urn:alice").send().status, 400);
+    let at = |at: &str| {
+        cluster
+            .query_request(1, COUNT)
+            .parameter("at", at)
+            .header("Accept", "text/tab-separated-values")
+            .send()
+    };
+    assert!(at(&named.to_string()).is_ok(), "a refusal changes nothing");
+    cluster.down();
+    let before = files_with_secret(cluster.dir());
+    for kind in ["run", "words", "segment", "log"] {
+        assert!(
+            before.iter().any(|path| path.extension().is_some_and(|it| it == kind)),
+            "{kind}: {before:?}"
+        );
+    }
+    cluster.up();
+    assert_eq!(cluster.select(2, &find), [["0"]], "this has the node cache the ids");
+
+    run(&cluster, &["purge"]).unwrap();
+    cluster.ids().into_iter().for_each(|id| cluster.pause(id));
+    assert_eq!(files_with_secret(cluster.dir()), [] as [PathBuf; 0]);
+    cluster.ids().into_iter().for_each(|id| cluster.resume(id));
+    cluster.wait_ready();
+
+    cluster.ids().into_iter().for_each(|id| assert_eq!(cluster.select(id, COUNT), expected));
+    assert_eq!((at("harmless").ok().rows(), at(&named.to_string()).status), (expected, 410));
+    let log = run(&cluster, &["log", "--limit=1000"]).unwrap();
+    assert!(log.matches("urn:visits").count() == 260 && !log.contains(SECRET), "{log}");
+    update(&cluster, &format!("INSERT DATA {{ {name} }}"));
+    assert_eq!(cluster.select(2, &find), [["1"]]);
+}
+
+#[test]
+fn it_waits_for_a_node_that_is_away_which_is_not_ready_until_it_has_purged_itself() {
+    let cluster = start();
+    load(&cluster, "alice");
+    let expected = cluster.select(1, COUNT);
+    load(&cluster, SECRET);
+    cluster.terminate(3);
+    wait_until("the others take a write", || {
+        cluster.update(1, &format!("DROP SILENT GRAPH <urn:{SECRET}>")).is_ok()
+    });
+    assert_eq!(cluster.request(1, "POST", "/admin/purge").send().status, 202);
+    wait_until("only that node is left", || {
+        let waits = cluster.request(2, "GET", "/admin/purge").send();
+        assert_ne!(waits.status, 204);
+        waits.text().lines().all(|line| line.starts_with("node 3: it must answer"))
+    });
+    assert!(!files_with_secret(cluster.data_dir(3)).is_empty());
+
+    cluster.up();
+    cluster.kill(3);
+    assert_eq!(files_with_secret(cluster.data_dir(3)), [] as [PathBuf; 0]);
+    cluster.up();
+    run(&cluster, &["purge", "--wait"]).unwrap();
+    assert_eq!(cluster.select(3, COUNT), expected);
+}
