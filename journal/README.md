@@ -82,7 +82,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Which warnings were only wrong defaults](defaults.md)
 - [Counting zones for each shard](zones-for-each-shard.md)
 - [Conformance](conformance.md), and [what reading the engine found](reading-the-engine.md)
-- [Other people's queries](unseen-queries.md), and [tuning the peers](tuning-the-peers.md)
+- [Other people's queries](unseen-queries.md), [the long scans in them](long-scans.md), and [tuning the peers](tuning-the-peers.md)
 - The benchmark's [graph](benchmark-graph.md) and [oracle](benchmark-oracle.md), and [a mix of queries that nobody has tuned for](varied-mix.md)
 
 ## Bugs
