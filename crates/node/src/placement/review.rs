@@ -335,8 +335,10 @@ impl Review<'_> {
             let is_due = match purpose {
                 Purpose::Durability => !zones.contains(zone.as_str()),
                 Purpose::Throughput => {
-                    zones.contains(zone.as_str())
-                        && draft.zones_of(staying().filter(|it| it.serving)) == zones
+                    let serving = || staying().filter(|it| it.serving);
+                    let lenders = serving().filter(|it| self.sound_replica(it.node, shard).is_some());
+                    let has_idle_lender = lenders.count() > staying().filter(|it| !it.serving).count();
+                    zones.contains(zone.as_str()) && (draft.zones_of(serving()) == zones || has_idle_lender)
                 }
             };
             if !is_due {

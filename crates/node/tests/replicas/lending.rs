@@ -36,7 +36,7 @@ fn is_copying(world: &World, node: NodeId) -> bool {
 }
 
 /// Every node holds the shard, and a recovery keeps node 1's replica alone. The limit is that of the simulation's disasters.
-fn recover_from_one_replica(nodes: u32, copy: Duration) {
+fn recover_from_one_replica(nodes: u32, wanted: u32, copy: Duration) {
     for_each_seed(async |world| {
         let config =
             TestConfig { copies: (nodes / 3).to_string().parse().unwrap(), ..TestConfig::new(nodes) };
@@ -48,7 +48,7 @@ fn recover_from_one_replica(nodes: u32, copy: Duration) {
             cluster.launch(node).await.unwrap();
         }
         let serving = || cluster.layout().placement.shards()[0].serving().count() as u32;
-        while serving() < nodes {
+        while serving() < wanted {
             assert!(Instant::now() < limit, "only {} replicas are back in time", serving());
             sleep(Duration::from_millis(100)).await;
         }
@@ -60,14 +60,19 @@ fn recover_from_one_replica(nodes: u32, copy: Duration) {
 /// This takes four times [`COPY`]. Lenders that serve two at a time need five.
 #[test]
 fn twelve_replicas_are_back_in_time_after_a_recovery_that_kept_one() {
-    recover_from_one_replica(12, COPY);
+    recover_from_one_replica(12, 12, COPY);
+}
+
+#[test]
+fn eight_larger_replicas_are_back_in_time_after_a_recovery_that_kept_one() {
+    recover_from_one_replica(9, 8, Duration::from_secs(48));
 }
 
 /// A known issue. Only a whole replica is lent, so their number can at most double in the time of one copy.
 #[test]
 #[should_panic(expected = "replicas are back in time")]
 fn nine_larger_replicas_are_back_in_time_after_a_recovery_that_kept_one() {
-    recover_from_one_replica(9, Duration::from_secs(48));
+    recover_from_one_replica(9, 9, Duration::from_secs(48));
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
