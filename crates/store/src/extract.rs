@@ -26,7 +26,7 @@ pub trait ExtractedFiles {
     fn finish(&mut self, file: Self::File) -> Result<()>;
 }
 
-/// The files of one shard, from the snapshots of all shards that share buckets with it.
+/// Files of one shard, from the snapshots of shards that share buckets with it.
 pub struct Extraction<F> {
     pub files: F,
     shard: ShardId,
@@ -45,8 +45,11 @@ impl<F: ExtractedFiles> Extraction<F> {
         Self { files, shard, hubs, format, piece_bytes, entries: [0; 6], highest_ids: HighestIds::default() }
     }
 
-    /// Writes the shard's part of `source`. This blocks.
-    pub fn add(&mut self, source: &Snapshot) -> Result<()> {
+    /// Writes the shard's part of one ordering of `source`, or else of its dictionary. This blocks.
+    pub fn add(&mut self, source: &Snapshot, order: Option<Order>) -> Result<()> {
+        if let Some(order) = order {
+            return self.add_quads(source, order);
+        }
         for run in &source.0.runs().dictionaries {
             // A merge that is half done has put the earlier buckets into another run.
             let start = self.shard.start.max(source.shard().start).max(run.first_bucket());
@@ -55,7 +58,7 @@ impl<F: ExtractedFiles> Extraction<F> {
                 .iter()
                 .try_for_each(|piece| self.add_terms(source, piece, |id| buckets.contains(&id.bucket())))?;
         }
-        Order::ALL.into_iter().try_for_each(|order| self.add_quads(source, order))
+        Ok(())
     }
 
     /// The files, and the highest id of each kind and bucket in them.

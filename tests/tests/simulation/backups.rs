@@ -122,7 +122,11 @@ async fn read(
         ["0-1000", "1000-2048", "2048-4096"].map(|name| name.parse::<ShardId>().expect("it is a shard"))
     {
         let mut extraction = Extraction::new(Nowhere, shard, hubs.clone(), layout.format, u64::MAX);
-        snapshots.iter().filter(|it| it.shard().overlaps(shard)).try_for_each(|it| extraction.add(it))?;
+        snapshots.iter().filter(|it| it.shard().overlaps(shard)).try_for_each(|it| {
+            std::iter::once(None)
+                .chain(hexad_model::Order::ALL.map(Some))
+                .try_for_each(|order| extraction.add(it, order))
+        })?;
         entries = std::array::from_fn(|order| entries[order] + extraction.entries[order]);
     }
     let quads: u64 = shards.iter().map(|saved| saved.quads).sum();

@@ -12,6 +12,7 @@ use hexad_stored::{Stored, decode_record};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::jobs::threads_max;
 use super::{Place, PlaceAddress};
 use crate::load::check_room;
 
@@ -19,7 +20,7 @@ use crate::load::check_room;
 pub const MARKER: &str = "hexad-backups";
 /// A chunk is held in memory. With another size, no chunk of an earlier backup would be used again.
 pub(super) const CHUNK_BYTES: usize = 2 << 20;
-/// How many chunks one job has on their way.
+/// How many chunks a job has on their way, for each of its turns.
 pub(super) const CHUNKS_AT_ONCE: usize = 2;
 
 /// One shard of a backup.
@@ -78,7 +79,8 @@ impl ShardBackup {
             }
             Ok((name, read_chunk(place, env, &sha256).await?))
         };
-        let mut chunks = stream::iter(chunks).map(read).buffered(CHUNKS_AT_ONCE).boxed();
+        let mut chunks =
+            stream::iter(chunks).map(read).buffered(CHUNKS_AT_ONCE * threads_max(&env.memory)).boxed();
         let mut open = None::<(String, hexad_runtime::File)>;
         while let Some((name, bytes)) = chunks.try_next().await? {
             let (disk, path) = (env.disk.clone(), format!("{folder}/{name}"));

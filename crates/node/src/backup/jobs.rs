@@ -23,6 +23,8 @@ const POLL_TIME: Duration = Duration::from_secs(1);
 /// Each chunk is held beside the place's copy of it.
 const JOB_BYTES: usize = 2 * CHUNKS_AT_ONCE * CHUNK_BYTES;
 const RUNNING_JOBS_MAX: usize = 8;
+/// A node has no more for work in the background.
+const RESTORING_THREADS_MAX: usize = 4;
 
 /// `None` while the job runs. The next call after a failure starts it again.
 pub type JobOutcome<T> = Option<Result<T>>;
@@ -37,14 +39,15 @@ pub(crate) struct BackupJobs {
 pub(super) struct Jobs<T> {
     outcomes: Arc<Mutex<Outcomes<T>>>,
     turns: Arc<Semaphore>,
+    turns_per_job: usize,
 }
 
 impl BackupJobs {
     pub fn new(memory: &Memory) -> Self {
-        let turns = Arc::new(Semaphore::new((share_bytes(memory) / JOB_BYTES).clamp(1, RUNNING_JOBS_MAX)));
+        let turns = Arc::new(Semaphore::new(turns_max(memory)));
         Self {
-            saving: Jobs { outcomes: Arc::default(), turns: turns.clone() },
-            staging: Jobs { outcomes: Arc::default(), turns },
+            saving: Jobs { outcomes: Arc::default(), turns: turns.clone(), turns_per_job: 1 },
+            staging: Jobs { outcomes: Arc::default(), turns, turns_per_job: threads_max(memory) },
         }
     }
 }
@@ -52,6 +55,16 @@ impl BackupJobs {
 /// Merges and repairs need the rest of the pool.
 fn share_bytes(memory: &Memory) -> usize {
     memory.limit(Pool::Background) / 2
+}
+
+/// Each stands for [`JOB_BYTES`].
+fn turns_max(memory: &Memory) -> usize {
+    (share_bytes(memory) / JOB_BYTES).clamp(1, RUNNING_JOBS_MAX)
+}
+
+/// How many threads the restore of one shard keeps busy. It takes a turn for each.
+pub(super) fn threads_max(memory: &Memory) -> usize {
+    turns_max(memory).min(RESTORING_THREADS_MAX)
 }
 
 impl<T: Clone + Send + Sync + 'static> Jobs<T> {
@@ -92,9 +105,11 @@ impl<T: Clone + Send + Sync + 'static> Jobs<T> {
         let (sender, outcome) = watch::channel(None);
         let (outcomes, turns, memory) =
             (self.outcomes.clone(), self.turns.clone(), node.env().memory.clone());
+        let count = self.turns_per_job;
         let in_turn = async move {
-            let _turn = turns.acquire().await;
-            let _memory = memory.reserve(Pool::Background, JOB_BYTES.min(share_bytes(&memory))).await?;
+            let _turns = turns.acquire_many(count as u32).await;
+            let _memory =
+                memory.reserve(Pool::Background, (count * JOB_BYTES).min(share_bytes(&memory))).await?;
             job.await
         };
         let run = async move {
