@@ -18,7 +18,7 @@ or spends over a fifth of its time on anything but waiting for that pace. Only a
 Seven to twelve replicas thus took the time of four copies, which is over the limit once a copy takes 45 s. Lending to two at a time needs at least as long.
 Of the simulation's seeds 0 to 399, seed 328 **failed** in this way when the fix was made: it has seven replicas, and each copy took 47 s. CI runs seeds 0 to 59, as it did before. A change of timing redraws them all.
 That needs three replicas of a shard in some zone, and a recovery that can keep only one of them. No document promises that time, and a higher `copy_bytes_per_second` shortens it.
-Seed 15 later failed in the same way, with seven. A further copy now begins as soon as there are more sound replicas than builders, so each first replica still has a lender, and one becomes 2, 4 and 8. For more, a node would have to lend files that it is still receiving, or read one checkpoint from several lenders. Neither was tried: files are checked only once the copy is whole, and each replica has files of its own.
+Seed 15 later failed in the same way, with seven. With over two copies for each zone, a further one now begins as soon as there are more sound replicas than builders, so each first replica still has a lender, and one becomes 2, 4 and 8. For more, a node would have to lend files that it is still receiving, or read one checkpoint from several lenders. Neither was tried: files are checked only once the copy is whole, and each replica has files of its own.
 
 **Tests.** In replicas, `lending.rs`:
 

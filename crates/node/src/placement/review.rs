@@ -325,6 +325,8 @@ impl Review<'_> {
         let mut idle = takers.clone();
         idle.retain(|node| !building.contains(node));
         idle.sort_by_key(|node| buckets(&holdings[node]));
+        // Fewer are all made in one round, once each zone has its first.
+        let has_many_copies = draft.nodes_by_copy().len() > 2 * draft.zones().len();
 
         for (shard, replicas) in draft.shards.clone() {
             let staying = || replicas.iter().filter(|replica| !self.is_leaving(draft, replica.node));
@@ -337,7 +339,8 @@ impl Review<'_> {
                 Purpose::Throughput => {
                     let serving = || staying().filter(|it| it.serving);
                     let lenders = serving().filter(|it| self.sound_replica(it.node, shard).is_some());
-                    let has_idle_lender = lenders.count() > staying().filter(|it| !it.serving).count();
+                    let has_idle_lender =
+                        has_many_copies && lenders.count() > staying().filter(|it| !it.serving).count();
                     zones.contains(zone.as_str()) && (draft.zones_of(serving()) == zones || has_idle_lender)
                 }
             };
