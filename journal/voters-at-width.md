@@ -3,7 +3,7 @@
 **Problem.** On [399 machines of two cores](runs/forty-billion.md) the voters filled at 5,000 queries a second, while the cluster idled. TLS handshakes showed in steady traffic, and a cold start took 16 s.
 [The lead wandered](elections.md#a-lead-that-wandered) too. *Large* below means over 48 members.
 
-Real processes here were an unoptimised build on four shared cores, with a load of 80 to 300 on 32. Trust their counts, and not their times.
+Except in the last section, real processes were an unoptimised build on four shared cores, with a load of 80 to 300 on 32. Trust their counts, and not their times.
 
 ## Relays for snapshots
 
@@ -80,3 +80,20 @@ The large run kept no times of the steps. On 99 processes with TLS:
 - The election took 0.7 s. A voter reads its whole log twice, once for its history and once to open it. Neither was changed.
 
 The time of a whole start was lost in the noise.
+
+## At production's width
+
+`scripts/query-cost wide --bands --mix-seed 341 --mixes varied=250,short=6000`, for 8 s each, on 32 quiet cores, without writes or TLS. Three runs each, in turn, built without LTO.
+The later build has other changes too. No query failed, and no checked answer was wrong.
+
+| | 09234df6 | de514bdf |
+| --- | --- | --- |
+| varied, 250/s: the busiest node over the mean | 10.3, 10.3, 10.4 | 11.2, 10.5, 11.2 |
+| short, 6,000/s: the same | 7.1, 7.4, 7.4 | 4.9, 4.7, 4.7 |
+| its cores | 0.39 to 0.40 | 0.26 to 0.27 |
+| the busiest node without a vote, over the mean | 1.5 | 2.4 |
+| median, ms | 7.0, 5.2, 5.4 | 10.0, 9.8, 9.8 |
+| p99, ms | 44, 12, 14 | 21, 20, 21 |
+
+**The aim of 1.5 times the mean is missed.** At 250/s nothing is relayed, and the busiest node takes 0.11 to 0.13 of a core where the mean is 0.01. Even among 99 idle nodes the leader took eight times the mean, for heartbeats and reports.
+And where the voters have cores to spare, as here, relays only add their wait.
