@@ -58,7 +58,7 @@ With that last trial and the kept changes on 89ea061b, seed 2 of `an_operators_c
 
 ## What remains
 
-Each of these is larger than all of the above, and has a price that needs its own measurement. The gains are arithmetic.
+Each of these is larger than all of the above, and has a price that needs its own measurement. The gains are arithmetic. The first, the last and half of the third were [built later](group-commit.md).
 
 - **Fewer rounds.** Gathering records for 20 ms would halve the rounds of this traffic, and so save about a fifth. A write would take 10 ms longer. [Pacing](../crates/log/src/voter/pacing.rs) now does that only for large clusters, or while reads wait.
 - **Fewer syncs.** Three voters would nearly halve the log's part, but cannot restart one while another is down. Otherwise the note would have to ride in the segment, which changes the format and what damage can be told.

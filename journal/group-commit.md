@@ -1,0 +1,97 @@
+# Fewer rounds, lazier memtables, and the slowest shard of a write
+
+**Problem.** With its writes, [the main job cost as much CPU as at bca937f](runs/main-mix-with-writes.md), although queries had become cheaper.
+And [on 399 machines](runs/forty-billion.md) the median write took 70 ms, in steps that nobody had timed.
+
+## The outcome
+
+Six nodes of 4 GiB on 16 cores of a quiet machine, the client on 16 others, 20 million triples, no LTO. Three runs in turn, each on a new load. No request failed, and no checked answer was wrong.
+CPU is all that the nodes used, idle work included. The runs are short (2 to 10 s), so they have no large merge. The right column also has every other change since bca937f.
+
+| | bca937f | 55d996c8 | ratio of medians; worst pair | target |
+| --- | --- | --- | --- | --- |
+| µs a triple, at 50,000 a second | 30.9, 29.9, 33.1 | 21.6, 23.1, 22.3 | **0.72**; 0.77 | a half: **missed** |
+| ms a commit of ten triples, 300 a second from 24 clients | 7.46, 7.08, 7.03 | 2.19, 2.60, 2.39 | **0.34**; 0.37 | a third: just missed |
+| the same, from one client that waits for each answer | 7.79, 7.80, 7.27 | 7.00, 7.75, 7.10 | 0.91; 0.99 | a third: **missed** |
+| the main job at 200/s: ms a query, writes included | 13.7, 14.6, 15.2 | 11.3, 11.2, 12.1 | **0.77**; 0.82 | |
+| its queries' p99, ms | 27.2, 28.0, 27.6 | 23.6, 19.1, 20.3 | 0.74; 0.87 | |
+| **its writes' median, ms** | 8.6, 9.1, 9.3 | 22.3, 23.2, 16.6 | **2.5**; 2.6 | |
+| its writes' p99, ms | 21.9, 26.2, 24.5 | 42.7, 43.1, 41.8 | 1.7; 1.9 | 100 |
+| commits a second, from four clients that wait | 711, 724, 727 | 662, 667, 700 | 0.92; 0.92 | |
+| peak writes, thousand triples/s | 703, 678, 668 | 692, 728, 699 | 1.03; 0.98 | |
+
+So the price of the CPU is 13 ms on a write. The traffic is `hexad bench`, with `--rate 0.1 --only lookup` for the first row; the small commits are `INSERT DATA` of one new subject with ten new literals, from a script.
+
+## Where it went
+
+These and the single gains below are from `perf` on six nodes with four cores and 10 million triples, on a machine at a load of 70 to 230. Each is from one or two profiles.
+
+| of a write's CPU, before | |
+| --- | --- |
+| the log's threads | 43%, of which syncs are 11 and waking threads 9 |
+| merges and flushes | 22% in the first seconds, and about 30% after half a minute |
+| memtables | 8% |
+| look-ups; parsing | 6%; 3% |
+| word files; kept counts | 1 to 1.5%; too few samples to see |
+| within those, what idle nodes use anyway | 6% |
+
+**I expected reading a live graph to be the hidden cost. It is the smaller part.** At 200 queries/s the writes took 1.7 cores and the queries 0.8.
+Once the graph had grown by a fifth, merging layers (`store::scan`) had gone from 2.6 to 8.0% of the main mix's queries, and from 1.5 to 2.6% of the varied mix's.
+With `history=0s`, half a minute of writes and 50 queries/s took 21.8 times the samples of parsing and `exec`, against 21.5 and 21.5 with the default. So history has no cost that shows.
+That says nothing about an hour's versions, since ten minutes' are kept either way.
+
+## Gathering writes
+
+A round costs six voters 18 syncs and 20 messages, and a hundred writes a second made nearly as many rounds.
+
+| option | |
+| --- | --- |
+| always wait 25 ms | A client that waits for each answer would fall from 290 commits a second to 40. Not built. |
+| wait only while cores are short | There already, but it begins only once reads wait 5 ms, and gives six replicas at most 9 ms. |
+| **wait for as long as waiting pays** | Kept. |
+
+The leader cannot tell a stream from a few clients in a loop by their rate. It can once it waits: those clients all come back early, and then nobody comes.
+So a wait *pays* if a write joins another in its second half, and gathering goes on while a third of the waits do. It is tried only when two writes overlap, and at most every 3 s.
+Eight writes or 256 KiB end a wait. So does any write that has read something, whose chance of a conflict would grow.
+
+By itself this took the log's threads from 18,200 samples to 14,000, and their syncs from 4,700 to 2,800. That is a tenth of a write, and understates it: the busy machine's slow syncs
+had already grouped some writes, and only the older binary had LTO. The hint `log/voter/committed` now waits for 50 ms of quiet in place of 20, or it would be rewritten after every round.
+
+Four clients in a loop lose 8%, where the trials explain under 3%. Some of their waits probably seem to pay. By arithmetic, a few clients whose own cycle takes 13 to 25 ms can lose up to half; that was not measured.
+
+## Memtables
+
+The commits of one tick now make one memtable, and SOP and OSP are derived for their first reader instead of being merged seven times. The two were measured together:
+`store::memtable` went from 1,370 samples to 820, and the allocator from 1,440 to 1,160. That is 2% of a write.
+
+## A write at width
+
+On 99 processes of the busy machine, a write waited 2.9 ms for its key, 9.6 for its terms and 15.5 for the log, on average. `hexad_write_step_seconds` now tells that of any cluster.
+There the median *rose* from 22 to 31 ms, because writes are now gathered for longer than that size's gap of 8 ms, and the p99 stayed at 130.
+
+**The largest step on 399 machines was our own pacing:** 52 ms between rounds, so 26 ms for the median write and 52 for the unlucky. That rule was made for hundreds of replicas on a few machines.
+Replicas with a machine each now get 25 ms. By arithmetic that saves 14 ms at the median and 27 at the p99, for twice the feeds' messages.
+
+**The next is the slowest of all shards.** Another replica was asked only after 100 ms. Now one is also asked after the 95th percentile of recent look-ups, and likewise for relays.
+A fixed short delay [once hedged a busy cluster to death](write-look-ups.md); a quantile adds the same share under any load.
+This is from [the simulation](variants/timing-wide-writes.patch), with one seed: 100 writes a second of 150 new terms, where a message takes up to 3 ms, and one in fifty up to 60.
+
+| nodes | | terms: p50, p99 ms | the whole write | messages a write |
+| --- | --- | --- | --- | --- |
+| 99 | without | 31, 69 | 63, 121 | 160 |
+| | hedged | 18, 48 | **51, 90** | 162 |
+| 198, through relays | without | 50, 98 | 82, 141 | 306 |
+| | hedged | 26, 59 | **61, 107** | 314 |
+
+## What gained nothing
+
+- **[Flushing at 32 MiB](variants/larger-flushes-and-lazier-merges.patch)** took 30% off the merges and 4% off the whole at 50 queries/s. But memtables took a third more, and scans a sixth more, which at the top rate outweighs it.
+- **Merging all but PSO and POS three at a time** (the same patch) took a seventh off the merges, and nothing off the whole: 21.7 against 21.5.
+- **[Asking a memtable's filter](variants/memtable-filter-for-many-keys.patch)** before each gallop of a scan with many keys. Those gallops miss the cache, and are 3% of the main mix's queries. The search had 730 samples with it and 590 without.
+
+## What was not built
+
+- **Confirming a snapshot with three of six voters.** The round is about a quarter of a short query, and the largest part that has a name; no function of ours has over 2%. Any half meets every majority, so one probe in three could go.
+  But it need not meet a majority of the voters *before* a change, and half of the voters may be replaced by empty folders if they are one zone. Either would give a stale read. **So short queries are no cheaper than before.**
+- **Looking up the key beside the terms** would save one round trip of six, or a tenth of a write's wait.
+- **A lone writer** still pays for 18 syncs. Notes that are overwritten in place, or that ride in the segment, would change the format and what damage can be told.
