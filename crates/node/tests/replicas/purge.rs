@@ -160,3 +160,11 @@ fn no_relay_gives_out_an_erased_id() {
         assert_eq!(count_rows(&node, GHOSTS).await, 1);
     });
 }
+
+/// Its one new term makes it wait for a shard, while it holds the others' ids from the cache.
+#[test]
+fn a_plain_write_looks_its_terms_up_again() {
+    let text = format!("INSERT DATA {{ <a> <is> 'new' . {GHOSTS} }}");
+    let check = async |node: &Arc<Node>, _| assert_eq!(count_rows(node, GHOSTS).await, 1);
+    stall_everywhere(None, async |node, _| update(node, &text).await.unwrap(), check);
+}
