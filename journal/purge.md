@@ -48,6 +48,22 @@ That all text is gone is judged from the disks. Each node lists its folders, syn
 - `crates/node/tests/replicas/purge.rs` stalls an update, a revert, a confined load and a query at each of their waits in turn, for a whole purge.
 - `crates/store/tests/store/purge.rs` erases amid half-done merges, and beside one on another thread.
 
+320 seeds of the storm passed, with 1,482 erasures seen amid writes, 104,000 updates, 18,000 reverts and 95,000 answers checked. So did 300 of the recovery. Then ten fences were taken out, one at a time:
+
+| without | seeds of the storm that fail | stall tests that fail |
+| --- | --- | --- |
+| striking out what was just written | 3 of 40 | 0 |
+| the leader's check of a write's erasure | 0 of the first 40, and 7 by seed 218 | 1, which was added for it |
+| the stamp in the writers' cache | 19 of 40 | 2 |
+| the stamp in the constants' cache | 20 of 40 | 2 |
+| one id for a term in a query | 2 of 40 | 0 |
+| the limit on a new leader's recall | 1 of 40 | 0 |
+| the overlay's check, the confined load's, or the conflict with earlier reads | not run | 1 each |
+| the ban on rechecking a large update's reads | not run | 0. In those tests the raised horizon probably refuses the recheck too. |
+
+One run of real processes: three nodes of 128 MiB on two cores of a very busy machine, 1.1 million triples, of which 100,000 were dropped, with 125,000 terms.
+The purge took 19 s, and no node passed 83 MiB. A client that kept writing the dropped subjects again, and reading them back, met no error in 638 requests. The slowest took 0.9 s.
+
 ## What went wrong on the way
 
 - The first version waited only for two zones' bases, and with one zone for none. In 3 of 120 seeds a zone that had lost its log could then not be recovered: one store's horizon was past another's end.

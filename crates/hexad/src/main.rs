@@ -137,7 +137,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Tag(command) => block_on(command.run())?,
         Command::Log(args) => block_on(client::log::run(args))?,
         Command::Revert(args) => return block_on(client::update::revert(args)),
-        Command::Purge(args) => block_on(client::purge::run(args))?,
+        Command::Purge(args) => return block_on(client::purge::run(args)),
         Command::Generate(args) => args.run()?,
         Command::Bench(args) => args.run()?,
         Command::Token(command) => block_on(command.run())?,

@@ -1,14 +1,16 @@
 //! `hexad purge`.
 
+use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use hexad_model::CommitNumber;
+use anyhow::Result;
+use hexad_model::{CommitNumber, REFUSED_HEADER};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
-use super::{Endpoint, ORDER_INTERVAL, confirmed};
+use super::{CALL_TIMEOUT, Endpoint, ORDER_INTERVAL, checked, confirmed};
+use hexad_load::OUTCOME_UNKNOWN;
 
 /// It outlasts an election, and a restart of the node that it asks.
 const OUTAGE_MAX: Duration = Duration::from_secs(30);
@@ -18,7 +20,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 #[command(after_help = "\
 It gives up the history so far, except for tags, and is refused while a tag holds deleted triples.
-Backups and dumps are not touched. Once begun, it goes on even if this command is interrupted.")]
+Backups and dumps are not touched. Once begun, it goes on even if this command is interrupted.
+Exit status 0: purged; 1: nothing changed; 3: it has begun, or may have.")]
 pub struct Args {
     /// Begin none, and wait for the one that was begun last
     #[arg(long)]
@@ -32,13 +35,36 @@ struct Begun {
     commit: CommitNumber,
 }
 
-pub async fn run(Args { wait, endpoint }: Args) -> Result<()> {
-    if !wait {
-        let Begun { commit } = endpoint.call(Method::POST, "/admin/purge").await?.json().await?;
-        eprintln!("Purging what had been deleted by commit {commit}.");
+pub async fn run(Args { wait, endpoint }: Args) -> Result<ExitCode> {
+    if wait {
+        return follow(&endpoint, false).await.map(|()| ExitCode::SUCCESS);
     }
+    endpoint.check_scheme().await?;
+    let request = endpoint.request(Method::POST, "/admin/purge", Some(CALL_TIMEOUT))?;
+    let mut is_refused = false;
+    let begin = async {
+        let response =
+            request.send().await.inspect_err(|it| is_refused = it.is_connect() || it.is_builder())?;
+        is_refused = response.headers().contains_key(REFUSED_HEADER) || response.status().is_client_error();
+        let Begun { commit } = checked(response, "").await?.json().await?;
+        eprintln!("Purging what had been deleted by commit {commit}.");
+        Ok(())
+    };
+    let outcome = match endpoint.attend(begin).await {
+        Ok(()) => follow(&endpoint, true).await,
+        Err(error) if is_refused => return Err(error),
+        Err(error) => Err(error),
+    };
+    let Err(doubt) = outcome else { return Ok(ExitCode::SUCCESS) };
+    eprintln!(
+        "error: {doubt:#}\nThe purge may have begun, and then goes on. Run the command again to be sure of its end."
+    );
+    Ok(ExitCode::from(OUTCOME_UNKNOWN))
+}
+
+async fn follow(endpoint: &Endpoint, has_answered: bool) -> Result<()> {
     let (mut answered_at, mut shown_at, mut shown) =
-        ((!wait).then(Instant::now), Instant::now(), String::new());
+        (has_answered.then(Instant::now), Instant::now(), String::new());
     loop {
         match endpoint.call(Method::GET, "/admin/purge").await {
             Ok(response) if response.status() != StatusCode::ACCEPTED => break confirmed(&response)?,
@@ -51,10 +77,7 @@ pub async fn run(Args { wait, endpoint }: Args) -> Result<()> {
                 }
             }
             Err(_) if answered_at.is_some_and(|at| at.elapsed() < OUTAGE_MAX) => {}
-            Err(error) if answered_at.is_none() => return Err(error),
-            Err(error) => {
-                return Err(error).context("the purge goes on; see its end with `hexad purge --wait`");
-            }
+            Err(error) => return Err(error),
         }
         sleep(ORDER_INTERVAL).await;
     }
