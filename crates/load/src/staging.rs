@@ -242,7 +242,7 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
             tokio::time::sleep(RETRY_PAUSE).await;
             session.cluster.stop.check()?;
         }
-        Err(Error::Unavailable(format!("{base} stopped taking {}", file.name)))
+        Err(Error::Timeout(format!("{base} stopped taking {}", file.name)))
     };
     let sending = async {
         tokio::select! {
