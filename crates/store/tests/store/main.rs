@@ -6,6 +6,7 @@ mod lost_runs;
 mod model;
 mod pieces;
 mod purge;
+mod purge_beside_split;
 mod repair;
 mod search;
 mod sizes;
