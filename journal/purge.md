@@ -66,6 +66,8 @@ The purge took 19 s, and no node passed 83 MiB. A client that kept writing the d
 
 ## What went wrong on the way
 
+- **Live terms were lost, and only the check with real processes saw it** (seed 111005). An erasure keeps merges off the dictionary by a flag, which a split's separation did not look at. It planned its merge with run numbers that the erasure then replaced, and removed runs that it had not read.
+  One replica lost a tail of its buckets. The simulation cannot meet this, since it never runs two blocking steps at once. The separation now waits, a merge asserts that its inputs are what it planned, and `purge_beside_split.rs` reproduces it.
 - The first version waited only for two zones' bases, and with one zone for none. In 3 of 120 seeds a zone that had lost its log could then not be recovered: one store's horizon was past another's end.
   It now waits for every member that answers. A replica of any other is copied, so that its old folder stays until the base has passed.
 - A node that had lost its vote removed its log without syncing the folder, and a power cut brought the text back (2 of 300 seeds).

@@ -125,7 +125,10 @@ impl Job {
     pub fn range_in(&self, list: &[Run]) -> Range<usize> {
         let start = list.iter().position(|run| run.number() == self.progress.inputs[0]);
         let start = start.expect("only this merge replaces its inputs");
-        start..start + self.progress.inputs.len()
+        let range = start..start + self.progress.inputs.len();
+        // Or it would remove a run that it has not read.
+        assert!(list[range.clone()].iter().map(Run::number).eq(self.progress.inputs.iter().copied()));
+        range
     }
 
     /// After an error the job must be dropped.

@@ -251,7 +251,8 @@ impl ShardStore {
     pub fn separate_step(&self, is_upper: &IsUpper) -> Result<Separation> {
         let mut merges = self.merges.lock();
         let Some(order) = lists().nth(merges.separated_count) else { return Ok(Separation::Done) };
-        if merges.is_idle() {
+        // An erasure may have taken the dictionary, and is then about to give its runs other numbers.
+        if merges.is_idle() && !merges.is_stepping(order) {
             let (layers, retained) = self.layers_and_retained();
             if !layers.unlisted.is_empty() {
                 drop(merges);
