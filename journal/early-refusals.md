@@ -57,6 +57,27 @@ With one client, 09234df6 failed by 429s at a p99 of 44 to 62 ms. Now nine of th
 The writes kept up. Refusals' p99 was 30 to 54 ms with the main mix, and **22 to 435 ms** with the varied one (before: 47 to 242), which the client's one core may explain in part.
 With 300 clients fewer queries are served than before, though still more than the top rate. We suppose that more of them are costly ones, and did not check.
 
+## Overload, floods and faults
+
+`scripts/overload` with 300 clients and steps of 9 s, six clusters side by side as above, three rounds. **The host was not quiet:** the virtual CPUs waited 125, 117 and 55 s for it.
+The top rates were given. Most runs were cut off before their last faults. Misses are bold.
+
+| | varied, 2,600/s: nine runs | the same on 09234df6: three | main, 900/s: three | short, 6,000/s: three |
+| --- | --- | --- | --- | --- |
+| at three times it, % served | **63**–99; five under 90 | 112, **81**, 126 | 175–211 | **37–59** |
+| answers' p99, s | 1.3–**3.1**; two over 2 | 1.1–1.2 | 1.2–1.8 | 1.9–**2.7** |
+| refusals' p99, ms | 64–**168**; three over 100 | 58–**110** | 26–39 | **202–498** |
+| back at half: runs with failures | **3** | **1** | 0 | 0 |
+| beside a flood: others' failures | **339, 403, 448, 954**; none in five | **22, 1,376**, 0 | 0 | **9–3,193** |
+| beside huge queries: failures | **13**; none in eight | 0 | 0 in two; the third's were not kept | **3,652**; none in two |
+| a node killed, frozen or slowed: failures | 0 in nine | 0 in three | | |
+| the leader | 0 in four | 0 in three | 0 in two | **152, 11,723**, 0 |
+| a zone | | 0 in one | **286**; 0 in three | |
+
+Where a fault cost no failure, the p99 was under 0.8 s. Short queries nearly always missed their 100 ms beside a flood or huge queries.
+
+**So bearing more has a price.** In a sudden overload of the varied mix, 09234df6 served more, as it did above, and answered sooner. We suppose that the backlog which is let in before a surge is recognised weighs heavily in so short a run. That was not traced, and no run lasted a minute.
+
 ## A lost shard
 
 A refusal named a lost shard only if this node had pinged all of its replicas in vain. One that had tried only its own zone's gave a 429. Now one failing replica is enough to have the others pinged, and the refusal waits for that unless one has lately answered.

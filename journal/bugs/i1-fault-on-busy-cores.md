@@ -154,3 +154,13 @@ Those runs led to [a stop of writes that needs no busy cores](writes-wait-for-a-
 - *A leader that steps down after 0.6 s without answers,* where Raft takes 0.5 to 1 s. It gains at most 0.4 s, and only if the leader is heard but hears nothing. On full cores it could depose leaders that are only slow, and that risk was not measured.
 - *A case that tells the bug from overload,* by counting a stop only if one round before it and two after it, at the same rate and without a fault, stay under 1.5 s. On `1b3696b`, at a load of up to 265, it reported the bug in one run of two.
   So did a copy without the fault, at 2.88 s. That is no better than the present case, which therefore stays, with [its known weakness](../replaced-tests.md#the-case-of-i1). Neither outcome of it fails CI.
+
+## After the early refusals were mended
+
+Many stops were 429s, because the checker's one client [was taken for a flood](../early-refusals.md). With that mended, eight faults of `no-calls-in:zone` and `mute:node` stopped reads for at most 1.34 s, without a 429.
+The longest struck the leader's zone, and was an election. We found no other time-outs in sequence.
+
+The three seeds themselves were not run. Smaller copies, with 3 million triples on six cores of a machine with a load of 60 to 220, **all failed**: 1003 in 2 faults, at up to 3.5 s; 2003 in 5, at up to 4.8 s; and 5005 in 8, at up to 6.2 s. None lost a write or gave a wrong answer.
+In those of 1003 and 5005, some joins took seconds just before each such fault. The cores were full, with 40 to 100 threads waiting. The main job repeats a query elsewhere after 0.5 s, so it then sends twice its rate, and admission now bears that for longer. **That may make these spells worse than they were.**
+
+A background thread waited 30 to 100 times as long as it ran, and an ordinary one 10 to 17 times. So a hog's short queries now stay on the ordinary threads. The copy of 5005 still had six stops of over 2 s before it was ended, which shows no gain.

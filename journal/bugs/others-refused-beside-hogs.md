@@ -9,6 +9,6 @@ cost some in half of the runs. No checked answer was wrong.
 
 Those runs kept only the counts. In two repeats of the first case on a busy machine, the failures that we read were 429s: "queries like this one have waited 147 ms for a core".
 
-**Fixed in part.** [Three causes are gone](../hogs-and-faults.md). Failures remain beside a flood of short queries, and beside huge queries on 99 nodes of one machine. Of the faults, only a killed leader was measured again on real processes.
+**Fixed in part.** [Three causes are gone](../hogs-and-faults.md). Failures remain beside a flood of short queries, and beside huge queries on 99 nodes of one machine. [Later runs](../early-refusals.md#overload-floods-and-faults) also had failures beside a flood of the varied mix, and in three of 22 faults.
 
 **Test.** `scripts/overload --faults all` exits with 1. It needs an idle machine, and is not in CI.
