@@ -162,14 +162,21 @@ impl Record {
     /// The earliest format that has all that this record uses. It is refused until the cluster is in that one, since a
     /// node stops at an entry that it cannot read.
     fn since(&self) -> Format {
+        // Rust 1.95 optimises the recursive form wrongly (journal/bugs/optimised-build-refuses-format-13.md).
+        let layers = std::iter::successors(Some(self), |layer| match layer {
+            Self::Authored(_, inner) | Self::FoundSince(_, inner) => Some(inner),
+            _ => None,
+        });
+        layers.map(Self::outermost_since).fold(Format::FIRST, Format::max)
+    }
+
+    fn outermost_since(&self) -> Format {
         use {LoadRecord as Load, LoadStep as Step};
         // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
         match self {
-            Self::Purge(_) => Purge::SINCE,
-            Self::FoundSince(_, record) => record.since().max(Purge::SINCE),
+            Self::Purge(_) | Self::FoundSince(..) => Purge::SINCE,
             Self::SetPrefix { .. } => Format::V14,
-            Self::Timeline(_) | Self::ReadNotes => hexad_model::Timeline::SINCE,
-            Self::Authored(_, record) => record.since().max(hexad_model::Timeline::SINCE),
+            Self::Timeline(_) | Self::ReadNotes | Self::Authored(..) => hexad_model::Timeline::SINCE,
             Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
             Self::SetToken { token: Some(token), .. } if token.has_limits() => Format::V14,
             Self::Write(_)
