@@ -407,3 +407,9 @@ Each was read beside its old form, by somebody who did not change it.
 | writes: `at=1` is served | As strict. Unknown commits, and `at=` on an update, must still get a 400. |
 | sparql: a `REGEX` pattern with a language, and `text:query`; differential: `DESCRIBE` | Right, since each follows a documented change. Flags with a language are still refused. |
 | workbench: links | As strict. Each must be exactly the resource's page, with no style. |
+
+## An old disk from before its node joined
+
+Seed 111 of `the_promises_hold_when_files_cannot_be_read` never became whole. A voter got a copy of its disk from between its first start and its joining, and a cold start then waited for `--replaces-lost-disk`.
+That folder cannot be told from an empty mount point on which the node has started once, so the system must wait, and [its message](bugs/m8-unmounted-disk.md) names the way on. The simulation gave the flag only to disks with no file.
+It now also gives it when it puts back such a copy, and in no other case. No limit, timing or seed changed.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use hexad_model::{Error, Layout, Member, NodeId, Result};
 use hexad_node::testing::TestConfig;
-use hexad_node::{Bootstrap, Node, NodeConfig, Settings};
-use hexad_runtime::sim::World;
+use hexad_node::{Bootstrap, Identity, Node, NodeConfig, Settings};
+use hexad_runtime::sim::{DiskImage, World};
 use hexad_runtime::{Pool, Random};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -110,6 +110,19 @@ impl Cluster {
             self.replaced.borrow_mut().insert(id);
         }
         self.start_declaring(id, self.replaced.borrow().contains(&id));
+    }
+
+    /// Puts an old copy in place of a machine's disk. One that had not joined yet is an empty folder but for its name.
+    pub fn restore_disk(&self, id: NodeId, image: &DiskImage) {
+        self.world.disk(id).restore(image);
+        if self.identity(id).is_some_and(|identity| !identity.has_joined && !identity.is_original) {
+            tracing::info!(id, "the copy is from before the node joined");
+            self.replaced.borrow_mut().insert(id);
+        }
+    }
+
+    pub fn identity(&self, id: NodeId) -> Option<Identity> {
+        serde_json::from_slice(&self.world.disk(id).contents().remove("identity.json")?).ok()
     }
 
     /// As [`Cluster::start`], with or without `--replaces-lost-disk`.

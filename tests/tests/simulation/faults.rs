@@ -210,9 +210,10 @@ impl<'a> Faults<'a> {
                     world.crash(id);
                     let images = self.images.borrow();
                     let old = images.get(&id).filter(|_| matches!(fault, Fault::OldDisk));
-                    world
-                        .disk(id)
-                        .restore(old.and_then(|old| random.choose(old)).unwrap_or(&DiskImage::default()));
+                    self.cluster.restore_disk(
+                        id,
+                        old.and_then(|old| random.choose(old)).unwrap_or(&DiskImage::default()),
+                    );
                 }
                 self.for_a_while(&victims, drop, |id| self.cluster.start(id)).await;
             }

@@ -73,11 +73,11 @@ impl Operator<'_> {
             };
             futures::join!(init(), init());
             cluster.ids().into_iter().for_each(|id| cluster.start(id));
-            cluster.ids().into_iter().all(|id| self.identity(id).is_some())
+            cluster.ids().into_iter().all(|id| self.cluster.identity(id).is_some())
         };
         eventually(cluster, "let itself be founded", is_founded).await?;
         let mut epochs = epochs.into_inner();
-        epochs.extend(cluster.ids().into_iter().filter_map(|id| Some(self.identity(id)?.epoch)));
+        epochs.extend(cluster.ids().into_iter().filter_map(|id| Some(self.cluster.identity(id)?.epoch)));
         match epochs.first() {
             Some(&epoch) if epochs.len() == 1 => Ok(epoch),
             _ => Err(format!("the cluster was founded more than once: {epochs:?}")),

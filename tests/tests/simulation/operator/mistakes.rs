@@ -60,7 +60,8 @@ impl Operator<'_> {
         let mut ids = cluster.ids();
         self.switch_off(&ids);
         let disks: BTreeMap<NodeId, DiskImage> = ids.iter().map(|&id| (id, world.disk(id).image())).collect();
-        let mut unused: Vec<NodeId> = ids.iter().copied().filter(|&id| self.identity(id).is_none()).collect();
+        let mut unused: Vec<NodeId> =
+            ids.iter().copied().filter(|&id| self.cluster.identity(id).is_none()).collect();
         let is_run =
             |file: &String| file.starts_with(STORES) && file.ends_with(".run") && !file.contains(".part/");
         let with_data =
@@ -106,7 +107,8 @@ impl Operator<'_> {
         // emptied at once, so that none is left to join it from.
         if founds_another {
             self.switch_off(&unused);
-            unused.retain(|&id| self.identity(id).is_some_and(|it| Some(it.epoch) != self.epoch.get()));
+            unused
+                .retain(|&id| self.cluster.identity(id).is_some_and(|it| Some(it.epoch) != self.epoch.get()));
             unused.iter().for_each(|&id| world.disk(id).wipe());
             self.switch_on(&cluster.ids()).await;
         }
@@ -213,7 +215,8 @@ impl Operator<'_> {
         self.wait(6000).await;
 
         self.switch_off(&victims);
-        if let Some(id) = victims.iter().find(|&&id| self.identity(id).map(|it| it.epoch) == self.epoch.get())
+        if let Some(id) =
+            victims.iter().find(|&&id| self.cluster.identity(id).map(|it| it.epoch) == self.epoch.get())
         {
             return Err(format!("node {id} took over the folder of another cluster"));
         }

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::{Epoch, NodeId};
-use hexad_node::Identity;
 use hexad_runtime::sim::{DiskImage, World};
 use tokio::time::{Instant, sleep};
 
@@ -249,7 +248,7 @@ impl Operator<'_> {
         cluster.site.borrow_mut().held.clear();
         cluster.site.borrow_mut().stale_files.clear();
         // Members learn new addresses from the log. A node that is not in yet has only its file.
-        let has_joined = |id| self.identity(id).is_some_and(|identity| identity.has_joined);
+        let has_joined = |id| self.cluster.identity(id).is_some_and(|identity| identity.has_joined);
         let is_lost =
             |&id: &NodeId| cluster.node(id).is_err() && !has_joined(id) && cluster.knows_an_old_address(id);
         cluster.ids().into_iter().filter(is_lost).for_each(|id| cluster.world.kill(id));
@@ -310,7 +309,7 @@ impl Operator<'_> {
         let placement = &layout.placement;
         let has_place = |listed: &hexad_model::Member| match placement.member(listed.id) {
             Some(member) => member.peer_address == listed.peer_address,
-            None => self.identity(listed.id).is_some_and(|identity| identity.has_joined),
+            None => self.cluster.identity(listed.id).is_some_and(|identity| identity.has_joined),
         };
         placement.draining.is_empty()
             && placement.splitting.is_empty()
@@ -334,18 +333,13 @@ impl Operator<'_> {
         } else if has_stopped_for("contested.json") {
             self.cluster.count("recoveries contested", 1);
             let is_old =
-                |&id: &NodeId| self.identity(id).is_some_and(|it| Some(it.epoch) != self.epoch.get());
+                |&id: &NodeId| self.cluster.identity(id).is_some_and(|it| Some(it.epoch) != self.epoch.get());
             self.cluster.ids().into_iter().filter(is_old).for_each(move_aside);
             let disk = world.start(id).disk;
             disk.remove("contested.json").and_then(|()| disk.sync_dir("")).expect("the disk works");
             world.kill(id);
         }
         self.cluster.start(id);
-    }
-
-    fn identity(&self, id: NodeId) -> Option<Identity> {
-        let bytes = self.cluster.world.disk(id).contents().remove("identity.json")?;
-        serde_json::from_slice(&bytes).ok()
     }
 
     fn zone_count(&self) -> usize {
