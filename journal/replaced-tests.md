@@ -413,3 +413,21 @@ Each was read beside its old form, by somebody who did not change it.
 Seed 111 of `the_promises_hold_when_files_cannot_be_read` never became whole. A voter got a copy of its disk from between its first start and its joining, and a cold start then waited for `--replaces-lost-disk`.
 That folder cannot be told from an empty mount point on which the node has started once, so the system must wait, and [its message](bugs/m8-unmounted-disk.md) names the way on. The simulation gave the flag only to disks with no file.
 It now also gives it when it puts back such a copy, and in no other case. No limit, timing or seed changed.
+
+## Tests that changed after 09234df6
+
+Each was read beside its old form, by somebody who did not change it. No fault test's seed, timing or limit changed.
+
+| test | verdict |
+| --- | --- |
+| admission: a standing queue, and a burst while memory is short | **Looser, as the rule now is:** 1 s where it was 350 ms. Both sides of each limit are still demanded. |
+| admission: short queries are never shut out | As strict for one at a time, and for a query that is not short. The case of a class that is seldom asked for went with its rule. |
+| admission: a busy level that has drained | **Weaker in part.** The door is no longer asked, and the refusal needs 3,000 queries in flight, where it needed 200. |
+| admission: the door | As strict for the new rule: only that client, and only briefly. The count of seven went with its rule. |
+| `grace.rs`, now `tolerance.rs` | Looser as the rule is: 5 s and not 3, and a surge of five times the rate and not four. Two cases are new. |
+| scheduler: a test holds no permit | As strict. There are no permits now. |
+| overload: `writes_are_committed_in_fewer_rounds…` | As strict for writes that have read, with the same seed, rate and assertion. Blind writes have a new test on a calm cluster, and none on a busy one. |
+| parser: the errors; workbench: `browsing.cjs`; the manual's links; old folders and backups | Stricter. Each keeps its old cases and adds some. |
+| replicas: `lending.rs` | As strict. The twelve and the nine still need all of their replicas. The new test of eight needs eight of nine. |
+| load: `hubs.rs` and `bands/choice.rs`; log: `records.rs`; simulation: `backups.rs`, `past.rs` and `plant-bugs.sh` | As strict. They follow changed signatures, or a helper has moved. |
+| simulation: [an old disk from before its node joined](#an-old-disk-from-before-its-node-joined) | Right, and as strict for data and answers. Such a folder has no log, so P98 demands the wait that the old test forbade. As with emptied disks, that node keeps the flag for its later starts. |
