@@ -1,7 +1,8 @@
 //! Damage in all zones at once, or in the only zone that is left. Each piece of data keeps an intact copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -98,6 +99,10 @@ fn damage_ordering(nodes: &[Node], rank: usize) -> Result<Vec<Damage>> {
         *largest = file.max(largest.clone());
     }
     let files = stores.values().filter_map(|orderings| orderings.values().cycle().nth(rank));
+    // The halves of a split share files with the whole, and a second blow would undo the first.
+    let mut struck = HashSet::new();
+    let files =
+        files.filter(|(_, path)| fs::metadata(path).is_ok_and(|it| struck.insert((it.dev(), it.ino()))));
     let damage: Vec<_> = files.filter_map(|(bytes, path)| Damage::inflict_at(path, bytes / 2)).collect();
     ensure!(!damage.is_empty(), "the nodes have index files");
     Ok(damage)
