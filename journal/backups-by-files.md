@@ -33,5 +33,5 @@ Ids are reserved only when every chunk has been checked and all six orderings ha
 | 20 million, 429 MiB | 16 s | 0.8 s | 0.4 s, 13 KiB | 3.7 s |
 | 60 million, 1.3 GiB | 72 s | 2.5 s | 1.0 s, 13 KiB | 14 s |
 
-At those rates a billion take 42 s to back up, and 3 to 4 minutes on three cores to restore. That has not been measured. At 22 GB the disk will count too: a backup reads and writes them once,
+At those rates a billion take 42 s to back up, and 3 to 4 minutes on three cores to restore. [In one shard, the restore was slower](runs/one-billion.md). At 22 GB the disk will count too: a backup reads and writes them once,
 and a restore reads them once and writes them twice, since it keeps a shard's download until it has made the new files.

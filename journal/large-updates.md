@@ -65,4 +65,4 @@ Nodes of 1 GiB on three cores of a busy machine, once each. Each had one thread 
 
 The spool takes 10 to 17 bytes a triple. In the first row sorting batches is a quarter of the CPU, and merging, encoding runs and decoding the spool are most of the rest.
 Six sorts of 100 million entries at about 100 ns each would be 60 s of CPU, so the last row is four times from that: its 16-way merges compare one entry at a time.
-On 16 cores a node of six has six threads for sorting, which by these figures gives over a million triples a second. That has not been measured: `scripts/bulk-times HEXAD updates 100M` does it.
+On 16 cores a node of six has six threads for sorting, which by these figures gives over a million triples a second. [It does, unless the terms are new](runs/one-billion.md#large-updates).
