@@ -17,4 +17,5 @@ Give a new run a file of its own, and a line here.
 - [40 billion triples on 399 machines](forty-billion.md), and [the check after it](check-after-the-first-full-run.md), with the timed seeds
 - [40 billion triples again, and a thousand small machines](forty-billion-again.md)
 - [The main mix with writes](main-mix-with-writes.md), against bca937f, and what history costs
+- [A billion triples in one replica, and updates of 100 million](one-billion.md)
 - [The raw reports and plots](results)
