@@ -53,3 +53,29 @@ Each answer, also of a past snapshot, and each restored backup is compared with 
 
 Each sentence of the users' pages and the changelog at 09234df6 was matched with today's, and those without a close match were read. No promise or upgrade step was lost, and the words of the numbered promises are as they were.
 Some exact rules are now only in the crates' guides. The limits that went were those of bugs that have been worked on since.
+
+## The last check
+
+This is of `67ca1f84`, after the last fix to the product. All runs shared 16 cores, at a load of about 190, and each ran once. **None lost an acknowledged write, gave a wrong answer, left purged text or passed a budget.** Two did not reach their ends.
+
+| seed | nodes | `--faults` | answers | writes acknowledged | peak of 256 MiB | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 112001 | 9 | `outages,requests` | 15,059 | 17,399 | 72 | no violation |
+| 112002 | 6 | `disks,revoke:leader` | 13,547 | 12,212 | 79 | no violation |
+| 112003 | 6 | `disasters` | 14,065 | 13,886 | 56 | no violation |
+| 112004 | 6 | `operations,takeovers` | 14,995 | 18,036 | 101 | no violation |
+| 112005 | 6 | `changes` | 8,185 | 9,762 | 121 | no violation |
+| 112006 | 6 | as 111003, from format 13 | 12,574 | 12,458 | 92 | no violation |
+| 112007 | 6 | as 111002, from format 14 | 12,191 | 11,823 | 94 | no violation |
+| 112008 | 30 | `large`, under the main job | 12,547 | 13,489 | 57 | **Failed for want of evidence** |
+| 111005 | 6 | as before, with the mended checker | 14,271 | 16,183 | 70 | no violation, but no purge ended within its command's minute |
+
+**In 112008 only 5 of the 16 faults began** within the main job's 330 s, since `stormy-move` took 165 s and `disk-storm` 86. We did not trace why they took so long. Its answers and its three exports were right.
+
+All 118 scripts of the known bugs hold. So do the upgrades from 12 (twice), 13 and 14, 22 purges beside faults, the absent nodes, the merges amid loads, 1,298 random queries, and the varied mix beside others.
+The relays gave 125,849 answers and no stale one, but were at work before only 6 of the 17 faults.
+**The script on what keeps ids stopped two thirds of the way:** just after nodes had joined, its purge was refused for a shard's folder that was set aside. The manual says that this happens, and the script did not try again.
+
+## Not checked
+
+A build of the profile `release`, which is optimised differently. The limits on time (P53, P54, P83, P122), overload (P160 to P164, P297), TLS and S3. P294 to P296 only by the project's own tests, and by reading. No purge of over a million triples or so was seen to end.
