@@ -164,3 +164,16 @@ The three seeds themselves were not run. Smaller copies, with 3 million triples 
 In those of 1003 and 5005, some joins took seconds just before each such fault. The cores were full, with 40 to 100 threads waiting. The main job repeats a query elsewhere after 0.5 s, so it then sends twice its rate, and admission now bears that for longer. **That may make these spells worse than they were.**
 
 A background thread waited 30 to 100 times as long as it ran, and an ordinary one 10 to 17 times. So a hog's short queries now stay on the ordinary threads. The copy of 5005 still had six stops of over 2 s before it was ended, which shows no gain.
+
+## The three seeds on 67ca1f84
+
+Once each, unchanged, without LTO, on eight cores of their own. Other checks shared the disk, and a build may have shared the cores. **All three failed,** on this limit alone.
+
+| seed | faults with a stop of over 2 s | the stop of reads |
+| --- | --- | --- |
+| 1003 | `mute:node` | 4.5 s |
+| 2003 | `kill:node`; `mute:leader` | 2.0 s; 2.6 s |
+| 5005 | `no-calls-in:zone`, twice | 4.5 and 4.4 s |
+
+Seed 5005 had 14 such faults on 780f4d12, but no stop was then over 3.2 s. Three of these stops **lasted exactly as long as their fault,** while writes went on after about a second.
+That points to a call which is not tried elsewhere, and not to busy cores. It was not traced.

@@ -10,4 +10,4 @@ Found by: the independent check's rolling upgrade from format 13, and CI's `besi
 
 **Fix.** The function iterates over a record's layers, and does not call itself.
 
-**Test.** `.ci/run beside-format-12` runs an optimised build in format 13, and failed without the fix.
+**Test.** `.ci/run beside-format-12` runs an optimised build in format 13, and failed without the fix. A build with full LTO was tried separately, and took the writes and the upgrade.
