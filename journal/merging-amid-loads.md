@@ -37,3 +37,9 @@ Leaving a slow replica out of a load was not built. It would fetch the same file
 
 So the work is moved behind the commit, and is not less. **Queries that come right after such a load meet more runs than before,** until `hexad_replica_runs_max` has fallen.
 The changes were not measured apart. One shard has one wave, and its replicas shared their cores, so the last two show only [on many machines](runs/forty-billion-again.md).
+
+## At full size it failed
+
+[The load took over twice as long as before](runs/forty-billion-again.md#the-load), and most loaders failed at least once. That run also had the band for literals, which put nearly all of the dictionary on a fifth of the machines.
+Nobody waited for merges any more, but those waits had been the only brake on loaders. **So no gain of this design is shown at size, and it may have made things worse.**
+It lacks a bound on the loaders at one shard. And a replica should merge whenever its own cores are idle, whatever loads are open elsewhere.

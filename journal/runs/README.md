@@ -15,7 +15,7 @@ Give a new run a file of its own, and a line here.
 - [Trying to break history, large updates, backups and search](breaking-history-and-backups.md)
 - [What a query costs after direct calls](cost-after-direct-calls.md), on 399 nodes and on six
 - [40 billion triples on 399 machines](forty-billion.md), and [the check after it](check-after-the-first-full-run.md), with the timed seeds
-- [40 billion triples again, and a thousand small machines](forty-billion-again.md)
+- [40 billion triples again](forty-billion-again.md), where the load collapsed
 - [The main mix with writes](main-mix-with-writes.md), against bca937f, and what history costs
 - [A billion triples in one replica, and updates of 100 million](one-billion.md)
 - [Six nodes at 1096c3e](six-nodes-1096c3e.md), against bca937f, the first version and Virtuoso
