@@ -138,3 +138,18 @@ These are arithmetic from both runs, for 399 machines, at 36 bytes a triple and 
 - **Repair** needs several shards on each machine, so that as many nodes rebuild them side by side.
 - **A trillion** takes about 1,250 such machines. A hop then wakes three times the shards, and a load of one part from each machine passes the limit of 1,024 open loads and stages ten million files.
   Loaders would have to exchange their terms and triples first, so that each shard gets one run and needs no merge.
+
+## Was it the code?
+
+Queries were slower than in the first run, so 09234df6 and b1c72de2 were built alike and run in turn, three times, as 399 nodes on one quiet machine with 20 million triples:
+`scripts/query-cost wide BINARY --bands --mix-seed 4101 --mixes main=50,varied=250 --warm-up 10 --seconds 8 --idle-seconds 2 --settle 2`.
+
+| | 09234df6 | b1c72de2 |
+| --- | --- | --- |
+| main mix: median, ms | 5.9, 6.0, 5.8 | 6.3, 5.7, 6.3 |
+| its CPU a query, ms | 35.0, 35.4, 37.2 | 34.7, 32.6, 35.9 |
+| varied mix: median, ms | 4.0, 3.8, 4.0 | 3.9, 3.9, 4.0 |
+| its CPU a query, ms | 11.4, 10.7, 11.2 | 11.2, 10.3, 11.0 |
+
+No query failed, and there is neither a loss nor a gain. That does not clear the writes, TLS, a real network, unmerged runs, or the lower threshold for hubs, none of which this has.
+Nor does it clear what changed between the first run's b31c0d68 and 09234df6, such as the band for literals.
