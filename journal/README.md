@@ -241,6 +241,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [M8: a disk that failed to mount was taken for lost, and a write went with it](bugs/m8-unmounted-disk.md)
 - [M10: members forgot the commits that they had seen](bugs/m10-members-forget-commits.md)
 - [Old voters went on beside members whose disks were unmounted](bugs/unmounted-members-beside-old-voters.md)
+- [A busy voter never mended its damaged commit index](bugs/damaged-hint-of-a-busy-log.md)
 - [A pre-vote that came just before the lease ended was dropped](bugs/early-pre-vote.md)
 - [L5: if the voters' disks filled under large writes, the loss of the leader still stopped reads](bugs/disks-fill-under-large-writes.md)
 - [M1: a recovery passed over voters that had lost their logs and had no store](bugs/m1-recovery-skips-voters-without-a-store.md)

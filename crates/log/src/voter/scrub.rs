@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Handle, Input, View};
 use crate::client::Shared;
@@ -60,19 +60,22 @@ async fn read_all(shared: &Shared, store: &Arc<Store>, view: &View) -> Result<()
     Ok(())
 }
 
-/// Writes the commit index whenever the log falls idle. While it is busy, each frame carries the index anyway.
+/// Writes the commit index whenever the log falls idle. While it is busy, each frame carries the index anyway, and the
+/// file is written only as often as the log is scrubbed, so that damage to it does not stay.
 pub(super) async fn note_commit_index(shared: Arc<Shared>, mut voter: Handle) {
     // Until then the folder may be another history's.
     if voter.view.wait_for(|view| view.has_surveyed).await.is_err() {
         return;
     }
+    let mut due = Instant::now() + SCRUB_INTERVAL;
     loop {
         // Until a new Raft snapshot is synced, the disk may hold other entries under the numbers that it commits.
         let commit = voter.view.borrow().synced_commit;
         sleep(IDLE_AFTER).await;
-        if voter.view.borrow().synced_commit != commit {
+        if voter.view.borrow().synced_commit != commit && Instant::now() < due {
             continue;
         }
+        due = Instant::now() + SCRUB_INTERVAL;
         let (store, disk) = (voter.store.clone(), shared.env.disk.clone());
         let write = move || match read_commit_index(&disk) {
             Ok(noted) if noted >= commit => {}

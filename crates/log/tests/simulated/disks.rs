@@ -60,6 +60,37 @@ fn the_scrub_writes_a_damaged_ballot_or_layout_again() {
 }
 
 #[test]
+fn each_small_file_is_mended_although_the_log_never_falls_idle() {
+    const DAMAGE: &[u8] = b"damaged!";
+    let files = ["voter/committed", "voter/synced", "voter/ballot", "voter/base", "layout", "incarnations"];
+    for (file, is_stopped) in files.into_iter().flat_map(|file| [(file, false), (file, true)]) {
+        sim::run(1, async |world| {
+            let file = format!("log/{file}");
+            let mut cluster = Cluster::start(world, 4, 3).await;
+            cluster.set_votes(0, &[(3, true)]).await.unwrap();
+            sleep(10 * SECOND).await;
+            let (writer, node) = (cluster.leader(), (cluster.leader() + 1) % 3);
+            let disk = cluster.world.disk(node);
+            if is_stopped {
+                cluster.world.kill(node);
+            }
+            disk.edit(&file, |bytes| bytes[13..][..DAMAGE.len()].copy_from_slice(DAMAGE));
+            if is_stopped {
+                cluster.restart(node).await;
+            }
+            let deadline = Instant::now() + 45 * SECOND;
+            let mut numbers = 0..;
+            while disk.contents().get(&file).is_some_and(|bytes| bytes[13..].starts_with(DAMAGE)) {
+                assert!(Instant::now() < deadline, "{file} stays damaged; stopped: {is_stopped}");
+                for number in numbers.by_ref().take(100) {
+                    cluster.write(writer, insert(number)).await;
+                }
+            }
+        });
+    }
+}
+
+#[test]
 fn voters_that_have_all_lost_a_record_do_not_go_on_without_it() {
     sim::run(1, async |world| {
         let mut cluster = with_small_segments(world, 3).await;
