@@ -318,18 +318,58 @@ fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
     });
 }
 
+/// Two hundred look-ups end, one every two milliseconds. Gives the estimate for one more.
+#[cfg(test)]
+async fn drain_busy_level(admission: &Admission, client: ClientKey) -> Estimate {
+    admission.record(0, MORSEL / 2);
+    let estimate = admission.estimate(client, 0, 1, Instant::now());
+    for _ in 0..200 {
+        admission.tolerance.count_arrival();
+        let _in_flight = admission.count_in_flight(&estimate);
+        sleep(2 * MORSEL).await;
+    }
+    estimate
+}
+
 #[test]
-fn old_waits_refuse_no_query_once_a_busy_level_has_drained() {
+fn neither_old_waits_nor_the_door_refuse_a_query_once_a_busy_level_has_drained() {
+    hexad_runtime::sim::run(0, async |world| {
+        let (env, client, long_ago) = (world.start(1), ClientKey::of("any"), Instant::now());
+        sleep(3 * WAIT_MAX).await;
+        let (admission, scheduler) = (in_a_surge(&env).await, Scheduler::new(&env));
+        (0..200).for_each(|_| admission.tolerance.count_refusal());
+        let estimate = drain_busy_level(&admission, client).await;
+        let _rival = admission.count_in_flight(&estimate);
+        for _ in 0..100 {
+            let job = crate::Job::for_query(estimate.first_class, long_ago, long_ago, 1);
+            job.add_wait(3 * WAIT_MAX);
+            scheduler.run(&job, async {}).await;
+        }
+        assert!(scheduler.total_delay(estimate.main_class) > WAIT_MAX * 3 / 2, "the door sees old waits");
+        // The limit is drawn at random, so each is asked a hundred times.
+        let let_in = || {
+            admission.note_refusal();
+            let count = |ask: &dyn Fn() -> Result<()>| (0..100).filter(|_| ask().is_ok()).count();
+            [
+                count(&|| admission.check_door(client, &scheduler)),
+                count(&|| admission.admit(&estimate, 3 * QUEUE_DELAY_MAX)),
+                count(&|| admission.admit(&estimate, 3 * WAIT_MAX)),
+            ]
+        };
+        assert_eq!(let_in(), [100; 3]);
+        let _queue = Vec::from_iter((1..200).map(|_| admission.count_in_flight(&estimate)));
+        assert_eq!(let_in(), [0; 3]);
+    });
+}
+
+#[test]
+fn the_first_refusal_comes_between_one_second_of_work_and_one_and_a_half_if_queries_wait_for_cores() {
     hexad_runtime::sim::run(0, async |world| {
         let admission = in_a_surge(&world.start(1)).await;
-        let estimate = admission.estimate(ClientKey::of("any"), 0, 1, Instant::now());
-        let _rival = admission.count_in_flight(&estimate);
-        for _ in 0..200 {
-            let _in_flight = admission.count_in_flight(&estimate);
-            sleep(2 * MORSEL).await;
-        }
-        assert!(admission.admit(&estimate, 3 * WAIT_MAX).is_ok());
-        let _queue = Vec::from_iter((0..3_000).map(|_| admission.count_in_flight(&estimate)));
+        let estimate = drain_busy_level(&admission, ClientKey::of("any")).await;
+        let mut queue = Vec::from_iter((0..490).map(|_| admission.count_in_flight(&estimate)));
+        assert!((0..100).all(|_| admission.admit(&estimate, 3 * WAIT_MAX).is_ok()));
+        queue.extend((490..780).map(|_| admission.count_in_flight(&estimate)));
         assert!(admission.admit(&estimate, 2 * FORECAST_DELAY_MIN).is_err());
         assert!(admission.admit(&estimate, FORECAST_DELAY_MIN).is_ok(), "they wait for something else");
     });
