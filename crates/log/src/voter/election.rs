@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use raft::prelude::{Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
+use super::deafness::Hearing;
 use super::lease::{LEASE_TICKS_MAX, Lease};
 use super::{Stop, Voter};
 use crate::incarnation::Incarnation;
@@ -26,6 +27,7 @@ pub(super) const ELECTION_TICKS_MAX: usize =
 #[derive(Default)]
 pub(super) struct Elections {
     lease: Lease,
+    pub hearing: Hearing,
     /// Whether no election has begun here since a leader was heard. The first turn comes right after the lease. Later ones
     /// must leave time for the election before them.
     is_first_turn: bool,
@@ -83,6 +85,11 @@ impl Voter {
             let silent = self.silent_follower();
             self.raw.tick();
             self.abdicate_to(silent);
+            if let Some(heir) = self.heir_if_deaf() {
+                let term = self.raw.raft.term;
+                self.raw.raft.become_follower(term, INVALID_ID);
+                self.abdicate_to(Some(heir));
+            }
             self.take_first_turn();
         }
         Ok(())

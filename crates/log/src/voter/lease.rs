@@ -36,6 +36,11 @@ impl Lease {
         self.gap_age_ticks += 1;
     }
 
+    /// Whether more ticks have passed in silence than the lease has.
+    pub fn has_run_out(&self) -> bool {
+        self.silent_ticks > self.ticks()
+    }
+
     /// Nearly twice the longest gap. Punctual heartbeats can be two ticks apart, which lengthens nothing.
     pub fn ticks(&self) -> usize {
         (2 * self.gap_ticks).saturating_sub(1).clamp(LEASE_TICKS_MIN, LEASE_TICKS_MAX)

@@ -22,6 +22,7 @@ mod abstention;
 mod acknowledgement;
 mod bases;
 mod clock;
+mod deafness;
 mod election;
 mod keys;
 mod lateness;

@@ -75,8 +75,8 @@ async fn longest_stops(cluster: &TestCluster, at: NodeId) -> [Duration; 2] {
     tokio::join!(longest(false), longest(true)).into()
 }
 
-#[test]
-fn the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most() {
+/// The longest stop on any other node, and its seed. `fault` is given the seed and the leader.
+fn worst_stop(fault: impl Fn(&TestCluster, u64, NodeId)) -> (Duration, u64) {
     let run = |seed: u64| {
         sim::run(seed, async |world| {
             let nodes = [3, 6, 9, 12][seed as usize % 4];
@@ -84,7 +84,7 @@ fn the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most() {
             let leader = cluster.leader().unwrap();
             let strike = async {
                 sleep(world.random().duration(500 * MILLISECOND, 700 * MILLISECOND)).await;
-                [World::kill, World::pause, World::isolate][seed as usize % 3](&world, leader);
+                fault(&cluster, seed, leader);
             };
             let clients =
                 (1..=nodes).filter(|&node| node != leader).map(|node| longest_stops(&cluster, node));
@@ -96,5 +96,23 @@ fn the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most() {
     stops.sort();
     let (median, (worst, seed)) = (stops[stops.len() / 2].0, stops[stops.len() - 1]);
     println!("the longest stop: median {median:?}, worst {worst:?}");
+    (worst, seed)
+}
+
+#[test]
+fn a_leader_that_is_heard_but_cannot_be_called_stops_reads_and_writes_for_0_4_s_at_most() {
+    let (worst, seed) = worst_stop(|cluster, seed, leader| {
+        for other in (1..=cluster.config.nodes).filter(|&node| node != leader) {
+            [World::cut, World::cut_calls][seed as usize / 4 % 2](&cluster.world, other, leader);
+        }
+    });
+    assert!(worst <= 400 * MILLISECOND, "seed {seed}");
+}
+
+#[test]
+fn the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most() {
+    let (worst, seed) = worst_stop(|cluster, seed, leader| {
+        [World::kill, World::pause, World::isolate][seed as usize % 3](&cluster.world, leader);
+    });
     assert!(worst <= 400 * MILLISECOND, "seed {seed}");
 }

@@ -190,6 +190,11 @@ impl World {
         self.0.switch.set_cut(from, to, false);
     }
 
+    /// Holds up the connections that one node dials to the other, as a stateful firewall does. It can still be called.
+    pub fn cut_calls(&self, from: NodeId, to: NodeId) {
+        self.0.switch.cut_calls(from, to);
+    }
+
     /// Cuts a node off from all others, both ways.
     pub fn isolate(&self, node: NodeId) {
         self.0.switch.set_isolated(node, true);

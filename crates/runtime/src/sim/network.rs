@@ -36,6 +36,8 @@ struct State {
     /// Processes on machines that have been replaced, by their addresses.
     replaced: BTreeMap<String, Network>,
     cuts: BTreeSet<(NodeId, NodeId)>,
+    /// The connections that the first node dials to the second carry nothing, in either direction.
+    cut_calls: BTreeSet<(NodeId, NodeId)>,
     isolated: BTreeSet<NodeId>,
     /// Readers whose bytes are behind a cut.
     held_up: Vec<Waker>,
@@ -65,6 +67,7 @@ impl Switch {
             addresses: BTreeMap::new(),
             replaced: BTreeMap::new(),
             cuts: BTreeSet::new(),
+            cut_calls: BTreeSet::new(),
             isolated: BTreeSet::new(),
             held_up: Vec::new(),
             usual_delay: Duration::from_millis(2),
@@ -104,12 +107,16 @@ impl Switch {
         self.rewire(|state| set_member(&mut state.cuts, (from, to), is_cut));
     }
 
+    pub fn cut_calls(&self, from: NodeId, to: NodeId) {
+        self.0.lock().cut_calls.insert((from, to));
+    }
+
     pub fn set_isolated(&self, node: NodeId, is_isolated: bool) {
         self.rewire(|state| set_member(&mut state.isolated, node, is_isolated));
     }
 
     pub fn heal(&self) {
-        self.rewire(|state| (state.cuts, state.isolated) = Default::default());
+        self.rewire(|state| (state.cuts, state.cut_calls, state.isolated) = Default::default());
     }
 
     pub fn set_delay(&self, usual: Duration, rare: Duration) {
@@ -135,10 +142,10 @@ impl Switch {
         state.held_up.drain(..).for_each(Waker::wake);
     }
 
-    fn pipe(&self, from: NodeId, to: NodeId) -> (Box<Writer>, Box<Reader>) {
+    fn pipe(&self, from: NodeId, to: NodeId, dialled: (NodeId, NodeId)) -> (Box<Writer>, Box<Reader>) {
         let pipe = Arc::<Mutex<Pipe>>::default();
         let timer = Box::pin(sleep_until(Instant::now()));
-        let reader = Reader { switch: self.clone(), from, to, pipe: pipe.clone(), timer };
+        let reader = Reader { switch: self.clone(), from, to, dialled, pipe: pipe.clone(), timer };
         (Box::new(Writer { switch: self.clone(), pipe }), Box::new(reader))
     }
 }
@@ -174,7 +181,9 @@ impl Dialer for Port {
                 let state = self.switch.0.lock();
                 let is_there = state.addresses.get(&to).is_none_or(|real| Some(real) == address.as_ref());
                 (
-                    state.is_cut(self.node, to) || state.is_cut(to, self.node),
+                    state.is_cut(self.node, to)
+                        || state.is_cut(to, self.node)
+                        || state.cut_calls.contains(&(self.node, to)),
                     match is_there {
                         true => state.listeners.get(&to).cloned(),
                         false => address.and_then(|address| state.replaced.get(&address)).cloned(),
@@ -185,8 +194,8 @@ impl Dialer for Port {
                 return std::future::pending().await;
             }
             let listener = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
-            let (our_writer, their_reader) = self.switch.pipe(self.node, to);
-            let (their_writer, our_reader) = self.switch.pipe(to, self.node);
+            let (our_writer, their_reader) = self.switch.pipe(self.node, to, (self.node, to));
+            let (their_writer, our_reader) = self.switch.pipe(to, self.node, (self.node, to));
             listener
                 .accept(traffic_class, async { Ok(Stream { reader: their_reader, writer: their_writer }) });
             Ok(Stream { reader: our_reader, writer: our_writer })
@@ -252,6 +261,8 @@ struct Reader {
     switch: Switch,
     from: NodeId,
     to: NodeId,
+    /// Who dialled whom.
+    dialled: (NodeId, NodeId),
     pipe: Arc<Mutex<Pipe>>,
     timer: Pin<Box<Sleep>>,
 }
@@ -272,7 +283,7 @@ impl AsyncRead for Reader {
             this.timer.as_mut().reset(*arrival);
             ready!(this.timer.as_mut().poll(context));
         }
-        if state.is_cut(this.from, this.to) {
+        if state.is_cut(this.from, this.to) || state.cut_calls.contains(&this.dialled) {
             state.held_up.push(context.waker().clone());
             return Poll::Pending;
         }
