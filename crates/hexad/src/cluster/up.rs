@@ -146,9 +146,11 @@ pub async fn run(args: Args) -> Result<()> {
         (false, false) if has_lost_all => Some(JOIN_TIME_MAX),
         _ => None,
     };
-    let is_everybody = has_all_nodes && stuck.is_empty();
+    // A new cluster has no commits to miss. Its log only waits for members that are slow to answer.
+    let may_be_stranded = has_all_nodes && stuck.is_empty() && !is_new;
     let waited =
-        async { wait(&args, &folder, &prober, awaited, children?, join_time_max, is_everybody).await }.await;
+        async { wait(&args, &folder, &prober, awaited, children?, join_time_max, may_be_stranded).await }
+            .await;
     if waited.is_err() && is_new {
         super::down(&folder).await?;
     }
@@ -346,7 +348,7 @@ enum Waited {
 
 /// Until each node is ready; or with `--only`, until it listens. A node that exits is reported at once.
 ///
-/// `is_everybody` says that the cluster has no other nodes, which might bring commits that these lack.
+/// `may_be_stranded` says that the cluster has no other nodes, which might bring commits that these lack.
 async fn wait(
     args: &Args,
     folder: &Folder,
@@ -354,7 +356,7 @@ async fn wait(
     mut awaited: Vec<&Member>,
     mut children: BTreeMap<NodeId, Child>,
     join_time_max: Option<Duration>,
-    is_everybody: bool,
+    may_be_stranded: bool,
 ) -> Result<Waited> {
     let is_brief = !args.only.is_empty();
     let deadline = Instant::now() + if is_brief { EXIT_TIME_MAX } else { Duration::from_secs(args.wait) };
@@ -369,7 +371,7 @@ async fn wait(
         if answers.iter().all(Option::is_some) && join_deadline.is_some_and(|at| Instant::now() > at) {
             return Ok(Waited::NoCluster);
         }
-        let has_all_answers = is_everybody && !is_brief && answers.iter().all(Option::is_some);
+        let has_all_answers = may_be_stranded && !is_brief && answers.iter().all(Option::is_some);
         let dead_end = |it: &Readiness| {
             it.missing_commits.clone().map(if it.waits_for_disks {
                 Waited::DisksAway

@@ -46,11 +46,10 @@ pub(super) struct RollCall<'a> {
 impl RollCall<'_> {
     /// Why the log waits, if some members have neither answered nor been declared `lost`. `endpoint` would take that word.
     pub fn wait_for_silent(&self, lost: &BTreeSet<NodeId>, endpoint: Option<&str>) -> Option<String> {
-        let silent = || self.placement.possible_voters().filter(|node| !self.answers.contains_key(node));
         // Each voter judges by the answers that it has had itself.
-        let losable = Vec::from_iter(silent().filter(|&node| self.objection_to_losing(node).is_none()));
+        let losable = Vec::from_iter(self.silent().filter(|&node| self.objection_to_losing(node).is_none()));
         let awaited =
-            Vec::from_iter(silent().filter(|node| !(lost.contains(node) && losable.contains(node))));
+            Vec::from_iter(self.silent().filter(|node| !(lost.contains(node) && losable.contains(node))));
         if awaited.is_empty() {
             return None;
         }
@@ -70,6 +69,16 @@ impl RollCall<'_> {
                 + "Or, for a disk that is gone for good, start an empty node in its place, with `--replaces-lost-disk`. Or \
                    stop every node and run `hexad recover`",
         )
+    }
+
+    /// Why a log that has not begun waits for the silent members.
+    pub fn wait_for_founders(&self) -> String {
+        let awaited = self.name(&Vec::from_iter(self.silent()));
+        format!("the cluster is being founded, and the log waits for {awaited} to answer. Start what is down")
+    }
+
+    fn silent(&self) -> impl Iterator<Item = NodeId> {
+        self.placement.possible_voters().filter(|node| !self.answers.contains_key(node))
     }
 
     /// Why the operator may not [declare](super::lost_members) the disk of this member lost.

@@ -222,6 +222,9 @@ async fn survey(
         let me = placement.member(shared.env.node).filter(|_| can_declare(shared.env.net.format().get()));
         let endpoint = me.map(|me| me.http.as_str());
         if let Some(problem) = roll_call.wait_for_silent(&shared.declared_lost.borrow(), endpoint) {
+            // Hundreds of handshakes can take minutes on starved cores, and there is nothing to recover yet.
+            let problem =
+                if may_be_founding && floor.index == 0 { roll_call.wait_for_founders() } else { problem };
             return (grace_from.elapsed() > MEMBER_GRACE).then_some(Finding::Lost(problem));
         }
         if let Some(problem) = roll_call.wait_for_disks().filter(|_| !may_be_founding) {
