@@ -27,7 +27,7 @@ use crate::queue::CrowdDelays;
 use crate::tuning::{
     LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, QUEUE_DELAY_MAX,
     ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
-    TIMEOUTS_PER_LAG, UNAVAILABLE_AFTER,
+    TIMEOUTS_PER_LAG, TOLERATED_LOSS_PARTS, UNAVAILABLE_AFTER, WATCH_GAP_PER_NODE,
 };
 use crate::{Class, Scheduler};
 
@@ -123,6 +123,8 @@ struct Peer {
     crowd_delays: CrowdDelays,
     /// When somebody last blamed it for a failure, unless it has been cleared since.
     blamed_at: Option<Instant>,
+    /// When it was first found down or slow, unless a ping has since shown it well for every class.
+    troubled_since: Option<Instant>,
     /// A moving average.
     round_trip: Duration,
     /// That of the last ping that was answered.
@@ -439,7 +441,10 @@ impl Peers {
         if !condition.is_down && condition.latency <= STEERING_MARGIN {
             return None;
         }
-        self.ping_unless_recent(node, peer, timeout);
+        // A brief trouble is watched closely, and the end of a long one is noticed late by only a part of its length.
+        let troubled_for = peer.troubled_since.get_or_insert_with(Instant::now).elapsed();
+        let gap_max = WATCH_GAP_PER_NODE * self.0.env.net.known_nodes() as u32;
+        self.ping_unless_recent(node, peer, (troubled_for / TOLERATED_LOSS_PARTS).min(gap_max).max(timeout));
         Some(condition)
     }
 
@@ -472,6 +477,10 @@ impl Peers {
         }
         // A node can answer pings and still fail queries, as one does that cannot dial out.
         peer.blamed_at.take_if(|at| at.elapsed() >= TIMEOUT_MAX);
+        let is_well = |pong: &Pong| pong.health.is_ready && pong.delays.is_empty();
+        if peer.pong.as_ref().is_some_and(is_well) && round_trip + peer.lag() <= STEERING_MARGIN {
+            peer.troubled_since = None;
+        }
         if is_sample {
             peer.round_trip = (peer.round_trip * (SAMPLES_AVERAGED - 1) + round_trip) / SAMPLES_AVERAGED;
             if round_trip > state.slowest_ping() {
@@ -528,6 +537,31 @@ mod tests {
             assert!(is_lost_within(long).await);
             assert!(!is_lost_within(long).await, "it has been late twice in a row");
             assert!(is_lost_within(2 * LOST_AFTER_MAX).await);
+        });
+    }
+
+    #[test]
+    fn hundreds_of_nodes_together_ping_an_unready_one_hundreds_of_times_a_second_and_not_thousands() {
+        sim::run(1, async |world| {
+            const NODES: NodeId = 399;
+            let (peers, env) = (start(&world, 1), world.start(2));
+            let unready = Peers::start(&env, &Scheduler::new(&env));
+            (1..=NODES).for_each(|node| peers.env().net.set_address(node, "anywhere"));
+            let pings_in = async |seconds: u32| {
+                let before = env.net.traffic().messages_received;
+                for _ in 0..seconds * 100 {
+                    peers.troubled(Class::default());
+                    sleep(Duration::from_millis(10)).await;
+                }
+                (env.net.traffic().messages_received - before) as u32
+            };
+            peers.check(2);
+            assert!(pings_in(1).await >= 6, "a brief trouble is not watched closely");
+            pings_in(9).await;
+            assert!(pings_in(10).await * NODES / 10 < 300);
+            unready.report_health(|| Health::GOOD);
+            pings_in(2).await;
+            assert!(!peers.is_down(2));
         });
     }
 

@@ -104,6 +104,10 @@ pub const OUTAGE_MIN: Duration = Duration::from_millis(1_300);
 /// have room, and a long query must not keep the others waiting.
 pub const TURN_WAIT_MAX: Duration = Duration::from_millis(1_500);
 
+/// The backlog of an outage is refused once short queries wait this long for cores on average, which is half of the time
+/// that they are allowed in all.
+pub const BACKLOG_DELAY_MAX: Duration = Duration::from_millis(50);
+
 /// So many updates' queries that admission would refuse may run for each core. A query spends most of its time waiting for
 /// other nodes, so fewer would leave cores idle.
 pub const UPDATE_TURNS_PER_CORE: usize = 8;
@@ -122,6 +126,10 @@ pub const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 /// On machines so busy that even pings are late, the timeout is twice the slowest recent ping, up to this. An
 /// election and two such timeouts still fit into the two seconds that a fault may cost.
 pub const TIMEOUT_MAX: Duration = Duration::from_millis(600);
+
+/// Every node watches a peer that stays slow or unready, and together they must not be what keeps it so. So each leaves
+/// this long between its pings for every node of the cluster, which makes 250 a second in all.
+pub const WATCH_GAP_PER_NODE: Duration = Duration::from_millis(4);
 
 /// A calm node sends hardly any pings, so the slow ones of a busy spell have to be forgotten with time.
 pub const SLOW_PING_HALF_LIFE: Duration = Duration::from_secs(1);

@@ -39,6 +39,10 @@ impl AddressBook {
         self.0.write().entry(node).or_default()[source as usize] = Some(address.to_owned());
     }
 
+    pub fn nodes(&self) -> usize {
+        self.0.read().len()
+    }
+
     /// The nodes that are known only because they connected to this one.
     pub fn unlisted(&self) -> Vec<NodeId> {
         let book = self.0.read();

@@ -421,6 +421,11 @@ impl Network {
         self.0.addresses.confirmed()
     }
 
+    /// How many nodes this one has an address of, which is about the size of its cluster.
+    pub fn known_nodes(&self) -> usize {
+        self.0.addresses.nodes()
+    }
+
     /// The peers that have connected to this node, and that neither its configuration nor its membership lists.
     pub fn unlisted_peers(&self) -> Vec<NodeId> {
         self.0.addresses.unlisted()
