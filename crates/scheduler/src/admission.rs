@@ -24,9 +24,9 @@ use crate::floods::Floods;
 use crate::in_flight::InFlight;
 use crate::tolerance::Tolerance;
 use crate::tuning::{
-    FLOOD_HARM_MAX, FORECAST_DELAY_MIN, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN, QUEUE_DELAY_MAX,
-    SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX, UNPARSED_REFUSALS_TIME, UPDATE_TURNS_PER_CORE,
-    WAIT_MAX,
+    BACKLOG_DELAY_MAX, FLOOD_HARM_MAX, FORECAST_DELAY_MIN, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN,
+    QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX, UNPARSED_REFUSALS_TIME,
+    UPDATE_TURNS_PER_CORE, WAIT_MAX,
 };
 use crate::{Class, ClientKey, Scheduler};
 
@@ -114,8 +114,7 @@ impl Admission {
         shards: usize,
         deadline: Instant,
     ) -> Estimate {
-        let log_cost = self.log_costs.get(&Some(shape)).or_else(|| self.log_costs.get(&None));
-        let cost = log_cost.map_or(Duration::ZERO, |log_cost| Duration::from_secs_f64(log_cost.exp()));
+        let cost = self.usual_cost(shape);
         let long_cost = LONG_QUERY * shards as u32;
         if cost < long_cost {
             let class = Class::of(key, cost);
@@ -130,6 +129,11 @@ impl Admission {
             long_wait_max: Some(wait_max),
             waits,
         }
+    }
+
+    fn usual_cost(&self, shape: u64) -> Duration {
+        let log_cost = self.log_costs.get(&Some(shape)).or_else(|| self.log_costs.get(&None));
+        log_cost.map_or(Duration::ZERO, |log_cost| Duration::from_secs_f64(log_cost.exp()))
     }
 
     /// Gives the key under which the query is scheduled.
@@ -161,6 +165,28 @@ impl Admission {
             return None;
         }
         timeout(TURN_WAIT_MAX.min(time_max - backoff), self.turns.acquire()).await.ok()?.ok()
+    }
+
+    /// As [`Admission::wait_for_turn`], but the backlog of an outage is refused as soon as short queries wait for cores.
+    /// It would keep them full for seconds, and its clients have been kept from asking again for long enough.
+    pub async fn wait_for_turn_unless_busy(
+        &self,
+        held_up: Duration,
+        deadline: Instant,
+        scheduler: &Scheduler,
+    ) -> Result<Option<SemaphorePermit<'_>>> {
+        let cores_fill = async {
+            while scheduler.short_query_delay() < BACKLOG_DELAY_MAX {
+                sleep(BACKLOG_DELAY_MAX).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = cores_fill, if held_up >= OUTAGE_MIN => {
+                Err(Error::Overloaded("the query has waited out an outage, and newer ones wait for a core".into()))
+            }
+            turn = self.wait_for_turn(held_up, deadline) => Ok(turn),
+        }
     }
 
     /// Fails if the query should be refused, given the longest `queue_delay` among the nodes that it would use, and the
@@ -239,6 +265,14 @@ impl Admission {
     /// that says nothing of the cores.
     pub fn count_in_flight(&self, estimate: &Estimate) -> impl Sized + use<> {
         self.in_flight.count(estimate.main_class)
+    }
+
+    /// Learns from a query that was cut short, and so would have cost more than this. In an overload it is the costly ones
+    /// whose clients give up, and they must not come to rank with the cheap ones for that.
+    pub fn record_unfinished(&self, shape: u64, cost_so_far: Duration) {
+        if cost_so_far > self.usual_cost(shape) {
+            self.record(shape, cost_so_far);
+        }
     }
 
     /// Learns from a query that took this much CPU time in the whole cluster.

@@ -143,11 +143,15 @@ struct CostReport<'a> {
     admission: &'a Admission,
     shape: u64,
     job: &'a Job,
+    is_finished: bool,
 }
 
 impl Drop for CostReport<'_> {
     fn drop(&mut self) {
-        self.admission.record(self.shape, self.job.service());
+        match self.is_finished {
+            true => self.admission.record(self.shape, self.job.service()),
+            false => self.admission.record_unfinished(self.shape, self.job.service()),
+        }
     }
 }
 
@@ -227,7 +231,13 @@ impl Node {
         let _under_way = UnderWay::count(&self.queries.under_way);
         let point = self.read_point_and_constants(confirmed, request, program, &estimate, deadline).await?;
         let held_up = request.held_up + asked_at.elapsed();
-        let _turn = admission.wait_for_turn(held_up, deadline).await;
+        let _turn = match request.is_part_of_update() {
+            true => admission.wait_for_turn(held_up, deadline).await,
+            false => match admission.wait_for_turn_unless_busy(held_up, deadline, scheduler).await {
+                Ok(turn) => turn,
+                Err(refusal) => return Err(self.refuse(refusal, &router, &known_layout, deadline).await),
+            },
+        };
         let layout = self.log().layout_at_least(point.layout_version).await?;
         if !Arc::ptr_eq(&layout, &known_layout) || routed_at.elapsed() > STEERING_MARGIN {
             route = router.choose(&layout.placement)?;
@@ -240,10 +250,13 @@ impl Node {
         retry_budget.deposit();
 
         let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
-        let _report = CostReport { admission, shape, job: &job };
+        let mut report = CostReport { admission, shape, job: &job, is_finished: false };
         let query = Query { node: self, request, program, job: job.clone(), stages_so_far };
         let first = Plan { point, layout, replicas: route.replicas };
-        scheduler.run(&job, Box::pin(query.attempts(router, first, new_sink))).await
+        let answer = scheduler.run(&job, Box::pin(query.attempts(router, first, new_sink))).await;
+        report.is_finished = answer.is_ok();
+        drop(report);
+        answer
     }
 
     /// Fails if the query is to be refused. That takes no message, so a refusal is cheap and prompt.
@@ -260,15 +273,18 @@ impl Node {
         match admission.decide(estimate, route.backlog, scheduler) {
             Ok(()) => Ok(None),
             Err(_) if request.is_part_of_update() => Ok(admission.wait_as_update(deadline).await),
-            Err(refusal) => {
-                let time_max = (deadline - Instant::now()) * 3 / 4;
-                let error = Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await;
-                if !error.is_unavailable() {
-                    admission.note_refusal();
-                }
-                Err(error)
-            }
+            Err(refusal) => Err(self.refuse(refusal, router, layout, deadline).await),
         }
+    }
+
+    /// The error for a query that `refusal` turns away.
+    async fn refuse(&self, refusal: Error, router: &Router<'_>, layout: &Layout, deadline: Instant) -> Error {
+        let time_max = (deadline - Instant::now()) * 3 / 4;
+        let error = Box::pin(router.explain_refusal(&layout.placement, refusal, time_max)).await;
+        if !error.is_unavailable() {
+            self.queries.admission.note_refusal();
+        }
+        error
     }
 
     /// Lets queries read the uncommitted `changes` of an update that holds `request_bytes` of the query memory.
