@@ -135,6 +135,36 @@ fn a_node_that_is_slowed_to_a_quarter_under_load_costs_no_error() {
     lose_a_node_under_load(|world| world.set_slowness(NODES, 4 * SLOWNESS));
 }
 
+/// While the log has no leader, clients send each query to a second node too.
+#[test]
+fn the_backlog_of_an_outage_is_soon_answered_or_refused_and_does_not_keep_new_queries_waiting() {
+    sim::run(3, async |world| {
+        let cluster = loaded(&world).await;
+        let (rate, entries) = (capacity(&cluster).await * 2 / 3, Vec::from_iter(1..=NODES));
+        (1..=NODES).for_each(|node| world.isolate(node));
+        let backlog = async {
+            let queries = (0..2 * rate * 3).map(async |number| {
+                sleep(SECOND * number / (2 * rate)).await;
+                ask(&cluster, &entries, number as usize).await
+            });
+            (join_all(queries).await, Instant::now())
+        };
+        let afterwards = async {
+            sleep(3 * SECOND).await;
+            world.heal();
+            while cluster.node(1).log().read_commit().await.is_err() {}
+            (Instant::now(), offer(&cluster, &entries, rate).await)
+        };
+        let ((old, old_ended), (outage_ended, new)) = tokio::join!(backlog, afterwards);
+        assert!(old_ended - outage_ended < 2 * SECOND);
+        assert!(old.iter().all(|it| matches!(it.result, Ok(()) | Err(Error::Overloaded(_)))));
+        for outcome in new {
+            outcome.result.unwrap();
+            assert!(outcome.wait < SECOND, "a query took {:?}", outcome.wait);
+        }
+    });
+}
+
 fn update_request(number: u32, text: &str) -> UpdateRequest {
     UpdateRequest {
         id: number.into(),

@@ -298,6 +298,20 @@ async fn in_a_surge(env: &Env) -> Admission {
 }
 
 #[test]
+fn queries_that_are_cut_short_can_raise_their_shapes_class_and_never_lower_it() {
+    hexad_runtime::sim::run(0, async |world| {
+        let (admission, client) = (Admission::new(&world.start(1)), ClientKey::default());
+        admission.record(0, 30 * MORSEL);
+        let class_after = |cost_so_far| {
+            (0..20).for_each(|_| admission.record_unfinished(0, cost_so_far));
+            admission.estimate(client, 0, 1, Instant::now()).main_class
+        };
+        assert_eq!(class_after(Duration::ZERO), Class::of(client, 30 * MORSEL));
+        assert_eq!(class_after(100 * MORSEL), Class::of(client, 100 * MORSEL));
+    });
+}
+
+#[test]
 fn half_the_wait_is_borne_while_memory_is_short() {
     hexad_runtime::sim::run(0, async |world| {
         let env = world.start(1);
