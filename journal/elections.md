@@ -75,3 +75,16 @@ A least time in office was not built. It only slows the wandering, and for that 
 - A replica stays with a slow voter as its source while that is under 150 ms late.
 
 **Tests.** simulated: the last six of `elections.rs`; replicas: `the_loss_of_the_leader_stops_reads_and_writes_for_0_4_s_at_most`; the checker's `throttle`.
+
+## A leader that is heard but cannot be called
+
+Its heartbeats keep the followers from standing, and Raft's check of the quorum takes 0.5 to 1 s. [It now keeps a lease of its own](../crates/log/src/voter/deafness.rs) on the voters of other zones, and tells one to stand when that runs out.
+
+| 18 simulated nodes with late messages; a usual join takes 0.2 s | the slowest join before | after |
+| --- | --- | --- |
+| the leader hears nothing, or takes no calls | 1.63, 1.57 s | 0.61, 0.73 s |
+| the same for its zone | 1.60, 1.64 s | 0.89, 1.13 s |
+| twelve other one-way cuts | 0.62 to 0.97 s | 0.60 to 0.97 s |
+
+That is one seed each. On a calm network the longest stop of twelve seeds is 0.30 s.
+A short patience with *any* missing majority was not built: while a zone is down, one follower's hiccup would depose the leader. The cost is an election when all voters of the other zones stall together for 0.25 s.

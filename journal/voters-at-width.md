@@ -70,6 +70,12 @@ A node of a large cluster now keeps those too, up to one connection in all for e
 **Opening them at a fixed 20 a second collapsed** on starved cores. Handshakes timed out and were made again, 250 a second for over two minutes, and the p99 rose from 0.33 to 4.1 s.
 Now they are opened one at a time, each followed by a rest twenty times as long. The same cluster then opened nearly all its 20,000 in about 90 s, and the p99 was 0.31 s. That is no gain beyond the noise here; it was not measured on a real network.
 
+## Pings of one slow node
+
+Every node that routes a query pings each troubled peer once in 100 ms. Among 399 nodes, the one that can least afford it so got up to 4,000 a second.
+The gap is now a quarter of the time that the trouble has lasted, up to 4 ms for each node of the cluster. One simulated watcher then sends what would make 250 a second from all; it was not measured on 399 real nodes.
+A flat gap of that length was not chosen, since a queue of a moment would keep work off a node for 1.6 s. Now only a trouble of six seconds or more is noticed to have ended that late.
+
 ## A cold start
 
 The large run kept no times of the steps. On 99 processes with TLS:
@@ -77,6 +83,7 @@ The large run kept no times of the steps. On 99 processes with TLS:
 - **Waiting nodes besieged the voters.** Each tried every voter every few tens of milliseconds, in several rounds at once, and a voter that still reads its log refuses only after the handshake. A node of a large cluster that is out of touch now pauses up to ten times as long.
   With half of the voters down, a live one got 1,300 probes a second in place of 4,900. It may cost up to 0.8 s in noticing the log among 399.
 - **The roll call gave hundreds of handshakes 500 ms,** then raised an alarm and paused for 2 s. `hexad cluster up` even failed with it, and advised a recovery. The grace of 3 s now runs from the last member that answered for the first time.
+- **On starved cores that grace still ran out while a cluster was founded,** and the advice was the same. A log that has not begun now says only whom it waits for, and `hexad cluster up` gives a new cluster its whole `--wait`.
 - The election took 0.7 s. A voter reads its whole log twice, once for its history and once to open it. Neither was changed.
 
 The time of a whole start was lost in the noise.
