@@ -221,11 +221,18 @@ impl Cache {
 
     /// Makes room for a Bloom filter, unless it is too large or filters have used up their share.
     pub(crate) fn charge_filter(&self, bytes: usize) -> Option<FilterCharge> {
-        let share = self.0.memory.limit(Pool::Cache) / FILTERS_PART;
-        // A few large filters must not keep out the many small ones, each of which saves as much.
-        let grow = |used: usize| (bytes <= share.saturating_sub(used) / 8).then_some(used + bytes);
+        let grow = |used: usize| (bytes <= self.filter_bytes_max(used)).then_some(used + bytes);
         self.0.filter_bytes.fetch_update(Relaxed, Relaxed, grow).ok()?;
         Some(FilterCharge { cache: self.clone(), charge: self.charge(bytes) })
+    }
+
+    pub(crate) fn has_room_for_filter(&self, bytes: usize) -> bool {
+        bytes <= self.filter_bytes_max(self.0.filter_bytes.load(Relaxed))
+    }
+
+    /// A few large filters must not keep out the many small ones, each of which saves as much.
+    fn filter_bytes_max(&self, used: usize) -> usize {
+        (self.0.memory.limit(Pool::Cache) / FILTERS_PART).saturating_sub(used) / 8
     }
 
     /// Blocks read from disk so far.

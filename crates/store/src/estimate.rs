@@ -7,16 +7,22 @@ use std::ops::Range;
 
 use hexad_model::{Id, Order, Result};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::entry::{Entry, Key, precedes};
 use crate::file::{Rank, Summary};
 use crate::filter::Filter;
+use crate::piece::IndexPiece;
 use crate::run::IndexRun;
 use crate::snapshot::View;
 use crate::store::Layers;
+use crate::tally::keys_with;
 
 /// Neighbouring pairs of a memtable's range that are compared, to tell how many distinct values it has.
 const MEMTABLE_SAMPLES: usize = 16;
+/// So many values of a range are sought in each run, if the largest has so many entries there.
+const RUN_SAMPLES: u64 = 16;
+const SAMPLED_ENTRIES_MIN: u64 = 4096;
 const ALL_KEYS: Range<Key> = [0; 3]..[u64::MAX; 3];
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -46,17 +52,21 @@ pub(crate) fn estimate_between(
     bounds: Option<Range<Key>>,
 ) -> Result<Estimate> {
     let Range { start: low, end: high } = bounds.clone().unwrap_or(ALL_KEYS);
-    let hash = Filter::hash(order, prefix_len, &low);
-    let may_have = |filter: &Filter| hash.is_none_or(|hash| filter.may_contain(hash));
+    let may_have = |filter: &Filter| {
+        filter.keys().hash(order, prefix_len, &low).is_none_or(|hash| filter.may_contain(hash))
+    };
     let mut total = Estimate::default();
     let mut add = |layer: Estimate| {
         total.entries += layer.entries;
         total.distinct_next += layer.distinct_next.max(1).min(layer.entries);
     };
+    let mut in_runs = SmallVec::<[_; 8]>::new();
     for run in
         view.runs().index(order).iter().filter(|run| view.needs(run) && run.filter().is_none_or(may_have))
     {
-        add(in_run(run, prefix_len, bounds.as_ref())?);
+        let estimate = in_run(run, prefix_len, bounds.as_ref())?;
+        in_runs.push((&**run, estimate));
+        add(estimate);
     }
     for memtable in view.memtables().filter(|memtable| may_have(&memtable.filters[order as usize])) {
         let entries = memtable.index(order);
@@ -64,7 +74,37 @@ pub(crate) fn estimate_between(
             [low, high].map(|key| entries.partition_point(|entry| precedes(&entry.key(), &key)));
         add(in_memtable(&entries[start..end], prefix_len));
     }
+    if prefix_len < 2 {
+        total.distinct_next -= repeated_values(&in_runs, prefix_len, &low)?;
+    }
     Ok(total)
+}
+
+/// How many of the values that runs have after the prefix, from `low` on, another of them has too. The runs of bulk loads mostly
+/// share their objects, and a planner that adds those up takes each hop to find far too few rows.
+fn repeated_values(runs: &[(&IndexRun, Estimate)], prefix_len: usize, low: &Key) -> Result<u64> {
+    let values: u64 = runs.iter().map(|(_, it)| it.distinct_next.min(it.entries)).sum();
+    let Some(&(largest, of_largest)) = runs.iter().max_by_key(|(_, it)| it.distinct_next) else {
+        return Ok(0);
+    };
+    if of_largest.entries < SAMPLED_ENTRIES_MIN || values < 2 * of_largest.distinct_next {
+        return Ok(0);
+    }
+    let (start, mut sampled, mut with_repeats) = (rank(largest, low)?.entries, 0.0, 0.0);
+    for sample in 0..RUN_SAMPLES {
+        let (piece, within) =
+            piece_with(largest, start + of_largest.entries * (2 * sample + 1) / (2 * RUN_SAMPLES));
+        let keys = keys_with(&piece.table.key_at(within)?[..=prefix_len]);
+        let (mut entries, mut holders) = (0, 0);
+        for (run, _) in runs {
+            let count = rank(run, &keys.end)?.entries - rank(run, &keys.start)?.entries;
+            (entries, holders) = (entries + count, holders + u64::from(count > 0));
+        }
+        // A value is drawn in proportion to its entries.
+        sampled += 1.0 / entries.max(1) as f64;
+        with_repeats += holders.max(1) as f64 / entries.max(1) as f64;
+    }
+    Ok(values - ((values as f64 * sampled / with_repeats) as u64).clamp(of_largest.distinct_next, values))
 }
 
 fn in_run(run: &IndexRun, prefix_len: usize, bounds: Option<&Range<Key>>) -> Result<Estimate> {
@@ -92,8 +132,14 @@ pub(crate) fn rank(run: &IndexRun, key: &Key) -> Result<Rank> {
 
 /// The last key of the block that holds the entry with `rank` entries before it.
 fn key_near(run: &IndexRun, rank: u64) -> Result<Option<Key>> {
+    let (piece, within) = piece_with(run, rank);
+    piece.table.key_near(within)
+}
+
+/// The piece that holds the entry with `rank` entries before it, and its rank there.
+fn piece_with(run: &IndexRun, rank: u64) -> (&IndexPiece, u64) {
     let position = (1..run.pieces.len()).take_while(|&next| run.rank_before(next).entries <= rank).count();
-    run.pieces[position].table.key_near(rank - run.rank_before(position).entries)
+    (&run.pieces[position], rank - run.rank_before(position).entries)
 }
 
 pub(crate) fn split_points(

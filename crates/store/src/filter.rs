@@ -1,7 +1,7 @@
 //! Bloom filters over the keys of a young run or a memtable, so that a scan can skip it, or search it for fewer keys.
 //!
 //! All bits of a key are in one word (a *register-blocked* filter; Lang and others, 2019), so a test is one read.
-//! Filters are kept in memory only. Those of runs from before the node started are [made again](crate::refilter).
+//! Filters are kept in memory only. Those of loads, and of runs from before the node started, are [made afterwards](crate::refilter).
 
 use hexad_model::{Id, Order};
 use hexad_runtime::prefetch;
@@ -30,9 +30,32 @@ fn has_predicates(order: Order) -> bool {
     matches!(order, Order::Pso | Order::Pos)
 }
 
+/// What a filter holds of each entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FilterKeys {
+    /// Those of [`prefix_lens`].
+    Prefixes,
+    /// Only in PSO. A load mostly brings all that is known of a subject, so this rules out as much with a tenth of the memory.
+    Subjects,
+}
+
+impl FilterKeys {
+    /// What to ask such a filter for a scan's key. `None` if the key is too short.
+    #[inline]
+    pub fn hash(self, order: Order, prefix_len: usize, key: &Key) -> Option<u64> {
+        match self {
+            Self::Prefixes => {
+                prefix_lens(order).iter().find(|len| **len <= prefix_len).map(|len| hash_prefix(key, *len))
+            }
+            Self::Subjects => (prefix_len >= 2).then(|| hash_second(key)),
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Filter {
     words: Box<[u64]>,
+    keys: FilterKeys,
 }
 
 impl Filter {
@@ -45,7 +68,16 @@ impl Filter {
 
     /// A filter of `bytes`, as [`Filter::bytes_for`] gives them, that holds nothing yet.
     pub fn new(bytes: usize) -> Self {
-        Self { words: vec![0; bytes / size_of::<u64>()].into() }
+        Self::for_keys(FilterKeys::Prefixes, bytes)
+    }
+
+    pub fn for_keys(keys: FilterKeys, bytes: usize) -> Self {
+        Self { words: vec![0; bytes / size_of::<u64>()].into(), keys }
+    }
+
+    #[inline]
+    pub fn keys(&self) -> FilterKeys {
+        self.keys
     }
 
     /// A filter of sorted `entries`, with the room that so many could need at most.
@@ -70,19 +102,20 @@ impl Filter {
         }
         for entries in entries.chunks(ADDED_AT_ONCE) {
             for len in prefix_lens(order) {
-                match len {
-                    1 => self.add_prefixes::<1>(entries),
-                    2 => self.add_prefixes::<2>(entries),
-                    _ => self.add_prefixes::<3>(entries),
+                match (self.keys, len) {
+                    (FilterKeys::Subjects, _) => self.add_hashes(entries, hash_second),
+                    (_, 1) => self.add_hashes(entries, |key| hash_prefix(key, 1)),
+                    (_, 2) => self.add_hashes(entries, |key| hash_prefix(key, 2)),
+                    _ => self.add_hashes(entries, |key| hash_prefix(key, 3)),
                 }
             }
         }
     }
 
     /// Repeats are dropped first, without a branch. Setting the same word again at once would stall the processor.
-    fn add_prefixes<const LEN: usize>(&mut self, entries: &[Entry]) {
+    fn add_hashes(&mut self, entries: &[Entry], hash_of: impl Fn(&Key) -> u64) {
         let (mut hashes, mut count, mut previous) = ([0; ADDED_AT_ONCE], 0, None);
-        for hash in entries.iter().map(|entry| hash_prefix(&entry.key(), LEN)) {
+        for hash in entries.iter().map(|entry| hash_of(&entry.key())) {
             hashes[count] = hash;
             count += usize::from(previous.replace(hash) != Some(hash));
         }
@@ -101,12 +134,6 @@ impl Filter {
         let (first, last) = keys.first().zip(keys.last())?;
         (has_predicates(order) && prefix_len > 0 && first[0] == last[0])
             .then(|| hash_prefix(&key_of(first), 1))
-    }
-
-    /// What to ask a filter for a scan's key. `None` if the key is too short for this ordering's filters.
-    #[inline]
-    pub fn hash(order: Order, prefix_len: usize, key: &Key) -> Option<u64> {
-        prefix_lens(order).iter().find(|len| **len <= prefix_len).map(|len| hash_prefix(key, *len))
     }
 
     #[inline]
@@ -129,6 +156,11 @@ impl Filter {
 #[inline]
 fn bits_of(hash: u64) -> u64 {
     (0..4).fold(0, |bits, index| bits | 1 << (hash >> (6 * index) & 63))
+}
+
+#[inline]
+fn hash_second(key: &Key) -> u64 {
+    hash_prefix(&[0, key[1], 0], 2)
 }
 
 /// Multiplies each column in, and folds the high half of the product onto the low half.
@@ -158,7 +190,7 @@ mod tests {
             .map(|[a, b, c]| Entry::new([a, b, c, 0], 1, true))
             .collect();
         let filter = Filter::of(Order::Pso, &entries);
-        let passes = |number| filter.may_contain(Filter::hash(Order::Pso, 2, &key(number)).unwrap());
+        let passes = |number| filter.may_contain(filter.keys().hash(Order::Pso, 2, &key(number)).unwrap());
         assert!((0..10_000).all(|number| passes(2 * number)));
         assert!((0..10_000).filter(|number| passes(2 * number + 1)).count() < 400);
     }

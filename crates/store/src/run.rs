@@ -22,7 +22,7 @@ use crate::Cache;
 use crate::cache::FilterCharge;
 use crate::entry::{Key, precedes};
 use crate::file::{Rank, Summary, bucket_of_term_key};
-use crate::filter::Filter;
+use crate::filter::{Filter, FilterKeys};
 use crate::piece::{DictionaryPiece, IndexPiece, Piece, PieceName};
 
 pub(crate) struct IndexRun {
@@ -46,8 +46,13 @@ pub(crate) struct RunFilter {
 impl RunFilter {
     /// An empty filter for a run of these [sizes](IndexRun::sizes), unless filters have used up their share of the cache.
     pub fn new(order: Order, sizes: [usize; 3], cache: &Cache) -> Option<Self> {
-        let bytes = Filter::bytes_for(order, sizes);
-        cache.charge_filter(bytes).map(|charge| Self { filter: Filter::new(bytes), _charge: charge })
+        Self::for_keys(FilterKeys::Prefixes, Filter::bytes_for(order, sizes), cache)
+    }
+
+    pub fn for_keys(keys: FilterKeys, bytes: usize, cache: &Cache) -> Option<Self> {
+        cache
+            .charge_filter(bytes)
+            .map(|charge| Self { filter: Filter::for_keys(keys, bytes), _charge: charge })
     }
 }
 

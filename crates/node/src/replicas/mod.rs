@@ -32,6 +32,7 @@ mod recheck;
 mod replay;
 mod replica;
 pub(crate) mod room;
+mod shortcuts;
 mod split;
 mod standing;
 mod stores;

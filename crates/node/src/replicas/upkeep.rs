@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, ShardId};
+use hexad_model::{Commit, ShardId};
 use hexad_store::{Scrub, ShardStore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -16,8 +16,6 @@ use super::{Replica, Role, Shared};
 pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
 /// The horizon moves in steps of this part of the longest query's time.
 const HORIZON_STEPS: u32 = 16;
-/// So a count that was asked for lately has no more than this much of writes to look up.
-const COUNT_UPDATE_GAP: Duration = Duration::from_secs(2);
 /// The rest between two scrubs of a store is the flush interval times this.
 const SCRUB_REST_FLUSHES: u32 = 2;
 
@@ -27,7 +25,7 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
         never = keep_flushing(shared, replica, store) => never,
         never = super::merging::keep_merging(shared, replica, store) => never,
         never = keep_moving_horizon(shared, replica, store) => never,
-        never = keep_counts_current(shared, replica, store) => never,
+        never = super::shortcuts::keep_shortcuts(shared, replica, store) => never,
         never = keep_scrubbing(shared, replica, store) => never,
         never = super::purging::keep_sweeping(shared, replica, store) => never,
         never = super::indexing::keep_indexing(shared, replica, store) => never,
@@ -113,23 +111,8 @@ async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardSt
     }
 }
 
-async fn keep_counts_current(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
-    loop {
-        sleep(COUNT_UPDATE_GAP).await;
-        if store.has_old_counts() {
-            let store = store.clone();
-            // Any other failure only leaves more for the next query to do.
-            if let Err(error @ Error::Corrupt(_)) =
-                shared.env.tasks.blocking_in_background(move || store.update_counts()).await
-            {
-                replica.quarantine(&error);
-            }
-        }
-    }
-}
-
 async fn keep_scrubbing(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
-    refilter(shared, store).await;
+    super::shortcuts::refilter(shared, store, store.refilter()).await;
     let mut scrub = Scrub::default();
     loop {
         let store = store.clone();
@@ -149,15 +132,5 @@ async fn keep_scrubbing(shared: &Shared, replica: &Replica, store: &Arc<ShardSto
             Err(error) => shared.quarantine(replica, &error),
         }
         sleep(shared.settings.flush_interval * SCRUB_REST_FLUSHES).await;
-    }
-}
-
-/// Queries only gain from it, and the scrub that follows finds whatever made it fail.
-async fn refilter(shared: &Shared, store: &Arc<ShardStore>) {
-    let mut unfinished = Some(store.refilter()).filter(|pass| !pass.is_done());
-    while let Some(mut pass) = unfinished {
-        let store = store.clone();
-        let step = move || (store.refilter_step(&mut pass).is_ok() && !pass.is_done()).then_some(pass);
-        unfinished = shared.env.tasks.blocking_in_background(step).await;
     }
 }

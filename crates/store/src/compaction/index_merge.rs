@@ -9,6 +9,7 @@ use crate::clears::{Clears, LastGraph};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
 use crate::entry::Entry;
 use crate::file::{RunWriter, Sink, Stream, Table};
+use crate::filter::Filter;
 use crate::run::{IndexRun, RunFilter};
 
 /// Entries in index order, some at a time.
@@ -203,7 +204,8 @@ pub(crate) struct GrowingFilter {
 impl GrowingFilter {
     pub fn new(mut filter: RunFilter, oldest_input: &IndexRun) -> Self {
         // The oldest input has most of the keys, and its filter mostly has room for the rest.
-        let oldest = oldest_input.filter().filter(|it| it.size_bytes() == filter.filter.size_bytes());
+        let shape = |filter: &Filter| (filter.keys(), filter.size_bytes());
+        let oldest = oldest_input.filter().filter(|it| shape(it) == shape(&filter.filter));
         if let Some(oldest) = oldest {
             filter.filter = oldest.clone();
         }

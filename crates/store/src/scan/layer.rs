@@ -11,7 +11,9 @@ use super::search::{Hit, MemtableSearch, RunSearch, Visibility};
 use crate::clears::LastGraph;
 use crate::codec::{IndexBlock, repeat};
 use crate::entry::Entry;
-use crate::filter::Filter;
+
+/// A run is large if it has one part in so many of its list.
+const LARGE_RUN_PARTS: u64 = 64;
 
 /// A quad in the scan's ordering.
 type Columns = [u64; 4];
@@ -20,6 +22,14 @@ type Columns = [u64; 4];
 enum Search {
     Run(RunSearch),
     Memtable(MemtableSearch),
+}
+
+/// How many entries of a key a layer may give in one step.
+#[derive(Clone, Copy)]
+pub(super) enum Room {
+    InOneHit(usize),
+    /// Among many layers, one is always near the end of its block.
+    InAllHits(usize),
 }
 
 pub(super) struct Layer {
@@ -40,33 +50,35 @@ impl Layer {
         let run_filters = runs.iter().filter_map(|run| run.filter());
         let filters = run_filters.chain(view.memtables().map(|memtable| &memtable.filters[*order as usize]));
         let (probe, mut layers) = (Probe::new(request, filters), Vec::new());
-        let mut open = |filter: Option<&Filter>, search: &dyn Fn(&Candidates) -> Search| -> Result<()> {
-            let Some(candidates) = probe.candidates(filter) else { return Ok(()) };
-            let mut layer = Self {
-                key: 0,
-                hits: Vec::new(),
-                current: 0,
-                search: search(&candidates),
-                candidates,
-                last_graph: None,
+        let mut open =
+            |candidates: Option<Candidates>, search: &dyn Fn(&Candidates) -> Search| -> Result<()> {
+                let Some(candidates) = candidates else { return Ok(()) };
+                let mut layer = Self {
+                    key: 0,
+                    hits: Vec::new(),
+                    current: 0,
+                    search: search(&candidates),
+                    candidates,
+                    last_graph: None,
+                };
+                layer.find_hits(request)?;
+                if !layer.is_done() {
+                    layers.push(layer);
+                }
+                Ok(())
             };
-            layer.find_hits(request)?;
-            if !layer.is_done() {
-                layers.push(layer);
-            }
-            Ok(())
-        };
+        let large_run_entries = runs.iter().map(|run| run.summary.entries).sum::<u64>() / LARGE_RUN_PARTS;
         for (index, run) in
             runs.iter().enumerate().filter(|(_, run)| run.summary.first_commit <= view.at && view.needs(run))
         {
-            open(run.filter(), &|candidates| {
+            open(probe.candidates(run.filter(), run.summary.entries >= large_run_entries), &|candidates| {
                 Search::Run(RunSearch::new(index, run, request.prefix_len, candidates.keys(request)))
             })?;
         }
         for index in 0..view.memtable_count() {
             let (memtable, at) = view.memtable(index);
             if memtable.first_commit <= at {
-                open(Some(&memtable.filters[*order as usize]), &|_| {
+                open(probe.candidates(Some(&memtable.filters[*order as usize]), false), &|_| {
                     Search::Memtable(MemtableSearch::new(index))
                 })?;
             }
@@ -86,7 +98,7 @@ impl Layer {
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        self.hits.capacity() * size_of::<Hit>()
+        self.hits.capacity() * size_of::<Hit>() + self.candidates.size_bytes()
     }
 
     fn find_hits(&mut self, request: &Request) -> Result<()> {
@@ -121,9 +133,14 @@ impl Layer {
 
     #[inline]
     fn source<'a>(&'a self, request: &'a Request) -> Source<'a> {
+        self.source_of(request, &self.hits[self.current])
+    }
+
+    #[inline]
+    fn source_of<'a>(&'a self, request: &'a Request, hit: &Hit) -> Source<'a> {
         match &self.search {
             Search::Run(search) => {
-                let block = usize::from(self.hits[self.current].block);
+                let block = usize::from(hit.block);
                 Source::Block(&search.visits[block].block, search.visibility[block], search.adopted_stamp)
             }
             Search::Memtable(search) => {
@@ -172,13 +189,20 @@ impl Layer {
 
     /// The last quad that can be taken now, unless that is all of the current key and at most `room` entries.
     #[inline]
-    pub fn bound(&self, request: &Request, room: usize) -> Option<Columns> {
-        let hit = &self.hits[self.current];
+    pub fn bound(&self, request: &Request, room: Room) -> Option<Columns> {
+        let (mut index, Room::InOneHit(mut entries) | Room::InAllHits(mut entries)) = (self.current, room);
+        while let (Room::InAllHits(_), [hit, next, ..]) = (room, &self.hits[index..])
+            && next.key == hit.key
+            && hit.entries().len() < entries
+        {
+            (index, entries) = (index + 1, entries - hit.entries().len());
+        }
+        let (hit, room) = (&self.hits[index], entries);
         if !hit.may_continue && hit.entries().len() <= room {
             return None;
         }
         let last = hit.start as usize + hit.entries().len().min(room) - 1;
-        Some(match self.source(request) {
+        Some(match self.source_of(request, hit) {
             Source::Block(block, ..) => block.quad(last),
             Source::Memtable(entries, _) => entries[last].columns,
         })

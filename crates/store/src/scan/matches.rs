@@ -138,9 +138,26 @@ impl Matches {
             rows.push(newer as u32);
         }
         rows.extend(next as u32..older.end as u32);
-        gather(&mut self.key, start, rows, &mut buffers.keys);
+        self.gather_rows(start, prefix_len, buffers);
+    }
+
+    /// Replaces the rows from `start` on with those at `rows`.
+    pub(super) fn reorder(
+        &mut self,
+        start: usize,
+        rows: impl Iterator<Item = usize>,
+        prefix_len: usize,
+        buffers: &mut MergeBuffers,
+    ) {
+        buffers.rows.clear();
+        buffers.rows.extend(rows.map(|row| row as u32));
+        self.gather_rows(start, prefix_len, buffers);
+    }
+
+    fn gather_rows(&mut self, start: usize, prefix_len: usize, buffers: &mut MergeBuffers) {
+        gather(&mut self.key, start, &buffers.rows, &mut buffers.keys);
         for column in &mut self.columns[prefix_len..] {
-            gather(column, start, rows, &mut buffers.ids);
+            gather(column, start, &buffers.rows, &mut buffers.ids);
         }
     }
 

@@ -6,12 +6,13 @@
 //!    that a layer's Bloom filter rules out are left out first (`candidates`).
 //! 2. The hits are decoded in key order, straight into the caller's columns (`layer`). Where several layers have
 //!    the same key, their rows are appended oldest first. New terms have higher ids, so that is mostly their
-//!    order already, and only otherwise are the rows merged (`matches`).
+//!    order already, and only otherwise are the rows merged (`matches`), or sorted if that would take many merges (`interleave`).
 //!
 //! A caller that reads only the first columns, as a count does, can ask for [sums](Scan::sum_after). A block that no
 //! other layer overlaps then gives one row for each branch of its trie, and its entries are never decoded.
 
 mod candidates;
+mod interleave;
 mod layer;
 mod matches;
 mod search;
@@ -24,7 +25,8 @@ use hexad_runtime::{Pool, Reservation};
 
 use crate::entry::Key;
 use crate::snapshot::View;
-use layer::Layer;
+use interleave::Interleaved;
+use layer::{Layer, Room};
 pub use matches::Matches;
 use matches::MergeBuffers;
 
@@ -37,6 +39,10 @@ const SLACK_ROWS: usize = 32;
 const STEP_ROWS_MIN: usize = 64;
 /// A batch of sums ends after this many entries for each row that it may have, so that it takes no longer.
 const SUMMED_ENTRIES_PER_ROW: usize = 64;
+/// If the rows of a key would take more merges than this, the rest are sorted.
+const MERGES_MAX: usize = 2;
+/// About so many are sorted at a time, which the processor's cache holds.
+const SORTED_ROWS: usize = 4096;
 const UNCHARGED_BYTES_MAX: usize = 16 << 10;
 
 /// What a scan looks for.
@@ -59,6 +65,9 @@ pub struct Scan {
     /// Rows that did not fit in the last batch.
     surplus: Matches,
     buffers: MergeBuffers,
+    interleaved: Interleaved,
+    /// How many layers' rows were out of order in the last step that could have had any. The next is likely to be the same.
+    interleaved_layers: usize,
     /// For the buffers, once they are large enough to matter.
     charge: Option<Reservation>,
 }
@@ -73,6 +82,8 @@ impl Scan {
             layers: None,
             surplus: Matches::default(),
             buffers: MergeBuffers::default(),
+            interleaved: Interleaved::default(),
+            interleaved_layers: 0,
             charge: None,
         }
     }
@@ -144,7 +155,12 @@ impl Scan {
         room: usize,
     ) -> Result<usize> {
         let (request, prefix_len) = (&self.request, self.request.prefix_len);
-        let room = if self.read_columns.is_some() { usize::MAX } else { room };
+        let (room, merges_max) = match std::mem::take(&mut self.interleaved_layers) {
+            ..=MERGES_MAX => {
+                (Room::InOneHit(if self.read_columns.is_some() { usize::MAX } else { room }), MERGES_MAX)
+            }
+            _ => (Room::InAllHits((SORTED_ROWS / layers.len()).min(room).max(STEP_ROWS_MIN)), 0),
+        };
         let of_key = || layers.iter().enumerate().filter(|(_, layer)| layer.key() == key);
         let bound = of_key().filter_map(|(_, layer)| layer.bound(request, room)).min();
 
@@ -159,15 +175,23 @@ impl Scan {
         let (start, mut has_tombstones) = (matches.len(), false);
         for layer in layers.iter_mut().filter(|layer| layer.key() == key) {
             let older = start..matches.len();
+            let is_sorted = self.interleaved.is_empty();
             if layer.take_through(request, bound, matches)? {
-                has_tombstones |= matches.apply_tombstones(older.clone(), prefix_len);
+                has_tombstones |= !is_sorted || matches.apply_tombstones(older.clone(), prefix_len);
             }
             let is_interleaved = !older.is_empty()
                 && matches.len() > older.end
                 && matches.compare(older.end - 1, older.end, prefix_len).is_ge();
-            if is_interleaved {
+            self.interleaved_layers += usize::from(is_interleaved);
+            if self.interleaved_layers > merges_max {
+                self.interleaved.add_layer(if is_sorted { older.len() } else { 0 });
+                self.interleaved.add_layer(matches.len() - older.end);
+            } else if is_interleaved {
                 matches.merge(older, prefix_len, &mut self.buffers);
             }
+        }
+        if !self.interleaved.is_empty() {
+            has_tombstones |= self.interleaved.merge(matches, prefix_len, &mut self.buffers);
         }
         if has_tombstones {
             matches.drop_tombstones(start, prefix_len);
@@ -180,7 +204,8 @@ impl Scan {
     fn account(&mut self, layers: &[Layer]) {
         let bytes = layers.iter().map(Layer::buffer_bytes).sum::<usize>()
             + self.surplus.size_bytes()
-            + self.buffers.size_bytes();
+            + self.buffers.size_bytes()
+            + self.interleaved.size_bytes();
         if self.charge.is_some() || bytes > UNCHARGED_BYTES_MAX {
             let charge = self.charge.get_or_insert_with(|| self.request.view.memory.overhead(Pool::Query));
             charge.shrink(charge.bytes().saturating_sub(bytes));

@@ -28,7 +28,14 @@ const IDLE_UPDATES_MAX: u32 = 2000;
 pub(super) struct Counts {
     at: Commit,
     pub groups: Vec<(Id, u64)>,
-    _charge: (Reservation, crate::gauge::Share),
+    /// `None` for a single count that is only a part of a kept one.
+    charge: Option<(Reservation, crate::gauge::Share)>,
+}
+
+impl Counts {
+    pub fn is_part(&self) -> bool {
+        self.charge.is_none()
+    }
 }
 
 /// A kept answer that a count starts from.
@@ -57,10 +64,32 @@ impl KeptCounts {
         Self { all: Mutex::default(), cache: cache.clone() }
     }
 
+    /// The kept answer to `question`, which now counts as asked for.
+    pub(super) fn renew(&self, question: &Question) -> Option<Arc<Counts>> {
+        let mut all = self.all.lock();
+        let position = all.iter().position(|kept| kept.question == *question)?;
+        all[position].idle_updates = 0;
+        all[position..].rotate_left(1);
+        all.last().map(|kept| kept.counts.clone())
+    }
+
+    fn find(&self, question: &Question) -> Option<Arc<Counts>> {
+        let all = self.all.lock();
+        let answering =
+            all.iter().filter(|kept| kept.question == *question || kept.question.includes(question));
+        let Kept { question: wider, counts, .. } = answering.max_by_key(|kept| kept.counts.at)?;
+        if wider == question {
+            return Some(counts.clone());
+        }
+        let only = question.prefix.get(wider.prefix.len());
+        let groups = counts.groups.iter().filter(|(group, _)| only.is_none_or(|only| only == group));
+        let groups = vec![(Id::UNBOUND, groups.map(|(_, count)| count).sum())];
+        Some(Arc::new(Counts { at: counts.at, groups, charge: None }))
+    }
+
     /// The kept answer to `question`, if it is a good place to start from.
     pub(super) fn nearest(&self, question: &Question, view: &View) -> Result<Option<Earlier>> {
-        let counts =
-            self.all.lock().iter().find(|kept| kept.question == *question).map(|kept| kept.counts.clone());
+        let counts = self.find(question);
         let is_readable = |at: Commit| (view.horizon..=view.applied).contains(&at);
         let Some(counts) = counts
             .filter(|counts| is_readable(counts.at) && is_readable(view.at) && view.overlays.is_empty())
@@ -102,8 +131,8 @@ impl KeptCounts {
             let (bytes, gauge) =
                 (size_of::<Kept>() + size_of::<Counts>() + size_of_val(groups), self.cache.count_bytes());
             (gauge.get() + bytes as u64 <= view.memory.limit(Pool::Cache) as u64 / CACHE_PARTS).then(|| {
-                let _charge = (self.cache.charge(bytes), gauge.add(bytes as u64));
-                Arc::new(Counts { at: view.at, groups: groups.to_vec(), _charge })
+                let charge = Some((self.cache.charge(bytes), gauge.add(bytes as u64)));
+                Arc::new(Counts { at: view.at, groups: groups.to_vec(), charge })
             })
         });
         all.extend(counts.map(|counts| Kept { question: question.clone(), counts, idle_updates: 0 }));

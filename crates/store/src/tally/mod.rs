@@ -8,10 +8,12 @@
 //! - **By its changes.** The store [keeps](kept) the answers to recent questions, each with its commit. The triples that
 //!   were written between that commit and the snapshot are looked up at both.
 //!
-//! So a first count costs as much as the young layers are large, and later ones as much as has been written since.
+//! So a first count costs as much as the young layers are large, and later ones as much as has been written since. The most
+//! common are [made ahead](totals).
 
 mod kept;
 mod part;
+mod totals;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -67,6 +69,13 @@ impl Question {
         self.prefix.len() + usize::from(self.by == Groups::NextColumn)
     }
 
+    /// Whether `other` asks for the sum of this one's groups, or for one of them.
+    fn includes(&self, other: &Self) -> bool {
+        (self.order, self.graphs, self.merged) == (other.order, other.graphs, other.merged)
+            && (self.by, other.by) == (Groups::NextColumn, Groups::One)
+            && other.prefix.strip_prefix(&self.prefix[..]).is_some_and(|rest| rest.len() <= 1)
+    }
+
     fn group_of(&self, key: &Key, graph: Id) -> Id {
         match self.by {
             Groups::One => Id::UNBOUND,
@@ -77,7 +86,7 @@ impl Question {
 }
 
 /// No term has the greatest id, so nothing is lost by leaving the last key out.
-fn keys_with(prefix: &[u64]) -> Range<Key> {
+pub(crate) fn keys_with(prefix: &[u64]) -> Range<Key> {
     let (mut start, mut end) = ([0; 3], [u64::MAX; 3]);
     start[..prefix.len()].copy_from_slice(prefix);
     end[..prefix.len()].copy_from_slice(prefix);
@@ -242,7 +251,8 @@ impl Tally {
         let Work { question, view, earlier, pending, .. } = &*self.work;
         assert!(pending.lock().is_empty() && Arc::strong_count(&self.work) == 1, "a count is not complete");
         let groups = listed(self.sums, earlier.as_ref().map_or(&[], |it| &it.counts.groups));
-        if self.is_whole {
+        // Keeping a part of a kept count would only look the same changes up twice.
+        if self.is_whole && !earlier.as_ref().is_some_and(|it| it.counts.is_part()) {
             view.kept_counts.keep(question, view, &groups);
         }
         groups

@@ -10,3 +10,4 @@ mod purge_beside_split;
 mod repair;
 mod search;
 mod sizes;
+mod unmerged;
