@@ -28,7 +28,7 @@ async function main(url) {
     await page.goto(`${url}/${address}`);
     return page;
   };
-  for (const check of [browsing, answers, drafts, cluster]) {
+  for (const check of [browsing, answers, longAnswers, drafts, cluster]) {
     const page = await open();
     await check(page, open);
     await page.close();
@@ -94,20 +94,58 @@ async function answers(page) {
   await page.goBack();
   await page.uncheck("#all-graphs");
 
-  const numbers = (name, length) => `VALUES ?${name} { ${Array.from({ length }, (_, n) => n).join(" ")} }`;
-  await run(page, `SELECT * { ${numbers("a", 1000)} ${numbers("b", 1000)} }`);
-  await see(page, ".tabPanel.active .warning", "has 1,000,000 rows");
-  await see(page, ".tabPanel.active .yasr_response_chip", "10000 results");
-  await run(page, `CONSTRUCT { [] <urn:p> ?a } { ${numbers("a", 101)} ${numbers("b", 100)} }`);
-  await see(page, ".tabPanel.active .warning", "has 10,100 rows");
-  await run(page, `SELECT * { ${numbers("a", 100)} ${numbers("b", 100)} }`);
-  await see(page, ".tabPanel.active .yasr_response_chip", "10000 results");
-  assert.equal(await page.locator(".tabPanel.active .warning").count(), 0);
-
   // This would never end if it were run.
   await write(page, "SELECT (MAX(CONCAT(STR(?a), STR(?d), STR(?g))) AS ?n) { ?a ?b ?c . ?d ?e ?f . ?g ?h ?i }");
   await page.click("#plan");
   await see(page, ".plan", "Expected rows");
+}
+
+async function longAnswers(page) {
+  page.setDefaultTimeout(180_000);
+  const shown = page.locator(".tabPanel.active .yasr");
+  const sortBy = (name) => shown.locator("th", { hasText: new RegExp(`^${name}$`) }).click();
+  const column = async (index) => {
+    await shown.locator("table:not([aria-busy])").waitFor();
+    const cells = await shown.locator(`tbody td:nth-child(${index + 1})`).allTextContents();
+    return cells.map((cell) => cell.replace(/^"(.*)"\^\^xsd:integer$/, "$1"));
+  };
+  const numbers = (name, length) => `VALUES ?${name} { ${Array.from({ length }, (_, n) => n).join(" ")} }`;
+  const fifty = (first, step) => Array.from({ length: 50 }, (_, n) => `${first + step * n}`);
+
+  await run(page, `SELECT (1000 * ?a + ?b AS ?n) { ${numbers("a", 1000)} ${numbers("b", 1000)} }`);
+  await see(shown, ".yasr_response_chip", "1000000 results");
+  assert.equal(await shown.locator(".warning:visible").count(), 0);
+  await sortBy("n");
+  assert.deepEqual(await column(1), fifty(0, 1));
+  await shown.locator(".dt-paging-button.last").click();
+  assert.deepEqual(await column(1), fifty(999_950, 1));
+  await sortBy("n");
+  assert.deepEqual(await column(1), fifty(999_999, -1));
+  await shown.locator(".dt-paging-button.last").click();
+  await shown.locator(".tableFilter").pressSequentially("876 543");
+  assert.deepEqual(await column(1), ["876543", "543876"]);
+
+  // Triples, whose text stays text.
+  const object = `STRLANG(CONCAT(${JSON.stringify(MARKUP)}, STR(100 * ?a + ?b)), "en")`;
+  await run(page, `CONSTRUCT { [] <urn:p> ?o } { ${numbers("a", 30)} ${numbers("b", 100)} BIND(${object} AS ?o) }`);
+  await see(shown, ".yasr_response_chip", "3000 results");
+  await sortBy("object");
+  assert.deepEqual((await column(3)).slice(0, 3), [0, 1, 10].map((n) => `"${MARKUP}${n}"@en`));
+  assert.equal(await shown.locator("td img").count(), 0);
+
+  // On either side of what the page itself holds, with a column that is never bound.
+  for (const rows of [2000, 2001]) {
+    await run(page, `SELECT ?a ?constructor { ${numbers("a", rows)} } ORDER BY ?a`);
+    await see(shown, ".yasr_response_chip", `${rows} results`);
+    await shown.locator(".dt-paging-button.last").click();
+    assert.deepEqual([(await column(1)).at(-1), (await column(2)).at(-1)], [`${rows - 1}`, ""]);
+  }
+  await shown.locator(".select_response").click();
+  await see(shown, ".warning", /has 2,001 rows.*first 2,000\./);
+  await shown.locator(".select_table").click();
+
+  await run(page, `SELECT ?none { ${numbers("a", 2001)} ${numbers("b", 1000)} }`);
+  await see(shown, ".warning", /has 2,001,000 rows.*first 2,000,000/);
 }
 
 async function drafts(page, open) {

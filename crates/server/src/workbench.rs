@@ -12,7 +12,7 @@ use crate::Server;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const STYLE: &str = "text/css; charset=utf-8";
-const FILES: [(&str, &str, &str); 19] = [
+const FILES: [(&str, &str, &str); 21] = [
     ("/", "text/html; charset=utf-8", include_str!("../workbench/index.html")),
     ("/workbench/style.css", STYLE, include_str!("../workbench/style.css")),
     ("/workbench/main.js", SCRIPT, include_str!("../workbench/main.js")),
@@ -25,6 +25,8 @@ const FILES: [(&str, &str, &str); 19] = [
     ("/workbench/plan.js", SCRIPT, include_str!("../workbench/plan.js")),
     ("/workbench/cluster.js", SCRIPT, include_str!("../workbench/cluster.js")),
     ("/workbench/answer.js", SCRIPT, include_str!("../workbench/answer.js")),
+    ("/workbench/long-answer.js", SCRIPT, include_str!("../workbench/long-answer.js")),
+    ("/workbench/rows-worker.js", SCRIPT, include_str!("../workbench/rows-worker.js")),
     ("/workbench/browse.js", SCRIPT, include_str!("../workbench/browse.js")),
     ("/workbench/drafts.js", SCRIPT, include_str!("../workbench/drafts.js")),
     ("/workbench/labels.js", SCRIPT, include_str!("../workbench/labels.js")),

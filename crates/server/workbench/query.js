@@ -1,11 +1,12 @@
 // YASGUI: its tabs, its editor (Yasqe) and its views of an answer (Yasr). We send the requests ourselves,
 // because its own client shows a problem as "[object Object]" and keeps whole answers in the browser's storage.
 
-import { readAnswer, ROWS_SHOWN_MAX } from "./answer.js";
+import { readAnswer, ROWS_IN_PAGE_MAX } from "./answer.js";
 import { drawCellsAsText } from "./cells.js";
 import { completeFromTheStore } from "./completion.js";
 import { keepDrafts } from "./drafts.js";
 import { LastUpdate } from "./keys.js";
+import { showLongAnswers } from "./long-answer.js";
 import { byId, count, element, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
 import { ALL_GRAPHS } from "./reading.js";
@@ -17,14 +18,16 @@ const IN_DOUBT =
   "and it is applied only once.";
 /** By YASGUI's tab: its latest `request`, and its `lastUpdate`. */
 const states = new WeakMap();
+/** By a tab's Yasr: the answer that it shows, if that is long. */
+const longAnswers = new WeakMap();
 
+showLongAnswers(Yasr, (yasr) => longAnswers.get(yasr));
 completeFromTheStore(Yasqe);
 drawCellsAsText(Yasr.plugins.table);
 // The table's own CSV leaves out rows in which nothing is bound, and the "_:" of blank nodes.
 const downloadAsShown = Yasr.prototype.download;
 Yasr.prototype.download = function () {
-  const isPartial = stateOf(yasgui.getTab()).request?.rows;
-  return this.drawnPlugin === "table" || isPartial ? downloadAnswer() : downloadAsShown.call(this);
+  return this.drawnPlugin === "table" || longAnswers.has(this) ? downloadAnswer() : downloadAsShown.call(this);
 };
 Yasr.plugins.table.prototype.download = () => ({ title: "Run this query again and download its answer" });
 Yasr.registerPlugin("plan", PlanView);
@@ -43,6 +46,10 @@ keepDrafts(yasgui, (isKept) => (byId("unsaved").hidden = isKept));
 
 // YASGUI says so before it has made the tab the current one.
 yasgui.on("tabSelect", () => queueMicrotask(showCommit));
+yasgui.on("tabClose", (_, tab) => {
+  if (stateOf(tab).request?.kind === "query") tab.getYasqe().abortQuery();
+  forgetAnswer(tab.getYasr());
+});
 
 // The second click of a double click would stop what the first began, or run it again. So would a key that is held.
 const ignoreRepeat = (event) => {
@@ -79,6 +86,11 @@ function stateOf(tab) {
   return states.get(tab);
 }
 
+function forgetAnswer(yasr) {
+  longAnswers.get(yasr)?.close();
+  longAnswers.delete(yasr);
+}
+
 function showCommit() {
   const commit = states.get(yasgui.getTab())?.request?.commit;
   byId("commit").textContent = commit ? `commit ${commit}` : "";
@@ -95,7 +107,8 @@ async function run(parameters) {
   const request = { kind: yasqe.getQueryMode(), text: yasqe.getValue(), parameters, signal: controller.signal, isRunning: true };
   request.graphs = byId("all-graphs").checked ? ALL_GRAPHS : "";
   state.request = request;
-  yasr.rootEl.querySelector(".warning")?.remove();
+  forgetAnswer(yasr);
+  yasr.rootEl.querySelectorAll(".warning").forEach((warning) => warning.remove());
   yasqe.emit("query", controller, controller); // Turns the button into one that stops the request.
   yasr.setResponse(notice("Running…"));
   showCommit();
@@ -103,19 +116,23 @@ async function run(parameters) {
   const start = performance.now();
   const sent = request.kind === "update" ? sendUpdate(request, state.lastUpdate) : sendQuery(request);
   const outcome = await sent.catch((problem) => failure(yasqe, problem));
-  Object.assign(request, { isRunning: false, commit: outcome.commit, rows: outcome.rows });
-  if (state.request !== request) return;
+  Object.assign(request, { isRunning: false, commit: outcome.commit });
+  if (state.request !== request) return outcome.long?.close();
+  if (outcome.long) longAnswers.set(yasr, outcome.long);
   yasqe.emit("queryAbort"); // Turns it back.
   showCommit();
   yasr.setResponse(outcome, Math.round(performance.now() - start));
   // Yasr takes "{{name}}" in a literal for a template. It draws later, so we can put the true values back.
   if (outcome.data?.results) yasr.results.json = outcome.data;
-  if (outcome.rows) yasr.rootEl.prepend(element("p", { className: "warning" }, partial(outcome.rows)));
+  if (outcome.long) yasr.rootEl.prepend(...warnings(outcome.long));
 }
 
-const partial = (rows) =>
-  `The answer has ${count(rows)} rows. The table shows, sorts and filters the first ${count(ROWS_SHOWN_MAX)}. ` +
-  "Download it for all of them, or use ORDER BY and FILTER.";
+function warnings({ rows, keptRows }) {
+  const warning = (className, shown) =>
+    element("p", { className }, `The answer has ${count(rows)} rows. ${shown} Download it for all of them.`);
+  const ofText = warning("warning of-text", `This view shows the first ${count(ROWS_IN_PAGE_MAX)}.`);
+  return keptRows < rows ? [ofText, warning("warning", `The table shows, sorts and filters the first ${count(keptRows)}.`)] : [ofText];
+}
 
 /** Saves the node's own answer to the query on show. That may read a later commit, so the file's name gives it. */
 async function downloadAnswer() {

@@ -1,0 +1,76 @@
+// Holds the rows of a long answer as the lines that the node wrote, which take far less memory than parsed ones.
+// It is sent more lines as one string, or is asked for a page of them, sorted and filtered.
+
+/** @typedef {import("./reading.js").Term} Term */
+/** @typedef {import("./long-answer.js").Page} Page */
+
+const NUMBER = /^[-+]?(\d+(\.\d*)?|\.\d+)(e[-+]?\d+)?$/i;
+
+/** @type {string[]} */
+const lines = [];
+const sorted = rememberingLast(sortedRows);
+const matching = rememberingLast(matchingRows);
+
+addEventListener("message", ({ data }) => {
+  if (typeof data !== "string") return postMessage(page(data));
+  if (data) for (const line of data.split("\n")) lines.push(line);
+  postMessage(null);
+});
+
+/** Each row begins with its number, and an unbound cell is "". @param {Page} request */
+function page({ variables, start, length, words, sortBy, isDescending }) {
+  const [order, isMatch] = [sorted(sortBy ?? ""), matching(words.trim().toLowerCase())];
+  const rows = order.filter((row) => isMatch[row]);
+  if (isDescending) rows.reverse();
+  const cells = (/** @type {number} */ row) => {
+    const terms = parse(lines[row]);
+    return [row + 1, ...variables.map((name) => (Object.hasOwn(terms, name) ? terms[name] : ""))];
+  };
+  return { matches: rows.length, rows: rows.slice(start, start + length).map(cells) };
+}
+
+/** Unbound cells, then numbers by value, then text whatever its case. @param {string} variable */
+function sortedRows(variable) {
+  const rows = lines.map((_, row) => row);
+  if (!variable) return rows;
+  const keys = lines.map((line) => {
+    const value = parse(line)[variable]?.value;
+    return NUMBER.test(value) ? Number(value) : value?.toLowerCase();
+  });
+  /** @type {(a: number, b: number) => number} */
+  const compare = (a, b) => (keys[a] < keys[b] ? -1 : keys[a] === keys[b] ? 0 : 1);
+  return ["undefined", "number", "string"].flatMap((kind) => rows.filter((row) => typeof keys[row] === kind).sort(compare));
+}
+
+/** Whether each row has all the words, in any of its cells. @param {string} text */
+function matchingRows(text) {
+  const words = text.split(/\s+/);
+  return lines.map((line) => {
+    if (!text) return true;
+    const values = Object.values(parse(line)).map((term) => term.value).join(" ").toLowerCase();
+    return words.every((word) => values.includes(word));
+  });
+}
+
+/** A row of SPARQL's JSON, or a triple of N-Triples. @param {string} line @returns {import("./reading.js").Row} */
+function parse(line) {
+  if (line.startsWith("{")) return JSON.parse(line.endsWith(",") ? line.slice(0, -1) : line);
+  const [subject, predicate, object] = (/^([^ ]+) ([^ ]+) (.+) \.$/s.exec(line) ?? []).slice(1).map(parseTerm);
+  return { subject, predicate, object };
+}
+
+/** The node uses only the escapes that N-Triples shares with JSON. @param {string} text @returns {Term} */
+function parseTerm(text) {
+  if (text.startsWith("<")) return { type: "uri", value: text.slice(1, -1) };
+  if (text.startsWith("_")) return { type: "bnode", value: text.slice(2) };
+  const end = text.lastIndexOf('"') + 1;
+  const [literal, suffix] = [{ type: "literal", value: JSON.parse(text.slice(0, end)) }, text.slice(end)];
+  return suffix.startsWith("@") ? { ...literal, "xml:lang": suffix.slice(1) } : { ...literal, datatype: suffix.slice(3, -1) };
+}
+
+/** @template T @param {(argument: string) => T} compute @returns {(argument: string) => T} */
+function rememberingLast(compute) {
+  /** @type {{ argument: string, result: T } | undefined} */
+  let last;
+  return (argument) => (last?.argument === argument ? last : (last = { argument, result: compute(argument) })).result;
+}
