@@ -26,6 +26,8 @@ fn a_change_holds_on_every_node_at_once_and_after_a_restart() {
     }
     assert_eq!(cluster.select(2, "PREFIX wp: <urn:1:> SELECT ?l { wp:a rdfs:label ?l }"), [["\"one\""]]);
 
+    assert_eq!(cluster.select(2, r"SELECT ?l { w\u0070:\u0061 rdfs:label ?l }"), [["\"zero\""]]);
+
     prefix(&cluster, &["delete", "foaf"]).unwrap();
     prefix(&cluster, &["set", ":", "urn:1:"]).unwrap();
     cluster.kill_all(&cluster.ids());

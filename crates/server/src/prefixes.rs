@@ -89,9 +89,10 @@ pub async fn parse<T: Send + 'static>(
     };
     let stored = Box::pin(client.current_layout(server, room.deadline)).await?.prefixes.clone();
     let second_try = move |room: &mut Room| {
-        let names = undeclared_prefixes(&text, PREFIXES_USED_MAX).into_iter();
-        let declarations =
-            Declarations::new(names.filter_map(|name| Some((name, stored.0.get(name)?.as_str()))));
+        let names = undeclared_prefixes(&text, PREFIXES_USED_MAX);
+        let declarations = Declarations::new(
+            names.iter().filter_map(|name| Some((name.as_str(), stored.0.get(name)?.as_str()))),
+        );
         Ok(declarations.parse(text, |text| within(room, text, parser))?)
     };
     body::parse(server, room, second_try).await

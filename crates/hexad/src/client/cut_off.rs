@@ -15,7 +15,7 @@ pub fn check(text: &str) -> Result<()> {
     // Only after a `;` can another operation follow, whatever comments and prefixes stand between. A text that is
     // invalid for another reason is the node's to explain.
     let stored = Declarations::new(
-        undeclared_prefixes(text, PREFIXES_USED_MAX).into_iter().map(|name| (name, ANY_IRI)),
+        undeclared_prefixes(text, PREFIXES_USED_MAX).iter().map(|name| (name.as_str(), ANY_IRI)),
     );
     let Ok(longer) =
         stored.parse(format!("{text}\nINSERT DATA {{}}"), |text| parse_update(text, Some(ANY_IRI)))

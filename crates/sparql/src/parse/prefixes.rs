@@ -4,13 +4,15 @@ use std::collections::HashSet;
 
 use hexad_model::{Error, Result};
 
-use super::token::{Kind, Tokens};
+use super::token::{Kind, Tokens, bare_escapes, without_bare_escapes};
 
 /// A line that declares the prefixes which a request lacks, and goes before its text.
 pub struct Declarations(String);
 
 /// The prefixes that `text` uses before it declares them, up to its first invalid token, and at most `count_max`.
-pub fn undeclared_prefixes(text: &str, count_max: usize) -> Vec<&str> {
+pub fn undeclared_prefixes(text: &str, count_max: usize) -> Vec<String> {
+    let unescaped = bare_escapes(text).next().map(|_| without_bare_escapes(text));
+    let text = unescaped.as_deref().unwrap_or(text);
     let (mut tokens, mut seen, mut undeclared) = (Tokens::new(text), HashSet::new(), Vec::new());
     let mut is_declaration = false;
     while let Some(token) = tokens.next().ok().filter(|it| it.kind != Kind::End && seen.len() < count_max) {
@@ -19,7 +21,7 @@ pub fn undeclared_prefixes(text: &str, count_max: usize) -> Vec<&str> {
             && seen.insert(prefix)
             && !is_declaration
         {
-            undeclared.push(prefix);
+            undeclared.push(prefix.into());
         }
         is_declaration = token.is("PREFIX");
     }
