@@ -31,7 +31,6 @@ use punctuation::Punctuation;
 
 /// A batch's text is larger than the processor's caches, so a cell's term is asked for this many cells ahead.
 const LOOK_AHEAD_CELLS: usize = 16;
-const PREFETCH_TERM_BYTES: usize = 96;
 /// The most that a format adds to a term.
 const MARKUP_BYTES_MAX: usize = 96;
 /// A batch whose rows could be longer than this is written piece by piece.
@@ -66,7 +65,7 @@ enum Syntax {
 /// The distinct terms of the current batch, as they appear in the output.
 #[derive(Default)]
 struct EscapedTerms {
-    text: String,
+    text: Vec<u8>,
     /// Term `i` is `text[starts[i]..starts[i + 1]]`.
     starts: Vec<usize>,
 }
@@ -123,7 +122,6 @@ impl ResultWriter {
             (punctuation.escape)(term.parts(), &mut Out::Buffer(&mut text));
             starts.push(text.len());
         }
-        let text = String::from_utf8(text).map_err(|_| Error::Internal("an escape is not UTF-8".into()))?;
         self.escaped = EscapedTerms { text, starts };
         Ok(true)
     }
@@ -132,7 +130,7 @@ impl ResultWriter {
     pub fn pieces<'t>(&'t mut self, batch: &'t AnswerRows, row: usize) -> Result<Vec<Piece<'t>>> {
         let (is_first, mut pieces) = (self.rows_written == 0, Vec::new());
         self.rows_written += 1;
-        self.syntax.write_row(is_first, batch, row, None, &mut Out::Pieces(&mut pieces))?;
+        self.syntax.write_row(is_first, batch, row, &mut Out::Pieces(&mut pieces))?;
         Ok(pieces)
     }
 
@@ -147,13 +145,15 @@ impl ResultWriter {
     ) -> Result<usize> {
         let mut row = first_row;
         while row < batch.rows && out.len() < full_bytes {
-            self.syntax.write_row(
-                self.rows_written == 0,
-                batch,
-                row,
-                Some(&self.escaped),
-                &mut Out::Buffer(out),
-            )?;
+            let is_first = self.rows_written == 0;
+            if let Syntax::Punctuated(punctuation) = &self.syntax {
+                let cells = row * batch.width..(row + 1) * batch.width;
+                cells.clone().for_each(|cell| self.escaped.prefetch(&batch.cells[cell..]));
+                let copy = |cell, out: &mut Vec<u8>| out.extend_from_slice(self.escaped.get(cell));
+                punctuation.write_row(is_first, &batch.cells[cells], out, put_short, copy);
+            } else {
+                self.syntax.write_row(is_first, batch, row, &mut Out::Buffer(out))?;
+            }
             self.rows_written += 1;
             row += 1;
         }
@@ -179,64 +179,61 @@ impl ResultWriter {
 }
 
 impl Syntax {
-    /// Without the batch's `escaped` terms, each is escaped where it is used.
-    #[inline]
+    /// Each term is escaped where it is used.
     fn write_row<'t>(
         &'t self,
         is_first: bool,
         batch: &'t AnswerRows,
         row: usize,
-        escaped: Option<&'t EscapedTerms>,
         out: &mut Out<'_, 't>,
     ) -> Result<()> {
-        let cells = &batch.cells[row * batch.width..];
-        match (self, escaped) {
-            (Self::Boolean(_), _) => {}
-            (Self::RdfXml, _) => {
+        match self {
+            Self::Boolean(_) => {}
+            Self::RdfXml => {
                 let (subject, predicate, object) = triple(batch, row)?;
                 rdf_xml::write(subject, predicate, object, out)?;
             }
-            (Self::JsonLd, _) => {
+            Self::JsonLd => {
                 let (subject, predicate, object) = triple(batch, row)?;
                 json_ld::write(is_first, subject, predicate, object, out);
             }
-            (Self::Punctuated(punctuation), Some(escaped)) => {
-                escaped.prefetch(cells, batch.width);
-                punctuation.write_row(
-                    is_first,
-                    &cells[..batch.width],
-                    |cell, out| out.put([escaped.get(cell)]),
-                    out,
-                );
-            }
-            (Self::Punctuated(punctuation), None) => {
-                let parts = |cell: u32| batch.terms.get(cell as usize).parts();
-                punctuation.write_row(
-                    is_first,
-                    &cells[..batch.width],
-                    |cell, out| (punctuation.escape)(parts(cell), out),
-                    out,
-                );
-            }
+            Self::Punctuated(punctuation) => punctuation.write_row(
+                is_first,
+                &batch.cells[row * batch.width..][..batch.width],
+                out,
+                |text, out| out.put([text]),
+                |cell, out| (punctuation.escape)(batch.terms.get(cell as usize).parts(), out),
+            ),
         }
         Ok(())
     }
 }
 
 impl EscapedTerms {
-    /// Asks for the text of `count` of the coming cells, and for the places of as many beyond those.
+    /// Asks for the text of one of the coming `cells`, and for the place of one beyond that.
     #[inline]
-    fn prefetch(&self, cells: &[u32], count: usize) {
-        let ahead = |distance: usize| cells.iter().skip(distance).take(count).map(|&cell| cell as usize);
-        ahead(2 * LOOK_AHEAD_CELLS).for_each(|cell| prefetch(self.starts.as_ptr().wrapping_add(cell), 1));
-        for start in ahead(LOOK_AHEAD_CELLS).filter_map(|cell| self.starts.get(cell)) {
-            prefetch(self.text.as_ptr().wrapping_add(*start), PREFETCH_TERM_BYTES);
+    fn prefetch(&self, cells: &[u32]) {
+        let Some(&far) = cells.get(2 * LOOK_AHEAD_CELLS) else { return };
+        prefetch(self.starts.as_ptr().wrapping_add(far as usize), 1);
+        if let Some(&[start, end, ..]) = self.starts.get(cells[LOOK_AHEAD_CELLS] as usize..) {
+            prefetch(self.text.as_ptr().wrapping_add(start), 1);
+            prefetch(self.text.as_ptr().wrapping_add(end), 1);
         }
     }
 
     #[inline]
-    fn get(&self, index: u32) -> &str {
+    fn get(&self, index: u32) -> &[u8] {
         &self.text[self.starts[index as usize]..self.starts[index as usize + 1]]
+    }
+}
+
+/// Most punctuation is too short to pay for a call that copies it.
+#[inline(always)]
+fn put_short(text: &str, out: &mut Vec<u8>) {
+    match *text.as_bytes() {
+        [] => {}
+        [byte] => out.push(byte),
+        _ => out.extend_from_slice(text.as_bytes()),
     }
 }
 

@@ -132,29 +132,30 @@ impl Punctuation {
         self.row_start.len() + self.cell_starts.text.len() + self.unbound.len() + self.row_end.len()
     }
 
-    /// `write_term` is called for each cell that is bound.
+    /// `write_term` is called for each cell that is bound, and `put` for all else.
     #[inline]
-    pub fn write_row<'o, 't>(
+    pub fn write_row<'t, O>(
         &'t self,
         first: bool,
         cells: &[u32],
-        write_term: impl Fn(u32, &mut Out<'o, 't>),
-        out: &mut Out<'o, 't>,
+        out: &mut O,
+        put: impl Fn(&'t str, &mut O),
+        write_term: impl Fn(u32, &mut O),
     ) {
-        out.put([if first { self.first_row_start } else { self.row_start }]);
+        put(if first { self.first_row_start } else { self.row_start }, out);
         let mut skip = self.separator_bytes;
         for (&cell, range) in cells.iter().zip(&self.cell_starts.ranges) {
             let bound = cell != AnswerRows::UNBOUND;
             if bound || !self.labelled {
-                out.put([&self.cell_starts.text[range.start + std::mem::take(&mut skip)..range.end]]);
+                put(&self.cell_starts.text[range.start + std::mem::take(&mut skip)..range.end], out);
             }
             if bound {
                 write_term(cell, out);
             } else {
-                out.put([self.unbound]);
+                put(self.unbound, out);
             }
         }
-        out.put([self.row_end]);
+        put(self.row_end, out);
     }
 }
 
