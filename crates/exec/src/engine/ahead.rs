@@ -54,6 +54,7 @@ impl Ahead {
         let (job, columns) = (Arc::new(Job::for_call(priority)), columns.to_vec());
         let context = coordinator.fork(job.clone(), 1)?;
         *context.last_term_bytes.lock() = *coordinator.last_term_bytes.lock();
+        context.recurring_text.lock().clone_from(&coordinator.recurring_text.lock());
         let work = async move {
             let mut terms = context.terms(&rows, &columns, 0).await?;
             let piece = answer_rows(&rows, &columns, &mut terms);

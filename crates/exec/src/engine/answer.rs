@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_stream::try_stream;
@@ -18,10 +19,12 @@ use crate::budget::{Grant, SMALL_BYTES};
 use crate::operator::{Driver, Feed, Terms};
 use crate::planner::Planner;
 use crate::rows::Batch;
-use crate::worker::Context;
+use crate::worker::{Context, RecurringText};
 
 /// The longest number or date that an id can hold, with its datatype and its places in a piece.
 const INLINE_TERM_BYTES: usize = 80;
+/// After this many rows, enough are likely to follow for a [`RecurringText`] to pay.
+const LONG_ROWS: f64 = 131_072.0;
 
 /// Takes an answer, in order.
 pub trait AnswerSink: Send {
@@ -77,6 +80,7 @@ fn with_text<'a>(
         let mut next = None;
         // That of the last piece, unless it had to be cut for want of memory.
         let mut text_bytes = None;
+        let mut rows_so_far = 0usize;
         loop {
             while next.is_none() && ahead.len() <= Ahead::count_max(context) {
                 let Some(rows) = pieces.next() else {
@@ -86,6 +90,11 @@ fn with_text<'a>(
                     pieces = batch.expand(rows_max);
                     continue;
                 };
+                if rows_so_far > 0 && rows_so_far as f64 >= context.worker.tuned(LONG_ROWS) {
+                    let empty = || Arc::new(RecurringText::new(context.grant()).into());
+                    context.recurring_text.lock().get_or_insert_with(empty);
+                }
+                rows_so_far += rows.len;
                 match text_bytes.filter(|_| !wants_ids.load(Relaxed) && Ahead::count_max(context) > 0) {
                     Some(bytes) => match Ahead::start(context, rows, columns, bytes)? {
                         Ok(started) => ahead.push_back(started),

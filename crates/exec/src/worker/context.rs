@@ -11,7 +11,7 @@ use hexad_plan::order::Spread;
 use hexad_runtime::{Message, stack};
 use hexad_scheduler::Job;
 use hexad_store::Snapshot;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -70,6 +70,8 @@ pub(crate) struct Context {
     /// The mean over the last fetch of text. A fetch that expects too little has to be made again.
     pub last_term_bytes: Mutex<usize>,
     pub brought_text: Mutex<BroughtText>,
+    /// Set once an answer has proved long. The jobs that fetch its pieces share it.
+    pub recurring_text: Mutex<Option<Arc<RwLock<super::RecurringText>>>>,
     inputs: Mutex<Inputs>,
     workspace: Workspace,
 }
@@ -184,6 +186,7 @@ impl Context {
             snapshot: None,
             last_term_bytes: Mutex::default(),
             brought_text: Mutex::new(BroughtText::new(state.share.grant())),
+            recurring_text: Mutex::default(),
             inputs: Mutex::default(),
             workspace: Workspace::new(state.share.clone(), ids_per_row)?,
             worker,

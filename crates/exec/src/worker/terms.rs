@@ -133,13 +133,19 @@ impl Context {
         let (mut list, mut columns) = (TermList::default(), Vec::with_capacity(vars.len()));
         // At first each cell is a position in `places`, which has one for each different id of each column.
         let mut places = SmallVec::<[(Id, u32); 32]>::new();
+        let (recurring, mut fetched) = (self.recurring_text.lock().clone(), Vec::new());
         for &var in vars {
             let (ids, mut cells) = distinct(&batch.column(var)[rows.clone()]);
             let (mut cache, first) = (self.worker.texts.search(ids.len(), shards), places.len() as u32);
             cells.iter_mut().for_each(|cell| *cell += first);
             columns.push((var, cells));
             let brought = self.brought_text.lock();
+            let kept = recurring.as_ref().map(|text| text.read().append(&ids, max_bytes, &mut list));
+            let mut kept = kept.unwrap_or_default().into_iter();
             places.extend(ids.into_iter().map(|id| {
+                if let Some(Some(position)) = kept.next() {
+                    return (id, position);
+                }
                 if !Terms::has_text(id) {
                     return (id, Terms::NONE);
                 }
@@ -170,7 +176,13 @@ impl Context {
             for (id, place) in places.iter_mut().filter(|(_, place)| (REQUESTED..Terms::NONE).contains(place))
             {
                 *place = *place - REQUESTED + offsets[request_of(*id)];
+                if recurring.is_some() {
+                    fetched.push((*id, *place));
+                }
             }
+        }
+        if let Some(text) = recurring {
+            text.write().offer(&fetched, &list);
         }
         let places = &places[..];
         for (_, cells) in &mut columns {
