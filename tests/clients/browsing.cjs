@@ -104,11 +104,11 @@ async function longAnswers(page) {
   page.setDefaultTimeout(180_000);
   const shown = page.locator(".tabPanel.active .yasr");
   const sortBy = (name) => shown.locator("th", { hasText: new RegExp(`^${name}$`) }).click();
-  const column = async (index) => {
-    await shown.locator("table:not([aria-busy])").waitFor();
-    const cells = await shown.locator(`tbody td:nth-child(${index + 1})`).allTextContents();
-    return cells.map((cell) => cell.replace(/^"(.*)"\^\^xsd:integer$/, "$1"));
-  };
+  // The table draws some time after a click, so this waits until the column is as expected.
+  const seeColumn = (index, expected) => page.waitForFunction(([selector, wanted]) => {
+    const cells = [...document.querySelectorAll(selector)].map((cell) => cell.textContent.replace(/^"(.*)"\^\^xsd:integer$/, "$1"));
+    return JSON.stringify(cells) === wanted;
+  }, [`.tabPanel.active .yasr tbody td:nth-child(${index + 1})`, JSON.stringify(expected)]);
   const numbers = (name, length) => `VALUES ?${name} { ${Array.from({ length }, (_, n) => n).join(" ")} }`;
   const fifty = (first, step) => Array.from({ length: 50 }, (_, n) => `${first + step * n}`);
 
@@ -116,21 +116,22 @@ async function longAnswers(page) {
   await see(shown, ".yasr_response_chip", "1000000 results");
   assert.equal(await shown.locator(".warning:visible").count(), 0);
   await sortBy("n");
-  assert.deepEqual(await column(1), fifty(0, 1));
+  await seeColumn(1, fifty(0, 1));
   await shown.locator(".dt-paging-button.last").click();
-  assert.deepEqual(await column(1), fifty(999_950, 1));
+  await seeColumn(1, fifty(999_950, 1));
   await sortBy("n");
-  assert.deepEqual(await column(1), fifty(999_999, -1));
+  await seeColumn(1, fifty(999_999, -1));
   await shown.locator(".dt-paging-button.last").click();
   await shown.locator(".tableFilter").pressSequentially("876 543");
-  assert.deepEqual(await column(1), ["876543", "543876"]);
+  await seeColumn(1, ["876543", "543876"]);
 
   // Triples, whose text stays text.
   const object = `STRLANG(CONCAT(${JSON.stringify(MARKUP)}, STR(100 * ?a + ?b)), "en")`;
   await run(page, `CONSTRUCT { [] <urn:p> ?o } { ${numbers("a", 30)} ${numbers("b", 100)} BIND(${object} AS ?o) }`);
   await see(shown, ".yasr_response_chip", "3000 results");
   await sortBy("object");
-  assert.deepEqual((await column(3)).slice(0, 3), [0, 1, 10].map((n) => `"${MARKUP}${n}"@en`));
+  const texts = Array.from({ length: 3000 }, (_, n) => `"${MARKUP}${n}"@en`);
+  await seeColumn(3, texts.sort().slice(0, 50));
   assert.equal(await shown.locator("td img").count(), 0);
 
   // On either side of what the page itself holds, with a column that is never bound.
@@ -138,7 +139,9 @@ async function longAnswers(page) {
     await run(page, `SELECT ?a ?constructor { ${numbers("a", rows)} } ORDER BY ?a`);
     await see(shown, ".yasr_response_chip", `${rows} results`);
     await shown.locator(".dt-paging-button.last").click();
-    assert.deepEqual([(await column(1)).at(-1), (await column(2)).at(-1)], [`${rows - 1}`, ""]);
+    const last = rows === 2000 ? fifty(1950, 1) : ["2000"];
+    await seeColumn(1, last);
+    await seeColumn(2, last.map(() => ""));
   }
   await shown.locator(".select_response").click();
   await see(shown, ".warning", /has 2,001 rows.*first 2,000\./);
