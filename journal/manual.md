@@ -35,6 +35,11 @@ The README and docs/ then had 153 KB, and the guides 93 KB. **So the total grew,
 are 37 KB and were left word for word. To see that nothing was lost, we listed each old sentence of whose word triples under 60% were left anywhere, and read those; that found three lost facts.
 One sentence was false: tokens were said not to be in backups, but those by files have them.
 
+## The third cut
+
+This time nothing was moved. What went was said twice, or was not needed: a query's route, which the engine's guide has in full; the checker's commands; the upgrade's table of messages, which say themselves what to do;
+one of the tutorial's queries; tables that a sentence replaces. The README and the pages went from 150 to 141 KB, so **the aim is missed by 16 KB.** We read every page for more, and found rules, limits and steps that hold.
+
 ## A newcomer's first ten minutes
 
 A model that had read only the README and the pages that it links to took ECO (`eco.owl`, 79,528 triples) from nothing to a data frame in two minutes by the clock. A person reads more slowly, and the wheel

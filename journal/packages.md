@@ -7,4 +7,6 @@
 
 **Decisions.** The version carries the commit's time, or pip and apt would take every build for 0.1.0. The package restarts nothing, since an upgrade of all machines at once would stop the cluster.
 
-**Not checked.** No container engine was at hand, so the Dockerfile has never been built. The packaged unit differs from the one that `tests/systemd.sh` runs only in the binary's path, and was not started under systemd.
+**Not checked.** No container engine was at hand, so the Dockerfile has never been built, or even parsed by one, and its base images were not pulled.
+Outside a container, on Debian 12 as in the image, its command ran a node from a cluster's file with `HEXAD_ID` as its whole environment, took a write, and stopped with 0 on SIGTERM. That was as root, on loopback.
+The binary needs only libc, libm and libgcc_s. The packaged unit differs from the one that `tests/systemd.sh` runs only in the binary's path, and was not started under systemd.

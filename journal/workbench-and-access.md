@@ -13,8 +13,12 @@ YASGUI is published for Node.js. Our build must not need that, and the repositor
 | **the same, downloaded by `cargo info` and found in cargo's folder** | 21 more entries in the lock, none of them compiled |
 
 We first rejected the last way, believing that the lock could not cover a package that is never built. It can: a
-dependency for no target is locked, and `cargo fetch` brings it, so an offline build works. The price is that
-`build.rs` knows where cargo unpacks packages; `YASGUI_DIR` overrides that.
+dependency for no target is locked, and `cargo fetch` brings it, so an offline build works.
+
+At first `build.rs` searched every registry's folder under `CARGO_HOME`, so a build from vendored sources failed unless `YASGUI_DIR` was set. It now asks `cargo metadata` where a neighbour is, `hex`, and looks beside that.
+It asks about a made-up package with only that dependency, since the workspace's own metadata would need the packages of its tests too. We tried the script in a small package with the same pin: after `cargo vendor`,
+with an empty `CARGO_HOME` and `--offline`, it found the files. hexad as a whole was not built that way. `YASGUI_DIR` is still needed if the sources are replaced by `--config` on the command line, which a build script does not inherit.
+`cargo fetch --target` leaves the package out, so an offline build needs a plain `cargo fetch`.
 
 Reading YASGUI's source before wiring it in found three traps. The browser test has a step for each.
 

@@ -9,10 +9,17 @@ and typed text was lost. It was tried in Chromium on Brick 1.5 and ASHRAE 223P (
 | --- | --- |
 | every row in YASGUI's table, as before | 100,000 rows: 10 s frozen, and 20 s for a sort. |
 | a table of our own, with a sort in slices | Not built. It would hold a million parsed rows in the page, to do what `ORDER BY` does. |
-| read line by line, keep 10,000 rows, count the rest (chosen) | A million rows of four columns: 3.2 s in all, the longest pause 0.7 s, and 0.2 s for a sort. One run, on a busy machine. |
+| read line by line, keep 10,000 rows, count the rest | A million rows of four columns: 3.2 s in all, the longest pause 0.7 s, and 0.2 s for a sort. One run, on a busy machine. But 99% of the rows could not be seen, and a sort was of the first 10,000 only. |
+| **a worker holds the lines unparsed, and YASGUI's table asks it for pages** | A million rows of four columns arrive in 5.2 and 6.7 s. A sort takes 2.1 to 5.1 s, reversing it 0.3 s, the last page 0.4 to 0.6 s, and typing a filter 3.7 to 6 s. The page's longest pause in any of these was 0.35 and 0.53 s. Two runs, with a load of 150 to 300 on 32 cores. |
 
 The sort's keys used to be escaped by making an element for each cell, and now by replacing three characters. That was not timed by itself.
-The price is that the table sorts only what it shows, which it says. The reader relies on the node's writing one row to a line, and the test would fail without that.
+The table is DataTables, whose mode for servers takes a function, so long and short answers share one table. The worker parses every line again for each sort or filter, which is slower than keeping
+parsed rows, but holds little more than the answer's text. Beyond two million rows or 600 million characters, rows are only counted, and the page says so; those limits are a guess at what a laptop's browser allows.
+Sending `ORDER BY` and `OFFSET` to the node for each page was not built: it would run the whole query for every click, and `RAND()` or a `SERVICE` would change the rows.
+
+DataTables sorts in a timer after the click. A first test read the table as soon as it was not busy, and once saw it unsorted; it now waits for the rows that it expects.
+
+The reader relies on the node's writing one row to a line, and the test would fail without that.
 Graphs are asked for as N-Triples, so that they too can be cut at a line.
 
 ## Labels and pages
