@@ -35,7 +35,8 @@ use crate::threads::{self, ThreadPool, Threads};
 const BLOCKING_THREADS: usize = 16;
 const URGENT_THREADS: usize = 4;
 /// Each of these threads gets a ninth of an ordinary one's share of a core, so together they get less than half.
-const BACKGROUND_THREADS: usize = 4;
+/// A larger node has one for every two cores.
+const BACKGROUND_THREADS_MIN: usize = 4;
 
 /// What a task or a piece of blocking work gives. Most give `()`, whose box needs no allocation.
 type AnyOutput = Box<dyn Any + Send>;
@@ -79,14 +80,18 @@ enum Blocking {
 }
 
 impl Blocking {
-    fn on_threads() -> Self {
+    fn on_threads(threads: Option<&Threads>) -> Self {
         let permits = |threads| Arc::new(Semaphore::new(threads));
         Self::Threads {
             ordinary: permits(BLOCKING_THREADS),
             urgent: permits(URGENT_THREADS),
-            background: permits(BACKGROUND_THREADS),
+            background: permits(background_threads(threads)),
         }
     }
+}
+
+fn background_threads(threads: Option<&Threads>) -> usize {
+    BACKGROUND_THREADS_MIN.max(threads.map_or(0, |threads| threads.cores() / 2))
 }
 
 impl Default for Tasks {
@@ -98,11 +103,12 @@ impl Default for Tasks {
 impl Tasks {
     /// For tools and tests, which need no separate pools.
     pub fn new() -> Self {
-        Self::with(Blocking::on_threads(), None, Span::none())
+        Self::with(Blocking::on_threads(None), None, Span::none())
     }
 
     pub(crate) fn with_own_threads() -> std::io::Result<Self> {
-        Ok(Self::with(Blocking::on_threads(), Some(Threads::start()?), Span::none()))
+        let threads = Threads::start()?;
+        Ok(Self::with(Blocking::on_threads(Some(&threads)), Some(threads), Span::none()))
     }
 
     pub(crate) fn simulated(node: NodeId, delays: Delays) -> Self {
@@ -160,6 +166,11 @@ impl Tasks {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         downcast(self.run_blocking(Urgency::Background, Box::new(|| erase(work()))).await)
+    }
+
+    /// How many calls of [`Tasks::blocking_in_background`] run at once.
+    pub fn background_threads(&self) -> usize {
+        background_threads(self.0.threads.as_ref())
     }
 
     async fn run_blocking(&self, urgency: Urgency, work: Box<dyn FnOnce() -> AnyOutput + Send>) -> AnyOutput {

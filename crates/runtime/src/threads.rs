@@ -219,6 +219,10 @@ impl Threads {
         })
     }
 
+    pub fn cores(&self) -> usize {
+        cores(&self.ordinary)
+    }
+
     pub fn spawn<F>(&self, pool: ThreadPool, future: F) -> JoinHandle<F::Output>
     where
         F: Future<Output: Send + 'static> + Send + 'static,

@@ -1,16 +1,16 @@
 //! What others take from a store: a checkpoint for a peer to copy, and the highest ids for a recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hexad_model::{Bucket, Commit, Error, Id, Result, ShardId};
-use hexad_runtime::{Disk, File};
+use hexad_model::{Bucket, Commit, Error, Id, Order, Result, ShardId};
+use hexad_runtime::{Disk, Env, File};
 
 use crate::compaction::for_each_id;
 use crate::manifest::{MANIFEST_FILE, Manifest};
 use crate::piece::{Piece, piece_name};
 use crate::run::{Run, Runs};
-use crate::{Cache, ShardStore};
+use crate::{Cache, ShardStore, Snapshot};
 
 /// The durable state of a store at one moment. Its files stay readable whatever compaction does. Copy them
 /// into a folder, the manifest last, and [`ShardStore::open`] opens it.
@@ -60,6 +60,32 @@ impl Checkpoint {
         let mut bytes = vec![0; file_len.saturating_sub(offset).min(len as u64) as usize];
         file.read_at(offset, &mut bytes)?;
         Ok(bytes)
+    }
+}
+
+/// A copy of only some lists of a checkpoint. Each is an ordering, or with `None` the dictionary.
+pub struct PartialCopy {
+    dir: String,
+    manifest: Manifest,
+}
+
+impl PartialCopy {
+    /// `dir` must have the checkpoint's manifest. This blocks.
+    pub fn begin(disk: &Disk, dir: String, shard: ShardId, lists: &[Option<Order>]) -> Result<Self> {
+        let mut manifest = Manifest::expect_of_shard(Manifest::read(disk, &dir)?, &dir, shard)?;
+        manifest.runs.retain(|name| lists.contains(&name.order));
+        Ok(Self { dir, manifest })
+    }
+
+    /// The other files that the folder needs.
+    pub fn files(&self) -> BTreeSet<String> {
+        self.manifest.runs.iter().map(|name| piece_name(name.number)).collect()
+    }
+
+    /// The other lists are empty in it. This blocks.
+    pub fn open(self, env: &Env, cache: &Cache, at: Commit) -> Result<Snapshot> {
+        let runs = self.manifest.open_runs(&env.disk, &self.dir, cache)?;
+        ShardStore::with_runs(env, &self.dir, self.manifest, runs, cache).snapshot(at)
     }
 }
 

@@ -2,20 +2,19 @@
 //!
 //! That is how a backup's shard enters a cluster whose shards and commits are others. Every ordering is read in its own
 //! order, so nothing is sorted. The files depend only on the snapshot and the arguments, so all replicas write the same.
+//! A list is cut into [parts](Extraction::parts), which any number of threads can write in any order.
 
 use std::io::Write;
+use std::ops::Range;
 
-use hexad_model::{Format, Id, Order, Result, ShardId, Side, TermList};
+use hexad_model::{Bucket, Format, Id, Order, Result, ShardId, Side};
 
-use crate::compaction::for_each_id;
-use crate::copy::HighestIds;
+use crate::compaction::{DictionaryMerge, has_terms};
 use crate::entry::{Entry, Key};
-use crate::piece::DictionaryPiece;
+use crate::run::Run;
 use crate::{DictionaryWriter, Matches, RunWriter, Snapshot};
 
 const BATCH_ROWS: usize = 4096;
-/// A longer term is a batch by itself.
-const BATCH_TEXT_BYTES: usize = 256 << 10;
 
 /// Where an [`Extraction`] writes, one file at a time.
 pub trait ExtractedFiles {
@@ -26,107 +25,112 @@ pub trait ExtractedFiles {
     fn finish(&mut self, file: Self::File) -> Result<()>;
 }
 
-/// Files of one shard, from the snapshots of shards that share buckets with it.
-pub struct Extraction<F> {
-    pub files: F,
+/// What one shard takes from the snapshot of a shard that shares buckets with it.
+pub struct Extraction {
+    source: Snapshot,
+    /// The buckets that both have.
     shard: ShardId,
-    /// Sorted. None was spreading at the snapshots.
+    /// Sorted. None was spreading at the snapshot.
     hubs: Vec<Id>,
     format: Format,
     piece_bytes: u64,
-    /// How many have been written for each ordering.
-    pub entries: [u64; 6],
-    highest_ids: HighestIds,
 }
 
-impl<F: ExtractedFiles> Extraction<F> {
-    pub fn new(files: F, shard: ShardId, mut hubs: Vec<Id>, format: Format, piece_bytes: u64) -> Self {
+/// A range of one list.
+pub enum ExtractedPart {
+    Quads(Order, Range<Key>),
+    Terms(ShardId),
+}
+
+/// What the files of a part hold.
+#[derive(Default)]
+pub struct Extracted {
+    /// For each ordering.
+    pub entries: [u64; 6],
+    /// Of each kind and bucket.
+    pub highest_ids: Vec<Id>,
+}
+
+impl Extraction {
+    pub fn new(
+        source: Snapshot,
+        shard: ShardId,
+        mut hubs: Vec<Id>,
+        format: Format,
+        piece_bytes: u64,
+    ) -> Self {
+        assert!(shard.overlaps(source.shard()));
         hubs.sort_unstable();
-        Self { files, shard, hubs, format, piece_bytes, entries: [0; 6], highest_ids: HighestIds::default() }
+        let shard =
+            ShardId { start: shard.start.max(source.shard().start), end: shard.end.min(source.shard().end) };
+        Self { source, shard, hubs, format, piece_bytes }
     }
 
-    /// Writes the shard's part of one ordering of `source`, or else of its dictionary. This blocks.
-    pub fn add(&mut self, source: &Snapshot, order: Option<Order>) -> Result<()> {
-        if let Some(order) = order {
-            return self.add_quads(source, order);
-        }
-        for run in &source.0.runs().dictionaries {
-            // A merge that is half done has put the earlier buckets into another run.
-            let start = self.shard.start.max(source.shard().start).max(run.first_bucket());
-            let buckets = start..self.shard.end.min(source.shard().end);
-            run.pieces
-                .iter()
-                .try_for_each(|piece| self.add_terms(source, piece, |id| buckets.contains(&id.bucket())))?;
-        }
-        Ok(())
-    }
-
-    /// The files, and the highest id of each kind and bucket in them.
-    pub fn finish(self) -> (F, Vec<Id>) {
-        (self.files, self.highest_ids.into_vec())
-    }
-
-    fn add_terms(
-        &mut self,
-        source: &Snapshot,
-        piece: &DictionaryPiece,
-        is_wanted: impl Fn(Id) -> bool,
-    ) -> Result<()> {
-        let (mut writer, mut ids, mut outcome) = (None, Vec::new(), Ok(()));
-        for_each_id(piece, |id| {
-            ids.extend(Some(id).filter(|&id| outcome.is_ok() && is_wanted(id)));
-            if ids.len() == BATCH_ROWS {
-                outcome = self.write_terms(source, &std::mem::take(&mut ids), &mut writer);
+    /// Cuts one ordering, or else the dictionary, into parts that mostly fit a file each. Their files, in this order, make
+    /// one run. This blocks.
+    pub fn parts(&self, list: Option<Order>) -> Result<Vec<ExtractedPart>> {
+        let (runs, width) = (self.source.0.runs(), |shard: ShardId| u64::from(shard.end - shard.start));
+        let list_bytes: u64 = runs.list(list).iter().map(Run::bytes).sum();
+        // With a quarter to spare, or many parts would end in a second, tiny file.
+        let bytes = list_bytes * width(self.shard) / width(self.source.shard()) * 5 / 4;
+        let count = bytes / self.piece_bytes + 1;
+        let Some(order) = list else {
+            let cut = |part: u64| self.shard.start + (width(self.shard) * part / count) as Bucket;
+            let parts = (0..count).map(|part| ShardId { start: cut(part), end: cut(part + 1) });
+            return Ok(parts.map(ExtractedPart::Terms).collect());
+        };
+        let mut cuts = vec![Key::default()];
+        if let Some(run) = runs.index(order).iter().max_by_key(|run| run.summary.entries) {
+            for rank in (1..count).map(|part| run.summary.entries * part / count) {
+                let piece =
+                    (1..run.pieces.len()).take_while(|&it| run.rank_before(it).entries <= rank).count();
+                cuts.extend(run.pieces[piece].table.key_near(rank - run.rank_before(piece).entries)?);
             }
-        })?;
-        outcome?;
-        self.write_terms(source, &ids, &mut writer)?;
-        writer.map_or(Ok(()), |writer| self.files.finish(writer.finish()?))
+        }
+        cuts.push([u64::MAX; 3]);
+        cuts.dedup();
+        Ok(cuts.windows(2).map(|ends| ExtractedPart::Quads(order, ends[0]..ends[1])).collect())
     }
 
-    fn write_terms(
-        &mut self,
-        source: &Snapshot,
-        ids: &[Id],
-        writer: &mut Option<DictionaryWriter<F::File>>,
-    ) -> Result<()> {
-        let mut terms = TermList::default();
-        if !source.terms_within(ids, if ids.len() > 1 { BATCH_TEXT_BYTES } else { usize::MAX }, &mut terms)? {
-            drop(terms);
-            return ids
-                .chunks(ids.len().div_ceil(4))
-                .try_for_each(|ids| self.write_terms(source, ids, writer));
-        }
-        for ((&id, term), first_id) in ids.iter().zip(terms.iter()).zip(source.first_ids(ids, &terms)?) {
-            // A load that lost a race has left a second id, which no quad uses. In the new files it might come first.
-            if first_id.is_some_and(|first| first != id) {
-                continue;
+    /// This blocks.
+    pub fn write(&self, part: ExtractedPart, files: &mut impl ExtractedFiles) -> Result<Extracted> {
+        let mut extracted = Extracted::default();
+        match part {
+            ExtractedPart::Quads(order, keys) => {
+                extracted.entries[order as usize] = self.write_quads(order, keys, files)?
             }
-            let writer = match writer {
-                Some(writer) => writer,
-                None => writer.insert(DictionaryWriter::new(self.files.create(None)?).in_format(self.format)),
-            };
-            writer.push(id, term)?;
-            self.highest_ids.note(id);
+            ExtractedPart::Terms(buckets) => extracted.highest_ids = self.write_terms(buckets, files)?,
         }
-        Ok(())
+        Ok(extracted)
     }
 
-    fn add_quads(&mut self, source: &Snapshot, order: Order) -> Result<()> {
-        let (mut scan, mut matches) = (source.scan(order, 0, vec![[Id(0); 3]]), Matches::default());
-        let mut run = CutRun::new(order, self.format, self.piece_bytes);
-        let takes_all = self.shard.covers(source.shard());
+    /// A load that lost a race has left a second id for a term. A merge keeps the first one first.
+    fn write_terms(&self, mut buckets: ShardId, files: &mut impl ExtractedFiles) -> Result<Vec<Id>> {
+        let (runs, mut highest_ids) = (&self.source.0.runs().dictionaries, Vec::new());
+        while has_terms(runs, buckets)? {
+            let writer = DictionaryWriter::new(files.create(None)?).in_format(self.format);
+            let (file, rest) =
+                DictionaryMerge::write_for_load(runs, buckets, writer, self.piece_bytes, &mut highest_ids)?;
+            files.finish(file)?;
+            buckets = rest;
+        }
+        Ok(highest_ids)
+    }
+
+    fn write_quads(&self, order: Order, keys: Range<Key>, files: &mut impl ExtractedFiles) -> Result<u64> {
+        let (mut scan, mut matches) = (self.source.scan_between(order, 0, keys), Matches::default());
+        let (mut run, mut entries) = (CutRun::new(order, self.format, self.piece_bytes), 0);
+        let takes_all = self.shard == self.source.shard();
         while scan.next(&mut matches, BATCH_ROWS)? {
             for row in 0..matches.len() {
                 let key = matches.columns.each_ref().map(|column| column[row]);
-                if !takes_all && !self.holds(order, key) {
-                    continue;
+                if takes_all || self.holds(order, key) {
+                    run.push(files, Entry::new(key.map(|id| id.0), 0, true))?;
+                    entries += 1;
                 }
-                run.push(&mut self.files, Entry::new(key.map(|id| id.0), 0, true))?;
-                self.entries[order as usize] += 1;
             }
         }
-        run.finish(&mut self.files)
+        run.finish(files).map(|()| entries)
     }
 
     fn holds(&self, order: Order, key: [Id; 4]) -> bool {

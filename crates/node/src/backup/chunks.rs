@@ -5,14 +5,14 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+use hexad_model::{Commit, Error, NodeId, Order, Result, ShardId};
 use hexad_runtime::Env;
-use hexad_store::{Cache, ShardStore, Snapshot};
+use hexad_store::{Cache, MANIFEST_FILE, PartialCopy, Snapshot};
 use hexad_stored::{Stored, decode_record};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::jobs::threads_max;
+use super::jobs::RestoreWidth;
 use super::{Place, PlaceAddress};
 use crate::load::check_room;
 
@@ -63,39 +63,70 @@ impl ShardBackup {
         folder: String,
         cache: &Cache,
     ) -> Result<Snapshot> {
-        let list = read_chunk(place, env, &self.list_sha256).await?;
-        let BackupFiles { commit, chunks } = decode_record(&list, &chunk_path(&self.list_sha256))?.value;
-        let (disk, own_folder, size_bytes) = (env.disk.clone(), folder.clone(), self.size_bytes);
-        let prepare = move || {
-            disk.remove_dir(&own_folder)?;
-            check_room(&disk, size_bytes)?;
-            disk.create_dir(own_folder)
-        };
-        env.tasks.blocking(prepare).await?;
-
-        let read = |(name, sha256): (String, String)| async move {
-            if name.contains('/') {
-                return Err(Error::Invalid(format!("{name:?} cannot be a file of a shard")));
-            }
-            Ok((name, read_chunk(place, env, &sha256).await?))
-        };
-        let mut chunks =
-            stream::iter(chunks).map(read).buffered(CHUNKS_AT_ONCE * threads_max(&env.memory)).boxed();
-        let mut open = None::<(String, hexad_runtime::File)>;
-        while let Some((name, bytes)) = chunks.try_next().await? {
-            let (disk, path) = (env.disk.clone(), format!("{folder}/{name}"));
-            let append = move || {
-                let same = open.filter(|(open, _)| *open == path);
-                let file = same.map_or_else(|| disk.create(&path), |(_, file)| Ok(file))?;
-                file.append(&bytes).map(|()| (path, file))
-            };
-            open = Some(env.tasks.blocking(append).await?);
-        }
-        let (own_env, shard, cache) = (env.clone(), self.shard, cache.clone());
-        env.tasks
-            .blocking(move || ShardStore::open_existing(&own_env, &folder, shard, &cache)?.snapshot(commit))
-            .await
+        self.download_lists(all_lists().collect(), place, env, folder, cache).await
     }
+
+    /// As [`Self::download`], but the snapshot has only these of [`all_lists`].
+    pub(super) async fn download_lists(
+        &self,
+        lists: Vec<Option<Order>>,
+        place: &Place,
+        env: &Env,
+        folder: String,
+        cache: &Cache,
+    ) -> Result<Snapshot> {
+        let list = read_chunk(place, env, &self.list_sha256).await?;
+        let BackupFiles { commit, mut chunks } = decode_record(&list, &chunk_path(&self.list_sha256))?.value;
+        let (disk, path) = (env.disk.clone(), folder.clone());
+        env.tasks.blocking(move || disk.remove_dir(&path).and_then(|()| disk.create_dir(path))).await?;
+        download_chunks(
+            chunks.extract_if(.., |(name, _)| name == MANIFEST_FILE).collect(),
+            place,
+            env,
+            &folder,
+        )
+        .await?;
+
+        let (disk, path, shard, size_bytes) = (env.disk.clone(), folder.clone(), self.shard, self.size_bytes);
+        let choose = move || {
+            let copy = PartialCopy::begin(&disk, path, shard, &lists)?;
+            let files = copy.files();
+            chunks.retain(|(name, _)| files.contains(name));
+            check_room(&disk, size_bytes.min((chunks.len() * CHUNK_BYTES) as u64)).map(|()| (copy, chunks))
+        };
+        let (copy, chunks) = env.tasks.blocking(choose).await?;
+        download_chunks(chunks, place, env, &folder).await?;
+        let (own_env, cache) = (env.clone(), cache.clone());
+        env.tasks.blocking(move || copy.open(&own_env, &cache, commit)).await
+    }
+}
+
+/// A shard's lists of runs: the dictionary, and one for each ordering.
+pub(super) fn all_lists() -> impl Iterator<Item = Option<Order>> {
+    [None].into_iter().chain(Order::ALL.map(Some))
+}
+
+async fn download_chunks(
+    chunks: Vec<(String, String)>,
+    place: &Place,
+    env: &Env,
+    folder: &str,
+) -> Result<()> {
+    let read = |(name, sha256): (String, String)| async move {
+        read_chunk(place, env, &sha256).await.map(|bytes| (name, bytes))
+    };
+    let mut chunks = stream::iter(chunks).map(read).buffered(RestoreWidth::of(env).chunks).boxed();
+    let mut open = None::<(String, hexad_runtime::File)>;
+    while let Some((name, bytes)) = chunks.try_next().await? {
+        let (disk, path) = (env.disk.clone(), format!("{folder}/{name}"));
+        let append = move || {
+            let same = open.filter(|(open, _)| *open == path);
+            let file = same.map_or_else(|| disk.create(&path), |(_, file)| Ok(file))?;
+            file.append(&bytes).map(|()| (path, file))
+        };
+        open = Some(env.tasks.blocking(append).await?);
+    }
+    Ok(())
 }
 
 /// Opens, on a node, the place that a client has named.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hexad_log::LoadId;
 use hexad_model::{Error, Result, ShardId};
-use hexad_runtime::{Memory, Pool};
+use hexad_runtime::{Env, Memory, Pool};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -22,9 +22,9 @@ use crate::Node;
 const POLL_TIME: Duration = Duration::from_secs(1);
 /// Each chunk is held beside the place's copy of it.
 const JOB_BYTES: usize = 2 * CHUNKS_AT_ONCE * CHUNK_BYTES;
-const RUNNING_JOBS_MAX: usize = 8;
-/// A node has no more for work in the background.
-const RESTORING_THREADS_MAX: usize = 4;
+const TURNS_MAX: usize = 12;
+/// More would not fill the one file that is being written any faster.
+const RESTORED_CHUNKS_MAX: usize = 8;
 
 /// `None` while the job runs. The next call after a failure starts it again.
 pub type JobOutcome<T> = Option<Result<T>>;
@@ -47,7 +47,7 @@ impl BackupJobs {
         let turns = Arc::new(Semaphore::new(turns_max(memory)));
         Self {
             saving: Jobs { outcomes: Arc::default(), turns: turns.clone(), turns_per_job: 1 },
-            staging: Jobs { outcomes: Arc::default(), turns, turns_per_job: threads_max(memory) },
+            staging: Jobs { outcomes: Arc::default(), turns, turns_per_job: turns_max(memory) },
         }
     }
 }
@@ -59,12 +59,24 @@ fn share_bytes(memory: &Memory) -> usize {
 
 /// Each stands for [`JOB_BYTES`].
 fn turns_max(memory: &Memory) -> usize {
-    (share_bytes(memory) / JOB_BYTES).clamp(1, RUNNING_JOBS_MAX)
+    (share_bytes(memory) / JOB_BYTES).clamp(1, TURNS_MAX)
 }
 
-/// How many threads the restore of one shard keeps busy. It takes a turn for each.
-pub(super) fn threads_max(memory: &Memory) -> usize {
-    turns_max(memory).min(RESTORING_THREADS_MAX)
+/// How much the restore of one shard does at once. It takes all turns.
+pub(super) struct RestoreWidth {
+    /// On their way from the place.
+    pub chunks: usize,
+    /// Each writes a file, with as much memory as a chunk takes.
+    pub threads: usize,
+}
+
+impl RestoreWidth {
+    pub fn of(env: &Env) -> Self {
+        let both = turns_max(&env.memory) * CHUNKS_AT_ONCE;
+        let chunks = (both / 2).min(RESTORED_CHUNKS_MAX);
+        // A file takes seconds, so some threads are left to check the chunks of the next list.
+        Self { chunks, threads: (both - chunks).min(env.tasks.background_threads() * 7 / 8) }
+    }
 }
 
 impl<T: Clone + Send + Sync + 'static> Jobs<T> {

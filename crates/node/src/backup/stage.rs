@@ -1,21 +1,26 @@
 //! A replica turns its part of a backup into the staged files of a load.
 //!
-//! It downloads each of the backup's shards that shares buckets with its own, one at a time, and writes what that held at
+//! It downloads the backup's shards that share buckets with its own, a list of runs at a time, and writes what each held at
 //! the backup's commit. The ids stay as they were, so the client may have the files adopted only by a cluster that has none.
+
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use hexad_log::{LoadId, Log};
 use hexad_model::{Format, Id, Order, Result, ShardId};
 use hexad_runtime::Env;
-use hexad_store::{Cache, Extraction, PIECE_BYTES_MAX, PIECE_BYTES_MIN};
+use hexad_store::{Cache, Extracted, Extraction, PIECE_BYTES_MAX, PIECE_BYTES_MIN};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
-use super::chunks::open_shared;
-use super::jobs::threads_max;
-use super::{JobOutcome, PlaceAddress, ShardBackup};
+use super::chunks::{all_lists, open_shared};
+use super::jobs::RestoreWidth;
+use super::{JobOutcome, Place, PlaceAddress, ShardBackup};
 use crate::Node;
 use crate::load::{Call, StagedFiles, load_folder};
 
+/// One is downloaded while the threads work on the others. Each lies on the disk until its new files are whole.
+const LISTS_AT_ONCE: usize = 3;
 /// About how many files a large shard is cut into, as its merges would.
 const PIECES_PER_SHARD: u64 = 64;
 
@@ -58,47 +63,98 @@ impl Call for StageBackup {
 
 impl StageBackup {
     async fn run(self, env: Env, log: Log, cache: Cache) -> Result<StagedBackup> {
-        let Self { load, shard, format, place, sources, hubs } = self;
-        let place = open_shared(&place, &env).await?;
-        let source_bytes: u64 = sources.iter().map(|source| source.size_bytes).sum();
-        let piece_bytes = (source_bytes / PIECES_PER_SHARD).clamp(PIECE_BYTES_MIN, PIECE_BYTES_MAX);
-        // What a failure leaves here goes with the load's folder.
-        let folder = format!("{}/backup-{shard}", load_folder(load).display());
+        let place = open_shared(&self.place, &env).await?;
+        let source_bytes: u64 = self.sources.iter().map(|source| source.size_bytes).sum();
+        let staging = &Staging {
+            piece_bytes: (source_bytes / PIECES_PER_SHARD).clamp(PIECE_BYTES_MIN, PIECE_BYTES_MAX),
+            download: Semaphore::new(1),
+            threads: Semaphore::new(RestoreWidth::of(&env).threads),
+            call: self,
+            env,
+            log,
+            cache,
+            place,
+        };
+        let sources = 0..staging.call.sources.len();
+        let lists = Vec::from_iter(
+            sources.flat_map(|source| all_lists().map(move |list| (source, list))).enumerate(),
+        );
+        let stage = |(number, (source, list))| async move {
+            staging.stage_list(number, source, list).await.inspect_err(|_| staging.stop())
+        };
+        // All end before a failure is returned, since the next try writes the same files.
+        let outcomes: Vec<_> = stream::iter(lists).map(stage).buffered(LISTS_AT_ONCE).collect().await;
         let mut staged = StagedBackup::default();
-        for (number, source) in sources.into_iter().enumerate() {
-            let snapshot = source.download(&place, &env, folder.clone(), &cache).await?;
-            let extract = |part: usize| {
-                let prefix = format!("restored{number:04}{part}");
-                let files = StagedFiles::new(&env, &log, (load, shard), prefix, piece_bytes);
-                let mut extraction = Extraction::new(files, shard, hubs.clone(), format, piece_bytes);
-                let (snapshot, order) = (snapshot.clone(), part.checked_sub(1).map(|it| Order::ALL[it]));
-                env.tasks
-                    .blocking_in_background(move || extraction.add(&snapshot, order).map(|()| extraction))
-            };
-            // All end before a failure is returned, since the next try writes the same files.
-            let parts = stream::iter(0..=Order::ALL.len()).map(extract).buffered(threads_max(&env.memory));
-            for extraction in parts.collect::<Vec<_>>().await {
-                staged.add(extraction?);
-            }
-            let (disk, folder) = (env.disk.clone(), folder.clone());
-            env.tasks
-                .blocking_in_background(move || {
-                    drop(snapshot);
-                    disk.remove_dir(folder)
-                })
-                .await?;
+        for parts in outcomes {
+            parts?.into_iter().for_each(|(files, extracted)| staged.add(files, extracted));
         }
         Ok(staged)
     }
 }
 
+/// The work of one [`StageBackup`].
+struct Staging {
+    call: StageBackup,
+    env: Env,
+    log: Log,
+    cache: Cache,
+    place: Place,
+    piece_bytes: u64,
+    download: Semaphore,
+    threads: Semaphore,
+}
+
+impl Staging {
+    /// After a failure, which is reported where it happened, all that has not begun is left out.
+    fn stop(&self) {
+        self.download.close();
+        self.threads.close();
+    }
+
+    /// Stages one list of the source at this position. `number` tells its files from those of other lists.
+    async fn stage_list(
+        &self,
+        number: usize,
+        source: usize,
+        list: Option<Order>,
+    ) -> Result<Vec<(StagedFiles, Extracted)>> {
+        let Self { call, env, log, cache, place, piece_bytes, .. } = self;
+        // What a failure leaves here goes with the load's folder.
+        let folder = format!("{}/backup-{}-{number}", load_folder(call.load).display(), call.shard);
+        let Ok(turn) = self.download.acquire().await else { return Ok(Vec::new()) };
+        let snapshot =
+            call.sources[source].download_lists(vec![list], place, env, folder.clone(), cache).await?;
+        drop(turn);
+
+        let extraction =
+            Arc::new(Extraction::new(snapshot, call.shard, call.hubs.clone(), call.format, *piece_bytes));
+        let whole = extraction.clone();
+        let parts = env.tasks.blocking(move || whole.parts(list)).await?;
+        let writes = parts.into_iter().enumerate().map(|(position, part)| {
+            let (extraction, prefix) = (extraction.clone(), format!("restored{number:04}{position:04}"));
+            let mut files = StagedFiles::new(env, log, (call.load, call.shard), prefix, *piece_bytes);
+            let write = move || extraction.write(part, &mut files).map(|extracted| (files, extracted));
+            async move {
+                let _turn = self.threads.acquire().await.ok()?;
+                Some(env.tasks.blocking_in_background(write).await.inspect_err(|_| self.stop()))
+            }
+        });
+        let written = futures::future::join_all(writes).await.into_iter().flatten().collect::<Result<_>>()?;
+        let disk = env.disk.clone();
+        let remove = move || {
+            drop(extraction);
+            disk.remove_dir(folder)
+        };
+        env.tasks.blocking(remove).await.map(|()| written)
+    }
+}
+
 impl StagedBackup {
-    fn add(&mut self, extraction: Extraction<StagedFiles>) {
-        self.entries.iter_mut().zip(extraction.entries).for_each(|(sum, more)| *sum += more);
-        let (files, highest_ids) = extraction.finish();
+    fn add(&mut self, files: StagedFiles, extracted: Extracted) {
+        self.entries.iter_mut().zip(extracted.entries).for_each(|(sum, more)| *sum += more);
         self.dictionaries.extend(files.dictionaries);
         self.runs.extend(files.runs);
         self.checksums.extend(files.checksums);
-        self.highest_ids.extend(highest_ids);
+        self.highest_ids.extend(extracted.highest_ids);
     }
 }

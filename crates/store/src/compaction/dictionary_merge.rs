@@ -3,6 +3,7 @@
 //! A merge can also cut a dictionary back to an earlier commit. The hashes do not say which of them are of later terms, so it
 //! remembers the bucket's ids that it has left out.
 
+use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use hexad_model::{Bucket, Commit, Id, Result, ShardId};
 use super::Step;
 use super::index_merge::EntryReader;
 use crate::codec::{TermBlock, Text};
+use crate::copy::HighestIds;
 use crate::entry::Key;
 use crate::file::{
     DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_hash_entry, id_of_term_key,
@@ -90,8 +92,19 @@ pub(crate) fn for_each_id(piece: &DictionaryPiece, mut visit: impl FnMut(Id)) ->
     Ok(())
 }
 
+/// Whether any of `runs` has a term in `buckets`.
+pub(crate) fn has_terms(runs: &[Arc<DictionaryRun>], buckets: ShardId) -> Result<bool> {
+    for run in runs {
+        let first = Input::open(run, buckets)?.and_then(|input| input.key);
+        if first.is_some_and(|key| bucket_of_term_key(key) < buckets.end) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Writes one piece of a merge's output.
-pub(crate) struct DictionaryMerge {
+pub(crate) struct DictionaryMerge<W = Sink> {
     /// Oldest first, each with the piece that it is in.
     inputs: Vec<(Arc<DictionaryRun>, Input)>,
     /// Terms of other buckets are left out, which is how a shard's dictionary is split. Their pages are not read.
@@ -104,7 +117,9 @@ pub(crate) struct DictionaryMerge {
     erased_keys: Vec<u64>,
     /// The keys of its terms that have been left out, in order.
     later_keys: Vec<u64>,
-    writer: DictionaryWriter<Sink>,
+    /// Set if the piece is for a bulk load, whose commit is not known yet.
+    loaded_ids: Option<HighestIds>,
+    writer: DictionaryWriter<W>,
     piece_bytes: u64,
     text: Text,
 }
@@ -118,6 +133,38 @@ impl DictionaryMerge {
         sink: Sink,
         piece_bytes: u64,
     ) -> Result<Self> {
+        Self::with_writer(runs, buckets, through, sink.into_dictionary(), piece_bytes)
+    }
+
+    pub fn finish(self) -> Result<()> {
+        self.writer.finish()?.finish()
+    }
+}
+
+impl<W: Write> DictionaryMerge<W> {
+    /// Writes the terms of the first of `buckets` as one file of a bulk load, and notes their ids. Returns the buckets
+    /// that are left for further files.
+    pub fn write_for_load(
+        runs: &[Arc<DictionaryRun>],
+        buckets: ShardId,
+        writer: DictionaryWriter<W>,
+        piece_bytes: u64,
+        highest_ids: &mut Vec<Id>,
+    ) -> Result<(W, ShardId)> {
+        let mut merge = Self::with_writer(runs, buckets, Commit::MAX, writer, piece_bytes)?;
+        merge.loaded_ids = Some(HighestIds::default());
+        while let Step::Unfinished = merge.step(usize::MAX)? {}
+        highest_ids.extend(merge.loaded_ids.into_iter().flat_map(HighestIds::into_vec));
+        Ok((merge.writer.finish()?, ShardId { start: merge.buckets.end, ..buckets }))
+    }
+
+    fn with_writer(
+        runs: &[Arc<DictionaryRun>],
+        buckets: ShardId,
+        through: Commit,
+        writer: DictionaryWriter<W>,
+        piece_bytes: u64,
+    ) -> Result<Self> {
         let merge = Self {
             inputs: Vec::new(),
             buckets,
@@ -125,7 +172,8 @@ impl DictionaryMerge {
             bucket: buckets.start,
             erased_keys: Vec::new(),
             later_keys: Vec::new(),
-            writer: sink.into_dictionary(),
+            loaded_ids: None,
+            writer,
             piece_bytes,
             text: Text::default(),
         };
@@ -196,10 +244,14 @@ impl DictionaryMerge {
             if std::mem::take(&mut is_wanted)
                 && let Some((block, symbols)) = input.terms.block(&input.piece.terms)?
             {
-                let arrival = input.piece.arrival(block, input.left.start);
+                let mut arrival = input.piece.arrival(block, input.left.start);
                 if arrival.commit > self.through || self.erased_keys.binary_search(&key).is_ok() {
                     self.later_keys.push(key);
                 } else {
+                    if let Some(ids) = &mut self.loaded_ids {
+                        ids.note(id_of_term_key(key));
+                        arrival.commit = 0;
+                    }
                     self.text.clear();
                     block.read(block.locate(input.left.start), symbols, &mut self.text)?;
                     self.writer.push_term(arrival, self.text.as_str()?)?;
@@ -229,9 +281,5 @@ impl DictionaryMerge {
             self.writer.push_hash(entry)?;
         }
         Ok(true)
-    }
-
-    pub fn finish(self) -> Result<()> {
-        self.writer.finish()?.finish()
     }
 }
