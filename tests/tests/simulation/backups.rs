@@ -121,13 +121,15 @@ async fn read(
     for shard in
         ["0-1000", "1000-2048", "2048-4096"].map(|name| name.parse::<ShardId>().expect("it is a shard"))
     {
-        let mut extraction = Extraction::new(Nowhere, shard, hubs.clone(), layout.format, u64::MAX);
-        snapshots.iter().filter(|it| it.shard().overlaps(shard)).try_for_each(|it| {
-            std::iter::once(None)
-                .chain(hexad_model::Order::ALL.map(Some))
-                .try_for_each(|order| extraction.add(it, order))
-        })?;
-        entries = std::array::from_fn(|order| entries[order] + extraction.entries[order]);
+        for source in snapshots.iter().filter(|it| it.shard().overlaps(shard)) {
+            let extraction = Extraction::new(source.clone(), shard, hubs.clone(), layout.format, u64::MAX);
+            for list in Order::ALL.map(Some).into_iter().chain([None]) {
+                for part in extraction.parts(list)? {
+                    let extracted = extraction.write(part, &mut Nowhere)?;
+                    entries = std::array::from_fn(|order| entries[order] + extracted.entries[order]);
+                }
+            }
+        }
     }
     let quads: u64 = shards.iter().map(|saved| saved.quads).sum();
     if entries != [quads; 6] {

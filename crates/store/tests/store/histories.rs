@@ -12,7 +12,8 @@ use hexad_model::{
 use hexad_runtime::sim::{self, World};
 use hexad_runtime::{Env, Pool};
 use hexad_store::{
-    Cache, DamagedStore, IsUpper, RunsVersion, Separation, ShardStore, Snapshot, Unreadable, diff,
+    Cache, DamagedStore, ExtractedFiles, Extraction, IsUpper, RunsVersion, Separation, ShardStore, Snapshot,
+    Unreadable, diff,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -343,6 +344,36 @@ impl History {
         assert!(snapshot.ids_of(&others, &Bands::NONE).unwrap().iter().all(Option::is_none));
     }
 
+    /// Makes a new store of a snapshot's files, as a restore does. Returns how many parts there were.
+    fn check_extraction(&mut self) -> usize {
+        self.store.flush().unwrap();
+        let (at, disk) = (self.any_commit(), self.env.disk.clone());
+        let piece_bytes = [2_000, 20_000][self.random.random_range(0..2)];
+        let extraction = Extraction::new(
+            self.store.snapshot(at).unwrap(),
+            WHOLE,
+            Vec::new(),
+            disk.format().get(),
+            piece_bytes,
+        );
+        let lists = [None].into_iter().chain(Order::ALL.map(Some));
+        let (mut files, mut parts) = (FilesInMemory(Vec::new()), 0);
+        for part in lists.flat_map(|list| extraction.parts(list).unwrap()) {
+            extraction.write(part, &mut files).unwrap();
+            parts += 1;
+        }
+        let paths = Vec::from_iter((0..files.0.len()).map(|number| format!("extracted-{number}")));
+        paths.iter().zip(&files.0).for_each(|(path, bytes)| disk.write_atomically(path, bytes).unwrap());
+        disk.remove_dir("restored").unwrap();
+        let store = ShardStore::open(&self.env, "restored", WHOLE, &Cache::new(&self.env.memory)).unwrap();
+        store.adopt(1, &paths, None).unwrap();
+        assert!(store.stats().runs <= 1);
+        let (snapshot, quads) = (store.snapshot(1).unwrap(), self.state(at));
+        Order::ALL.into_iter().for_each(|order| check_order(&snapshot, &quads, order, &mut self.random));
+        check_terms(&snapshot, &self.terms(|_| true));
+        parts
+    }
+
     /// Damages two files, and if the rest still holds everything, goes on with the store that is made from it.
     fn damage_and_repair(&mut self) -> bool {
         self.restart();
@@ -456,6 +487,40 @@ fn every_snapshot_of_every_history_is_exact() {
             (0..STEPS).for_each(|_| history.step());
         });
     }
+}
+
+struct FilesInMemory(Vec<Vec<u8>>);
+
+impl ExtractedFiles for FilesInMemory {
+    type File = Vec<u8>;
+
+    fn create(&mut self, _: Option<Order>) -> hexad_model::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn finish(&mut self, file: Vec<u8>) -> hexad_model::Result<()> {
+        self.0.push(file);
+        Ok(())
+    }
+}
+
+#[test]
+fn any_snapshot_is_extracted_in_parts_that_make_one_run_with_the_first_ids() {
+    let mut most_parts = 0;
+    for seed in sim::seeds(8000..8008) {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let mut history = History::new(world, seed);
+            history.env.disk.format().raise(Format::V14);
+            for _ in 0..3 {
+                (0..STEPS / 7).for_each(|_| history.step());
+                history.commit(true).unwrap();
+                history.work_on_pieces();
+                most_parts = most_parts.max(history.check_extraction());
+            }
+        });
+    }
+    assert!(most_parts > 21, "{most_parts}");
 }
 
 #[test]
