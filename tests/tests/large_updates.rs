@@ -42,6 +42,8 @@ fn a_document_that_is_too_long_for_memory_is_put_once_or_not_at_all() {
 
     let broken = put(1, "broken", format!("{text}<urn:s> <urn:p> .\n").as_bytes());
     assert_eq!((broken.status, &broken.json()["line"]), (400, &(TRIPLES + 1).into()));
+    let broken_twice = put(1, "twice", text.replace("text 2000", "text\" 2000").as_bytes());
+    assert_eq!((broken_twice.status, &broken_twice.json()["line"]), (400, &2001.into()));
     assert_eq!(put(1, "blank", &vec![b'\n'; text.len()]).status, 400);
     let compressed = zstd::encode_all(format!("{text}<urn:s> <urn:p> <urn:o> .\n").as_bytes(), 1).unwrap();
     assert_eq!(put(1, "cut", &compressed[..compressed.len() - 9]).status, 400);

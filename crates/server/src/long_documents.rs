@@ -1,17 +1,23 @@
 //! Documents whose triples do not fit in memory. They are parsed as they are read back, into a [large write](Spool).
+//! N-Triples and N-Quads are parsed by several threads.
 //!
 //! JSON-LD and RDF/XML are left out, since [`documents`](crate::documents) needs all of their text at hand.
 
 use std::io::{BufReader, Read};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
 
 use axum::http::{HeaderMap, header};
-use hexad_formats::{BlankNodes, Document, Sink};
+use futures::future::join_all;
+use hexad_formats::{BlankNodes, Block, Document, Sink};
 use hexad_model::{Error, Id, Quad, Result, TermParts};
 use hexad_node::{Part, Spool, StagedWrite};
 use hexad_runtime::Pool;
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
+use parking_lot::Mutex;
 use spargebra::term::GraphName;
 use tokio::sync::mpsc;
 
@@ -25,6 +31,11 @@ use crate::spool::Contents;
 /// Real ones stay under a hundred. Others would keep a thread and the node's turn for as long as their timeout allows.
 const EXPANSION_MAX: u64 = 1000;
 const EXPANDED_BYTES_ALLOWED: u64 = 64 << 20;
+/// With more, the parts would only wait for the log to number their terms.
+const PARSERS_MAX: usize = 4;
+/// A part that is being filled takes up to this many times its size, with its parser's block.
+const PARSER_PARTS: usize = 4;
+const BLOCKS_PER_PART: usize = 4;
 
 pub struct LongDocument {
     pub format: RdfFormat,
@@ -52,33 +63,49 @@ pub async fn stage(
 ) -> Result<StagedWrite> {
     let (env, held_bytes) = (server.node.env(), held_bytes + WINDOW_BYTES_MAX);
     let mut spool = Spool::open(&server.node, room.deadline).await?;
-    room.cover(held_bytes)?;
     let (mut step, (sender, mut parts)) = (spool.new_step(), mpsc::channel(1));
+    let document = Document::new(format, Some(base.as_str()), BlankNodes::Fresh(env.random.u128()))?;
+    let parsers = if document.is_line_based() { (env.cpu.cores() / 2).clamp(1, PARSERS_MAX) } else { 1 };
+    let part_bytes = step.part_bytes();
+    let held_bytes = held_bytes + (parsers - 1) * PARSER_PARTS * part_bytes;
+    room.cover(held_bytes)?;
     let (abandoned, _abandon) = (room.abandoned.clone(), room.abandoned.clone().drop_guard());
     let text_bytes_left = text.len_bytes() * EXPANSION_MAX + EXPANDED_BYTES_ALLOWED;
     // The spool has a part of that pool, and the text may have another.
-    let reader_bytes_max = env.memory.limit(Pool::Query) / 4;
-    let (part, part_bytes, graph) = (Part::default(), step.part_bytes(), graph.clone());
-    let mut parter = Parter {
-        part,
-        part_bytes,
-        graph,
-        graph_id: Id::DEFAULT_GRAPH,
-        sender,
-        room,
-        held_bytes,
-        reader_bytes_max,
-        text_bytes_left,
-    };
-    let document = Document::new(format, Some(base.as_str()), BlankNodes::Fresh(env.random.u128()))?;
-    let parse = move || {
+    let (reader_bytes_max, room) = (env.memory.limit(Pool::Query) / 4, Arc::new(Mutex::new(room)));
+    let mut parters =
+        Vec::from_iter(std::iter::repeat_n((sender, room), parsers).map(|(sender, room)| Parter {
+            part: Part::default(),
+            part_bytes,
+            graph: graph.clone(),
+            graph_id: Id::DEFAULT_GRAPH,
+            sender,
+            room,
+            held_bytes,
+            reader_bytes_max,
+            text_bytes_left,
+        }));
+    let (queue, queued) = sync_channel(2 * (parsers - 1));
+    let parsing =
+        Arc::new(Parsing { document, queued: Mutex::new(queued), has_failed: AtomicBool::new(false) });
+    let (own_parsing, reader) = (parsing.clone(), parters.pop().expect("there is a parser"));
+    let read = move || {
         let stored = UntilAbandoned { rest: BufReader::with_capacity(part_bytes, text), abandoned };
         let mut text = hexad_formats::decompress("", stored, WINDOW_BYTES_MAX)
-            .map_err(unreadable)?
+            .map_err(|error| at_the_end(unreadable(error)))?
             .take(text_bytes_left);
-        let outcome = document.read(&mut text, &mut parter);
-        if text.limit() == 0 { Err(expands_too_much()) } else { outcome }?;
-        parter.send_part()
+        let outcome = own_parsing.read(&mut text, queue, reader);
+        if text.limit() == 0 { Err((0, expands_too_much())) } else { outcome }
+    };
+    let helpers = parters.into_iter().map(|parter| {
+        let parsing = parsing.clone();
+        env.tasks.blocking(move || parsing.help(parter))
+    });
+    let parse = async {
+        // Helpers wait for the reader, so it must have its thread first.
+        let (read, helped) = futures::join!(env.tasks.blocking(read), join_all(helpers));
+        let failures = [read].into_iter().chain(helped).filter_map(Result::err);
+        failures.min_by_key(|&(lines, _)| lines).map_or(Ok(()), |(_, error)| Err(error))
     };
     let push = async {
         let mut is_empty = true;
@@ -88,12 +115,64 @@ pub async fn stage(
         }
         Ok(is_empty)
     };
-    let ((), is_empty) = futures::try_join!(env.tasks.blocking(parse), push)?;
+    let ((), is_empty) = futures::try_join!(parse, push)?;
     if is_empty {
         return Err(Error::Invalid("this long document has no triple; to empty a graph, send DELETE".into()));
     }
     spool.add(step).await?;
     spool.stage().await
+}
+
+/// An error, after the number of lines before its block.
+type Failure = (u64, Error);
+
+fn at_the_end(error: Error) -> Failure {
+    (u64::MAX, error)
+}
+
+/// What the threads of one document share. Blocks are taken in order and parsed to their ends, so the first error is always found.
+struct Parsing {
+    document: Document,
+    queued: Mutex<Receiver<Block>>,
+    has_failed: AtomicBool,
+}
+
+impl Parsing {
+    /// Parses what the helpers have no time for.
+    fn read(&self, text: impl Read, queue: SyncSender<Block>, mut parter: Parter) -> Result<(), Failure> {
+        if !self.document.is_line_based() {
+            return self
+                .document
+                .read(text, &mut parter)
+                .and_then(|()| parter.send_part())
+                .map_err(at_the_end);
+        }
+        let mut blocks = self.document.blocks(text, parter.part_bytes / BLOCKS_PER_PART, false);
+        while !self.has_failed.load(Relaxed)
+            && let Some(block) = blocks.next(Vec::new(), |bytes| parter.reserve(bytes)).map_err(at_the_end)?
+        {
+            // The memory for a long line is reserved only until the next block is cut.
+            let is_long = block.text.len() > parter.part_bytes / 2;
+            let sent = if is_long { Err(TrySendError::Full(block)) } else { queue.try_send(block) };
+            if let Err(TrySendError::Full(block) | TrySendError::Disconnected(block)) = sent {
+                self.parse(&block, &mut parter)?;
+            }
+        }
+        parter.send_part().map_err(at_the_end)
+    }
+
+    fn help(&self, mut parter: Parter) -> Result<(), Failure> {
+        std::iter::from_fn(|| self.queued.lock().recv().ok())
+            .try_for_each(|block| self.parse(&block, &mut parter))?;
+        parter.send_part().map_err(at_the_end)
+    }
+
+    fn parse(&self, block: &Block, parter: &mut Parter) -> Result<(), Failure> {
+        self.document.read_block(block, parter).map_err(|error| {
+            self.has_failed.store(true, Relaxed);
+            (block.lines_before, error)
+        })
+    }
 }
 
 /// Cuts a document's triples into parts.
@@ -104,7 +183,7 @@ struct Parter {
     /// In the part.
     graph_id: Id,
     sender: mpsc::Sender<Part>,
-    room: Room,
+    room: Arc<Mutex<Room>>,
     held_bytes: usize,
     reader_bytes_max: usize,
     text_bytes_left: u64,
@@ -138,7 +217,7 @@ impl Sink for Parter {
                 "reading the document takes more memory than this node has for it".into(),
             ));
         }
-        self.room.cover(self.held_bytes + bytes)
+        self.room.lock().cover(self.held_bytes + bytes)
     }
 }
 
