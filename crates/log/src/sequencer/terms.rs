@@ -9,7 +9,7 @@ use hexad_model::{Commit, Id, TermList, TermRef};
 const GENERATIONS: usize = 4;
 
 /// An id, a slot in the table, and the slack of both.
-const BYTES_PER_TERM: usize = 24;
+const BYTES_PER_TERM: usize = 28;
 
 pub(super) struct RecentTerms {
     generations: VecDeque<Generation>,
@@ -21,8 +21,23 @@ pub(super) struct RecentTerms {
 struct Generation {
     terms: TermList,
     ids: Vec<Id>,
-    positions: HashTable<u32>,
+    /// With a part of each hash, so that neither a miss nor a growing table reads any text.
+    positions: HashTable<(Fingerprint, u32)>,
     newest: Commit,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Fingerprint(u32);
+
+impl Fingerprint {
+    fn of(term: TermRef<'_>) -> Self {
+        Self((term.stable_hash() >> 32) as u32)
+    }
+
+    /// A table takes bits from both ends.
+    fn hash(self) -> u64 {
+        u64::from(self.0) << 32 | u64::from(self.0)
+    }
 }
 
 impl RecentTerms {
@@ -36,11 +51,11 @@ impl RecentTerms {
     }
 
     pub fn get(&self, term: TermRef<'_>) -> Option<Id> {
-        let hash = term.stable_hash();
-        self.generations.iter().find_map(|generation| {
-            let position =
-                generation.positions.find(hash, |&at| generation.terms.get(at as usize) == term)?;
-            Some(generation.ids[*position as usize])
+        let wanted = Fingerprint::of(term);
+        self.generations.iter().find_map(|Generation { terms, ids, positions, .. }| {
+            let (_, at) =
+                positions.find(wanted.hash(), |&(it, at)| it == wanted && terms.get(at as usize) == term)?;
+            Some(ids[*at as usize])
         })
     }
 
@@ -50,8 +65,8 @@ impl RecentTerms {
         }
         let Generation { terms, ids, positions, newest } =
             self.generations.back_mut().expect("one was added");
-        positions
-            .insert_unique(term.stable_hash(), ids.len() as u32, |&at| terms.get(at as usize).stable_hash());
+        let fingerprint = Fingerprint::of(term);
+        positions.insert_unique(fingerprint.hash(), (fingerprint, ids.len() as u32), |(it, _)| it.hash());
         terms.push(term);
         ids.push(id);
         *newest = commit;

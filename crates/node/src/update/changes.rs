@@ -178,13 +178,13 @@ impl Target for Changes {
 /// Makes blank nodes that nothing else uses.
 pub(super) struct BlankNodes {
     /// It is random.
-    prefix: u128,
+    prefix: String,
     count: u64,
 }
 
 impl BlankNodes {
-    pub fn new(prefix: u128) -> Self {
-        Self { prefix, count: 0 }
+    pub fn new(random: u128) -> Self {
+        Self { prefix: format!("u{random:032x}n"), count: 0 }
     }
 
     pub fn take(&mut self, count: usize) -> Range<u64> {
@@ -193,7 +193,7 @@ impl BlankNodes {
     }
 
     pub fn id(&self, number: u64, terms: &mut Placeholders) -> Id {
-        terms.id_of_parts(TermParts::Blank(&format!("u{:032x}n{number}", self.prefix)))
+        terms.id_of_parts(TermParts::Blank(&[&*self.prefix, &number.to_string()].concat()))
     }
 }
 

@@ -35,6 +35,8 @@ const DELAY_PER_TERM: Duration = Duration::from_micros(50);
 const ALL_CLEAR_LIFETIME: Duration = Duration::from_millis(500);
 /// Up to this many terms are looked up without a change of thread.
 const INLINE_TERMS_MAX: usize = 4;
+/// More new terms in one commit are a bulk, which would only drive the terms of other writers out of the cache.
+const CACHED_NEW_TERMS_MAX: usize = 2048;
 
 /// What is to be found out. Sent as it is, it asks a relay to do so.
 #[derive(Clone, Serialize, Deserialize)]
@@ -190,7 +192,10 @@ impl Dictionary {
         numbered: Vec<Id>,
         erased_at: Commit,
     ) -> Vec<Id> {
-        let mut numbered = numbered.into_iter();
+        let (is_bulk, mut numbered) = (numbered.len() > CACHED_NEW_TERMS_MAX, numbered.into_iter());
+        if is_bulk {
+            return found.ids.into_iter().filter_map(|id| id.or_else(|| numbered.next())).collect();
+        }
         let ids = terms.iter().zip(found.ids).filter_map(|(term, id)| {
             id.or_else(|| numbered.next().inspect(|&id| self.cache.insert(term, id, erased_at)))
         });

@@ -46,7 +46,8 @@ impl Node {
 
     /// The ids of `terms`, which are numbered if they are new.
     pub async fn intern(&self, terms: &TermList, deadline: Instant) -> Result<Vec<Id>> {
-        let mut request = WriteRequest::new(deadline);
+        let mut request =
+            WriteRequest { terms: Placeholders::with_room_for(terms), ..WriteRequest::new(deadline) };
         let placeholders: Vec<Id> = terms.iter().map(|term| request.terms.id(term)).collect();
         let (_, ids) = self.commit(&request).await?;
         if ids.len() != request.terms.terms().len() {

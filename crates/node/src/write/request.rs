@@ -76,6 +76,13 @@ pub struct Placeholders {
 }
 
 impl Placeholders {
+    /// It is empty, with room for `terms`.
+    pub(super) fn with_room_for(terms: &TermList) -> Self {
+        let mut empty = Self { positions: HashTable::with_capacity(terms.len()), ..Self::default() };
+        empty.terms.reserve(terms.len(), terms.size_bytes());
+        empty
+    }
+
     /// The term's own id if it is inline, and otherwise its placeholder.
     pub fn id(&mut self, term: TermRef<'_>) -> Id {
         if let Some(id) = Inline::id_of(term) {
