@@ -10,17 +10,22 @@
 //! cannot be met is reported as overload only if others are to blame. But with long texts, the needs of many tasks
 //! can fill the pool by themselves. The attempt then fails as [`Error::Crowded`], and the next runs them one at a time.
 //!
+//! Fifty attempts that are not long can fill the pool too, and would leave everybody else with tiny batches. So beside
+//! other clients, one client's large grants have a mark of their own, all together.
+//!
 //! **Disk** is taken as it is written. A query whose spills are on course to pass the quota is refused as soon
 //! as that is plain, and not after minutes of work. Where its course is only a guess, it is refused early only
 //! to make room for other queries.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use hexad_model::{Cause, Error, Result};
 use hexad_runtime::{Disk, Env, Pool, Reservation};
+use hexad_scheduler::{ClientKey, Scheduler};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -36,6 +41,10 @@ const SHORT_PERCENT: usize = 80;
 /// One attempt gets nothing that it would merely like once it holds this much of the pool. It is also the least
 /// that a lone attempt can have: the rest may be taken by its own request, the caches and the store's scans.
 const ATTEMPT_PERCENT: usize = 45;
+/// Beside other clients, one client's grants of over [`LARGE_BYTES`] grow no further once they hold this much of the pool.
+/// With its smaller ones that should stay below [`CROWDED_PERCENT`].
+const CLIENT_PERCENT: usize = 30;
+const LARGE_BYTES: usize = 128 << 10;
 /// With the pool this full, new tasks start small, so that a flood of queries leaves room for one more.
 const CROWDED_PERCENT: usize = 60;
 /// How many `SERVICE` requests of one attempt a node has under way. Each holds its text, and a piece of its answer.
@@ -75,6 +84,8 @@ pub(crate) struct Budget {
     pub env: Env,
     pub limits: Limits,
     long_shares: AtomicUsize,
+    /// What each client holds in large grants, if anything.
+    large_bytes: Mutex<FxHashMap<ClientKey, usize>>,
     spilled_bytes: AtomicU64,
     spill_files: AtomicUsize,
     /// How many there are, and their sum.
@@ -90,6 +101,7 @@ impl Budget {
             env: env.clone(),
             limits,
             long_shares: AtomicUsize::new(0),
+            large_bytes: Mutex::default(),
             spilled_bytes: AtomicU64::new(0),
             spill_files: AtomicUsize::new(0),
             forecasts: Mutex::default(),
@@ -102,6 +114,7 @@ impl Budget {
         let budget = self.clone();
         Arc::new(Share {
             budget,
+            client: OnceLock::new(),
             handled_rows,
             expected_rows,
             spilled_bytes,
@@ -220,6 +233,8 @@ impl Drop for Forecast {
 /// One attempt's part of the budget. Attempts that read one overlay have one share, so that they are not rivals.
 pub(crate) struct Share {
     pub budget: Arc<Budget>,
+    /// Unknown until its first task begins. The scheduler knows whether there are others.
+    client: OnceLock<(ClientKey, Scheduler)>,
     handled_rows: AtomicU64,
     /// The most that it has ever been on course to handle.
     expected_rows: AtomicU64,
@@ -235,6 +250,19 @@ pub(crate) struct Share {
 }
 
 impl Share {
+    pub fn work_for(&self, client: ClientKey, scheduler: &Scheduler) {
+        self.client.get_or_init(|| (client, scheduler.clone()));
+    }
+
+    /// Whether its client's other attempts hold so much that `more_bytes` had better be left to other clients.
+    fn exceeds_clients_part(&self, more_bytes: usize) -> bool {
+        let Some((client, scheduler)) = self.client.get() else { return false };
+        let large_bytes = self.budget.large_bytes.lock().get(client).copied().unwrap_or(0);
+        large_bytes > self.held_bytes.load(Relaxed)
+            && large_bytes + more_bytes > self.budget.env.memory.limit(Pool::Query) / 100 * CLIENT_PERCENT
+            && scheduler.has_several_others()
+    }
+
     /// Whether a new task had better start with less than `more_bytes`, for the sake of its own attempt or of others.
     pub fn is_crowded_by(&self, more_bytes: usize) -> bool {
         let memory = &self.budget.env.memory;
@@ -317,7 +345,7 @@ impl Share {
     }
 
     pub fn grant(self: &Arc<Self>) -> Grant {
-        Grant { share: self.clone(), reservation: self.budget.env.memory.empty(Pool::Query) }
+        Grant { share: self.clone(), large_bytes: 0, reservation: self.budget.env.memory.empty(Pool::Query) }
     }
 
     /// Counts `rows` that a task has handled, and the rows that it expects still to come.
@@ -380,6 +408,8 @@ impl Drop for TaskCharge {
 /// One holder's memory, released on drop.
 pub(crate) struct Grant {
     share: Arc<Share>,
+    /// What it counts for in [`Budget::large_bytes`].
+    large_bytes: usize,
     reservation: Reservation,
 }
 
@@ -397,17 +427,31 @@ impl Grant {
         if is_resized && bytes != before {
             // The addition wraps around, which makes it a subtraction if the grant has shrunk.
             self.share.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+            self.count_for_client(if bytes > LARGE_BYTES { bytes } else { 0 });
         }
         is_resized
     }
 
+    fn count_for_client(&mut self, bytes: usize) {
+        let Some((client, _)) = self.share.client.get().filter(|_| bytes != self.large_bytes) else { return };
+        let mut by_client = self.share.budget.large_bytes.lock();
+        let sum =
+            by_client.remove(client).unwrap_or(0) + bytes - std::mem::replace(&mut self.large_bytes, bytes);
+        if sum > 0 {
+            by_client.insert(*client, sum);
+        }
+    }
+
     fn has_room_for(&self, bytes: usize) -> bool {
-        if self.share.exceeds_own_part(bytes - self.reservation.bytes()) {
+        let more_bytes = bytes - self.reservation.bytes();
+        if self.share.exceeds_own_part(more_bytes)
+            || (bytes > LARGE_BYTES && self.share.exceeds_clients_part(more_bytes))
+        {
             return false;
         }
         let Budget { env, limits, long_shares, .. } = &*self.share.budget;
         let limit = env.memory.limit(Pool::Query);
-        let percent = (env.memory.used(Pool::Query) + bytes - self.reservation.bytes()) * 100 / limit;
+        let percent = (env.memory.used(Pool::Query) + more_bytes) * 100 / limit;
         if !self.share.is_long() {
             return percent < SHORT_PERCENT;
         }
@@ -448,7 +492,11 @@ impl Drop for Grant {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use hexad_runtime::sim;
+    use hexad_scheduler::{Class, Job};
+    use tokio::time::Instant;
 
     use super::*;
 
@@ -480,6 +528,32 @@ mod tests {
             };
             let _hogs: Vec<Grant> = (0..50).map(hog).collect();
             assert!(budget.share().grant().try_reserve_spillable(budget.env.memory.limit(Pool::Query) / 8));
+        });
+    }
+
+    #[test]
+    fn fifty_attempts_of_one_client_leave_others_their_usual_batches_and_have_the_pool_when_alone() {
+        sim::run(0, async |world| {
+            let budget = budget(&world.start(1));
+            let (scheduler, limit) = (Scheduler::new(&budget.env), budget.env.memory.limit(Pool::Query));
+            let grant_of = |client: &str, bytes| {
+                let share = budget.share();
+                share.work_for(ClientKey::of(client), &scheduler);
+                let mut grant = share.grant();
+                grant.try_reserve_spillable(bytes).then_some(grant)
+            };
+            let fifty = || Vec::from_iter((0..50).filter_map(|_| grant_of("hog", limit / 40)));
+            assert!(fifty().len() >= 30);
+
+            for client in ["a", "b", "c", "hog"] {
+                let (class, now) = (Class::of(ClientKey::of(client), Duration::ZERO), Instant::now());
+                scheduler.run(&Job::for_query(class, now, now, 1), async {}).await;
+            }
+            let hogs = fifty();
+            assert!(hogs.len() == 12 && !budget.share().is_crowded_by(limit / 4));
+            assert!(grant_of("a", limit / 4).is_some() && grant_of("hog", LARGE_BYTES).is_some());
+            drop(hogs);
+            assert!(budget.large_bytes.lock().is_empty());
         });
     }
 

@@ -537,6 +537,21 @@ mod many_clients {
     }
 
     #[test]
+    fn one_application_beside_a_few_people_is_refused_nothing_below_the_capacity() {
+        sim::run(13, async |world| {
+            let cluster = loaded(&world).await;
+            let capacity = capacity(&cluster).await;
+            let (application, people) = tokio::join!(
+                biased;
+                offer_as(&cluster, capacity * 8 / 10, 2 * SECONDS, || "application".into()),
+                offer_as(&cluster, capacity / 10, 2 * SECONDS, any_of(&world, 8)),
+            );
+            assert_eq!([refusals(&application), refusals(&people)], [0, 0]);
+            assert!(p99(&application, |_| true) < SECOND && p99(&people, |it| !it.is_chain) < SECOND / 10);
+        });
+    }
+
+    #[test]
     fn a_flood_leaves_the_others_most_of_the_cores_if_they_need_them() {
         sim::run(9, async |world| {
             let cluster = loaded(&world).await;

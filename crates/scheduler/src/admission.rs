@@ -22,9 +22,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::floods::Floods;
 use crate::in_flight::InFlight;
+use crate::pacer::Pacer;
 use crate::tolerance::Tolerance;
 use crate::tuning::{
-    BACKLOG_DELAY_MAX, FLOOD_HARM_MAX, FORECAST_DELAY_MIN, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN,
+    BACKLOG_DELAY_MAX, BACKLOG_TIME_MAX, FORECAST_DELAY_MIN, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN,
     QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX, UNPARSED_REFUSALS_TIME,
     UPDATE_TURNS_PER_CORE, WAIT_MAX,
 };
@@ -43,7 +44,10 @@ pub struct Admission {
     update_turns: Semaphore,
     in_flight: InFlight,
     floods: Floods,
+    pacer: Pacer,
     tolerance: Tolerance,
+    /// Floods have their own, so that their surge and their refusals are no reason to be stricter with the others.
+    flood_tolerance: Tolerance,
     /// When a client was last told of overload, after its query had been looked at.
     refused_at: Mutex<Option<Instant>>,
     memory: Memory,
@@ -81,7 +85,9 @@ impl Admission {
             update_turns: Semaphore::new(env.cpu.cores() * UPDATE_TURNS_PER_CORE),
             in_flight: InFlight::default(),
             floods: Floods::default(),
+            pacer: Pacer::new(env),
             tolerance: Tolerance::new(),
+            flood_tolerance: Tolerance::new(),
             refused_at: Mutex::default(),
             memory: env.memory.clone(),
             random: env.random.clone(),
@@ -138,8 +144,12 @@ impl Admission {
 
     /// Gives the key under which the query is scheduled.
     fn count_arrival(&self, client: ClientKey) -> ClientKey {
-        self.tolerance.count_arrival();
-        self.floods.count(client)
+        let key = self.floods.count(client);
+        self.flood_tolerance.count_arrival();
+        if !key.is_flood() {
+            self.tolerance.count_arrival();
+        }
+        key
     }
 
     /// How long a query should wait before it asks to be admitted, if an outage has held it up already.
@@ -193,19 +203,31 @@ impl Admission {
     /// waits that this node's `scheduler` has seen.
     pub fn decide(&self, estimate: &Estimate, queue_delay: Duration, scheduler: &Scheduler) -> Result<()> {
         let class = estimate.main_class;
-        // Other clients pass a flood in our own queues, but not in the kernel's or on the connections. Until it has
-        // overloaded the node it is only the main client.
-        if class.client.is_flood()
-            && self.floods.sends_several_at_once(estimate.client, self.in_flight.has_any_of(class.client))
-            && scheduler.delay_beside_floods() > self.random.duration(FLOOD_HARM_MAX, 2 * FLOOD_HARM_MAX)
-            && self.floods.has_several_others()
-            && self.tolerance.blames_surge()
-        {
-            return Err(Error::Overloaded(
-                "this client sends far more queries than others, who are waiting".into(),
-            ));
+        if class.client.is_flood() && !self.bears(class, self.pacer.expected_wait()) {
+            return Err(flood_refusal());
         }
         self.admit(estimate, queue_delay.max(scheduler.total_delay(class) * estimate.waits))
+    }
+
+    /// Holds a flood's query while other clients wait for cores. It keeps the result while it runs.
+    pub async fn pace<'a>(
+        &'a self,
+        estimate: &Estimate,
+        scheduler: &Scheduler,
+        deadline: Instant,
+    ) -> Result<impl Sized + use<'a>> {
+        let key = estimate.main_class.client;
+        let overlaps = || self.in_flight.has_any_of(key) || self.pacer.holds_any();
+        let is_paced = key.is_flood()
+            && estimate.long_wait_max.is_none()
+            && self.floods.sends_several_at_once(estimate.client, overlaps())
+            && self.floods.has_several_others();
+        if !is_paced {
+            return Ok(None);
+        }
+        let time_max = BACKLOG_TIME_MAX.min((deadline - Instant::now()) / 2);
+        let running = Box::pin(timeout(time_max, self.pacer.wait(scheduler, &self.flood_tolerance))).await;
+        running.ok().flatten().map(Some).ok_or_else(flood_refusal)
     }
 
     /// Notes that a refusal is being sent, and that no lost shard is behind it.
@@ -213,16 +235,23 @@ impl Admission {
         *self.refused_at.lock() = Some(Instant::now());
     }
 
-    /// Fails if even a look-up of `client` would be refused, so that its query is not worth parsing. That takes a good part
-    /// of what answering a look-up does, and at three times the top rate would leave no cores for the answers.
-    pub fn check_door(&self, client: ClientKey, scheduler: &Scheduler) -> Result<()> {
+    /// Just after a refusal, fails if a query of `client` would be refused too, so that nothing more is spent on it. One that
+    /// has not been parsed has no `shape`, and is taken for a look-up.
+    pub fn check_door(
+        &self,
+        client: ClientKey,
+        shape: impl FnOnce() -> Option<u64>,
+        scheduler: &Scheduler,
+    ) -> Result<()> {
         if self.refused_at.lock().is_none_or(|at| at.elapsed() >= UNPARSED_REFUSALS_TIME) {
             return Ok(());
         }
-        let class = Class::of(self.floods.key_of(client), MORSEL / 2);
-        let look_up =
+        // Long queries are judged otherwise.
+        let cost = shape().map(|shape| self.usual_cost(shape)).filter(|&cost| cost < LONG_QUERY);
+        let class = Class::of(self.floods.key_of(client), cost.unwrap_or(MORSEL / 2));
+        let estimate =
             Estimate { client, first_class: class, main_class: class, long_wait_max: None, waits: 1 };
-        self.decide(&look_up, Duration::ZERO, scheduler).inspect_err(|_| _ = self.count_arrival(client))
+        self.decide(&estimate, Duration::ZERO, scheduler).inspect_err(|_| _ = self.count_arrival(client))
     }
 
     /// An update's query waits here if any other query would be refused, and keeps the result while it runs. Writers are
@@ -247,18 +276,21 @@ impl Admission {
             };
         }
         let wait = self.in_flight.expected_wait(class, measured);
+        if self.bears(class, wait) { Ok(()) } else { Err(refusal(wait)) }
+    }
+
+    /// Whether a query that would `wait` is let in. If not, it counts as refused.
+    fn bears(&self, class: Class, wait: Duration) -> bool {
+        let tolerance = if class.client.is_flood() { &self.flood_tolerance } else { &self.tolerance };
         // With a sharp limit, all queries would be refused for a while, and then all admitted until it was overshot again.
         let counted = self.random.duration(wait * 2 / 3, wait);
         // More queries would then only make each other spill.
         let is_memory_short = self.memory.used(Pool::Query) > self.memory.limit(Pool::Query) / 4 * 3;
-        if self.tolerance.bears(if is_memory_short { 2 * counted } else { counted }) {
-            return Ok(());
+        let is_borne = tolerance.bears(if is_memory_short { 2 * counted } else { counted });
+        if !is_borne {
+            tolerance.count_refusal();
         }
-        // A flood's refusals are no reason to be stricter with the others.
-        if !class.client.is_flood() {
-            self.tolerance.count_refusal();
-        }
-        Err(refusal(wait))
+        is_borne
     }
 
     /// Counts a query towards the forecasts until the result is dropped. Its wait for the commit log is left out, since
@@ -285,6 +317,10 @@ impl Admission {
         self.log_costs.insert(Some(shape), sample);
         self.log_costs.insert(None, moved(self.log_costs.peek(&None).unwrap_or(MORSEL.as_secs_f64().ln())));
     }
+}
+
+fn flood_refusal() -> Error {
+    Error::Overloaded("this client sends far more queries than others, who are waiting".into())
 }
 
 #[cfg(test)]
@@ -366,6 +402,48 @@ fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
     });
 }
 
+#[cfg(test)]
+async fn end_late_jobs(scheduler: &Scheduler, class: Class, arrived: Instant) {
+    for _ in 0..100 {
+        let job = crate::Job::for_query(class, arrived, arrived, 1);
+        job.add_wait(arrived.elapsed());
+        scheduler.run(&job, async {}).await;
+    }
+}
+
+#[test]
+fn a_floods_queries_are_held_while_others_wait_but_for_a_few_and_none_is_lost() {
+    use futures::future::join_all;
+
+    hexad_runtime::sim::run(0, async |world| {
+        let env = world.start(1);
+        // How many of a hundred queries are held, beside so many clients whose queries have just waited.
+        let held_beside = async |others: u32, wait: Duration| {
+            let (admission, scheduler, arrived) =
+                (Admission::new(&env), Scheduler::new(&env), Instant::now());
+            let deadline = arrived + 60 * WAIT_MAX;
+            let estimate =
+                |client: u32| admission.estimate(ClientKey::of(&client.to_string()), 0, 1, deadline);
+            sleep(wait).await;
+            for client in 1..=others {
+                end_late_jobs(&scheduler, estimate(client).first_class, Instant::now() - wait).await;
+            }
+            let _earlier = Vec::from_iter((0..50).map(|_| admission.count_in_flight(&estimate(0))));
+            let began = Instant::now();
+            let query = async |_| {
+                let _running = admission.pace(&estimate(0), &scheduler, deadline).await.unwrap();
+                let was_held = began.elapsed() > MORSEL;
+                sleep(10 * MORSEL).await;
+                u32::from(was_held)
+            };
+            join_all((0..100).map(query)).await.into_iter().sum::<u32>()
+        };
+        assert_eq!(held_beside(3, 20 * MORSEL).await, 100 - crate::tuning::FLOOD_TURNS_PER_CORE);
+        assert_eq!(held_beside(3, Duration::ZERO).await, 0);
+        assert_eq!(held_beside(1, 20 * MORSEL).await, 0, "one other may be a probe");
+    });
+}
+
 /// Two hundred look-ups end, one every two milliseconds. Gives the estimate for one more.
 #[cfg(test)]
 async fn drain_busy_level(admission: &Admission, client: ClientKey) -> Estimate {
@@ -388,18 +466,14 @@ fn neither_old_waits_nor_the_door_refuse_a_query_once_a_busy_level_has_drained()
         (0..200).for_each(|_| admission.tolerance.count_refusal());
         let estimate = drain_busy_level(&admission, client).await;
         let _rival = admission.count_in_flight(&estimate);
-        for _ in 0..100 {
-            let job = crate::Job::for_query(estimate.first_class, long_ago, long_ago, 1);
-            job.add_wait(3 * WAIT_MAX);
-            scheduler.run(&job, async {}).await;
-        }
+        end_late_jobs(&scheduler, estimate.first_class, long_ago).await;
         assert!(scheduler.total_delay(estimate.main_class) > WAIT_MAX * 3 / 2, "the door sees old waits");
         // The limit is drawn at random, so each is asked a hundred times.
         let let_in = || {
             admission.note_refusal();
             let count = |ask: &dyn Fn() -> Result<()>| (0..100).filter(|_| ask().is_ok()).count();
             [
-                count(&|| admission.check_door(client, &scheduler)),
+                count(&|| admission.check_door(client, || None, &scheduler)),
                 count(&|| admission.admit(&estimate, 3 * QUEUE_DELAY_MAX)),
                 count(&|| admission.admit(&estimate, 3 * WAIT_MAX)),
             ]
@@ -424,6 +498,22 @@ fn the_first_refusal_comes_between_one_second_of_work_and_one_and_a_half_if_quer
 }
 
 #[test]
+fn a_costly_shape_is_refused_at_the_door_while_look_ups_pass() {
+    hexad_runtime::sim::run(0, async |world| {
+        let (env, client, long_ago) = (world.start(1), ClientKey::of("any"), Instant::now());
+        sleep(3 * WAIT_MAX).await;
+        let (admission, scheduler) = (in_a_surge(&env).await, Scheduler::new(&env));
+        let costs = [MORSEL / 2, 100 * MORSEL, 2 * LONG_QUERY];
+        (0..).zip(costs).for_each(|(shape, cost)| admission.record(shape, cost));
+        end_late_jobs(&scheduler, Class::of(client, costs[1]), long_ago).await;
+        let passes = |shape| admission.check_door(client, || shape, &scheduler).is_ok();
+        assert!(passes(Some(1)), "only a full refusal looks for a lost shard");
+        admission.note_refusal();
+        assert_eq!([None, Some(0), Some(1), Some(2)].map(passes), [true, true, false, true]);
+    });
+}
+
+#[test]
 fn queries_are_refused_unparsed_just_after_a_refusal_and_only_if_their_clients_look_ups_wait() {
     hexad_runtime::sim::run(0, async |world| {
         let env = world.start(1);
@@ -433,7 +523,7 @@ fn queries_are_refused_unparsed_just_after_a_refusal_and_only_if_their_clients_l
         admission.record(0, MORSEL / 2);
         let estimate = admission.estimate(client, 0, 1, now);
         let _queue = Vec::from_iter((0..200).map(|_| admission.count_in_flight(&estimate)));
-        let is_turned_away = |client| admission.check_door(client, &scheduler).is_err();
+        let is_turned_away = |client| admission.check_door(client, || None, &scheduler).is_err();
         admission.note_refusal();
         assert!(!is_turned_away(client), "no look-up has waited");
 

@@ -1,9 +1,9 @@
 //! Tells a client that floods from the others, by how many queries each sends to this node.
 //!
 //! Only the entry node can, since only it sees the queries that it refuses. It passes its verdict on in the query's
-//! [`ClientKey`]. A flood gets whatever the others leave: it comes after them in every queue. Once it has overloaded the node
-//! it is refused as soon as they begin to wait, unless it waits for each answer. A client that has the cluster to itself
-//! is no flood, however much it sends.
+//! [`ClientKey`]. A flood gets whatever the others leave: it comes after them in every queue, and is
+//! [held back](crate::pacer) while they wait, unless it waits for each answer. A client that has the cluster to itself is no
+//! flood, however much it sends.
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;

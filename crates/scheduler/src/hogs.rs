@@ -12,7 +12,9 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::ClientKey;
-use crate::tuning::{FLOOD_TIMES_OTHERS, HOG_HALF_LIFE, HOG_OTHERS_MIN, HOG_PARTS, HOG_SERVICE_MIN};
+use crate::tuning::{
+    FLOOD_TIMES_OTHERS, HOG_CROWDING_MAX, HOG_HALF_LIFE, HOG_OTHERS_MIN, HOG_PARTS, HOG_SERVICE_MIN,
+};
 
 /// A client that has had one look-up is forgotten after a second or two.
 const SERVICE_REMEMBERED_MIN: Duration = Duration::from_micros(1);
@@ -43,7 +45,12 @@ impl Hogs {
         services.by_client.entry(client).or_default().cpu_time += cost;
     }
 
-    pub fn is_hog(&self, client: ClientKey) -> bool {
+    pub fn has_several_others(&self) -> bool {
+        self.0.lock().by_client.len() > HOG_OTHERS_MIN
+    }
+
+    /// A morsel takes `crowding` times its CPU time.
+    pub fn is_hog(&self, client: ClientKey, crowding: f64) -> bool {
         let Services { by_client, total, .. } = &mut *self.0.lock();
         let others = by_client.len().saturating_sub(1);
         let Some(Service { cpu_time, is_hog }) = by_client.get_mut(&client) else { return false };
@@ -53,7 +60,7 @@ impl Hogs {
             && match *is_hog {
                 true => own > *total / parts_to_end && own > usual(),
                 false => {
-                    own > HOG_SERVICE_MIN.max(*total / parts_to_begin)
+                    own > HOG_SERVICE_MIN.div_f64(crowding.min(HOG_CROWDING_MAX)).max(*total / parts_to_begin)
                         && own > usual().mul_f64(FLOOD_TIMES_OTHERS)
                 }
             };
@@ -88,7 +95,7 @@ fn a_hog_takes_far_more_than_several_others_and_is_one_until_it_gets_little() {
                 hogs.charge(key(client), Duration::from_millis(ms), now);
             }
         }
-        hogs.is_hog(key(0))
+        hogs.is_hog(key(0), 1.0)
     };
     assert!(!is_hog(100, &[]), "it is alone");
     assert!(!is_hog(40, &[15; 4]), "the others are like it");

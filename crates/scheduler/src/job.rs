@@ -174,6 +174,11 @@ impl Job {
         Class { client: self.client, level }
     }
 
+    /// Whose query it works on.
+    pub fn client(&self) -> ClientKey {
+        self.client
+    }
+
     /// Whether it belongs on the background threads.
     pub fn is_long(&self) -> bool {
         self.service_ns.load(Relaxed) >= self.long_after_ns.load(Relaxed)

@@ -8,6 +8,7 @@
 //! peers       the failure detector; its pings also bring back each peer's queueing delay
 //! in_flight   the queries that a node has admitted, and how long one more would take
 //! floods      tells a client that floods from the others
+//! pacer       holds a flood's queries at their entry node while the others wait
 //! hogs        tells a client that takes much of the CPU time from the others
 //! tolerance   how long a wait is borne: more for a passing backlog, less in an overload
 //! admission   refuses a query that would wait too long in those queues
@@ -27,6 +28,7 @@ mod hedge;
 mod hogs;
 mod in_flight;
 mod job;
+mod pacer;
 mod peers;
 mod queue;
 mod scheduler;

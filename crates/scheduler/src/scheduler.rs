@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::hogs::Hogs;
 use crate::queue::{Permit, RunQueue};
-use crate::tuning::{FORECAST_DELAY_MIN, HOG_REST_TIMES_MAX, LONG_QUERY, MORSEL};
+use crate::tuning::{FORECAST_DELAY_MIN, HOG_HARM_MAX, HOG_REST_TIMES_MAX, LONG_QUERY, MORSEL};
 use crate::waits::RecentWaits;
 use crate::{Class, Job};
 
@@ -140,18 +140,25 @@ impl Scheduler {
     }
 
     /// Whether `job` belongs on the background threads just now. A hog's short queries stay, unless one job takes what the
-    /// whole query was expected to. Each of their steps would wait there for all else that the machine does.
+    /// whole query was expected to, or the others are late. Each of their steps would wait there for all else
+    /// that the machine does.
     fn gives_way(&self, job: &Job) -> bool {
         let (class, service) = (job.class(), job.service());
-        let is_outrun = service >= MORSEL && Class::of(class.client, service).level >= class.level;
-        job.is_long() || ((is_outrun || !class.is_short()) && self.0.hogs.is_hog(class.client))
+        let is_outrun = service >= MORSEL
+            && (Class::of(class.client, service).level >= class.level
+                || self.delay_beside_floods() > HOG_HARM_MAX);
+        job.is_long()
+            || ((is_outrun || !class.is_short())
+                && self.0.hogs.is_hog(class.client, self.0.recent_waits.crowding()))
     }
 
     /// A low priority is not enough, since the kernel lets a thread finish its slice, and knows nothing of the messages that
     /// a hog's jobs send. So a hog leaves its core idle after a morsel of this `cost`, while others are waiting.
     async fn rest(&self, job: &Job, cost: Duration) {
-        let rest = self.delay_beside_floods().min(cost * HOG_REST_TIMES_MAX);
-        if rest >= MORSEL && self.0.hogs.is_hog(job.class().client) {
+        let rest = self
+            .delay_beside_floods()
+            .min((cost * HOG_REST_TIMES_MAX).mul_f64(self.0.recent_waits.crowding()));
+        if rest >= MORSEL && self.0.hogs.is_hog(job.class().client, self.0.recent_waits.crowding()) {
             tokio::time::sleep(rest).await;
         }
     }
@@ -211,6 +218,11 @@ impl Scheduler {
     /// As [`Scheduler::total_delay`], for the short queries of all clients together.
     pub fn short_query_delay(&self) -> Duration {
         self.0.recent_waits.of_short_queries()
+    }
+
+    /// Whether several clients have lately had work done here, beside any one.
+    pub fn has_several_others(&self) -> bool {
+        self.0.hogs.has_several_others()
     }
 
     /// As [`Scheduler::short_query_delay`], for the clients that do not flood.

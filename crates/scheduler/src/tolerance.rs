@@ -120,12 +120,10 @@ impl Tolerance {
         self.0.lock().refused += 1.0;
     }
 
-    /// Whether a surge has made a queue, and still lasts. If so, the present rate proves nothing.
+    /// Whether a surge has made a queue, and still lasts.
     pub fn blames_surge(&self) -> bool {
-        let state = &mut *self.0.lock();
-        let is_to_blame = state.has_surge_queued && state.is_surge();
-        state.window.is_calm &= !is_to_blame;
-        is_to_blame
+        let state = self.0.lock();
+        state.has_surge_queued && state.is_surge()
     }
 
     /// Notes that a query would `wait` for this long, and says whether it is let in.

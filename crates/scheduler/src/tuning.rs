@@ -61,11 +61,14 @@ pub const SHARE_HALF_LIFE: Duration = Duration::from_secs(1);
 pub const FLOOD_QUERIES_MIN: f64 = 12.0;
 pub const FLOOD_TIMES_OTHERS: f64 = 12.0;
 
-/// Floods begin to be refused once other clients' short queries wait this long on average, and all of them are at twice
-/// this. The slowest of those queries wait ten times as long as the average, and are allowed 100 ms.
-pub const FLOOD_HARM_MAX: Duration = Duration::from_millis(3);
+/// Floods are held back once other clients' short queries wait this long on average in our own queues. They then wait ten
+/// times as long in the kernel's, and the slowest four times as long again, which is near the 100 ms that they are allowed.
+pub const FLOOD_HARM_MAX: Duration = Duration::from_millis(2);
 
-/// While floods are refused that wait is forgotten at this pace, even if no other client asks.
+/// A flood that has not overloaded the node may run this many queries for each core, however long the others wait.
+pub const FLOOD_TURNS_PER_CORE: u32 = 4;
+
+/// While floods are held that wait is forgotten at this pace, even if no other client asks.
 pub const FLOOD_HARM_HALF_LIFE: Duration = Duration::from_millis(250);
 
 /// A client becomes a hog on a node with more than one part in the first of these of its CPU time, and stops being one
@@ -76,11 +79,18 @@ pub const HOG_PARTS: (u32, u32) = (3, 16);
 pub const HOG_SERVICE_MIN: Duration = Duration::from_millis(20);
 pub const HOG_OTHERS_MIN: usize = 3;
 
+/// A node that shares its cores gets less CPU time, and so asks less of a hog, but at most this many times less.
+pub const HOG_CROWDING_MAX: f64 = 4.0;
+
 /// Clients' CPU time is forgotten at this pace. The others wait for about as long before a hog is found.
 pub const HOG_HALF_LIFE: Duration = Duration::from_millis(250);
 
-/// After each morsel a hog rests for as long as others' short queries are waiting, up to this many times that morsel.
+/// After each morsel a hog rests for as long as others' short queries are waiting, up to this many times what such a morsel
+/// takes on this machine.
 pub const HOG_REST_TIMES_MAX: u32 = 8;
+
+/// While others' short queries wait this long, even a hog's short queries give way once a job has had a whole morsel.
+pub const HOG_HARM_MAX: Duration = Duration::from_millis(15);
 
 /// A rate is proven once a node has served it for this long without long waits. It is then forgotten at this pace.
 pub const CALM_WINDOW: Duration = Duration::from_secs(2);

@@ -114,12 +114,16 @@ impl RecentWaits {
         }
     }
 
+    /// How many times its CPU time a morsel has lately taken.
+    pub fn crowding(&self) -> f64 {
+        let (elapsed, cpu_time) = *self.morsels.lock();
+        elapsed.div_duration_f64(cpu_time.max(MORSEL)).max(1.0)
+    }
+
     /// How long a query that `arrived` then has really waited, if it has `waited` this long in our own queues.
     fn sample(&self, waited: Duration, arrived: Instant, now: Instant) -> Duration {
-        let (elapsed, cpu_time) = *self.morsels.lock();
-        let crowding = elapsed.div_duration_f64(cpu_time.max(MORSEL)).max(1.0);
         // A query cannot have waited for longer than it has existed, and no sample may keep a class out for long.
-        waited.mul_f64(crowding).min(now - arrived).min(2 * WAIT_MAX)
+        waited.mul_f64(self.crowding()).min(now - arrived).min(2 * WAIT_MAX)
     }
 
     /// As [`RecentWaits::record`], for a job that goes on. Many clients' costly jobs take turns, so none may end for long.

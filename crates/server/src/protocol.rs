@@ -40,7 +40,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
 
     match (parameters.take("query")?, parameters.take("update")?) {
         (Some(text), None) => {
-            server.node.check_door(&client.name)?;
+            server.node.check_door(&client.name, None)?;
             let job = job(Kind::Query, &text);
             let dataset = take_dataset(&mut parameters, "default-graph-uri", "named-graph-uri")?;
             let shared = server.clone();
@@ -48,6 +48,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                 shared.plans.parse(text, &shared.sparql_iri, dataset.clone(), reserve)
             })
             .await?;
+            server.node.check_door(&client.name, Some(&query.statement))?;
             let question = Question::new(server, job, query, Some(room), head, &mut parameters)?;
             let (response, _digest) = question.answer(server).await;
             Ok(response)

@@ -180,6 +180,7 @@ impl Context {
         ids_per_row: usize,
     ) -> Result<Self> {
         let state = worker.state(header.id)?;
+        state.share.work_for(job.client(), &worker.scheduler);
         Ok(Self {
             usage: Mutex::default(),
             router: Router::new(&header.routes),

@@ -199,9 +199,15 @@ impl Node {
         .unwrap_or_else(|_| Err(self.out_of_time("the query ran out of time")))
     }
 
-    /// Fails if a query of `client` would be refused whatever it is, so that it need not be parsed.
-    pub fn check_door(&self, client: &str) -> Result<()> {
-        self.queries.admission.check_door(ClientKey::of(client), &self.queries.scheduler)
+    /// Fails if the `query` of `client` would be refused anyway, or without one, if any would.
+    pub fn check_door(&self, client: &str, query: Option<&Statement>) -> Result<()> {
+        let program = match query {
+            Some(Statement::Parsed(_)) => return Ok(()),
+            Some(Statement::Lowered(program)) => Some(program),
+            None => None,
+        };
+        let shape = || program.map(|program| program.shape());
+        self.queries.admission.check_door(ClientKey::of(client), shape, &self.queries.scheduler)
     }
 
     async fn admit_and_run<S: AnswerSink>(
@@ -226,6 +232,10 @@ impl Node {
         let router = router.sparing(self.log().leader(), &known_layout.placement, self.env().cpu.cores());
         let (mut route, routed_at) = (router.choose(&known_layout.placement)?, Instant::now());
         let mut _permit = self.admit(request, &estimate, &router, &route, &known_layout, deadline).await?;
+        let _running = match admission.pace(&estimate, scheduler, deadline).await {
+            Ok(running) => running,
+            Err(refusal) => return Err(self.refuse(refusal, &router, &known_layout, deadline).await),
+        };
 
         let asked_at = Instant::now();
         let _under_way = UnderWay::count(&self.queries.under_way);
