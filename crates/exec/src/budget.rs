@@ -11,7 +11,7 @@
 //! can fill the pool by themselves. The attempt then fails as [`Error::Crowded`], and the next runs them one at a time.
 //!
 //! Fifty attempts that are not long can fill the pool too, and would leave everybody else with tiny batches. So beside
-//! other clients, one client's large grants have a mark of their own, all together.
+//! many other clients, one client's large grants have a mark of their own, all together.
 //!
 //! **Disk** is taken as it is written. A query whose spills are on course to pass the quota is refused as soon
 //! as that is plain, and not after minutes of work. Where its course is only a guess, it is refused early only
@@ -41,7 +41,7 @@ const SHORT_PERCENT: usize = 80;
 /// One attempt gets nothing that it would merely like once it holds this much of the pool. It is also the least
 /// that a lone attempt can have: the rest may be taken by its own request, the caches and the store's scans.
 const ATTEMPT_PERCENT: usize = 45;
-/// Beside other clients, one client's grants of over [`LARGE_BYTES`] grow no further once they hold this much of the pool.
+/// Beside a crowd, one client's grants of over [`LARGE_BYTES`] grow no further once they hold this much of the pool.
 /// With its smaller ones that should stay below [`CROWDED_PERCENT`].
 const CLIENT_PERCENT: usize = 30;
 const LARGE_BYTES: usize = 128 << 10;
@@ -260,7 +260,7 @@ impl Share {
         let large_bytes = self.budget.large_bytes.lock().get(client).copied().unwrap_or(0);
         large_bytes > self.held_bytes.load(Relaxed)
             && large_bytes + more_bytes > self.budget.env.memory.limit(Pool::Query) / 100 * CLIENT_PERCENT
-            && scheduler.has_several_others()
+            && scheduler.serves_crowd()
     }
 
     /// Whether a new task had better start with less than `more_bytes`, for the sake of its own attempt or of others.
@@ -545,7 +545,7 @@ mod tests {
             let fifty = || Vec::from_iter((0..50).filter_map(|_| grant_of("hog", limit / 40)));
             assert!(fifty().len() >= 30);
 
-            for client in ["a", "b", "c", "hog"] {
+            for client in ["a", "b", "c", "d", "e", "f", "g", "h", "hog"] {
                 let (class, now) = (Class::of(ClientKey::of(client), Duration::ZERO), Instant::now());
                 scheduler.run(&Job::for_query(class, now, now, 1), async {}).await;
             }

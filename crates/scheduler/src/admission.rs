@@ -25,9 +25,9 @@ use crate::in_flight::InFlight;
 use crate::pacer::Pacer;
 use crate::tolerance::Tolerance;
 use crate::tuning::{
-    BACKLOG_DELAY_MAX, BACKLOG_TIME_MAX, FORECAST_DELAY_MIN, LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN,
-    QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX, UNPARSED_REFUSALS_TIME,
-    UPDATE_TURNS_PER_CORE, WAIT_MAX,
+    BACKLOG_DELAY_MAX, BACKLOG_TIME_MAX, CROWD_MIN, FORECAST_DELAY_MIN, HOG_OTHERS_MIN, LEVEL_FACTOR,
+    LONG_QUERY, MORSEL, OUTAGE_MIN, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX,
+    UNPARSED_REFUSALS_TIME, UPDATE_TURNS_PER_CORE, WAIT_MAX,
 };
 use crate::{Class, ClientKey, Scheduler};
 
@@ -218,10 +218,12 @@ impl Admission {
     ) -> Result<impl Sized + use<'a>> {
         let key = estimate.main_class.client;
         let overlaps = || self.in_flight.has_any_of(key) || self.pacer.holds_any();
+        // A few others may be mere probes, for which the main client is not slowed until it has overloaded the node.
+        let others_min = || if self.flood_tolerance.blames_surge() { HOG_OTHERS_MIN } else { CROWD_MIN };
         let is_paced = key.is_flood()
             && estimate.long_wait_max.is_none()
             && self.floods.sends_several_at_once(estimate.client, overlaps())
-            && self.floods.has_several_others();
+            && self.floods.others() >= others_min();
         if !is_paced {
             return Ok(None);
         }
@@ -438,9 +440,9 @@ fn a_floods_queries_are_held_while_others_wait_but_for_a_few_and_none_is_lost() 
             };
             join_all((0..100).map(query)).await.into_iter().sum::<u32>()
         };
-        assert_eq!(held_beside(3, 20 * MORSEL).await, 100 - crate::tuning::FLOOD_TURNS_PER_CORE);
-        assert_eq!(held_beside(3, Duration::ZERO).await, 0);
-        assert_eq!(held_beside(1, 20 * MORSEL).await, 0, "one other may be a probe");
+        assert_eq!(held_beside(8, 20 * MORSEL).await, 100 - crate::tuning::FLOOD_TURNS_PER_CORE);
+        assert_eq!(held_beside(8, Duration::ZERO).await, 0);
+        assert_eq!(held_beside(7, 20 * MORSEL).await, 0, "they are no crowd");
     });
 }
 

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::ClientKey;
-use crate::tuning::{FLOOD_QUERIES_MIN, FLOOD_TIMES_OTHERS, HOG_OTHERS_MIN, SHARE_HALF_LIFE};
+use crate::tuning::{FLOOD_QUERIES_MIN, FLOOD_TIMES_OTHERS, SHARE_HALF_LIFE};
 
 /// A client that has sent one query is forgotten after three halvings.
 const COUNT_MIN: f64 = 0.2;
@@ -72,9 +72,9 @@ impl Floods {
         if is_flood { client.as_flood() } else { client }
     }
 
-    /// One other client may be a mere probe, for which nobody should be refused.
-    pub fn has_several_others(&self) -> bool {
-        self.0.lock().by_client.len() > HOG_OTHERS_MIN
+    /// How many clients have lately sent queries, beside any one.
+    pub fn others(&self) -> usize {
+        self.0.lock().by_client.len().saturating_sub(1)
     }
 
     /// Notes whether a query of `client` `overlaps` another of its own, and says whether any has lately.

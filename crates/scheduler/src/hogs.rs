@@ -45,8 +45,8 @@ impl Hogs {
         services.by_client.entry(client).or_default().cpu_time += cost;
     }
 
-    pub fn has_several_others(&self) -> bool {
-        self.0.lock().by_client.len() > HOG_OTHERS_MIN
+    pub fn others(&self) -> usize {
+        self.0.lock().by_client.len().saturating_sub(1)
     }
 
     /// A morsel takes `crowding` times its CPU time.

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::hogs::Hogs;
 use crate::queue::{Permit, RunQueue};
-use crate::tuning::{FORECAST_DELAY_MIN, HOG_HARM_MAX, HOG_REST_TIMES_MAX, LONG_QUERY, MORSEL};
+use crate::tuning::{CROWD_MIN, FORECAST_DELAY_MIN, HOG_HARM_MAX, HOG_REST_TIMES_MAX, LONG_QUERY, MORSEL};
 use crate::waits::RecentWaits;
 use crate::{Class, Job};
 
@@ -146,19 +146,23 @@ impl Scheduler {
         let (class, service) = (job.class(), job.service());
         let is_outrun = service >= MORSEL
             && (Class::of(class.client, service).level >= class.level
-                || self.delay_beside_floods() > HOG_HARM_MAX);
+                || (self.delay_beside_floods() > HOG_HARM_MAX && self.serves_crowd()));
         job.is_long()
             || ((is_outrun || !class.is_short())
-                && self.0.hogs.is_hog(class.client, self.0.recent_waits.crowding()))
+                && self.0.hogs.is_hog(class.client, self.crowding_for_hogs()))
+    }
+
+    /// Where nodes share their cores, hogs are found sooner and rest longer. That can cost them seconds, so it takes a crowd.
+    fn crowding_for_hogs(&self) -> f64 {
+        if self.serves_crowd() { self.0.recent_waits.crowding() } else { 1.0 }
     }
 
     /// A low priority is not enough, since the kernel lets a thread finish its slice, and knows nothing of the messages that
     /// a hog's jobs send. So a hog leaves its core idle after a morsel of this `cost`, while others are waiting.
     async fn rest(&self, job: &Job, cost: Duration) {
-        let rest = self
-            .delay_beside_floods()
-            .min((cost * HOG_REST_TIMES_MAX).mul_f64(self.0.recent_waits.crowding()));
-        if rest >= MORSEL && self.0.hogs.is_hog(job.class().client, self.0.recent_waits.crowding()) {
+        let rest =
+            self.delay_beside_floods().min((cost * HOG_REST_TIMES_MAX).mul_f64(self.crowding_for_hogs()));
+        if rest >= MORSEL && self.0.hogs.is_hog(job.class().client, self.crowding_for_hogs()) {
             tokio::time::sleep(rest).await;
         }
     }
@@ -220,9 +224,9 @@ impl Scheduler {
         self.0.recent_waits.of_short_queries()
     }
 
-    /// Whether several clients have lately had work done here, beside any one.
-    pub fn has_several_others(&self) -> bool {
-        self.0.hogs.has_several_others()
+    /// Whether many clients have lately had work done here. A few may be mere probes beside the main one.
+    pub fn serves_crowd(&self) -> bool {
+        self.0.hogs.others() >= CROWD_MIN
     }
 
     /// As [`Scheduler::short_query_delay`], for the clients that do not flood.
