@@ -23,13 +23,13 @@ use hexad_model::NodeId;
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Semaphore;
-use tokio::task::{JoinError, JoinHandle};
+use tokio::task::JoinError;
 use tracing::Span;
 
 use crate::repoll::Repoller;
 use crate::sim::Delays;
 use crate::stack;
-use crate::threads::{self, ThreadPool, Threads};
+use crate::threads::{self, Spawned, ThreadPool, Threads};
 
 /// Most blocking work waits for a disk, so this does not follow the number of cores.
 const BLOCKING_THREADS: usize = 16;
@@ -141,12 +141,12 @@ impl Tasks {
         Task(Some(self.spawn_boxed(future.map(erase).boxed())), PhantomData)
     }
 
-    fn spawn_boxed(&self, future: BoxFuture<'static, AnyOutput>) -> JoinHandle<Option<AnyOutput>> {
+    fn spawn_boxed(&self, future: BoxFuture<'static, AnyOutput>) -> Spawned<Option<AnyOutput>> {
         let future = while_node_runs(self.0.clone(), future);
         match &self.0.threads {
             Some(threads) => threads.spawn(self.1, future),
             #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
-            None => tokio::spawn(future),
+            None => Spawned::Tokio(tokio::spawn(future)),
         }
     }
 
@@ -297,16 +297,21 @@ impl Drop for Registration<'_> {
 /// A running task, which is aborted when this is dropped. Awaiting it gives its output, or resumes its
 /// panic. If the node is shut down first, it never completes.
 #[must_use = "a task is aborted when it is dropped; call `detach` to keep it running"]
-pub struct Task<T>(Option<JoinHandle<Option<AnyOutput>>>, PhantomData<fn() -> T>);
+pub struct Task<T>(Option<Spawned<Option<AnyOutput>>>, PhantomData<fn() -> T>);
 
 impl<T> Task<T> {
     /// Lets the task run until it ends or the node stops.
     pub fn detach(mut self) {
-        self.0 = None;
+        if let Some(Spawned::Queued(handle)) = self.0.take() {
+            handle.detach();
+        }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.0.as_ref().is_none_or(JoinHandle::is_finished)
+        self.0.as_ref().is_none_or(|handle| match handle {
+            Spawned::Tokio(handle) => handle.is_finished(),
+            Spawned::Queued(handle) => handle.is_finished(),
+        })
     }
 }
 
@@ -314,8 +319,11 @@ impl<T: 'static> Future for Task<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
-        let Some(handle) = &mut self.0 else { return Poll::Pending };
-        let outcome = ready!(Pin::new(handle).poll(context));
+        let outcome = match &mut self.0 {
+            None => return Poll::Pending,
+            Some(Spawned::Tokio(handle)) => ready!(Pin::new(handle).poll(context)),
+            Some(Spawned::Queued(handle)) => Ok(ready!(Pin::new(handle).poll(context)).flatten()),
+        };
         self.0 = None;
         match outcome.map_err(JoinError::try_into_panic) {
             Ok(Some(output)) => Poll::Ready(downcast(output)),
@@ -327,7 +335,8 @@ impl<T: 'static> Future for Task<T> {
 
 impl<T> Drop for Task<T> {
     fn drop(&mut self) {
-        if let Some(handle) = &self.0 {
+        // The other kind of handle aborts its task by itself.
+        if let Some(Spawned::Tokio(handle)) = &self.0 {
             handle.abort();
         }
     }

@@ -12,10 +12,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use async_task::FallibleTask;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
+use crate::run_queue::{self, RunQueue};
 use crate::stack;
 
 /// A thread that gives way gets about a ninth of another's share of a core. With much less, a lock that it holds
@@ -118,6 +120,7 @@ pub(crate) fn without_stalling_sockets<T>(call: impl FnOnce() -> T) -> T {
     if let Some(duty) = DUTY.take() {
         duty.hand_over();
     }
+    let call = || run_queue::while_blocked(call);
     let Some(_spare) = SPARE_THREADS.with(|spare| spare.get()?.clone().try_acquire_owned().ok()) else {
         return hand_tasks_over(call);
     };
@@ -195,8 +198,15 @@ pub(crate) fn cores(ordinary: &Handle) -> usize {
     (ordinary.metrics().num_workers() - 1).max(1)
 }
 
+/// A task's handle.
+pub(crate) enum Spawned<T> {
+    Tokio(JoinHandle<T>),
+    Queued(FallibleTask<T>),
+}
+
 pub(crate) struct Threads {
     ordinary: Handle,
+    run_queue: Arc<RunQueue>,
     /// `None` only while this is being dropped.
     control: Option<Runtime>,
     /// Started by its first task, since most nodes never have one. `None` if that failed.
@@ -212,6 +222,7 @@ impl Threads {
         let control_threads = cores(&ordinary).div_ceil(CORES_PER_CONTROL_THREAD);
         let control = socket_threads("hexad-control", control_threads, || IS_CONTROL_THREAD.set(true))?;
         Ok(Self {
+            run_queue: RunQueue::new(ordinary.clone()),
             ordinary,
             control: Some(control),
             background: OnceLock::new(),
@@ -223,21 +234,21 @@ impl Threads {
         cores(&self.ordinary)
     }
 
-    pub fn spawn<F>(&self, pool: ThreadPool, future: F) -> JoinHandle<F::Output>
+    pub fn spawn<F>(&self, pool: ThreadPool, future: F) -> Spawned<F::Output>
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         match (pool, &self.control) {
-            (ThreadPool::Control, Some(control)) => control.spawn(future),
+            (ThreadPool::Control, Some(control)) => Spawned::Tokio(control.spawn(future)),
             (ThreadPool::Background, _) if let Some(background) = self.background() => {
                 // The timers that it sets belong to the ordinary threads, where they fire on time.
                 let (ordinary, mut future) = (self.ordinary.clone(), Box::pin(future));
-                background.spawn(poll_fn(move |context| {
+                Spawned::Tokio(background.spawn(poll_fn(move |context| {
                     let _entered = ordinary.enter();
                     future.as_mut().poll(context)
-                }))
+                })))
             }
-            _ => self.ordinary.spawn(future),
+            _ => Spawned::Queued(self.run_queue.spawn(future)),
         }
     }
 

@@ -176,6 +176,7 @@ impl Scheduler {
     /// The half of [`Scheduler::checkpoint`] that never waits: whether it is time to [give way](Scheduler::give_way).
     pub fn uses_up_morsel(&self, rows: usize) -> bool {
         let Some(mut morsel) = CURRENT_MORSEL.get() else { return false };
+        hexad_runtime::share_waiting_tasks();
         morsel.simulated_cost += self.0.cpu.simulated_cost(rows);
         CURRENT_MORSEL.set(Some(morsel));
         morsel.is_used_up()

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use super::backlog::{Backlog, Held};
 use super::{TrafficClass, Writer};
+use crate::run_queue::is_only_ready_task;
 use crate::threads::is_control_thread;
 use crate::{Tasks, ThreadPool};
 
@@ -193,7 +194,7 @@ impl Outbox {
             self.is_draining.store(false, Relaxed);
             self.filled.notified().await;
             self.is_draining.store(true, Relaxed);
-            if self.traffic_class.is_for_queries() {
+            if self.traffic_class.is_for_queries() && !is_only_ready_task() {
                 // The thread's other tasks run first, and may add frames to the same write. An idle thread loses no time.
                 tokio::task::yield_now().await;
             }
