@@ -26,6 +26,7 @@ pub struct Program {
     pub text_bytes: usize,
     /// Whether it has a `text:query`, which an earlier format lacks.
     pub has_search: bool,
+    pub has_service: bool,
 }
 
 /// `FROM` and `FROM NAMED`, as constants. `None` means the store's own.

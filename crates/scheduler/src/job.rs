@@ -49,7 +49,7 @@ impl Class {
     }
 
     /// Whether its queries cost less than [`SHORT_QUERY`].
-    pub(crate) fn is_short(self) -> bool {
+    pub fn is_short(self) -> bool {
         self.level < level_of(SHORT_QUERY)
     }
 

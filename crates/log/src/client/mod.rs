@@ -3,6 +3,7 @@
 mod append;
 mod contact;
 mod detour;
+mod guess;
 mod history;
 mod layouts;
 pub(crate) mod outage;
@@ -23,6 +24,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::contact::Contact;
+pub use self::guess::Guess;
+use self::guess::Guesses;
 pub use self::history::learn_from_entries;
 use self::layouts::Layouts;
 pub(crate) use self::layouts::{LAYOUT_FILE, SavedLayout};
@@ -110,6 +113,7 @@ pub(crate) struct Shared {
     /// The latest leader that this node has heard of, and its term.
     leader: watch::Sender<Option<(NodeId, u64)>>,
     contact: Mutex<Contact>,
+    guesses: Mutex<Guesses>,
     reader: Reader,
     pub sharing: Sharing,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
@@ -146,6 +150,7 @@ impl Log {
             relays: Relays::default(),
             leader: watch::Sender::default(),
             contact: Mutex::new(Contact::new()),
+            guesses: Mutex::default(),
             reader: Reader::default(),
             sharing: Sharing::default(),
             durable: Mutex::default(),
@@ -178,7 +183,7 @@ impl Log {
     /// As [`Log::read_commit`], on the threads that run queries. It waits up to `slack` for other queries to share the
     /// cost of the messages.
     pub async fn read_commit_for_query(&self, slack: Duration) -> Result<ReadPoint> {
-        self.0.read_commit_in(Lane::Queries, slack).await
+        self.0.read_commit_for_query(slack).await
     }
 
     /// The latest stretch of snapshots that are sure to have the same quads with this `predicate`. It may be empty.
@@ -391,6 +396,7 @@ impl Shared {
 
     pub fn hear(&self, news: News) {
         self.expect(news.commit);
+        self.guesses.lock().hear(news);
         self.take_leader_if(news, |heard| heard.is_none_or(|(_, term)| term < news.term));
     }
 

@@ -13,12 +13,14 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use hexad_model::{Commit, Error, History, NodeId, Result};
+use hexad_runtime::ThreadPool;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -71,6 +73,8 @@ struct Waiting {
 pub(super) struct Reader {
     /// For each [`Lane`].
     waiting: [Waiting; 2],
+    /// Whether a [`LoneRound`] is under way.
+    has_lone_round: AtomicBool,
     /// The voters that confirmed the last round.
     usual: Mutex<Vec<NodeId>>,
     /// The voter that went between in the last round, if one had to.
@@ -108,6 +112,23 @@ impl Shared {
         self.read_commit_in(Lane::Control, Duration::ZERO).await
     }
 
+    pub(super) async fn read_commit_for_query(self: &Arc<Self>, slack: Duration) -> Result<ReadPoint> {
+        let has_company =
+            || self.reader.waiting[Lane::Queries as usize].next_round.lock().starts_at.is_some();
+        if !slack.is_zero() || has_company() || self.reader.has_lone_round.swap(true, Ordering::Relaxed) {
+            return self.read_commit_in(Lane::Queries, slack).await;
+        }
+        let (shared, mut lone) = (self.clone(), LoneRound { shared: self, unfinished: None });
+        let round = async move {
+            let point = round(&shared, Lane::Queries).await;
+            shared.reader.has_lone_round.store(false, Ordering::Relaxed);
+            point
+        };
+        let point = lone.unfinished.insert(Box::pin(round)).await;
+        lone.unfinished = None;
+        point
+    }
+
     pub(super) async fn read_commit_in(&self, lane: Lane, slack: Duration) -> Result<ReadPoint> {
         let ((reply, answer), starts_at) = (oneshot::channel(), Instant::now() + slack);
         {
@@ -122,6 +143,21 @@ impl Shared {
         match tokio::time::timeout(GIVE_UP_AFTER + Duration::from_secs(1), answer).await {
             Ok(Ok(point)) => point,
             _ => Err(Error::LogUnanswered(self.outage().unwrap_or_else(|| NO_LEADER.into()))),
+        }
+    }
+}
+
+/// A round in the task of its only caller. Its probes leave at once, before that task goes on to compute.
+struct LoneRound<'a> {
+    shared: &'a Shared,
+    unfinished: Option<BoxFuture<'static, Result<ReadPoint>>>,
+}
+
+/// It goes on without its caller, to find out what is wrong with the log.
+impl Drop for LoneRound<'_> {
+    fn drop(&mut self) {
+        if let Some(round) = self.unfinished.take() {
+            self.shared.env.tasks.in_pool(ThreadPool::Ordinary).spawn(round).detach();
         }
     }
 }
@@ -150,18 +186,7 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) {
                 callers.retain(|caller| !caller.is_closed());
                 if !callers.is_empty() {
                     rounds.push(async {
-                        let logs_lost = shared.logs_lost.load(Ordering::SeqCst);
                         let point = round(&shared, lane).await;
-                        if let Ok(point) = &point {
-                            shared.expect(point.commit);
-                            shared.is_folder_empty.store(false, Ordering::Relaxed);
-                            // A log that has been lost since may have been part of that quorum.
-                            if shared.logs_lost.load(Ordering::SeqCst) == logs_lost {
-                                shared.is_folder_new.store(false, Ordering::Relaxed);
-                                shared.has_met_quorum.store(true, Ordering::Relaxed);
-                            }
-                            shared.end_outage();
-                        }
                         callers.into_iter().for_each(|caller| drop(caller.send(point.clone())));
                     });
                 }
@@ -181,10 +206,22 @@ async fn ask(shared: &Shared, lane: Lane, voter: NodeId, probe: Probe) -> (NodeI
 }
 
 async fn round(shared: &Shared, lane: Lane) -> Result<ReadPoint> {
-    match lane {
+    let logs_lost = shared.logs_lost.load(Ordering::SeqCst);
+    let point = match lane {
         Lane::Control => own_round(shared, lane).await,
         Lane::Queries => sharing::join_round_or(shared, pin!(own_round(shared, lane))).await,
+    };
+    if let Ok(point) = &point {
+        shared.expect(point.commit);
+        shared.is_folder_empty.store(false, Ordering::Relaxed);
+        // A log that has been lost since may have been part of that quorum.
+        if shared.logs_lost.load(Ordering::SeqCst) == logs_lost {
+            shared.is_folder_new.store(false, Ordering::Relaxed);
+            shared.has_met_quorum.store(true, Ordering::Relaxed);
+        }
+        shared.end_outage();
     }
+    point
 }
 
 async fn own_round(shared: &Shared, mut lane: Lane) -> Result<ReadPoint> {

@@ -18,7 +18,7 @@ use hexad_model::{AnswerRows, Cause, Error, Layout, NodeId, Result};
 use hexad_plan::Program;
 use hexad_scheduler::tuning::{ATTEMPTS_AT_ONCE_MAX, TIMEOUT_MAX, TIMEOUT_MIN, TOLERATED_LOSS_PARTS};
 use hexad_scheduler::{Admission, Job};
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::routing::{Router, needs_disk};
@@ -38,6 +38,8 @@ pub(super) struct Query<'a> {
     pub program: &'a Program,
     pub job: Arc<Job>,
     pub stages_so_far: Option<Arc<StagesSoFar>>,
+    /// If the first snapshot is a [guess](super::ahead), this is set once that has proved right.
+    pub guess_confirmed: Option<&'a SetOnce<()>>,
 }
 
 /// The snapshot and the replicas of one attempt.
@@ -137,6 +139,9 @@ impl Query<'_> {
                 Some(renewed) = renewals.next() => Event::Renewed(renewed),
                 Some((number, stall)) = stalls.recv() => Event::Stalled { number, stall },
             };
+            if let Some(confirmed) = self.guess_confirmed {
+                confirmed.wait().await;
+            }
             let can_restart = streaming_attempt.get().is_none();
             match event {
                 Event::Ended { outcome: Ok(answer), .. } => return Ok(answer),
@@ -375,6 +380,7 @@ mod tests {
                     program,
                     job: Arc::new(new_job()),
                     stages_so_far: None,
+                    guess_confirmed: None,
                 };
                 let answer = Box::pin(query.attempts(router, first, || Ok(Export(&query.job, 0)))).await?;
                 Ok::<_, Error>((answer.sink.1, began.elapsed()))

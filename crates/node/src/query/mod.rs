@@ -2,19 +2,21 @@
 //!
 //! `routing` picks one replica of each shard, and the query is refused if the queues of those replicas are too long.
 //! Otherwise it gets a snapshot from the log, and runs as a job of the scheduler, in one or more `attempts`.
+//! On a node that is not busy the first of them starts `ahead` of the snapshot.
 
+mod ahead;
 mod attempts;
 mod routing;
 mod scope;
 
 use std::ops::RangeInclusive;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, select};
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use hexad_exec::{
     AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay, StagesSoFar,
 };
@@ -25,8 +27,10 @@ use hexad_runtime::Env;
 use hexad_scheduler::tuning::STEERING_MARGIN;
 use hexad_scheduler::{Admission, ClientKey, Estimate, Job, Peers, RetryBudget, Scheduler};
 use hexad_store::Snapshot;
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use self::ahead::beside;
 use self::attempts::{Plan, Query};
 use self::routing::{Route, Router};
 pub use self::scope::{ReadScope, SnapshotChoice};
@@ -142,15 +146,17 @@ impl Queries {
 struct CostReport<'a> {
     admission: &'a Admission,
     shape: u64,
-    job: &'a Job,
+    query: &'a Query<'a>,
     is_finished: bool,
 }
 
 impl Drop for CostReport<'_> {
     fn drop(&mut self) {
-        match self.is_finished {
-            true => self.admission.record(self.shape, self.job.service()),
-            false => self.admission.record_unfinished(self.shape, self.job.service()),
+        if self.query.guess_confirmed.is_none_or(SetOnce::initialized) {
+            match self.is_finished {
+                true => self.admission.record(self.shape, self.query.job.service()),
+                false => self.admission.record_unfinished(self.shape, self.query.job.service()),
+            }
         }
     }
 }
@@ -169,6 +175,12 @@ impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
     }
+}
+
+/// A replica that is slow to give constants is left to the attempt, which can go round it.
+async fn finish_soon(mut constants: Pin<&mut MaybeDone<impl Future<Output = ()>>>) {
+    let _ = timeout(STEERING_MARGIN, constants.as_mut()).await;
+    constants.set(MaybeDone::Done(()));
 }
 
 impl Node {
@@ -218,7 +230,7 @@ impl Node {
         deadline: Instant,
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
-        let Queries { scheduler, admission, retry_budget, .. } = &self.queries;
+        let Queries { scheduler, admission, .. } = &self.queries;
         let program = &crate::lowering::lower(&self.env().tasks, &request.query).await?;
         let (shape, known_layout) = (program.shape(), self.log().layout());
         let shards = known_layout.placement.shards().len();
@@ -228,8 +240,11 @@ impl Node {
             false => admission.estimate(client, shape, shards, deadline),
         };
         let (me, zone) = (self.env().node, &self.config().me.zone);
-        let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
-        let router = router.sparing(self.log().leader(), &known_layout.placement, self.env().cpu.cores());
+        let new_router = || {
+            let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
+            router.sparing(self.log().leader(), &known_layout.placement, self.env().cpu.cores())
+        };
+        let router = new_router();
         let (mut route, routed_at) = (router.choose(&known_layout.placement)?, Instant::now());
         let mut _permit = self.admit(request, &estimate, &router, &route, &known_layout, deadline).await?;
         let _running = match admission.pace(&estimate, scheduler, deadline).await {
@@ -239,7 +254,48 @@ impl Node {
 
         let asked_at = Instant::now();
         let _under_way = UnderWay::count(&self.queries.under_way);
-        let point = self.read_point_and_constants(confirmed, request, program, &estimate, deadline).await?;
+        let guess_confirmed = SetOnce::new();
+        let new_query = |guess_confirmed| {
+            let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
+            Query { node: self, request, program, job, stages_so_far: stages_so_far.clone(), guess_confirmed }
+        };
+        let mut point = pin!(maybe_done(async {
+            match confirmed {
+                Some(point) => self.chosen_point(request, point).await,
+                None => self.read_point(request).await,
+            }
+        }));
+        let mut constants = pin!(maybe_done(self.fetch_constants(program, &estimate, deadline)));
+        if confirmed.is_none()
+            && stages_so_far.is_none()
+            && ahead::leaves_no_trace(request, program)
+            && estimate.main_class.is_short()
+            && self.snapshot_slack().is_zero()
+            && let Some(guess) = self.log().guess(known_layout.version)
+        {
+            let is_right = async {
+                point.as_mut().await;
+                matches!(point.as_mut().output_mut(), Some(&mut Ok(point)) if self.log().judge(guess, point))
+            };
+            if guess.is_likely {
+                let work = async {
+                    finish_soon(constants.as_mut()).await;
+                    let (layout, replicas) = (known_layout.clone(), route.replicas.clone());
+                    let (query, first) =
+                        (new_query(Some(&guess_confirmed)), Plan { point: guess.point, layout, replicas });
+                    self.run_admitted(&query, shape, &estimate, new_router(), first, &new_sink).await
+                };
+                if let Some(outcome) = ahead::keep_if(is_right, &guess_confirmed, work).await {
+                    return outcome;
+                }
+            } else {
+                // It is judged all the same, to learn when guesses pay again.
+                beside(is_right, constants.as_mut()).await;
+            }
+        }
+        beside(point.as_mut(), constants.as_mut()).await;
+        let point = point.take_output().expect("it has completed")?;
+        finish_soon(constants).await;
         let held_up = request.held_up + asked_at.elapsed();
         let _turn = match request.is_part_of_update() {
             true => admission.wait_for_turn(held_up, deadline).await,
@@ -256,14 +312,24 @@ impl Node {
         if !Admission::backoff(held_up).is_zero() && !request.is_part_of_update() {
             _permit = self.admit(request, &estimate, &router, &route, &layout, deadline).await?;
         }
-        let _in_flight = admission.count_in_flight(&estimate);
-        retry_budget.deposit();
-
-        let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
-        let mut report = CostReport { admission, shape, job: &job, is_finished: false };
-        let query = Query { node: self, request, program, job: job.clone(), stages_so_far };
         let first = Plan { point, layout, replicas: route.replicas };
-        let answer = scheduler.run(&job, Box::pin(query.attempts(router, first, new_sink))).await;
+        self.run_admitted(&new_query(None), shape, &estimate, router, first, &new_sink).await
+    }
+
+    async fn run_admitted<S: AnswerSink>(
+        &self,
+        query: &Query<'_>,
+        shape: u64,
+        estimate: &Estimate,
+        router: Router<'_>,
+        first: Plan,
+        new_sink: impl Fn() -> Result<S>,
+    ) -> Result<Answer<S>> {
+        let Queries { scheduler, admission, retry_budget, .. } = &self.queries;
+        let _in_flight = admission.count_in_flight(estimate);
+        retry_budget.deposit();
+        let mut report = CostReport { admission, shape, query, is_finished: false };
+        let answer = scheduler.run(&query.job, Box::pin(query.attempts(router, first, new_sink))).await;
         report.is_finished = answer.is_ok();
         drop(report);
         answer
@@ -332,42 +398,15 @@ impl Node {
         (SNAPSHOT_SLACK * (rivals / RIVALS_PER_SLACK)).min(SNAPSHOT_SLACK_MAX)
     }
 
-    /// Confirms the snapshot, and meanwhile has the query's constants looked up.
-    async fn read_point_and_constants(
-        &self,
-        confirmed: Option<ReadPoint>,
-        request: &QueryRequest,
-        program: &Program,
-        estimate: &Estimate,
-        deadline: Instant,
-    ) -> Result<ReadPoint> {
-        let (began, layout) = (Instant::now(), self.log().layout());
+    /// Has the query's constants looked up, which needs no snapshot.
+    async fn fetch_constants(&self, program: &Program, estimate: &Estimate, deadline: Instant) {
+        let (layout, commit) = (self.log().layout(), self.log().known_commit());
         let replica_of = |shard: &Shard| {
             let replicas = self.peers().preferred_replicas(&layout.placement, shard, &self.config().me.zone);
             replicas.first().copied().filter(|&node| !self.peers().is_down(node))
         };
-        let constants = pin!(self.queries.engine.fetch_constants_ahead(
-            program,
-            &layout,
-            self.log().known_commit(),
-            Job::for_query(estimate.lightest_class(), began, deadline, 1).priority(),
-            replica_of,
-        ));
-        let point = async {
-            match confirmed {
-                Some(point) => self.chosen_point(request, point).await,
-                None => self.read_point(request).await,
-            }
-        };
-        match select(pin!(point), constants).await {
-            Either::Left((point, constants)) => {
-                // A replica that is much slower than the log is left to the attempt, which can go round it.
-                let point = point?;
-                let _ = timeout(STEERING_MARGIN, constants).await;
-                Ok(point)
-            }
-            Either::Right(((), point)) => point.await,
-        }
+        let priority = Job::for_query(estimate.lightest_class(), Instant::now(), deadline, 1).priority();
+        self.queries.engine.fetch_constants_ahead(program, &layout, commit, priority, replica_of).await;
     }
 
     async fn read_point(&self, request: &QueryRequest) -> Result<ReadPoint> {

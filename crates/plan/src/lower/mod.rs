@@ -66,6 +66,7 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         ranks: None,
         slicing: Slicing::Whole,
         has_search: false,
+        has_service: false,
     };
     let (Query::Select { dataset, pattern, base_iri }
     | Query::Ask { dataset, pattern, base_iri }
@@ -88,7 +89,7 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         Dataset { default: Some(numbers(&dataset.default)), named: dataset.named.as_deref().map(numbers) }
     });
     lowering.check_size()?;
-    let Lowering { constants, constant_numbers, names, has_search, .. } = lowering;
+    let Lowering { constants, constant_numbers, names, has_search, has_service, .. } = lowering;
     Ok(Program {
         select: Arc::new(select),
         constants,
@@ -98,6 +99,7 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         base_iri: base_iri.as_ref().map(|iri| iri.to_string()),
         text_bytes,
         has_search,
+        has_service,
     })
 }
 
@@ -117,6 +119,7 @@ struct Lowering {
     /// The strictest among the queries around the pattern that is being lowered.
     slicing: Slicing,
     has_search: bool,
+    has_service: bool,
 }
 
 /// How much of its solutions a query takes, which says how far they must be the same in every run.

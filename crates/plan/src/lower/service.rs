@@ -77,6 +77,7 @@ impl Lowering {
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent, takes_values };
         require_bound_inside(inner)?;
         let endpoint = self.name_slot(name);
+        self.has_service = true;
         let service = Service { endpoint, remote, leads: false, substituted_only, miscounted_by_join };
         let call = Plan::new(Kind::Service(Box::new(service)));
         // Bindings save the endpoint no work under a `LIMIT`, and could be too many for one request. Under a limit
