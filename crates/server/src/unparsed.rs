@@ -12,6 +12,7 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::{Buf, Bytes};
+use futures::TryFutureExt;
 use hexad_model::REFUSED_HEADER;
 use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
@@ -40,7 +41,8 @@ impl Exchanges {
     ) -> impl Future<Output = Result<Response<TrackedBody>, E>> + use<E, F> {
         *self.0.lock() = Phase::Answering;
         let exchanges = self.clone();
-        async move { Ok(response.await?.map(|body| TrackedBody { body, exchanges })) }
+        // An `async` block would hold `response` twice.
+        response.map_ok(|response| response.map(|body| TrackedBody { body, exchanges }))
     }
 
     pub fn watch<S>(&self, stream: S) -> Explaining<S> {

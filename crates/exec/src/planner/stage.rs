@@ -52,8 +52,9 @@ impl Planner<'_> {
             expected_bytes: fragment.rows * (fragment.vars.iter().count() * size_of::<Id>()) as f64,
             text_columns,
         };
+        // Boxed, or each level of the planner would keep room for it, and copy that.
         let Outcome { relation, tasks, was_direct, rows, hub_rows, senders, usage } =
-            self.dispatcher.run(&self.context, stage).await?;
+            Box::pin(self.dispatcher.run(&self.context, stage)).await?;
         self.absorb(usage)?;
         self.absorb_own_usage()?;
         self.trace_end(tasks, was_direct, rows)?;
