@@ -9,9 +9,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Wake, Waker};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use async_task::{FallibleTask, Runnable};
@@ -34,20 +37,25 @@ pub(crate) struct RunQueue {
     threads: Handle,
     thread_count: usize,
     state: Mutex<State>,
+    /// Whether any task is ready. Threads that compute look often, and must not contend for the lock.
+    has_ready: AtomicBool,
 }
 
 #[derive(Default)]
 struct State {
     /// Each with the time since when it waits. A task is here at most once.
     ready: VecDeque<(Runnable, Instant)>,
+    /// Those that are at work.
     runners: usize,
+    resting_runners: Vec<Waker>,
     /// Whether tokio has been given a further runner, which has yet to begin.
     is_runner_coming: bool,
 }
 
 impl RunQueue {
     pub fn new(threads: Handle) -> Arc<Self> {
-        Arc::new(Self { thread_count: threads.metrics().num_workers(), threads, state: Mutex::default() })
+        let thread_count = threads.metrics().num_workers();
+        Arc::new(Self { threads, thread_count, state: Mutex::default(), has_ready: false.into() })
     }
 
     /// Dropping the handle aborts the task. Awaiting it resumes the task's panic.
@@ -66,6 +74,7 @@ impl RunQueue {
         let current = CURRENT.try_with(|it| it.borrow().as_ref().map(Arc::as_ptr)).ok().flatten();
         let (now, mut state) = (Instant::now(), self.state.lock());
         state.ready.push_back((task, now));
+        self.has_ready.store(true, Relaxed);
         if IS_BLOCKED.get() {
             self.add_runner_elsewhere(state);
         } else if current != Some(Arc::as_ptr(self)) {
@@ -75,14 +84,21 @@ impl RunQueue {
 
     /// One of the pool's threads will run it itself, as soon as it is free. Any other wakes one of those.
     fn add_runner(self: &Arc<Self>, mut state: MutexGuard<'_, State>) -> bool {
-        let is_needed = !state.ready.is_empty() && !state.is_runner_coming;
-        state.is_runner_coming |= is_needed;
-        drop(state);
-        if is_needed {
-            let queue = self.clone();
-            self.threads.spawn(async move { queue.run() });
+        if state.ready.is_empty() || std::mem::replace(&mut state.is_runner_coming, true) {
+            return false;
         }
-        is_needed
+        let resting = state.resting_runners.pop();
+        drop(state);
+        if let Some(runner) = resting {
+            runner.wake();
+        } else {
+            let queue = self.clone();
+            self.threads.spawn(poll_fn(move |context| {
+                queue.run(context.waker());
+                Poll::<()>::Pending
+            }));
+        }
+        true
     }
 
     fn add_runner_elsewhere(self: &Arc<Self>, state: MutexGuard<'_, State>) {
@@ -99,23 +115,25 @@ impl RunQueue {
         }
     }
 
-    fn run(self: Arc<Self>) {
+    fn run(self: &Arc<Self>, runner: &Waker) {
         CURRENT.set(Some(self.clone()));
         let (began, mut state) = (Instant::now(), self.state.lock());
         (state.runners, state.is_runner_coming) = (state.runners + 1, false);
         while let Some((task, _)) =
             state.ready.pop_front_if(|_| has_budget_remaining() && began.elapsed() < RUN_TIME_MAX)
         {
+            self.has_ready.store(!state.ready.is_empty(), Relaxed);
             self.share_if_overdue(state);
             task.run();
             state = self.state.lock();
         }
         state.runners -= 1;
+        state.resting_runners.push(runner.clone());
         let has_more = !state.ready.is_empty();
         drop(state);
         CURRENT.set(None);
         if has_more {
-            let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&Waker::from(self)));
+            let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&Waker::from(self.clone())));
         }
     }
 }
@@ -127,18 +145,18 @@ impl Wake for RunQueue {
     }
 }
 
-fn with_current<T>(look: impl FnOnce(&Arc<RunQueue>, MutexGuard<'_, State>) -> T) -> Option<T> {
-    CURRENT.with_borrow(|queue| queue.as_ref().map(|queue| look(queue, queue.state.lock())))
+fn with_current<T>(look: impl FnOnce(&Arc<RunQueue>) -> T) -> Option<T> {
+    CURRENT.with_borrow(|queue| queue.as_ref().map(look))
 }
 
 /// Wakes another thread if tasks have waited long for this one. Work that computes calls it now and then.
 pub fn share_waiting_tasks() {
-    with_current(RunQueue::share_if_overdue);
+    with_current(|queue| queue.has_ready.load(Relaxed).then(|| queue.share_if_overdue(queue.state.lock())));
 }
 
 /// Whether the caller is an ordinary task, and no other is ready.
 pub(crate) fn is_only_ready_task() -> bool {
-    with_current(|_, state| state.ready.is_empty()).unwrap_or(false)
+    with_current(|queue| !queue.has_ready.load(Relaxed)).unwrap_or(false)
 }
 
 /// Runs `call`, which may block. Tasks that are ready, or that it wakes, do not wait for it.
@@ -150,7 +168,7 @@ pub(crate) fn while_blocked<T>(call: impl FnOnce() -> T) -> T {
         }
     }
     let _restore = Restore(IS_BLOCKED.replace(true));
-    with_current(RunQueue::add_runner_elsewhere);
+    with_current(|queue| queue.add_runner_elsewhere(queue.state.lock()));
     call()
 }
 
@@ -207,7 +225,7 @@ mod tests {
         in_task(1, async |tasks| {
             let restless = |context: &mut Context<'_>| {
                 context.waker().wake_by_ref();
-                std::task::Poll::<()>::Pending
+                Poll::<()>::Pending
             };
             let _restless = [(); 8].map(|()| tasks.spawn(std::future::poll_fn(restless)));
             tokio::time::sleep(Duration::from_millis(20)).await;
