@@ -136,5 +136,4 @@ and come 256 at a time. The first 300 queries of a cluster took about 50 message
 - A scan of a predicate, or from a hub, still has a task on every shard, since only the shards know that they have nothing.
 - The join order prices a hop as if it woke all shards.
 - A zone's first use of a rare predicate asks every shard, again after ten seconds.
-- The snapshot's round trip is not hidden, which is what four round trips would take.
 - Without weights, the busiest band has 1.6 to 1.9 times the mean CPU.

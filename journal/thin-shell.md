@@ -66,5 +66,4 @@ The engine made another 177, so the whole is 238, where the aim is 150. The repl
 
 - Each message still costs a send, a wait and a receive, so the six of a round are 18 system calls. Fifteen for a whole query needs queries that share rounds.
 - A plan's constants could be shared and not copied. A token is still confirmed with the log before its query can be refused, and is found by a search of all tokens.
-- Running ahead at a guessed commit, which would hide the round trip.
 - Shared rounds have run only in the log's simulation, and nothing here was measured at production's width.
