@@ -72,6 +72,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Browsing in the workbench](workbench-browsing.md)
 - [Access by graph](access-by-graph.md), and [JWTs](jwts.md)
 - [History](history.md): past snapshots, changes and reverts
+- [Commit numbers](commit-numbers.md): each cluster has its own
 - [Purge](purge.md): erasing deleted text while others write
 
 **How we know**

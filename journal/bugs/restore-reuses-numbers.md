@@ -14,7 +14,7 @@ Status: fixed
 | Also raise the floor | It would discard the past of a cluster that was emptied for the restore. |
 | **Number all commits anew** | Every earlier number gets a 410. The cluster's own past stays, by its tags and by the numbers in `hexad log`. |
 
-**What remains.** Before the restore, the new cluster's few snapshots have small numbers. A mirror that has taken one of those gets a 410 after the restore, and starts again. Numbering every new cluster from the clock would also cover unrelated clusters, but would give all users numbers of 16 digits.
+**What remains.** A mirror that has taken one of the new cluster's snapshots from before the restore gets a 410 after it, and starts again. Unrelated clusters [got numbers of their own later](../commit-numbers.md).
 A node that has not yet heard of the jump may answer a write with the old number, which then gets a 410. A cluster in format 13 has no history, and does not jump.
 
 **Test.** `no_kind_of_restore_gives_a_number_of_the_old_cluster_to_another_snapshot` in tests/tests/backup/files.rs.

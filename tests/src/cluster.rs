@@ -215,6 +215,12 @@ impl Cluster {
         self.update_request(id, text).send()
     }
 
+    /// The first node's newest commit as a position in the log, which is how loaders and statuses name it.
+    pub fn latest_position(&self) -> u64 {
+        let view = self.request(1, "GET", "/admin/cluster").send().ok().json();
+        view["nodes"][0]["report"]["status"]["commit"].as_u64().unwrap()
+    }
+
     /// A metric's value, summed over its labels.
     pub fn metric(&self, id: NodeId, name: &str) -> f64 {
         let page = self.request(id, "GET", "/metrics").send().ok().text();

@@ -346,7 +346,8 @@ fn a_proxys_page_is_not_taken_for_the_commit_of_a_load() {
 #[test]
 fn every_sending_of_a_small_load_names_a_commit_from_before_the_first() {
     let cluster = Cluster::start(1);
-    let commit = cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1 }").ok().commit();
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    let commit = cluster.latest_position();
     let (sender, dates) = std::sync::mpsc::channel();
     let mut writes = 0;
     let proxy = web_server(move |mut visit| {

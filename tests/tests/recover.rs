@@ -471,7 +471,8 @@ fn writes_after_an_entry_that_only_the_shards_still_hold_are_recovered() {
 fn a_write_whose_key_a_recovery_has_lost_is_not_applied_again_and_new_writes_go_on() {
     let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
     write(&cluster, 1, 0);
-    sync_stores(&cluster, cluster.update(1, "CLEAR ALL").ok().commit());
+    cluster.update(1, "CLEAR ALL").ok();
+    sync_stores(&cluster);
     let kept = write(&cluster, 1, 1);
     let nodes = cluster.status();
     wait_for_logs(&nodes, 1);
@@ -494,8 +495,9 @@ fn a_write_whose_key_a_recovery_has_lost_is_not_applied_again_and_new_writes_go_
     assert_eq!(writes(&cluster, 1), [1, 2, 3]);
 }
 
-/// Lets a cluster that hardly ever flushes do so for a while, so that its stores have synced `commit`, and no later write.
-fn sync_stores(cluster: &Cluster, commit: u64) {
+/// Lets a cluster that hardly ever flushes do so for a while, so that its stores have synced the writes so far, and no later one.
+fn sync_stores(cluster: &Cluster) {
+    let commit = cluster.latest_position();
     let restart = |flush_interval: &str| {
         cluster.down();
         cluster.up_with(&[&format!("--set=flush_interval={flush_interval}")]);
@@ -541,7 +543,8 @@ fn writes_and_a_load_after_the_lost_entries_of_a_split_and_a_load_are_recovered(
     let split = cluster.hexad(&["cluster", "split", "--endpoint", &cluster.status()[0].http, "0000-4096"]);
     assert!(split.status.success(), "{split:?}");
     load(&cluster, 1000..2000);
-    sync_stores(&cluster, write(&cluster, 1, 1));
+    write(&cluster, 1, 1);
+    sync_stores(&cluster);
     write(&cluster, 1, 2);
     load(&cluster, 2000..3000);
     let last = write(&cluster, 1, 3);
@@ -590,7 +593,8 @@ fn the_entries_of_logs_that_have_lost_their_raft_snapshots_are_recovered() {
 fn machines_whose_logs_each_lack_entries_recover_every_write_from_their_reports() {
     let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
     (0..2).for_each(|number| _ = write(&cluster, 1, number));
-    sync_stores(&cluster, write(&cluster, 1, 2));
+    write(&cluster, 1, 2);
+    sync_stores(&cluster);
     (3..10).for_each(|number| _ = write(&cluster, 1, number));
     let nodes = cluster.status();
     wait_for_logs(&nodes, 9);

@@ -162,7 +162,7 @@ fn loads_wait_neither_for_a_dead_loader_nor_small_ones_for_a_split() {
 fn a_restore_does_not_commit_after_a_write_that_inserted() {
     let cluster = Cluster::start(1);
     let restore_beside = |token, update: &str| {
-        let empty_at = cluster.query(1, "ASK { ?s ?p ?o }").commit();
+        let empty_at = cluster.latest_position();
         cluster.update(1, update).ok();
         let LoadOutcome::Done(load) = append(&cluster, &LoadRecord::Open { token }) else { panic!() };
         let take = |step| append(&cluster, &LoadRecord::Step(load, step));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Error, Format, Layout, Placement, Result};
+use hexad_model::{Commit, Error, Format, Layout, Placement, RandomId, Result, Timeline};
 use hexad_runtime::{MESSAGE_BYTES_MAX, Memory, Pool};
 
 use crate::state::FOUNDING_COMMIT;
@@ -26,6 +26,8 @@ pub struct LogConfig {
     pub founding: Placement,
     /// The format that it was founded in, likewise.
     pub founding_format: Format,
+    /// The numbers of its first commits follow from this.
+    pub cluster_id: RandomId,
     /// A commit that is known to have been made. The log is never begun again, or carried on, from before it.
     pub known_commit: Commit,
     /// Whether the folder was empty so recently that no quorum has yet told it how far the log has come. It may then
@@ -55,6 +57,7 @@ impl LogConfig {
         Self {
             founding,
             founding_format: Format::FIRST,
+            cluster_id: RandomId::default(),
             known_commit: 0,
             is_folder_new: false,
             is_folder_empty: false,
@@ -71,6 +74,7 @@ impl LogConfig {
     pub(crate) fn founding_layout(&self) -> Arc<Layout> {
         Arc::new(Layout {
             format: self.founding_format,
+            timeline: Timeline::founding(self.founding_format, self.cluster_id).into(),
             ..Layout::new(FOUNDING_COMMIT, self.founding.clone())
         })
     }

@@ -4,16 +4,18 @@
 //! and the log tags only what its newest layout keeps. So no tag is ever put on a snapshot that some store has lost.
 //!
 //! A recovery may drop commits, and the log then uses their positions again. A client must never see that, so it is
-//! given a [`CommitNumber`]. That equals the position until the first recovery, and jumps ahead at each.
+//! given a [`CommitNumber`]. Those begin at random, so that one cluster does not take another's for its own
+//! (`journal/commit-numbers.md`), and jump ahead at each recovery.
 //! A restore carries on from another cluster, whose clients know numbers too, so it gives all commits new ones.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Error, Format, Result};
+use crate::{Commit, Error, Format, RandomId, Result};
 
 pub const TAGS_MAX: usize = 1000;
 const TAG_BYTES_MAX: usize = 64;
@@ -23,6 +25,8 @@ pub const FLOOR_STEPS: u32 = 16;
 const MILESTONES_MAX: usize = 4 * FLOOR_STEPS as usize;
 /// A recovery skips at least this many numbers, in case the clocks are wrong.
 const SKIPPED_NUMBERS_MIN: u64 = 1_000_000;
+/// Where a cluster's own numbers may begin. A spreadsheet keeps 15 digits, and the time in microseconds has 16.
+const FIRST_NUMBERS: Range<CommitNumber> = 100_000_000_000_000..900_000_000_000_000;
 
 /// What clients call a commit. It never names two.
 pub type CommitNumber = u64;
@@ -83,16 +87,39 @@ struct Milestone {
     commit: Commit,
 }
 
-/// The first commit after a recovery, or the very first after a restore, and its number.
+/// A commit whose number does not follow from the one before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Jump {
     commit: Commit,
     number: CommitNumber,
+    /// Whether the number was drawn at random. Those that it skips were then never given out here.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_drawn: bool,
 }
 
 impl Timeline {
     /// The first format that keeps past snapshots.
     pub const SINCE: Format = Format::V14;
+
+    /// The first format in which each cluster has numbers of its own.
+    pub const OWN_NUMBERS_SINCE: Format = Format::V15;
+
+    /// That of a new cluster. Every node works it out for itself, so this is part of the format.
+    pub fn founding(format: Format, cluster_id: RandomId) -> Self {
+        let mut timeline = Self::default();
+        if format >= Self::OWN_NUMBERS_SINCE {
+            timeline.draw_numbers_from(1, cluster_id);
+        }
+        timeline
+    }
+
+    /// Gives the commits from this one on numbers of their own, unless they have left their positions already.
+    pub fn draw_numbers_from(&mut self, commit: Commit, RandomId(bits): RandomId) {
+        if self.jumps.is_empty() {
+            let offset = bits % u128::from(FIRST_NUMBERS.end - FIRST_NUMBERS.start);
+            self.jumps.push(Jump { commit, number: FIRST_NUMBERS.start + offset as u64, is_drawn: true });
+        }
+    }
 
     /// That of a cluster whose stores may have forgotten anything before `floor`.
     pub fn starting_at(floor: Commit) -> Self {
@@ -134,9 +161,12 @@ impl Timeline {
                 return commit.ok_or_else(|| Error::Invalid(format!("there is no tag called {tag}")));
             }
         };
-        if !(1..=self.number_of(latest)).contains(&number) {
+        let never_gave = |jump: &Jump| jump.is_drawn && (jump.commit..jump.number).contains(&number);
+        if !(1..=self.number_of(latest)).contains(&number) || self.jumps.first().is_some_and(never_gave) {
             let latest = self.number_of(latest);
-            return Err(Error::Invalid(format!("there is no commit {number}; the latest is {latest}")));
+            return Err(Error::Invalid(format!(
+                "there is no commit {number} in this cluster; the latest is {latest}"
+            )));
         }
         let jump = self.jumps.iter().rfind(|jump| jump.number <= number);
         let commit = jump.map_or(number, |jump| jump.commit + (number - jump.number));
@@ -239,7 +269,7 @@ impl Timeline {
         let newest_seen = self.jumps.last().map_or(newest_seen, |jump| jump.commit.max(newest_seen));
         let number = now_unix_us.max(self.number_of(newest_seen) + SKIPPED_NUMBERS_MIN);
         self.jumps.retain(|jump| jump.commit <= last_kept);
-        self.jumps.push(Jump { commit: last_kept + 1, number });
+        self.jumps.push(Jump { commit: last_kept + 1, number, is_drawn: false });
     }
 }
 
@@ -270,6 +300,19 @@ mod tests {
             ["v1", "3", "v2", "", "-1"].map(|it| find(&timeline, it, 12).unwrap_err()),
             [410, 410, 400, 400, 400]
         );
+    }
+
+    #[test]
+    fn a_new_cluster_has_numbers_that_follow_from_its_id_and_an_upgraded_one_keeps_its_earlier_ones() {
+        let mut new = Timeline::founding(Format::V15, RandomId(800_000_000_000_007));
+        assert_eq!([0, 1, 2].map(|it| new.number_of(it)), [0, 100_000_000_000_007, 100_000_000_000_008]);
+        new.recover(10, 12, 1 << 51, 0, |_| true);
+        let numbers = [2, 100_000_000_000_006_u64, 100_000_000_000_008, 100_000_000_000_017];
+        assert_eq!(numbers.map(|it| find(&new, it, 20)), [Err(400), Err(400), Ok(2), Err(410)]);
+
+        let mut old = Timeline::founding(Format::V14, RandomId(7));
+        old.draw_numbers_from(5, RandomId(0));
+        assert_eq!([4, 5, FIRST_NUMBERS.start].map(|it| find(&old, it, 20)), [Ok(4), Err(400), Ok(5)]);
     }
 
     #[test]

@@ -67,6 +67,7 @@ impl Node {
             replaces_lost_disk: config.replaces_lost_disk,
             has_replicas: true,
             founding_format: identity.founding.format,
+            cluster_id: identity.epoch.cluster_id,
             ..LogConfig::new(identity.founding.placement()?)
         };
         let retained_bytes = config.settings.log_retained_bytes;

@@ -131,6 +131,7 @@ impl Question {
             Some(point) => point,
             None => *self.confirmed.insert(server.node.read_commit(self.job.deadline).await?),
         };
+        server.node.learn_numbers(latest.layout_version).await?;
         self.request.held_up += asked_at.elapsed();
         let SnapshotChoice::Past(name) = &mut self.request.scope.snapshot else { return Ok(latest) };
         let point = server.node.past_point(name, latest).await?;

@@ -175,11 +175,7 @@ impl RequestKey {
         match state {
             KeyState::Unused { .. } => Ok(None),
             KeyState::Used { commit, fingerprint } if fingerprint & !ABSENT_BIT == self.fingerprint => {
-                Ok(Some(Written {
-                    commit: server.node.number_of(commit),
-                    was_graph_absent: fingerprint & ABSENT_BIT != 0,
-                    counts: None,
-                }))
+                Ok(Some(Written { commit, was_graph_absent: fingerprint & ABSENT_BIT != 0, counts: None }))
             }
             KeyState::Used { commit, .. } => Err(Error::KeyReused { commit: server.node.number_of(commit) }),
         }
@@ -193,9 +189,19 @@ pub async fn write_once(
     deadline: Instant,
     write: impl Future<Output = Result<Written, Problem>>,
 ) -> Result<Written, Problem> {
-    let write = async {
-        write.await.map(|written| Written { commit: server.node.number_of(written.commit), ..written })
-    };
+    let (written, node) = (unless_committed(server, key, deadline, write).await?, &server.node);
+    node.learn_numbers(node.log().layout_of_appends()).await.map_err(|error| {
+        Error::Timeout(format!("the write is committed, but its number is not known here: {error}"))
+    })?;
+    Ok(Written { commit: node.number_of(written.commit), ..written })
+}
+
+async fn unless_committed(
+    server: &Server,
+    key: Option<&RequestKey>,
+    deadline: Instant,
+    write: impl Future<Output = Result<Written, Problem>>,
+) -> Result<Written, Problem> {
     let Some(key) = key else { return write.await };
     if let Some(written) = key.earlier(server, key.state)? {
         return Ok(written);

@@ -103,7 +103,11 @@ fn add_node(page: &mut Page, server: &Server) {
     );
     page.gauge("hexad_voter", "1 if it votes on the commit log.", status.voter.into());
     page.gauge("hexad_leader", "1 if it leads the commit log.", status.leader.into());
-    page.gauge("hexad_commit", "The newest commit that it has heard of.", status.commit);
+    page.gauge(
+        "hexad_commit",
+        "The newest commit that it has heard of.",
+        server.node.number_of(status.commit),
+    );
     let tasks = server.node.tasks_running() as u64;
     page.gauge("hexad_tasks_running", "Pieces of any node's queries that run here.", tasks);
     page.gauge("hexad_spilled_bytes", "The size of queries' spill files.", server.node.spilled_bytes());
@@ -146,7 +150,9 @@ fn add_node(page: &mut Page, server: &Server) {
     each_replica("hexad_replica_lag_commits", "Not yet applied.", &|it| {
         status.commit.saturating_sub(it.applied)
     });
-    each_replica("hexad_replica_durable_commit", "The last commit that it has synced.", &|it| it.durable);
+    each_replica("hexad_replica_durable_commit", "The last commit that it has synced.", &|it| {
+        server.node.number_of(it.durable)
+    });
     each_replica("hexad_replica_disk_bytes", "The size of its files.", &|it| it.disk_bytes);
     let runs = server.node.replicas().longest_list() as u64;
     page.gauge(

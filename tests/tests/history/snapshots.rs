@@ -108,3 +108,17 @@ fn a_past_snapshot_is_read_with_the_rights_of_today() {
     assert_eq!(run(&cluster, &query).unwrap(), "o\r\n1\r\n");
     assert!(run(&cluster, &["tag", "create", "mine", "--token", token.trim()]).unwrap_err().contains("403"));
 }
+
+#[test]
+fn no_number_of_one_cluster_names_anything_in_another() {
+    let clusters = [(); 2].map(|()| Cluster::start(1));
+    let commits =
+        clusters.each_ref().map(|it| Vec::from_iter((0..30).map(|n| replace(it, &format!("v{n}")))));
+    for (cluster, foreign) in clusters.iter().zip(commits.iter().rev()) {
+        for commit in foreign {
+            let patch = cluster.request(1, "GET", &format!("/changes?after={commit}")).send();
+            let revert = cluster.request(1, "POST", &format!("/log/{commit}/revert")).send();
+            assert_eq!([patch.status, ask(cluster, commit).status, revert.status], [400; 3], "{commit}");
+        }
+    }
+}

@@ -72,7 +72,7 @@ fn the_long_terms_of_a_dump_that_does_not_read_stay_within_the_budget() {
     const CALLS: usize = 4;
     let (cluster, long) = (small_node(), "x".repeat(2_500_000));
     load(&cluster, &format!("<urn:s> <urn:p> '{long}' ."));
-    let (shard, at) = (ShardId::ALL, cluster.query(1, "ASK {}").commit());
+    let (shard, at) = (ShardId::ALL, cluster.latest_position());
     let call = postcard::to_stdvec(&QuadsAfter { shard, at, after: None }).unwrap();
     let page = cluster.request(1, "POST", QuadsAfter::PATH).bare_body(call).send().ok().body;
     let ids = vec![postcard::from_bytes::<Vec<Quad>>(&page).unwrap()[0].object];

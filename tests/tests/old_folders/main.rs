@@ -79,6 +79,7 @@ fn opens_whole_and_takes_writes(name: &str) {
     run(&old.cluster, &["cluster", "upgrade"]);
     wait_until("the cluster is in the newest format", || format_of(&old.cluster) == Format::NEWEST);
     old.check();
+    assert!(old.cluster.query(1, "ASK {}").commit() > 1 << 46, "its numbers are those of any other cluster");
 }
 
 #[test]

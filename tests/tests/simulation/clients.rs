@@ -50,7 +50,7 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
     let reverted = cluster.history.borrow().writes[number].reverted();
     let exchange = exchange(cluster, id, async move |node| {
         let key = Some(hexad_log::IdempotencyKey::new(number.to_string(), 0));
-        if let Some(commit) = reverted {
+        if let Some(commit) = reverted.map(|it| node.number_of(it)) {
             let (rights, deadline) = (GraphRights::all(), Instant::now() + TIMEOUT);
             return node
                 .revert(&RevertRequest { commit, key, rights, client: "writer".into(), deadline })
@@ -89,7 +89,7 @@ pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
 /// The commit that it has read.
 pub async fn read_at(cluster: &Cluster, text: &str, id: NodeId, snapshot: SnapshotChoice) -> Result<Commit> {
     let is_past = matches!(snapshot, SnapshotChoice::Past(_));
-    let request = QueryRequest {
+    let mut request = QueryRequest {
         id: 0,
         query: hexad_sparql::parse_query(text, Some(BASE)).expect("it parses").into(),
         union_default_graph: false,
@@ -103,6 +103,10 @@ pub async fn read_at(cluster: &Cluster, text: &str, id: NodeId, snapshot: Snapsh
         held_up: Duration::ZERO,
     };
     let exchange = exchange(cluster, id, async move |node| {
+        // The history has positions.
+        if let SnapshotChoice::Past(hexad_model::SnapshotName::Number(commit)) = &mut request.scope.snapshot {
+            *commit = node.number_of(*commit);
+        }
         node.query(request, || Ok(Rows(Vec::new()))).await.map(|answer| (answer.commit, answer.sink.0))
     })
     .await;

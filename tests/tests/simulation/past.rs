@@ -85,7 +85,8 @@ impl Historian<'_> {
             let at = random.choose(&self.seen.borrow()).filter(|_| random.chance(0.5)).map(|it| it.0);
             let tag = name.clone();
             let add = move |node: Arc<Node>| async move {
-                node.add_tag(tag, at.map(SnapshotName::Number).as_ref(), deadline).await
+                node.add_tag(tag, at.map(|it| SnapshotName::Number(node.number_of(it))).as_ref(), deadline)
+                    .await
             };
             if let Ok(commit) = cluster.on(cluster.any_id(), TIMEOUT, add).await {
                 self.tags.borrow_mut().insert(name, commit);
@@ -236,9 +237,10 @@ impl Historian<'_> {
         eventually(cluster, "become whole after the recovery", async || cluster.is_whole()).await?;
 
         let timeline = cluster.layout().expect("it is whole").timeline.clone();
-        match timeline.snapshot_of(&SnapshotName::Number(plan.commit + 1), Commit::from(u32::MAX)) {
+        let [dropped, newest] = [plan.commit + 1, newest].map(|it| plan.number_of(it));
+        match timeline.snapshot_of(&SnapshotName::Number(dropped), Commit::from(u32::MAX)) {
             Err(Error::Gone(_)) if timeline.number_of(plan.commit + 1) > newest => Ok(()),
-            other => Err(format!("the recovery uses the number {} again: {other:?}", plan.commit + 1)),
+            other => Err(format!("the recovery uses the number {dropped} again: {other:?}")),
         }
     }
 }
@@ -262,7 +264,7 @@ pub async fn keep_reverting(cluster: &Cluster, until: Instant) {
 async fn fetch_changes(node: &Node, after: Commit) -> Result<(Commit, Vec<(String, bool)>)> {
     let latest = node.read_commit(Instant::now() + TIMEOUT).await?;
     if after > 0 {
-        node.past_point(&SnapshotName::Number(after), latest).await?;
+        node.past_point(&SnapshotName::Number(node.number_of(after)), latest).await?;
     }
     let (through, graphs, mut rows) = (latest.commit, AllowedGraphs::ALL, Vec::new());
     let mut changes = Changes::open(node, [after, through, through], &graphs).await?;

@@ -4,6 +4,7 @@
 //! has gone astray, no later failure shows that nothing changed: from then on the only error is a timeout.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, NodeId, Result};
@@ -96,6 +97,7 @@ impl Delivery<'_> {
                 match reply {
                     Ok(AppendReply::Done(outcome, news)) => {
                         shared.hear_from(leader, news);
+                        shared.layout_of_appends.fetch_max(news.layout_version, Ordering::Relaxed);
                         return Ok(outcome);
                     }
                     Ok(AppendReply::Forgotten) if self.is_astray => return Err(unknown()),

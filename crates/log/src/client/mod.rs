@@ -79,6 +79,7 @@ pub(crate) struct Shared {
     pub read_delay: OnceLock<Box<dyn Fn() -> Duration + Send + Sync>>,
     pub limits: Limits,
     pub layouts: Layouts,
+    layout_of_appends: std::sync::atomic::AtomicU64,
     pub incarnations: Incarnations,
     pub voter: Mutex<Option<Handle>>,
     /// Why the voter could not open its log when it last tried.
@@ -124,6 +125,7 @@ impl Log {
     /// [`learn_from_entries`] must come first.
     pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
         let shared = Arc::new(Shared {
+            layout_of_appends: Default::default(),
             layouts: Layouts::open(&env, config.founding_layout()).await?,
             incarnations: Incarnations::open(&env).await?,
             limits: Limits::of(&env.memory),
@@ -281,6 +283,11 @@ impl Log {
 
     pub async fn layout_at_least(&self, version: Commit) -> Result<Arc<Layout>> {
         self.0.layouts.at_least(version).await
+    }
+
+    /// A layout of this version knows of every change up to any commit that an append through this node has returned.
+    pub fn layout_of_appends(&self) -> Commit {
+        self.0.layout_of_appends.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// Syncs the current layout, unless the disk already has `version` or a later one. This blocks.

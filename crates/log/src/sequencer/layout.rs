@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use hexad_model::{
     AccessPolicy, Band, Bands, Commit, Format, Hub, Id, NodeId, PREFIX_BYTES_MAX, PREFIXES_BYTES_MAX,
-    Placement, Prefixes, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Timeline, Token,
+    Placement, Prefixes, RandomId, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Timeline, Token,
 };
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
@@ -197,7 +197,13 @@ impl Sequencer {
         Ok(draft.committed())
     }
 
-    pub(super) fn upgrade(&mut self, format: Format, known_by: &[NodeId], draft: &mut Draft) -> Verdict {
+    pub(super) fn upgrade(
+        &mut self,
+        format: Format,
+        known_by: &[NodeId],
+        random: RandomId,
+        draft: &mut Draft,
+    ) -> Verdict {
         let layout = &self.state.layout;
         if format > Format::NEWEST {
             return refuse(format!("the leader of the commit log does not know format {format}"));
@@ -205,11 +211,15 @@ impl Sequencer {
         if let Some(member) = layout.placement.members().iter().find(|it| !known_by.contains(&it.id)) {
             return refuse(format!("node {} has joined meanwhile", member.id));
         }
-        let mut change = LayoutChange::new(layout, draft.commit).with_format(format);
+        let mut timeline = Timeline::clone(&layout.timeline);
         if layout.format < Timeline::SINCE && format >= Timeline::SINCE {
-            change = change.with_timeline(Arc::new(Timeline::starting_at(draft.commit)));
+            timeline = Timeline::starting_at(draft.commit);
         }
-        draft.effect.layout = Some(change);
+        if layout.format < Timeline::OWN_NUMBERS_SINCE && format >= Timeline::OWN_NUMBERS_SINCE {
+            timeline.draw_numbers_from(draft.commit, random);
+        }
+        let change = LayoutChange::new(layout, draft.commit).with_format(format);
+        draft.effect.layout = Some(change.with_timeline(Arc::new(timeline)));
         Ok(draft.committed())
     }
 }

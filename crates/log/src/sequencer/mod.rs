@@ -19,7 +19,7 @@ mod timeline;
 mod window;
 mod write;
 
-use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+use hexad_model::{Commit, Error, NodeId, RandomId, Result, ShardId};
 use raft::prelude::Entry;
 
 pub use self::admission::ClearRoom;
@@ -201,7 +201,9 @@ impl Sequencer {
             }
             Record::Purge(step) => self.purge(step, &mut draft),
             Record::Timeline(change) => self.change_timeline(change, &mut draft)?,
-            Record::Upgrade { format, known_by } => self.upgrade(*format, known_by, &mut draft),
+            Record::Upgrade { format, known_by } => {
+                self.upgrade(*format, known_by, RandomId(request.bits()), &mut draft)
+            }
             Record::SetBands(bands) => self.set_bands(bands, &mut draft),
             Record::SetPrefix { name, iri } => self.set_prefix(name, iri.as_deref(), &mut draft),
             Record::SetAccess(policy) => self.set_access(policy, &mut draft),

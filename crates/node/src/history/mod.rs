@@ -31,6 +31,15 @@ impl Node {
         self.log().layout().timeline.number_of(commit)
     }
 
+    /// Waits until [`Node::number_of`] is right for the commits that go with this version of the layout. An upgrade makes
+    /// the numbers jump, and another node may have given out a later one already.
+    pub async fn learn_numbers(&self, layout_version: Commit) -> Result<()> {
+        if self.log().layout().format < Timeline::OWN_NUMBERS_SINCE {
+            self.log().layout_at_least(layout_version).await?;
+        }
+        Ok(())
+    }
+
     /// The layout that goes with `latest`, if it keeps the past.
     pub async fn layout_with_history(&self, latest: ReadPoint) -> Result<Arc<Layout>> {
         let layout = self.log().layout_at_least(latest.layout_version).await?;

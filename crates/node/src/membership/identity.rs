@@ -5,7 +5,7 @@
 
 use hexad_model::{
     AccessPolicy, Commit, CopyCount, Epoch, Error, Format, Layout, Member, NodeId, Placement, RandomId,
-    Result,
+    Result, Timeline,
 };
 use hexad_runtime::Disk;
 use hexad_stored::{Found, Stored, Syntax, decode_record, format_12, is_default};
@@ -48,8 +48,9 @@ impl Founding {
     }
 
     /// The cluster's first layout. No node saves it, since it follows from this.
-    pub(crate) fn layout(&self) -> Result<Layout> {
-        Ok(Layout { format: self.format, ..Layout::new(FOUNDING_VERSION, self.placement()?) })
+    pub(crate) fn layout(&self, epoch: Epoch) -> Result<Layout> {
+        let timeline = Timeline::founding(self.format, epoch.cluster_id).into();
+        Ok(Layout { format: self.format, timeline, ..Layout::new(FOUNDING_VERSION, self.placement()?) })
     }
 }
 

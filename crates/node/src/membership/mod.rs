@@ -209,7 +209,8 @@ impl Bootstrap {
     /// The newest layout that this process has. `None` while the folder is empty.
     fn layout(&self) -> Option<Arc<Layout>> {
         let saved = || self.0.saved_layout.get()?.clone();
-        let founding = || Some(Arc::new(self.0.identity.get()?.founding.layout().ok()?));
+        let founding =
+            || self.0.identity.get().and_then(|it| it.founding.layout(it.epoch).ok()).map(Arc::new);
         self.0.log.get().map(Log::layout).or_else(saved).or_else(founding)
     }
 

@@ -100,7 +100,7 @@ impl Plan {
         // A folder stays stopped while its epoch is lower than one that it has met.
         epoch.number =
             reports.iter().filter_map(|it| Some(it.superseded_by?.number)).fold(epoch.number, u32::max);
-        let founding = reports[0].identity.founding.layout()?;
+        let founding = reports[0].identity.founding.layout(reports[0].identity.epoch)?;
         let (reports, mut doubts) = (by_node(reports)?, Vec::new());
         let histories = committed_histories(reports.values())?;
         let logs = reports.iter().filter_map(|(&node, report)| {

@@ -37,7 +37,7 @@ pub fn latest_epoch(disk: &Disk) -> Result<u32> {
     Ok(identity.epoch.number.max(begun).max(met))
 }
 
-/// The last write that the folder's log has taken since the recovery into epoch `number`, if any. This blocks.
+/// The number of the last write that the folder's log has taken since the recovery into epoch `number`, if any. This blocks.
 pub fn write_since(disk: &Disk, number: u32) -> Result<Option<Commit>> {
     let identity = Identity::read(disk)?.filter(|identity| identity.epoch.number == number);
     let Some(recovery) = identity.and_then(|identity| identity.recovery) else { return Ok(None) };
@@ -45,7 +45,9 @@ pub fn write_since(disk: &Disk, number: u32) -> Result<Option<Commit>> {
     if original_files(disk)?.is_some() {
         return Ok(None);
     }
-    Ok(LastWrite::read(disk)?.map(|write| write.commit).filter(|&commit| commit > recovery.commit))
+    let last = LastWrite::read(disk)?.map(|write| write.commit).filter(|&commit| commit > recovery.commit);
+    let layout = || hexad_log::saved_layout(disk).ok().flatten();
+    Ok(last.map(|commit| layout().map_or(commit, |it| it.timeline.number_of(commit))))
 }
 
 /// The rights that were taken away after the recovery, and that `step` gives back. This blocks.
