@@ -101,7 +101,6 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 
 **Beyond any fix**
 - [A part of a file replaces a graph if its writer cannot be seen](bugs/writer-that-cannot-be-seen.md)
-- [A limited token's revert blocks that of the rest of the commit](bugs/partial-revert-blocks-the-rest.md)
 - [A pipeline that keeps its socket full gets 504s for keyed writes](bugs/pipeline-that-fills-its-socket.md)
 - [A recovered voter answers without later writes for as long as nobody can tell it of them](bugs/recovered-voter-that-is-not-told.md)
 - [A write that is cut off every log and note that had it, exactly between two records, vanishes without an error](bugs/cuts-that-leave-no-trace.md)
@@ -236,6 +235,7 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [M6: `MOVE SILENT` without a source emptied its destination](bugs/m6-silent-move.md)
 - [M7: any web page could read a local cluster](bugs/m7-any-web-page-reads.md)
 - [M11: parts of a request were silently ignored](bugs/m11-ignored-requests.md)
+- [A limited token's revert blocked that of the rest of the commit](bugs/partial-revert-blocks-the-rest.md)
 - [The list of commits left some out for limited tokens](bugs/log-omits-commits-of-many-graphs.md), and [a revert gave them a false reason](bugs/revert-of-a-blind-write.md)
 - [W1: the workbench's CSV lost rows](bugs/w1-workbench-csv.md)
 - [W2: a double click applied an update twice](bugs/w2-double-click.md)

@@ -60,6 +60,9 @@ pub(crate) struct Effect {
     pub is_write: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub note: Option<CommitNote>,
+    /// The commit that it undoes, in some graphs or in all.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reverts: Option<Commit>,
     /// The term in which it stores the latest notes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub page_of_notes: Option<Id>,

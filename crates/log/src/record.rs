@@ -79,6 +79,8 @@ pub enum Record {
     Purge(PurgeStep),
     /// A write whose ids were all found at this commit or later. See [`Record::found_since`].
     FoundSince(Commit, Box<Record>),
+    /// As [`Record::Authored`], for a write that undoes this commit in some graphs or in all. See [`Record::reverting`].
+    Revert(Authorship, Commit, Box<Record>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -142,6 +144,14 @@ impl Record {
         if active >= hexad_model::Timeline::SINCE { Self::Authored(authorship, Box::new(self)) } else { self }
     }
 
+    /// This authored write with the commit that it undoes, if a cluster in the format `active` keeps that.
+    pub fn reverting(self, commit: Option<Commit>, active: Format) -> Self {
+        match (self, commit.filter(|_| active >= Format::V15)) {
+            (Self::Authored(authorship, record), Some(commit)) => Self::Revert(authorship, commit, record),
+            (record, _) => record,
+        }
+    }
+
     /// This write with its sender's word that it holds no id from before the erasure at `erased_at`, if there was one.
     pub fn found_since(self, erased_at: Commit) -> Self {
         if erased_at > 0 { Self::FoundSince(erased_at, Box::new(self)) } else { self }
@@ -156,7 +166,7 @@ impl Record {
     }
 
     fn without_author(&self) -> &Self {
-        if let Self::Authored(_, record) = self { record } else { self }
+        if let Self::Authored(_, record) | Self::Revert(.., record) = self { record } else { self }
     }
 
     /// The earliest format that has all that this record uses. It is refused until the cluster is in that one, since a
@@ -164,7 +174,7 @@ impl Record {
     fn since(&self) -> Format {
         // Rust 1.95 optimises the recursive form wrongly (journal/bugs/optimised-build-refuses-format-13.md).
         let layers = std::iter::successors(Some(self), |layer| match layer {
-            Self::Authored(_, inner) | Self::FoundSince(_, inner) => Some(inner),
+            Self::Authored(_, inner) | Self::Revert(.., inner) | Self::FoundSince(_, inner) => Some(inner),
             _ => None,
         });
         layers.map(Self::outermost_since).fold(Format::FIRST, Format::max)
@@ -175,6 +185,7 @@ impl Record {
         // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
         match self {
             Self::Purge(_) | Self::FoundSince(..) => Purge::SINCE,
+            Self::Revert(..) => Format::V15,
             Self::SetPrefix { .. } => Format::V14,
             Self::Timeline(_) | Self::ReadNotes | Self::Authored(..) => hexad_model::Timeline::SINCE,
             Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
@@ -227,7 +238,9 @@ impl Record {
         match self {
             Self::Write(write) | Self::BoundedWrite(write, _) | Self::LargeWrite(write, _) => write.key,
             Self::LookUpKey { key, .. } => Some(*key),
-            Self::Authored(_, record) | Self::FoundSince(_, record) => record.key(),
+            Self::Authored(_, record) | Self::Revert(.., record) | Self::FoundSince(_, record) => {
+                record.key()
+            }
             _ => None,
         }
     }
@@ -274,7 +287,9 @@ impl Record {
                 Self::SetBands(bands) => named::size_bytes(bands),
                 Self::SetPrefix { name, iri } => name.len() + iri.as_ref().map_or(0, String::len),
                 // The limits on a record's size do not depend on who sends it.
-                Self::Authored(_, record) | Self::FoundSince(_, record) => record.size_bytes() - FIXED_BYTES,
+                Self::Authored(_, record) | Self::Revert(.., record) | Self::FoundSince(_, record) => {
+                    record.size_bytes() - FIXED_BYTES
+                }
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
                 Self::Purge(_) => 0,
                 Self::Timeline(_) | Self::ReadNotes => 0,

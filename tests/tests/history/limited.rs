@@ -97,3 +97,47 @@ fn the_changes_bring_back_what_a_limited_revert_has_left_out() {
         [["<urn:hidden>"], ["<urn:open>"]]
     );
 }
+
+#[test]
+fn the_rest_of_a_commit_can_be_reverted_for_as_long_as_the_reverted_parts_stay_so() {
+    let mut cluster = start();
+    let admin = cluster.token.clone();
+    let [ann, bob] = ["ann", "bob"].map(|name| {
+        let graph = format!("urn:{name}");
+        token(&cluster, name, &["--read-graph", &graph, "--write-graph", &graph])
+    });
+    let fill = |cluster: &Cluster| insert(cluster, ["urn:ann", "urn:bob", "urn:rest"].map(String::from));
+    let graphs = |cluster: &Cluster| cluster.select(1, "SELECT ?g { GRAPH ?g { ?s ?p ?o } }").len();
+    let revert = |cluster: &mut Cluster, token: &Option<String>, commit: u64| {
+        cluster.token.clone_from(token);
+        let reply = cluster.request(1, "POST", &format!("/log/{commit}/revert")).send();
+        cluster.token.clone_from(&admin);
+        reply
+    };
+
+    fill(&cluster);
+    let dropped = update(&cluster, "DROP ALL");
+    revert(&mut cluster, &ann, dropped).ok();
+    // Her revert's note goes into a page.
+    (0..500).for_each(|it| _ = update(&cluster, &format!("INSERT DATA {{ <urn:other> <urn:p> {it} }}")));
+    revert(&mut cluster, &bob, dropped).ok();
+    assert_eq!((revert(&mut cluster, &ann, dropped).status, graphs(&cluster)), (409, 2));
+    revert(&mut cluster, &admin, dropped).ok();
+    assert_eq!((revert(&mut cluster, &admin, dropped).status, graphs(&cluster)), (409, 3));
+
+    let dropped = update(&cluster, "DROP ALL");
+    let hers = revert(&mut cluster, &ann, dropped).ok().commit();
+    revert(&mut cluster, &ann, hers).ok();
+    assert_eq!((revert(&mut cluster, &admin, dropped).status, graphs(&cluster)), (409, 0));
+
+    let filled = fill(&cluster);
+    revert(&mut cluster, &bob, filled).ok();
+    revert(&mut cluster, &admin, filled).ok();
+    assert_eq!(graphs(&cluster), 0);
+
+    // A write that does what a revert would is still somebody's later change.
+    fill(&cluster);
+    let dropped = update(&cluster, "DROP ALL");
+    insert(&cluster, ["urn:ann".into()]);
+    assert_eq!((revert(&mut cluster, &admin, dropped).status, graphs(&cluster)), (409, 1));
+}

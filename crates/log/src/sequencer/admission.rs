@@ -11,10 +11,10 @@ use std::collections::VecDeque;
 
 use hexad_model::{Commit, Error, GraphTarget, Result};
 
-use super::{Decision, Sequencer};
+use super::{Decision, Provenance, Sequencer};
 use crate::loads::{LoadRecord, LoadStep};
 use crate::record::Record;
-use crate::state::{CommitNote, Key};
+use crate::state::Key;
 
 /// How many clears a new leader lets in before the members have reported.
 const UNREPORTED_CLEARS_MAX: usize = 256;
@@ -97,7 +97,7 @@ impl Sequencer {
         &mut self,
         request: Key,
         record: &Record,
-        note: Option<CommitNote>,
+        provenance: Option<Provenance>,
         time_ms: u64,
         room: Option<ClearRoom>,
     ) -> Result<Decision> {
@@ -107,13 +107,13 @@ impl Sequencer {
             write.terms.iter().try_for_each(|term| term.parts().check_length())?;
         }
         if clears == 0 {
-            return self.decide(request, record, note, time_ms);
+            return self.decide(request, record, provenance, time_ms);
         }
         let copied_bytes = clears * (placement.shards().len() - 1) * size_of::<GraphTarget>();
         let advice = "clear or drop fewer graphs at a time";
         self.limits.check_commit(placement, record.size_bytes() + copied_bytes, advice)?;
         self.clears.check_room(clears, room)?;
-        let decision = self.decide(request, record, note, time_ms)?;
+        let decision = self.decide(request, record, provenance, time_ms)?;
         if let Decision::Propose(proposal, _) = &decision {
             self.clears.add(proposal.commit, clears);
         }

@@ -26,6 +26,7 @@ pub use self::admission::ClearRoom;
 use self::admission::RecentClears;
 use self::growth::Growth;
 use self::load::Heartbeats;
+pub(crate) use self::notes::Provenance;
 pub(crate) use self::recall::RECALLED_BYTES_MAX;
 use self::terms::RecentTerms;
 pub use self::window::PatternIndex;
@@ -34,7 +35,7 @@ use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::loads::LoadRecord;
 use crate::record::{KeyState, Outcome, Record, ShardEvent, Write};
-use crate::state::{CommitNote, Key, KeyUse, State, ZoneChange};
+use crate::state::{Key, KeyUse, State, ZoneChange};
 
 pub(crate) struct Sequencer {
     state: State,
@@ -166,7 +167,7 @@ impl Sequencer {
         &mut self,
         request: Key,
         record: &Record,
-        note: Option<CommitNote>,
+        provenance: Option<Provenance>,
         time_ms: u64,
     ) -> Result<Decision> {
         if let Some(refusal) = record.refusal_in(self.state.layout.format) {
@@ -174,7 +175,8 @@ impl Sequencer {
         }
         let mut draft = self.draft(time_ms);
         draft.effect.request = (!is_idempotent(record)).then_some(request);
-        (draft.effect.key, draft.effect.note) = (record.key(), note);
+        draft.effect.reverts = provenance.as_ref().and_then(|it| it.reverts);
+        (draft.effect.key, draft.effect.note) = (record.key(), provenance.map(|it| it.note));
         let verdict = match record {
             Record::Write(write) | Record::BoundedWrite(write, _) => {
                 if let Some(refusal) = self.refusal_of_key(write, time_ms)? {
@@ -196,7 +198,7 @@ impl Sequencer {
             Record::StartHubs { objects } => self.start_hubs(objects, &mut draft),
             Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
-            Record::Authored(..) | Record::FoundSince(..) | Record::ReadNotes => {
+            Record::Authored(..) | Record::Revert(..) | Record::FoundSince(..) | Record::ReadNotes => {
                 return Err(Error::Internal("this record has no entry of its own".into()));
             }
             Record::Purge(step) => self.purge(step, &mut draft),

@@ -11,18 +11,28 @@ use crate::record::{Authorship, Outcome, Record, Write};
 /// A JWT's subject can be as long as its provider likes.
 const AUTHOR_BYTES_MAX: usize = 256;
 
-impl CommitNote {
+/// What a record's sender says of it.
+pub(crate) struct Provenance {
+    pub(super) note: CommitNote,
+    pub(super) reverts: Option<Commit>,
+}
+
+impl Provenance {
     /// `None` unless it has an author. The sequencer adds the graphs that it sees.
-    pub(crate) fn for_record(record: &Record, now: SystemTime) -> Option<Self> {
-        let Record::Authored(Authorship { name, loaded_graphs }, _) = record else { return None };
-        let mut note = Self {
+    pub fn of(record: &Record, now: SystemTime) -> Option<Self> {
+        let (Authorship { name, loaded_graphs }, reverts) = match record {
+            Record::Authored(authorship, _) => (authorship, None),
+            Record::Revert(authorship, commit, _) => (authorship, Some(*commit)),
+            _ => return None,
+        };
+        let mut note = CommitNote {
             unix_ms: now.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64),
             author: name[..name.floor_char_boundary(AUTHOR_BYTES_MAX)].to_owned(),
             graphs: Vec::new(),
             has_more_graphs: loaded_graphs.is_none(),
         };
         note.add_graphs(loaded_graphs.iter().flatten().copied().map(GraphTarget::One));
-        Some(note)
+        Some(Self { note, reverts })
     }
 }
 

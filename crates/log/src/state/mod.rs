@@ -113,6 +113,7 @@ impl State {
         }
         if let Some(note) = &effect.note {
             self.notes.add(commit, note.clone());
+            self.notes.reverts.extend(effect.reverts.map(|reverted| (commit, reverted)));
         }
         if let Some(page) = effect.page_of_notes {
             self.notes.add_page(commit, page);

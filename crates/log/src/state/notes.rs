@@ -56,6 +56,9 @@ pub struct Notes {
     /// Some of the pages, each with the commit that stored it. The last is the newest of all.
     pages: Vec<(Commit, Id)>,
     page_count: u64,
+    /// The reverts among the latest, each with the commit that it undid.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reverts: Vec<(Commit, Commit)>,
 }
 
 impl Notes {
@@ -97,6 +100,7 @@ impl Notes {
 
     pub(crate) fn add_page(&mut self, commit: Commit, page: Id) {
         (self.latest, self.latest_bytes, self.page_count) = (Vec::new(), 0, self.page_count + 1);
+        self.reverts.clear();
         self.pages.truncate(self.pages.len().saturating_sub(self.page_count.trailing_zeros() as usize));
         self.pages.push((commit, page));
     }

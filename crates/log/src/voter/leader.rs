@@ -16,9 +16,8 @@ use super::messages::{Append, AppendReply, DiskHealth};
 use super::room::{RoomLedger, RoomVerdict};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
-use crate::CommitNote;
 use crate::record::{Outcome, Record};
-use crate::sequencer::{Decision, Filed, Proposal, RECALLED_BYTES_MAX, Sequencer, is_idempotent};
+use crate::sequencer::{Decision, Filed, Proposal, Provenance, RECALLED_BYTES_MAX, Sequencer, is_idempotent};
 use crate::state::{majority, voters_of};
 use crate::storage::raft_id;
 
@@ -274,16 +273,18 @@ impl Voter {
 
         let leader = self.leader.as_mut().expect("it can propose");
         let room = self.shared.clear_room.lock().filter(|(of_term, _)| of_term == term).map(|(_, room)| room);
-        let note = CommitNote::for_record(authored, self.shared.env.clock.now());
-        Ok(match leader.sequencer.decide_if_it_fits(*request, record, note, leader.time_ms(), room)? {
-            Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
-            Decision::Propose(proposal, outcome) => {
-                let commit = proposal.commit;
-                let page = leader.sequencer.store_full_page(leader.time_ms());
-                [proposal].into_iter().chain(page).for_each(|proposal| self.propose(proposal));
-                after(commit, outcome)
-            }
-        })
+        let provenance = Provenance::of(authored, self.shared.env.clock.now());
+        Ok(
+            match leader.sequencer.decide_if_it_fits(*request, record, provenance, leader.time_ms(), room)? {
+                Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
+                Decision::Propose(proposal, outcome) => {
+                    let commit = proposal.commit;
+                    let page = leader.sequencer.store_full_page(leader.time_ms());
+                    [proposal].into_iter().chain(page).for_each(|proposal| self.propose(proposal));
+                    after(commit, outcome)
+                }
+            },
+        )
     }
 
     /// Why this leader cannot now change to the voters of `placement`. If it is not among them, it hands over.

@@ -12,7 +12,7 @@ use hexad_store::{Cache, graphs_in};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::Node;
+use crate::{Node, WriteRequest};
 
 const ASKED_AT_ONCE: usize = 32;
 const ANSWER_TIME: Duration = Duration::from_millis(200);
@@ -58,12 +58,13 @@ fn united(graphs: Option<BTreeSet<Id>>, more: Option<impl IntoIterator<Item = Id
 }
 
 impl Node {
-    pub(crate) fn with_author(
-        &self,
-        record: Record,
-        author: Option<String>,
-        loaded_graphs: Option<Vec<Id>>,
-    ) -> Record {
+    /// The record of `request`, with what that says of its origin.
+    pub(crate) fn write_by(&self, record: Record, request: &WriteRequest, graphs: Option<Vec<Id>>) -> Record {
+        self.with_author(record, request.author.clone(), graphs)
+            .reverting(request.reverts, self.env().net.format().get())
+    }
+
+    fn with_author(&self, record: Record, author: Option<String>, loaded_graphs: Option<Vec<Id>>) -> Record {
         match author {
             Some(name) => record.by(Authorship { name, loaded_graphs }, self.env().net.format().get()),
             None => record,

@@ -99,15 +99,39 @@ impl Node {
             }
             end = notes.latest().first().map_or(end, |(first, _)| end.min(*first));
             let Some((_, page)) = notes.page_towards(end) else { return Ok(LogPage { commits, next: None }) };
-            let mut found = Err(Error::Internal("a page of the list of commits has no term".into()));
-            let decode = |_, term: TermRef<'_>| {
-                found = Notes::of_page(term);
-                true
-            };
-            self.visit_terms(vec![page], through, decode).await?;
-            notes = found?;
+            notes = self.read_page(page, through, Notes::of_page).await?;
         }
         Ok(LogPage { commits, next: Some(end) })
+    }
+
+    /// Whether `later` is a revert of `commit`, and not just a write that has done the same.
+    pub(super) async fn is_revert_of(
+        &self,
+        later: Commit,
+        commit: Commit,
+        deadline: Instant,
+    ) -> Result<bool> {
+        let (through, mut notes) = self.latest_notes(later, deadline).await?;
+        while let Some((_, page)) = notes.page_towards(later + 1).filter(|(stored_at, _)| *stored_at > later)
+        {
+            notes = self.read_page(page, through, Notes::of_page).await?;
+        }
+        Ok(notes.reverts.contains(&(later, commit)))
+    }
+
+    pub(super) async fn read_page<T>(
+        &self,
+        page: Id,
+        at_least: Commit,
+        decode: fn(TermRef<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let mut found = Err(Error::Internal("a page of the list of commits has no term".into()));
+        let keep = |_, term: TermRef<'_>| {
+            found = decode(term);
+            true
+        };
+        self.visit_terms(vec![page], at_least, keep).await?;
+        found
     }
 
     /// With the commit that they are of. A leader that has been deposed has older ones.

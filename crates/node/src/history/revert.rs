@@ -3,6 +3,8 @@
 //! The shards say whether a commit up to the latest has changed those quads again. For the commits after that, the quads
 //! count as read, so the log refuses the write if one has. Of a revert that is too large for a record, all quads with
 //! the same predicates and graphs count as read.
+//!
+//! A limited token reverts only the graphs that it can read. A later revert passes over those, as long as they stay so.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,6 +31,26 @@ pub struct RevertRequest {
     pub rights: GraphRights,
     pub client: String,
     pub deadline: Instant,
+}
+
+/// The part of a commit that earlier reverts have undone.
+#[derive(Default)]
+struct Undone {
+    by: BTreeSet<Commit>,
+    /// These two end one past [`PATTERNS_MAX`].
+    quads: Vec<Quad>,
+    kinds: BTreeSet<(Id, Id)>,
+}
+
+impl Undone {
+    /// It counts as read too.
+    fn added_to(self, mut patterns: Vec<ReadPattern>) -> Vec<ReadPattern> {
+        match self.quads.len() <= PATTERNS_MAX {
+            true => patterns.extend(self.quads.iter().map(exact_pattern)),
+            false => patterns.extend(wide_patterns(self.kinds)),
+        }
+        patterns
+    }
 }
 
 impl Node {
@@ -60,9 +82,11 @@ impl Node {
         }
 
         let mut changes = Changes::open(self, [commit - 1, commit, latest.commit], &rights.read).await?;
+        let mut undone = Undone::default();
         let (mut part, mut memory) = (Part::default(), self.env().memory.empty(Pool::Query));
         let (mut spooled, mut kinds) = (None::<(Spool, Step)>, BTreeSet::new());
-        while let Some(batch) = changes.next().await? {
+        while let Some(mut batch) = changes.next().await? {
+            self.pass_over_undone(&mut batch, commit, &mut undone, deadline).await?;
             self.check_may_undo(&batch, request, latest.commit).await?;
             let quads = part.deletes.len() + part.inserts.len() + batch.len();
             if spooled.is_none()
@@ -85,6 +109,20 @@ impl Node {
             }
         }
         drop(changes);
+        // A change names only one of the later commits that have touched its quad.
+        for &earlier in &undone.by {
+            let mut changes =
+                Changes::open(self, [earlier - 1, earlier, latest.commit], &rights.read).await?;
+            while let Some(batch) = changes.next().await? {
+                self.check_not_overwritten(&batch, number)?;
+            }
+        }
+        if let Some(&last) = undone.by.last().filter(|_| kinds.is_empty()) {
+            return Err(Error::Conflict(format!(
+                "commit {} has reverted commit {number} already; nothing was changed",
+                self.number_of(last)
+            )));
+        }
         if kinds.is_empty() {
             // The same whether or not it has changed a hidden graph.
             let scope = match rights.read.is_all() {
@@ -96,10 +134,11 @@ impl Node {
             return Err(Error::Invalid(format!("commit {number} has changed no triple{scope}")));
         }
 
-        let write = |patterns| WriteRequest {
+        let write = |patterns: Vec<_>| WriteRequest {
             key,
             author: Some(client.clone()),
-            reads: Some(Reads { snapshot: latest.commit, patterns }),
+            reverts: Some(commit),
+            reads: Some(Reads { snapshot: latest.commit, patterns: undone.added_to(patterns) }),
             ..WriteRequest::new(deadline)
         };
         let outcome = if let Some((mut spool, mut step)) = spooled {
@@ -114,6 +153,33 @@ impl Node {
             Err(Error::Conflict(_)) => Ok(None),
             outcome => outcome.map(Some),
         }
+    }
+
+    /// Moves the changes that earlier reverts of `commit` have undone from `batch` to `undone`.
+    async fn pass_over_undone(
+        &self,
+        batch: &mut Vec<Change>,
+        commit: Commit,
+        undone: &mut Undone,
+        deadline: Instant,
+    ) -> Result<()> {
+        for later in BTreeSet::from_iter(batch.iter().filter_map(|change| change.overwritten_by)) {
+            if !undone.by.contains(&later) && !self.is_revert_of(later, commit, deadline).await? {
+                // One is enough for a refusal.
+                break;
+            }
+            undone.by.insert(later);
+        }
+        let is_undone = |change: &mut Change| change.overwritten_by.is_some_and(|it| undone.by.contains(&it));
+        for Change { quad, .. } in batch.extract_if(.., is_undone) {
+            if undone.quads.len() <= PATTERNS_MAX {
+                undone.quads.push(quad);
+            }
+            if undone.kinds.len() <= PATTERNS_MAX {
+                undone.kinds.insert((quad.predicate, quad.graph));
+            }
+        }
+        Ok(())
     }
 
     /// The most quads that go into a record, each with its pattern. More are committed as a load.
@@ -136,6 +202,10 @@ impl Node {
                 "commit {number} has changed a graph that this token may not write"
             )));
         }
+        self.check_not_overwritten(changes, number)
+    }
+
+    fn check_not_overwritten(&self, changes: &[Change], number: CommitNumber) -> Result<()> {
         match changes.iter().find_map(|change| change.overwritten_by) {
             Some(later) => Err(Error::Conflict(format!(
                 "commit {} has changed some of the triples of commit {number} again, or has cleared their graph; nothing \

@@ -97,6 +97,7 @@ pub(super) async fn run(
 
     let Changes { terms, clears, deletes, inserts, allowance, spooled, .. } = changes;
     let write = WriteRequest {
+        reverts: None,
         key,
         terms,
         clears: clears.into_iter().collect(),

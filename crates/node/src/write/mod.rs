@@ -77,7 +77,7 @@ impl Node {
                 self.write_steps.note("pause", began);
             }
             let record = record(request, &found).found_since(erased_at);
-            let record = self.with_author(record, request.author.clone(), Some(Vec::new()));
+            let record = self.write_by(record, request, Some(Vec::new()));
             let began = Instant::now();
             let outcome = self.log().append(record, request.deadline).await?;
             self.write_steps.note("log", began);

@@ -28,6 +28,8 @@ pub struct WriteRequest {
     pub size_bound: Option<SizeBound>,
     /// Who the list of commits says has made it. Without one, it is not listed.
     pub author: Option<String>,
+    /// The commit that it undoes.
+    pub reverts: Option<hexad_model::Commit>,
     pub deadline: Instant,
 }
 
@@ -44,6 +46,7 @@ impl WriteRequest {
             seen_graph: None,
             size_bound: None,
             author: None,
+            reverts: None,
             deadline,
         }
     }

@@ -246,8 +246,7 @@ impl StagedWrite {
             let changes =
                 StagedChanges { load: session.load, staged, additions, graphs: self.graphs.clone() };
             let graphs = Some(self.graphs.clone()).filter(|it| !it.is_empty() || self.files.is_empty());
-            let record =
-                node.with_author(Record::LargeWrite(write.clone(), changes), request.author.clone(), graphs);
+            let record = node.write_by(Record::LargeWrite(write.clone(), changes), request, graphs);
             let outcome = node.log().append(record, deadline).await;
             // A copy that went astray can be taken later, although another was turned away.
             *is_in_doubt |= !matches!(outcome, Ok(Outcome::Conflict));
