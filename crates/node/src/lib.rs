@@ -22,6 +22,7 @@ mod cpu_use;
 mod hand_over;
 mod history;
 mod hubs;
+mod id_scans;
 mod late_log;
 pub mod load;
 mod lowering;

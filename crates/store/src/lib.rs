@@ -33,6 +33,7 @@ mod filter;
 mod folder;
 mod gauge;
 mod graph_subjects;
+mod id_set;
 mod manifest;
 mod memtable;
 mod piece;
@@ -62,9 +63,9 @@ pub use diff::{Change, DiffPage, diff};
 pub use estimate::Estimate;
 pub use extract::{Extracted, ExtractedFiles, ExtractedPart, Extraction};
 pub use file::{DictionaryWriter, RunWriter, verify_file};
+pub use id_set::{IdPage, IdSet};
 pub use manifest::{Lineage, MANIFEST_FILE};
 pub use piece::{PIECE_BYTES_MAX, PIECE_BYTES_MIN, PIECES_SINCE};
-pub use purge::IdPage;
 pub use refilter::Refilter;
 pub use repair::{
     Damage, DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in,

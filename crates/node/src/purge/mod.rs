@@ -48,7 +48,7 @@ pub(crate) struct Purging {
 
 pub(crate) fn start(node: &Arc<Node>) {
     remains::answer_peers(node);
-    terms::answer_peers(node);
+    crate::id_scans::answer_peers(node);
     node.env().tasks.spawn(remains::keep_cleaning(node.clone())).detach();
     node.env().tasks.spawn(terms::keep_erasing(node.clone())).detach();
 }

@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use hexad_model::{Commit, Erasure, Result};
 use serde::{Deserialize, Serialize};
 
-pub use self::unused::IdPage;
 use crate::ShardStore;
 use crate::compaction::DictionaryMerge;
 use crate::dictionary::{sorted_term_keys, visit_terms};

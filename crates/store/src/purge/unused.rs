@@ -5,22 +5,14 @@
 //! never passes one on. It counts every version that is stored, visible or not, so it needs to know nothing of snapshots.
 
 use hexad_model::{Commit, Id, Order, Result};
-use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
+use rustc_hash::FxHashMap;
 
 use crate::codec::TermBlock;
 use crate::compaction::{Input, Sorted, merge_next};
 use crate::entry::Key;
 use crate::file::{Stream, id_of_term_key};
 use crate::run::{DictionaryRun, Run};
-use crate::{Matches, Snapshot};
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct IdPage {
-    pub ids: Vec<Id>,
-    /// Where the next page starts, unless this is the last. The first starts at zeros.
-    pub next: Option<[u64; 3]>,
-}
+use crate::{IdPage, IdSet, Matches, Snapshot};
 
 impl Snapshot {
     /// See [`ShardStore::swept_through`](crate::ShardStore::swept_through).
@@ -54,14 +46,14 @@ impl Snapshot {
             }
             ids = ids.into_iter().zip(is_used).filter(|(_, is_used)| !is_used).map(|(id, _)| id).collect();
         }
-        Ok(IdPage { ids, next })
+        Ok(IdPage { ids: IdSet::from_iter(ids), next })
     }
 
     /// Those of `ids` that the next `entries_max` or so stored inserts have in any column. It may pass over the inserts up
     /// to the commit `after`.
     pub fn used_among(
         &self,
-        ids: &[Id],
+        ids: &IdSet,
         after: Commit,
         start: [u64; 3],
         entries_max: usize,
@@ -76,15 +68,20 @@ impl Snapshot {
             let entries = memtable.index(Order::Spo);
             inputs.push(Box::new(&entries[entries.partition_point(|entry| entry.key() < start)..]));
         }
-        let (mut unseen, mut used) = (FxHashSet::from_iter(ids.iter().copied()), Vec::new());
+        let mut unseen = FxHashMap::from_iter(ids.words.iter().map(|(&word, &bits)| (word, bits)));
+        let mut used = IdSet::default();
         let (mut merged, mut count, mut previous) = (Vec::new(), 0, None::<Key>);
         while merge_next(&mut inputs, &mut merged)? {
             for entry in &merged {
                 if previous.replace(entry.key()) != Some(entry.key()) && count > entries_max {
                     return Ok(IdPage { ids: used, next: previous });
                 }
-                if entry.is_insert() {
-                    used.extend(entry.columns.into_iter().map(Id).filter(|id| unseen.remove(id)));
+                for id in entry.columns.into_iter().map(Id).filter(|_| entry.is_insert()) {
+                    let (word, bit) = IdSet::place_of(id);
+                    if let Some(bits) = unseen.get_mut(&word).filter(|bits| **bits & bit != 0) {
+                        *bits ^= bit;
+                        used.insert(id);
+                    }
                 }
                 count += 1;
             }
