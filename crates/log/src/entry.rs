@@ -66,6 +66,9 @@ pub(crate) struct Effect {
     /// The term in which it stores the latest notes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub page_of_notes: Option<Id>,
+    /// The commit whose list of graphs it completes, and the term in which it stores the first page.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub graph_list: Option<(Commit, Id)>,
 }
 
 /// One shard's event of one commit, still encoded.

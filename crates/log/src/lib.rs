@@ -50,6 +50,6 @@ pub use record::{
     Record, SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness, Write,
 };
 pub use sequencer::{ClearRoom, PatternIndex};
-pub use state::{CommitNote, Notes, StoreId};
+pub use state::{CommitNote, GraphsPage, Notes, StoreId};
 pub use storage::{LogFiles, is_log_gone};
 pub use voter::refuse_oversized_entries;

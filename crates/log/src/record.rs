@@ -81,6 +81,14 @@ pub enum Record {
     FoundSince(Commit, Box<Record>),
     /// As [`Record::Authored`], for a write that undoes this commit in some graphs or in all. See [`Record::reverting`].
     Revert(Authorship, Commit, Box<Record>),
+    /// Stores a [`GraphsPage`](crate::GraphsPage), whose id is in the outcome. A list is stored from its end. It is refused
+    /// if this commit or a later one has a whole list.
+    ListGraphs {
+        commit: Commit,
+        graphs: Vec<Id>,
+        next: Option<Id>,
+        is_first: bool,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -185,7 +193,7 @@ impl Record {
         // No pattern is a wildcard, so a new kind of record does not compile until it is given its format.
         match self {
             Self::Purge(_) | Self::FoundSince(..) => Purge::SINCE,
-            Self::Revert(..) => Format::V15,
+            Self::Revert(..) | Self::ListGraphs { .. } => Format::V15,
             Self::SetPrefix { .. } => Format::V14,
             Self::Timeline(_) | Self::ReadNotes | Self::Authored(..) => hexad_model::Timeline::SINCE,
             Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
@@ -291,6 +299,7 @@ impl Record {
                     record.size_bytes() - FIXED_BYTES
                 }
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
+                Self::ListGraphs { graphs, .. } => size_of_val(&**graphs),
                 Self::Purge(_) => 0,
                 Self::Timeline(_) | Self::ReadNotes => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
@@ -316,6 +325,7 @@ impl Record {
             }
             Self::MoveHubEntries { quads, .. } => quads.len() * QUAD_BYTES,
             Self::Purge(PurgeStep::Erase { ids, .. }) => ids.len() * ID_BYTES,
+            Self::ListGraphs { graphs, .. } => graphs.len() * 2 * ID_BYTES,
             _ => return None,
         };
         Some((FIXED_BYTES + shards * SLICE_BYTES + bytes) as u64)

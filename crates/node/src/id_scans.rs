@@ -41,11 +41,14 @@ pub(crate) enum Wanted {
     Used { among: Arc<IdSet>, after: Commit },
     /// Those of the shard's that have no term.
     Erased { among: Arc<IdSet> },
+    /// See [`Snapshot::graphs_written_by`].
+    Graphs { commit: Commit, first_word: u64, words_max: usize },
 }
 
 impl Wanted {
     fn words(&self) -> usize {
         match self {
+            Self::Graphs { words_max, .. } => *words_max,
             Self::Lone { terms_max } => *terms_max,
             Self::Used { among, .. } | Self::Erased { among } => among.words(),
         }
@@ -90,6 +93,9 @@ impl ReadIds {
         let mut ids = Vec::new();
         match &self.wanted {
             Wanted::Used { among, after } => snapshot.used_among(among, *after, self.start, page_bytes),
+            &Wanted::Graphs { commit, first_word, words_max } => {
+                snapshot.graphs_written_by(commit, (first_word, words_max), self.start, page_bytes)
+            }
             Wanted::Lone { terms_max } => {
                 let page = snapshot.lone_terms(self.swept_through, self.start, *terms_max)?;
                 for id in page.ids.iter() {

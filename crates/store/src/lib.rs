@@ -52,6 +52,7 @@ mod store;
 mod tally;
 mod touched;
 mod unlisted;
+mod written_graphs;
 
 pub use cache::Cache;
 pub use clears::CLEAR_BYTES_MAX;

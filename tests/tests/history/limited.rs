@@ -1,6 +1,6 @@
 //! The list of commits and reverts, for tokens that are limited to graphs.
 
-use hexad_tests::Cluster;
+use hexad_tests::{Cluster, wait_until};
 use serde_json::{Value, json};
 
 use crate::{run, update};
@@ -41,7 +41,11 @@ fn a_commit_is_listed_even_if_the_readable_graph_is_one_too_many_or_has_a_long_n
 
     cluster.token = ann;
     for flags in [&[][..], &["--graph", "urn:open*"], &["--user", "admin"]] {
-        assert_eq!(log(&cluster, flags), json!([[long, [], true], [many, [], true]]), "{flags:?}");
+        assert_eq!(
+            log(&cluster, flags),
+            json!([[long, [], true], [many, ["urn:open1"], false]]),
+            "{flags:?}"
+        );
     }
     assert_eq!(log(&cluster, &["--graph", "urn:hidden1"]), log(&cluster, &["--graph", "urn:absent"]));
 }
@@ -51,16 +55,59 @@ fn the_list_tells_nothing_of_who_wrote_hidden_graphs_or_whether_they_had_triples
     let mut cluster = start();
     let ann = token(&cluster, "ann", &["--read-graph", "urn:open"]);
     let of_nothing = update(&cluster, "DROP ALL");
-    let many = insert(&cluster, (0..1100).map(|n| format!("urn:hidden{n}")));
+    insert(&cluster, (0..1100).map(|n| format!("urn:hidden{n}")));
     let of_hidden = update(&cluster, "DROP ALL");
     assert_eq!(run(&cluster, &["log"]).unwrap().matches("Z  admin  ").count(), 3);
 
     cluster.token = ann;
-    let listed = json!([[of_hidden, ["*"], false], [many, [], true], [of_nothing, ["*"], false]]);
+    let listed = json!([[of_hidden, ["*"], false], [of_nothing, ["*"], false]]);
     assert_eq!(log(&cluster, &[]), listed);
-    for flags in [&["log"][..], &["log", "--user", "admin"], &["log", "--user", "bob"]] {
-        let text = run(&cluster, flags).unwrap();
-        assert!(text.lines().any(|line| line == format!("{many}  -  -  (and others)")), "{text}");
+    assert_eq!(log(&cluster, &["--user", "admin"]), listed);
+    assert_eq!(log(&cluster, &["--user", "bob"]), json!([]));
+}
+
+#[test]
+fn commits_of_many_graphs_are_listed_as_if_they_had_only_the_readable_ones_even_beyond_the_history() {
+    for ends_by_purge in [false, true] {
+        // Sets and pages of ids are then so small that a list takes several scans.
+        let (builder, admin) = Cluster::builder().nodes(1).set("shards", "2").asking_for_tokens();
+        let mut cluster = builder.set("piece_bytes_min", "65536").set("review_interval", "100ms").start();
+        cluster.token = Some(admin.clone());
+        let ann = token(&cluster, "ann", &["--read-graph", "urn:open*"]);
+        let graphs = |name: &'static str, count| (0..count).map(move |n| format!("urn:{name}{n}"));
+        let load = |open| {
+            let (file, all) =
+                (cluster.dir().join("donors.nq"), graphs("hidden", 12_000).chain(graphs("open", open)));
+            let quads =
+                all.flat_map(|it| (0..14).map(move |n| format!("<urn:s{n}> <urn:p> <urn:o> <{it}> .\n")));
+            std::fs::write(&file, String::from_iter(quads)).unwrap();
+            run(&cluster, &["load", file.to_str().unwrap()]).unwrap();
+            log(&cluster, &[])[0][0].clone()
+        };
+        insert(&cluster, graphs("hidden", 1100));
+        let written = insert(&cluster, graphs("hidden", 1100).chain(graphs("open", 1)));
+        let [loaded, _] = [900, 0].map(load);
+        let last = insert(&cluster, graphs("hidden", 1));
+        insert(&cluster, graphs("other", 1));
+        let open = std::collections::BTreeSet::from_iter(graphs("open", 900));
+        let expected = json!([[loaded, open, false], [written, ["urn:open0"], false]]);
+
+        cluster.token.clone_from(&ann);
+        assert_eq!(log(&cluster, &[]), expected);
+        cluster.token = Some(admin);
+        if ends_by_purge {
+            run(&cluster, &["purge"]).unwrap();
+            // This one finds the pages that the first has stored, and must spare them.
+            run(&cluster, &["purge"]).unwrap();
+        } else {
+            cluster.down();
+            cluster.up_with(&["--set=history=1s"]);
+        }
+        let status = || cluster.query_request(1, "ASK {}").parameter("at", &last.to_string()).send().status;
+        wait_until("the history has passed them", || status() == 410);
+        cluster.token = ann;
+        assert_eq!(log(&cluster, &[]), expected);
+        assert_eq!(log(&cluster, &["--before", &loaded.to_string()]), json!([expected[1]]));
     }
 }
 

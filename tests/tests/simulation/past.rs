@@ -165,14 +165,8 @@ impl Historian<'_> {
         let (cluster, listed) = (self.cluster, RefCell::new(Vec::new()));
         let list = async move |node: Arc<Node>| {
             let (graphs, readable) = (AllowedGraphs::ALL, AllowedGraphs::ALL);
-            let mut filter = LogFilter {
-                before: Commit::MAX,
-                author: Some("writer".into()),
-                graphs,
-                readable,
-                reader: "reader".into(),
-                limit: 70,
-            };
+            let mut filter =
+                LogFilter { before: Commit::MAX, author: Some("writer".into()), graphs, readable, limit: 70 };
             let mut commits = Vec::new();
             loop {
                 let page = node.list_commits(&filter, Instant::now() + TIMEOUT).await?;

@@ -42,8 +42,8 @@ struct Page {
 #[derive(Serialize, Deserialize)]
 struct Listed {
     commit: CommitNumber,
-    time: Option<String>,
-    user: Option<String>,
+    time: String,
+    user: String,
     graphs: Vec<String>,
     more_graphs: bool,
 }
@@ -65,7 +65,6 @@ pub async fn run(args: Args) -> Result<()> {
             } else {
                 let Listed { commit, time, user, mut graphs, more_graphs } = listed;
                 graphs.extend(more_graphs.then(|| "(and others)".into()));
-                let [time, user] = [time, user].map(|text| text.unwrap_or_else(|| "-".into()));
                 // A JWT's subject may have characters that a terminal obeys.
                 writeln!(out, "{commit}  {time}  {}  {}", user.escape_debug(), graphs.join(" "))?;
             }

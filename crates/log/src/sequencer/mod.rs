@@ -201,6 +201,9 @@ impl Sequencer {
             Record::Authored(..) | Record::Revert(..) | Record::FoundSince(..) | Record::ReadNotes => {
                 return Err(Error::Internal("this record has no entry of its own".into()));
             }
+            Record::ListGraphs { commit, graphs, next, is_first } => {
+                self.list_graphs(*commit, graphs, *next, *is_first, &mut draft)
+            }
             Record::Purge(step) => self.purge(step, &mut draft),
             Record::Timeline(change) => self.change_timeline(change, &mut draft)?,
             Record::Upgrade { format, known_by } => {
@@ -288,7 +291,11 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
                 && write.deletes.is_empty()
                 && write.inserts.is_empty()
         }
-        Record::Load(_) | Record::LargeWrite(..) | Record::LookUpKey { .. } | Record::ReadNotes => true,
+        Record::Load(_)
+        | Record::LargeWrite(..)
+        | Record::LookUpKey { .. }
+        | Record::ReadNotes
+        | Record::ListGraphs { .. } => true,
         _ => false,
     }
 }

@@ -2,11 +2,11 @@
 
 use std::time::SystemTime;
 
-use hexad_model::{Commit, GraphTarget};
+use hexad_model::{Commit, GraphTarget, Id, Term};
 
-use super::{Draft, Proposal, Sequencer};
-use crate::CommitNote;
+use super::{Draft, Proposal, Sequencer, Verdict};
 use crate::record::{Authorship, Outcome, Record, Write};
+use crate::{CommitNote, GraphsPage};
 
 /// A JWT's subject can be as long as its provider likes.
 const AUTHOR_BYTES_MAX: usize = 256;
@@ -49,12 +49,35 @@ impl Sequencer {
     pub fn store_full_page(&mut self, time_ms: u64) -> Option<Proposal> {
         // Then the last commit is no change of voters, which nothing may follow at once.
         self.state.notes.latest().last().filter(|(commit, _)| *commit == self.last)?;
-        let terms = [self.state.notes.full_page()?.as_ref()].into_iter().collect();
         // It has the last commit in it, so it is new.
-        let (write, mut draft) =
-            (Write { terms, looked_up_at: Commit::MAX, ..Write::default() }, self.draft(time_ms));
-        let Ok(Outcome::Committed { ids, .. }) = self.write(&write, None, &mut draft) else { return None };
-        draft.effect.page_of_notes = Some(ids[0]);
+        let (page, mut draft) = (self.state.notes.full_page()?, self.draft(time_ms));
+        draft.effect.page_of_notes = Some(self.store_new_term(&page, &mut draft).ok()?);
         Some(self.finish(draft))
+    }
+
+    pub(super) fn list_graphs(
+        &mut self,
+        commit: Commit,
+        graphs: &[Id],
+        next: Option<Id>,
+        is_first: bool,
+        draft: &mut Draft,
+    ) -> Verdict {
+        let earlier_list = self.state.notes.graph_list;
+        if earlier_list.is_some_and(|(listed, _)| listed >= commit) {
+            return Err(Outcome::Refused("its graphs are listed already".into()));
+        }
+        let page = GraphsPage { stored_at: draft.commit, graphs: graphs.to_vec(), next, earlier_list };
+        let id = self.store_new_term(&page.to_term(), draft)?;
+        draft.effect.graph_list = is_first.then_some((commit, id));
+        Ok(Outcome::Committed { commit: draft.commit, ids: vec![id] })
+    }
+
+    fn store_new_term(&mut self, term: &Term, draft: &mut Draft) -> Result<Id, Outcome> {
+        let terms = [term.as_ref()].into_iter().collect();
+        match self.write(&Write { terms, looked_up_at: Commit::MAX, ..Write::default() }, None, draft)? {
+            Outcome::Committed { ids, .. } => Ok(ids[0]),
+            other => Err(other),
+        }
     }
 }

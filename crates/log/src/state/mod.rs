@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::idempotency::{IdempotencyKeys, RECENT_BYTES_MAX};
 pub(crate) use self::layout_change::LayoutChange;
-pub use self::notes::{CommitNote, Notes};
+pub use self::notes::{CommitNote, GraphsPage, Notes};
 use self::recent::RecentKeys;
 pub(crate) use self::recent::{Generation, Key, KeyUse};
 pub use self::zones::StoreId;
@@ -118,6 +118,7 @@ impl State {
         if let Some(page) = effect.page_of_notes {
             self.notes.add_page(commit, page);
         }
+        self.notes.graph_list = effect.graph_list.or(self.notes.graph_list);
         self.trimmable = effect.trimmable.unwrap_or(self.trimmable);
 
         self.time_ms = self.time_ms.max(effect.time_ms);

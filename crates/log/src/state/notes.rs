@@ -5,10 +5,13 @@
 //!
 //! A page is the whole [`Notes`] of its moment, and so leads to all earlier ones. The list of pages has one for each bit
 //! of their count, so any page is a few steps away.
+//!
+//! A commit whose note lacks graphs gets a list of them later, in [`GraphsPage`]s, which are terms too.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use hexad_model::{Commit, Error, GraphTarget, Id, Result, Term, TermParts, TermRef};
+use hexad_model::{Commit, Error, Format, GraphTarget, Id, Result, Term, TermParts, TermRef};
 use hexad_stored::rows;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// About 200 notes.
@@ -16,6 +19,7 @@ const PAGE_BYTES: usize = 6 << 10;
 const NOTE_BYTES: usize = 16;
 /// A page is a blank node, since no client can name one. This begins its label, and has the version of what follows.
 const PAGE_PREFIX: &str = "notes1_";
+const GRAPHS_PREFIX: &str = "graphs1_";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitNote {
@@ -59,6 +63,46 @@ pub struct Notes {
     /// The reverts among the latest, each with the commit that it undid.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reverts: Vec<(Commit, Commit)>,
+    /// The last commit that has a list of graphs, and its first page. Each list leads to the one before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub graph_list: Option<(Commit, Id)>,
+}
+
+/// Some of the graphs in which one commit has inserted or deleted quads.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GraphsPage {
+    /// So that no two are the same term.
+    pub(crate) stored_at: Commit,
+    pub graphs: Vec<Id>,
+    pub next: Option<Id>,
+    /// What [`Notes::graph_list`] was before.
+    pub earlier_list: Option<(Commit, Id)>,
+}
+
+impl GraphsPage {
+    pub const SINCE: Format = Format::V15;
+    pub const GRAPHS_MAX: usize = 4096;
+
+    pub fn of_term(page: TermRef<'_>) -> Result<Self> {
+        decode(GRAPHS_PREFIX, page)
+    }
+
+    pub(crate) fn to_term(&self) -> Term {
+        encode(GRAPHS_PREFIX, self)
+    }
+}
+
+fn encode(prefix: &str, page: &impl Serialize) -> Term {
+    let mut bytes = Vec::new();
+    hexad_stored::named::append(&mut bytes, page);
+    Term::new(TermParts::Blank(&format!("{prefix}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))))
+}
+
+fn decode<T: DeserializeOwned>(prefix: &str, page: TermRef<'_>) -> Result<T> {
+    let label = if let TermParts::Blank(label) = page.parts() { label } else { "" };
+    let bytes = label.strip_prefix(prefix).and_then(|text| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
+    let page = bytes.and_then(|bytes| hexad_stored::named::decode(&bytes).ok());
+    page.ok_or_else(|| Error::UnknownFormat("a page of the list of commits does not decode".into()))
 }
 
 impl Notes {
@@ -74,23 +118,16 @@ impl Notes {
 
     /// Whether a term is a page, and so is needed although no triple uses it.
     pub fn is_page(term: TermRef<'_>) -> bool {
-        matches!(term.parts(), TermParts::Blank(label) if label.starts_with(PAGE_PREFIX))
+        matches!(term.parts(), TermParts::Blank(label) if label.starts_with(PAGE_PREFIX) || label.starts_with(GRAPHS_PREFIX))
     }
 
     pub fn of_page(page: TermRef<'_>) -> Result<Self> {
-        let label = if let TermParts::Blank(label) = page.parts() { label } else { "" };
-        let bytes = label.strip_prefix(PAGE_PREFIX).and_then(|text| BASE64_URL_SAFE_NO_PAD.decode(text).ok());
-        let notes = bytes.and_then(|bytes| hexad_stored::named::decode(&bytes).ok());
-        notes.ok_or_else(|| Error::UnknownFormat("a page of the list of commits does not decode".into()))
+        decode(PAGE_PREFIX, page)
     }
 
     /// `None` unless the latest notes fill one.
     pub(crate) fn full_page(&self) -> Option<Term> {
-        (self.latest_bytes >= PAGE_BYTES).then(|| {
-            let mut bytes = Vec::new();
-            hexad_stored::named::append(&mut bytes, self);
-            Term::new(TermParts::Blank(&format!("{PAGE_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))))
-        })
+        (self.latest_bytes >= PAGE_BYTES).then(|| encode(PAGE_PREFIX, self))
     }
 
     pub(crate) fn add(&mut self, commit: Commit, note: CommitNote) {

@@ -4,9 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use hexad_log::{CommitNote, Notes, Outcome, Record};
 use hexad_model::{AllowedGraphs, Commit, Error, GraphTarget, Id, Result, Term, TermRef};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
+use super::many_graphs::WrittenGraphs;
 use crate::Node;
 
 /// One call searches no more pages than this, which is about 50,000 commits.
@@ -23,8 +24,6 @@ pub struct LogFilter {
     pub graphs: AllowedGraphs,
     /// No others exist.
     pub readable: AllowedGraphs,
-    /// The name of the client that asks.
-    pub reader: String,
     pub limit: usize,
 }
 
@@ -37,8 +36,8 @@ impl LogFilter {
 #[derive(Debug)]
 pub struct ListedCommit {
     pub commit: Commit,
-    /// `None` if somebody else made it, perhaps only in graphs that the reader may not read.
-    pub time_and_author: Option<(SystemTime, String)>,
+    pub time: SystemTime,
+    pub author: String,
     pub graphs: Vec<WrittenGraph>,
     /// Whether it may have written others too.
     pub has_more_graphs: bool,
@@ -77,15 +76,29 @@ impl Node {
         let _turn = self.history_readers.turn().await?;
         let (through, mut notes) = self.latest_notes(latest.commit, deadline).await?;
         let (mut end, mut commits, mut names_bytes) = (filter.before.min(latest.commit + 1), Vec::new(), 0);
+        let mut graph_list = notes.graph_list;
         for _ in 0..PAGES_MAX {
-            let is_wanted = |(commit, note): &&(Commit, CommitNote)| {
-                *commit < end && (note.has_more_graphs || filter.wants_author_of(note))
-            };
+            let is_wanted =
+                |(commit, note): &&(Commit, CommitNote)| *commit < end && filter.wants_author_of(note);
             let wanted = Vec::from_iter(notes.latest().iter().rev().filter(is_wanted));
-            let names = self.graph_names(&wanted, &filter.readable, through).await?;
-            for listed in
-                wanted.into_iter().filter_map(|(commit, note)| listed(*commit, note, &names, filter))
-            {
+            let targets = Vec::from_iter(wanted.iter().flat_map(|(_, note)| &note.graphs).copied());
+            let names = self.graph_names(&targets, &filter.readable, through).await?;
+            for (commit, note) in wanted {
+                let mut listed = ListedCommit {
+                    commit: *commit,
+                    time: SystemTime::UNIX_EPOCH + Duration::from_millis(note.unix_ms),
+                    author: note.author.clone(),
+                    graphs: Vec::new(),
+                    has_more_graphs: note.has_more_graphs && filter.readable.is_all(),
+                };
+                listed.add(&note.graphs, &names, &filter.readable);
+                if note.has_more_graphs && !filter.readable.is_all() {
+                    let written = WrittenGraphs::open(self, *commit, &mut graph_list, through).await?;
+                    self.add_readable(&mut listed, written, note, &filter.readable, through).await?;
+                }
+                if !listed.passes(filter) {
+                    continue;
+                }
                 if commits.len() >= filter.limit || names_bytes > NAMES_BYTES_MAX {
                     let next = commits.last().map(|last: &ListedCommit| last.commit);
                     return Ok(LogPage { commits, next });
@@ -93,7 +106,7 @@ impl Node {
                 let bytes = |graph: &_| {
                     if let WrittenGraph::Named(name) = graph { name.as_ref().encoded().len() } else { 0 }
                 };
-                names_bytes += listed.time_and_author.as_ref().map_or(0, |(_, author)| author.len());
+                names_bytes += listed.author.len();
                 names_bytes += listed.graphs.iter().map(bytes).sum::<usize>();
                 commits.push(listed);
             }
@@ -102,6 +115,30 @@ impl Node {
             notes = self.read_page(page, through, Notes::of_page).await?;
         }
         Ok(LogPage { commits, next: Some(end) })
+    }
+
+    /// Adds the `readable` graphs that the note lacks, until it has as many as a note holds.
+    async fn add_readable(
+        &self,
+        listed: &mut ListedCommit,
+        mut written: WrittenGraphs,
+        note: &CommitNote,
+        readable: &AllowedGraphs,
+        at_least: Commit,
+    ) -> Result<()> {
+        let noted = FxHashSet::from_iter(&note.graphs);
+        while listed.graphs.len() <= CommitNote::GRAPHS_MAX {
+            let graphs = written.next(self).await?;
+            if graphs.is_empty() {
+                return Ok(());
+            }
+            let targets =
+                Vec::from_iter(graphs.into_iter().map(GraphTarget::One).filter(|it| !noted.contains(it)));
+            listed.add(&targets, &self.graph_names(&targets, readable, at_least).await?, readable);
+        }
+        listed.graphs.truncate(CommitNote::GRAPHS_MAX);
+        listed.has_more_graphs = true;
+        Ok(())
     }
 
     /// Whether `later` is a revert of `commit`, and not just a write that has done the same.
@@ -135,7 +172,7 @@ impl Node {
     }
 
     /// With the commit that they are of. A leader that has been deposed has older ones.
-    async fn latest_notes(&self, at_least: Commit, deadline: Instant) -> Result<(Commit, Notes)> {
+    pub(super) async fn latest_notes(&self, at_least: Commit, deadline: Instant) -> Result<(Commit, Notes)> {
         loop {
             match self.log().append(Record::ReadNotes, deadline).await? {
                 Outcome::Notes { through, notes } if through >= at_least => return Ok((through, *notes)),
@@ -150,13 +187,13 @@ impl Node {
     /// Only of the `readable` graphs, with `None` for a name that is too long, or erased.
     async fn graph_names(
         &self,
-        notes: &[&(Commit, CommitNote)],
+        targets: &[GraphTarget],
         readable: &AllowedGraphs,
         at_least: Commit,
     ) -> Result<FxHashMap<Id, Option<Term>>> {
-        let graphs = notes.iter().flat_map(|(_, note)| &note.graphs);
-        let ids =
-            graphs.filter_map(|target| if let GraphTarget::One(id) = target { Some(*id) } else { None });
+        let ids = targets
+            .iter()
+            .filter_map(|target| if let GraphTarget::One(id) = target { Some(*id) } else { None });
         let (ids, erased) = self.partition_by_erasure(ids.collect(), at_least).await?;
         // Nobody can tell any more who may read those.
         let mut names =
@@ -172,44 +209,35 @@ impl Node {
     }
 }
 
-/// The commit as the filter's client sees it, if it passes.
-fn listed(
-    commit: Commit,
-    note: &CommitNote,
-    names: &FxHashMap<Id, Option<Term>>,
-    filter: &LogFilter,
-) -> Option<ListedCommit> {
-    let (mut graphs, mut has_long_name) = (Vec::new(), false);
-    for target in &note.graphs {
-        match target {
-            GraphTarget::One(Id::DEFAULT_GRAPH) => graphs.push(WrittenGraph::Default),
-            GraphTarget::One(id) => match names.get(id) {
-                Some(Some(name)) => graphs.push(WrittenGraph::Named(name.clone())),
-                Some(None) => has_long_name = true,
-                None => {}
-            },
-            GraphTarget::Named => graphs.push(WrittenGraph::AllNamed),
-            GraphTarget::All => {
-                graphs.retain(|graph| *graph != WrittenGraph::Default);
-                graphs.extend([WrittenGraph::Default, WrittenGraph::AllNamed]);
+impl ListedCommit {
+    fn add(
+        &mut self,
+        targets: &[GraphTarget],
+        names: &FxHashMap<Id, Option<Term>>,
+        readable: &AllowedGraphs,
+    ) {
+        let graphs = &mut self.graphs;
+        for target in targets {
+            match target {
+                GraphTarget::One(Id::DEFAULT_GRAPH) => graphs.push(WrittenGraph::Default),
+                GraphTarget::One(id) => match names.get(id) {
+                    Some(Some(name)) => graphs.push(WrittenGraph::Named(name.clone())),
+                    Some(None) => self.has_more_graphs = true,
+                    None => {}
+                },
+                GraphTarget::Named => graphs.push(WrittenGraph::AllNamed),
+                GraphTarget::All => {
+                    graphs.retain(|graph| *graph != WrittenGraph::Default);
+                    graphs.extend([WrittenGraph::Default, WrittenGraph::AllNamed]);
+                }
             }
         }
+        graphs.retain(|graph| graph.is_among(readable));
     }
-    graphs.retain(|graph| graph.is_among(&filter.readable));
-    // Any graph that the client may read can be among those that the note lacks.
-    let may_read_any = filter.readable.rules().is_none_or(|rules| !rules.is_empty());
-    let has_more_graphs = has_long_name || note.has_more_graphs && may_read_any;
-    let is_surely_seen = filter.readable.is_all() || has_long_name || !graphs.is_empty();
-    let shows_author = is_surely_seen || note.author == filter.reader;
-    // A filter must not give away an author that is hidden.
-    let is_seen = (is_surely_seen || has_more_graphs) && (!shows_author || filter.wants_author_of(note));
-    let is_wanted =
-        filter.graphs.is_all() || has_more_graphs || graphs.iter().any(|it| it.is_among(&filter.graphs));
-    (is_seen && is_wanted).then(|| ListedCommit {
-        commit,
-        time_and_author: shows_author
-            .then(|| (SystemTime::UNIX_EPOCH + Duration::from_millis(note.unix_ms), note.author.clone())),
-        graphs,
-        has_more_graphs,
-    })
+
+    fn passes(&self, filter: &LogFilter) -> bool {
+        let is_seen = filter.readable.is_all() || !self.graphs.is_empty();
+        let is_wanted = filter.graphs.is_all() || self.graphs.iter().any(|it| it.is_among(&filter.graphs));
+        self.has_more_graphs || is_seen && is_wanted
+    }
 }

@@ -1,12 +1,13 @@
 //! The past, as clients see it. [`Timeline`] says which snapshots are kept, and the stores keep those.
 //!
-//! - `authors` has each write noted with who made it, and `list` reads those notes.
+//! - `authors` has each write noted with who made it, and `list` reads those notes. `many_graphs` completes them.
 //! - `changes` compares two snapshots, and `revert` commits the opposite of what one commit changed.
 //! - `shards` asks the replicas on behalf of those.
 
 mod authors;
 mod changes;
 mod list;
+mod many_graphs;
 mod revert;
 mod shards;
 
@@ -95,6 +96,7 @@ pub(crate) fn answer_peers(node: &Arc<Node>) {
 /// Has the floor follow the writes, while this node leads the log. Ages go by the log's time, which never runs fast.
 pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
     let (settings, log, mut asked_at) = (node.settings(), node.log(), Instant::now());
+    let mut completed = 0;
     loop {
         sleep(settings.review_interval).await;
         // Every shard remembers the clears above the floor, and once those fill their memory, writes are refused.
@@ -106,8 +108,9 @@ pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
             && log.status().is_leader
             && log.layout().format >= Timeline::SINCE
             && let Ok(ReadPoint { commit: readable, .. }) = log.read_commit().await
+            && node.complete_notes(completed, readable).await.is_ok()
         {
-            asked_at = Instant::now();
+            (asked_at, completed) = (Instant::now(), readable);
             let kept_ms = kept.as_millis().try_into().unwrap_or(u64::MAX);
             // The next turn makes up for a failure.
             let _ = node

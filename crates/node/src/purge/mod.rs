@@ -70,6 +70,11 @@ impl Node {
             // Stores would keep the snapshot from before that hub began to spread.
             if layout.hubs.last_commit_without_spreading(through) == through {
                 let checked_tags = self.check_tags(&layout, through).await?;
+                match self.complete_notes(0, through).await {
+                    // The leader was doing the same.
+                    Err(Error::Conflict(_)) => continue,
+                    outcome => outcome?,
+                }
                 match self
                     .log()
                     .append(Record::Purge(PurgeStep::Begin { through, checked_tags }), deadline)

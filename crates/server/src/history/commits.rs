@@ -35,7 +35,6 @@ pub async fn list(State(server): State<Arc<Server>>, head: Parts) -> Result<Resp
         author: parameters.take("user")?,
         graphs: if graphs.is_empty() { AllowedGraphs::ALL } else { AllowedGraphs::new(graphs) },
         readable: client.graphs.read.clone(),
-        reader: client.name.to_string(),
         limit: limit.clamp(1, LIMIT_MAX as u64) as usize,
     };
     parameters.refuse_unknown("/log")?;
@@ -70,8 +69,8 @@ fn describe(number: CommitNumber, commit: &ListedCommit) -> Value {
     graphs.dedup();
     json!({
         "commit": number,
-        "time": commit.time_and_author.as_ref().map(|(time, _)| humantime::format_rfc3339_millis(*time).to_string()),
-        "user": commit.time_and_author.as_ref().map(|(_, author)| author),
+        "time": humantime::format_rfc3339_millis(commit.time).to_string(),
+        "user": commit.author,
         "graphs": graphs,
         "more_graphs": commit.has_more_graphs,
     })
