@@ -111,6 +111,12 @@ fn add_node(page: &mut Page, server: &Server) {
     let tasks = server.node.tasks_running() as u64;
     page.gauge("hexad_tasks_running", "Pieces of any node's queries that run here.", tasks);
     page.gauge("hexad_spilled_bytes", "The size of queries' spill files.", server.node.spilled_bytes());
+    let scans = server.node.purge_scans() as f64;
+    page.counter(
+        "hexad_purge_scans_total",
+        "Scans of the whole store that it has asked for in purges.",
+        scans,
+    );
     let failed = server.node.failed_attempts() as f64;
     page.counter("hexad_failed_attempts_total", "Queries that were begun again on other replicas.", failed);
     page.gauge(

@@ -1,9 +1,11 @@
 //! `hexad purge`.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
-use hexad_tests::{Cluster, contents, wait_until};
+use hexad_tests::{Cluster, Request, contents, hexad, wait_until, web_server};
 
 use crate::{decoded, run, update};
 
@@ -116,4 +118,84 @@ fn it_waits_for_a_node_that_is_away_which_is_not_ready_until_it_has_purged_itsel
     cluster.up();
     run(&cluster, &["purge", "--wait"]).unwrap();
     assert_eq!(cluster.select(3, COUNT), expected);
+}
+
+#[test]
+fn backups_beside_it_restore_exactly_and_a_dump_from_before_keeps_all_its_text() {
+    let (cluster, places) = (start(), tempfile::tempdir().unwrap());
+    load(&cluster, "alice");
+    let expected = cluster.select(1, COUNT);
+    load(&cluster, SECRET);
+    // It has its snapshot once it has written a quad, and then waits for its pipe.
+    let mut dump =
+        hexad().args(["dump", "--endpoint", cluster.url(1)]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut dumped = BufReader::new(dump.stdout.take().unwrap())
+        .lines()
+        .map(Result::unwrap)
+        .filter(|it| it.contains("gave"));
+    dumped.next().unwrap();
+    update(&cluster, &format!("DROP GRAPH <urn:{SECRET}>"));
+    assert_eq!(cluster.request(1, "POST", "/admin/purge").send().status, 202);
+
+    let back_up = |name: &str, kind: &[&str]| {
+        let place = format!("{}/{name}", places.path().display());
+        run(&cluster, &[&["backup", &place], kind].concat()).unwrap();
+        place
+    };
+    let mut backups = vec![back_up("held-files", &["--files"]), back_up("held-quads", &[])];
+    assert_eq!(cluster.request(1, "GET", "/admin/purge").send().status, 202);
+    assert_eq!((dumped.count() + 1, dump.wait().unwrap().success()), (6000, true));
+    backups.push(back_up("racing", &["--files"]));
+    run(&cluster, &["purge", "--wait"]).unwrap();
+    backups.push(back_up("after", &["--files"]));
+
+    for place in backups {
+        let restored = Cluster::start(1);
+        run(&restored, &["restore", &place]).unwrap();
+        assert_eq!(restored.select(1, COUNT), expected, "{place}");
+        restored.down();
+        if place.ends_with("after") || place.ends_with("quads") {
+            assert_eq!(files_with_secret(restored.dir()), [] as [PathBuf; 0]);
+        }
+    }
+}
+
+#[test]
+fn its_exit_status_is_3_if_it_may_have_begun_and_1_if_it_has_not() {
+    let cluster = Cluster::start(1);
+    load(&cluster, SECRET);
+    run(&cluster, &["tag", "create", "cited"]).unwrap();
+    update(&cluster, "DROP ALL");
+    let status = |url: &str| cluster.hexad(&["purge", "--endpoint", url]).status.code();
+    assert_eq!(status(cluster.url(1)), Some(1));
+    assert!(run(&cluster, &["purge", "--wait"]).unwrap_err().contains("no purge has been begun"));
+    run(&cluster, &["tag", "delete", "cited"]).unwrap();
+
+    let url = format!("{}/admin/purge", cluster.url(1));
+    let loses_the_answer = web_server(move |visit| {
+        if visit.head[0].starts_with("POST") {
+            Request::new("POST", url.clone()).send().ok();
+        }
+    });
+    assert_eq!(status(&loses_the_answer), Some(3));
+    run(&cluster, &["purge", "--wait"]).unwrap();
+    cluster.down();
+    assert_eq!(files_with_secret(cluster.dir()), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn one_scan_of_the_store_serves_more_terms_than_one_commit_erases() {
+    // A commit then erases 4,096.
+    let cluster = Cluster::builder().nodes(1).set("shards", "2").set("piece_bytes_min", "65536").start();
+    let path = cluster.dir().join("release.nq");
+    let quad = |it| format!("<urn:a> <urn:p> \"{SECRET} {it}\" <urn:g> .\n");
+    fs::write(&path, String::from_iter((0..40_000).map(quad))).unwrap();
+    run(&cluster, &["load", path.to_str().unwrap()]).unwrap();
+    fs::remove_file(path).unwrap();
+    update(&cluster, "DROP ALL ; INSERT DATA { GRAPH <urn:g> { <urn:a> <urn:p> 'kept' } }");
+    run(&cluster, &["purge"]).unwrap();
+    assert!((1.0..=2.0).contains(&cluster.metric(1, "hexad_purge_scans_total")));
+    assert_eq!(cluster.select(1, COUNT), [["1", "4"]]);
+    cluster.down();
+    assert_eq!(files_with_secret(cluster.dir()), [] as [PathBuf; 0]);
 }

@@ -42,6 +42,7 @@ pub(crate) struct Purging {
     surroundings: OnceLock<Box<dyn Surroundings>>,
     /// The end of the last purge after which this process has found no old file.
     cleaned_for: AtomicU64,
+    scans: AtomicU64,
     /// What keeps this node from erasing terms, if it leads.
     obstacle: Mutex<Option<String>>,
 }
@@ -57,6 +58,11 @@ impl Node {
     /// Only the first call counts.
     pub fn set_surroundings(&self, surroundings: impl Surroundings) {
         let _ = self.purging.surroundings.set(Box::new(surroundings));
+    }
+
+    /// How often this node has had the whole store read for unused terms.
+    pub fn purge_scans(&self) -> u64 {
+        self.purging.scans.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// Begins to remove all that has been deleted so far, and returns the commit by which that was. Only after

@@ -5,6 +5,7 @@
 //! harm, since each batch is true by itself.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_log::{Outcome, PurgeStep, Record};
 use hexad_model::{Commit, Error, Id, Purge, Result, ShardId};
@@ -93,7 +94,7 @@ impl<'a> Search<'a> {
         let wanted = Wanted::Used { among: Arc::new(self.batch.clone()), after: self.unused_through };
         read_all(node, unused_through, through, wanted, |used| self.batch.remove_all(used)).await?;
         if std::mem::replace(&mut self.unused_through, unused_through) == 0 {
-            tracing::info!(unused_terms = self.batch.iter().count(), "a purge has scanned the store");
+            node.purging.scans.fetch_add(1, Relaxed);
         }
 
         // They are neighbours, so few pieces are written again.
