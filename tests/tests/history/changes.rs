@@ -57,6 +57,7 @@ fn load(cluster: &Cluster, numbers: std::ops::Range<usize>, graphs: &[&str], fla
 #[test]
 fn a_mirror_follows_loads_drops_and_reverts_and_the_log_names_their_graphs() {
     let (cluster, mut mirror) = (Cluster::builder().nodes(6).memory("128MiB").start(), Mirror::default());
+    let idle = cluster.query(1, "ASK {}").ok().commit();
     let replace = ["--graph", "urn:release", "--replace"];
     let first = load(&cluster, 0..60_000, &[""], &replace);
     let edit = update(
@@ -94,13 +95,16 @@ fn a_mirror_follows_loads_drops_and_reverts_and_the_log_names_their_graphs() {
     assert_eq!(log(&cluster, &["--graph", "urn:y"])[3]["commit"], mixed);
     assert_eq!(log(&cluster, &["--graph", "urn:rel*"]).len(), 6);
 
-    for (path, status) in
-        [("", 400), ("after=999999", 400), ("after=9&through=8", 400), ("after=0&graph=urn:x", 400)]
-    {
+    for (path, status) in [
+        ("", 400),
+        ("after=999999", 400),
+        (&format!("after={edit}&through={first}"), 400),
+        ("after=0&graph=urn:x", 400),
+    ] {
         assert_eq!(cluster.request(1, "GET", &format!("/changes?{path}")).send().status, status, "{path}");
     }
     assert!(revert(&cluster, 999_999).unwrap_err().contains("there is no commit"));
-    assert!(revert(&cluster, 2).unwrap_err().contains("no triple"));
+    assert!(revert(&cluster, idle).unwrap_err().contains("no triple"));
 }
 
 #[test]
