@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::Result;
 use hexad_bench::{Class, Graph, Part};
 use hexad_log::LastWrite;
-use hexad_model::Commit;
+use hexad_model::CommitNumber;
 use hexad_runtime::Disk;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -59,10 +59,13 @@ pub async fn run(args: Args) -> Result<()> {
     outcome
 }
 
-fn has_write_after(folder: &Folder, commit: Commit) -> Result<bool> {
+fn has_write_after(folder: &Folder, commit: CommitNumber) -> Result<bool> {
     for node in folder.config()?.entries() {
         let disk = Disk::new(folder.data_dir(node.member.id))?;
-        if LastWrite::read(&disk)?.is_some_and(|write| write.commit > commit) {
+        let layout = hexad_log::saved_layout(&disk)?;
+        let is_later =
+            |write: LastWrite| layout.is_none_or(|it| it.timeline.number_of(write.commit) > commit);
+        if LastWrite::read(&disk)?.is_some_and(is_later) {
             return Ok(true);
         }
     }
@@ -70,7 +73,7 @@ fn has_write_after(folder: &Folder, commit: Commit) -> Result<bool> {
 }
 
 /// Returns only if something fails. `loaded_at` gets a commit that holds the demo's own graph.
-async fn show(args: &Args, dir: &Path, loaded_at: &mut Option<Commit>) -> Result<()> {
+async fn show(args: &Args, dir: &Path, loaded_at: &mut Option<CommitNumber>) -> Result<()> {
     let graph = Graph::new(args.triples, SEED)?;
     up::run(up::Args {
         dir: dir.into(),

@@ -138,8 +138,8 @@ fn a_request_that_is_incomplete_or_not_understood_destroys_nothing() {
     }
     assert_eq!(values(&cluster), ["\"1\""]);
 
-    assert_eq!(raw_status(&cluster, &(head("1.1") + "Content-Length: 0\r\n\r\n"), false), Some(204));
-    assert!(values(&cluster).is_empty(), "a document that says that it is empty is taken at its word");
+    assert_eq!(raw_status(&cluster, &(head("1.1") + "Content-Length: 0\r\n\r\n"), false), Some(400));
+    assert_eq!(values(&cluster), ["\"1\""]);
 }
 
 #[test]
@@ -294,7 +294,8 @@ fn a_parameter_that_would_change_the_meaning_is_refused_and_others_are_ignored()
             "{parameter}"
         );
     }
-    assert_eq!([query(), update(), get()].map(|request| with("at=1", request)), [200, 400, 404]);
+    let at = format!("at={}", query().send().ok().commit());
+    assert_eq!([query(), update(), get()].map(|request| with(&at, request)), [200, 400, 404]);
     for parameter in ["using-graph-uri=urn:g", "using-named-graph-uri=urn:g"] {
         assert_eq!([query(), update(), get()].map(|request| with(parameter, request)), [400, 204, 400]);
     }

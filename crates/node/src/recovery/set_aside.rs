@@ -135,10 +135,14 @@ impl Plan {
             } else if folder.contradicts(&kept) {
                 "holds other commits than the survivors do, under the same numbers".to_owned()
             } else if newest > idle_through {
-                format!("has the commits from {} to {newest}", self.commit + 1)
+                format!(
+                    "has the commits from {} to {}",
+                    self.number_of(self.commit + 1),
+                    self.number_of(newest)
+                )
             } else {
                 let version = folder.newest_layout().filter(changes_access)?.version;
-                format!("has other tokens or rights, as of commit {version}")
+                format!("has other tokens or rights, as of commit {}", self.number_of(version))
             };
             Some(format!(
                 "node {} (zone {}), whose folder is set aside, {loss}",
