@@ -24,6 +24,9 @@ A skipped number gets a 400 and not a 410, since here we know that it never was.
 **A trap.** A node that has not yet heard of the upgrade would answer a later write with a small number, after another node has given out a large one. The leader's answer has the layout's version,
 so in an older format a node waits for that layout before it names the commit. That costs nothing while the layout is current.
 
+**Two things had relied on small numbers.** `hexad demo` compared one with a position in the log, and would have removed a folder that its user had written to; its test caught that.
+A backup took a higher number for proof that its cluster goes on from the last backup's. Metrics and most of a recovery's messages now give numbers too.
+
 ## What remains
 
 - Numbers that two clusters gave out in format 14 cannot be taken back. They are accepted for `history` after the upgrade, or while they have a tag.

@@ -7,8 +7,8 @@ Status: fixed
 **Fix.** A backup without quads gets no manifest if the place's latest has some, or cannot be read. The error says to restore, or to choose a new place.
 Refusing at the restore instead would have let the scheduled backups go on reporting success.
 
-A new cluster with a single triple passed that rule. So a backup is also refused if it has fewer quads than the latest and no higher commit number, which shows that its cluster does not go on from that one.
+A new cluster with a single triple passed that rule. So a backup is also refused if it has fewer quads than the latest and its [commit numbers](../commit-numbers.md) show that its cluster does not go on from that one.
 
-**What remains.** Another cluster that has made more commits is not refused. The earlier backups stay, and `--at` chooses one.
+**What remains.** Another cluster that has been through a restore or a recovery may not be refused. The earlier backups stay, and `--at` chooses one.
 
 **Test.** `one_of_an_empty_cluster_does_not_take_the_place_of_one_with_data` and `a_new_cluster_that_is_used_before_its_restore_spoils_neither_the_place_nor_a_mirror` in tests/tests/backup/files.rs.

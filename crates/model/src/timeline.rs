@@ -147,6 +147,11 @@ impl Timeline {
         jump.map_or(commit, |jump| jump.number + (commit - jump.commit))
     }
 
+    /// Whether the number lies before the cluster's own, and so can only be of an unrelated one.
+    pub fn has_skipped(&self, number: CommitNumber) -> bool {
+        self.jumps.first().is_some_and(|jump| jump.is_drawn && (jump.commit..jump.number).contains(&number))
+    }
+
     /// The commit that has this name, whether or not its snapshot is kept. None after `latest` has been made.
     pub fn commit_of(&self, name: &SnapshotName, latest: Commit) -> Result<Commit> {
         let number = match name {
@@ -161,8 +166,7 @@ impl Timeline {
                 return commit.ok_or_else(|| Error::Invalid(format!("there is no tag called {tag}")));
             }
         };
-        let never_gave = |jump: &Jump| jump.is_drawn && (jump.commit..jump.number).contains(&number);
-        if !(1..=self.number_of(latest)).contains(&number) || self.jumps.first().is_some_and(never_gave) {
+        if !(1..=self.number_of(latest)).contains(&number) || self.has_skipped(number) {
             let latest = self.number_of(latest);
             return Err(Error::Invalid(format!(
                 "there is no commit {number} in this cluster; the latest is {latest}"

@@ -105,7 +105,7 @@ pub async fn as_table(endpoint: &Endpoint, text: &str) -> Result<String> {
 }
 
 /// The commit that a query would read now.
-pub async fn latest_commit(endpoint: &Endpoint) -> Result<hexad_model::Commit> {
+pub async fn latest_commit(endpoint: &Endpoint) -> Result<hexad_model::CommitNumber> {
     let request = endpoint.post_sparql("application/sparql-query", "ASK {}", None)?;
     let response = checked(request.send().await?, "").await?;
     Ok(response.headers().get("hexad-commit").context("the answer names no commit")?.to_str()?.parse()?)

@@ -33,8 +33,9 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         saved
     })?;
     // Numbers only grow, through restores and recoveries too.
+    let goes_on_from = |commit| manifest.commit > commit && !cluster.layout().timeline.has_skipped(commit);
     let is_smaller_stranger =
-        latest_size.is_some_and(|(commit, quads)| manifest.commit <= commit && manifest.quads() < quads);
+        latest_size.is_some_and(|(commit, quads)| !goes_on_from(commit) && manifest.quads() < quads);
     if is_smaller_stranger || may_hold_data && manifest.quads() == 0 {
         let what = if manifest.quads() == 0 {
             "the cluster is empty"
