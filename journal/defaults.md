@@ -50,11 +50,11 @@ Each took a graph of 5,000 triples to none, on 8c9b6ece, and is now a case of it
 | loss | verdict |
 | --- | --- |
 | A mirror or an `at=` reaches another cluster. | [Ended](commit-numbers.md). |
-| An empty `PUT` empties a graph of up to 1,000 triples. | Ended. It was only a choice, and `DELETE` is a way on that every client has. |
 | Every disk that had a write is old, or was cut without a trace. | **Unavoidable.** The bytes are those of an ordinary restart. |
 | A zone that is recovered with `--give-up-absent` answers while the others run on, unheard. | **Unavoidable,** and no default: the recovery is refused without that flag, and the zone sees what it would if the operator were right. |
 | A member starts on an empty folder beside disks that are all old. | No node can tell it from a replaced disk. To go on is **a choice**: `--replaces-lost-disk` is promised to be needed only for voters. Asking for it always would hold up nearly every cold start of 400 machines, and teach operators to pass it always. The unmounted disk keeps the write. |
 | A plain file ends between two statements, and its writer cannot be seen. | No reader can tell it from a shorter release. That a tenth of a large graph, or all but a triple of a small one, may go is **a choice**, which the meaning of `--allow-shrink` fixes. Refusing every shrinking would not end it, since a cut release can be larger than the last. |
 | A `PUT`, or a `CLEAR` and a `LOAD`, of a part of a release. A `COPY` of an empty default graph onto a small one. | **A choice.** The standards say to carry them out, correct clients send the same bytes, and a refusal would leave a `PUT` no atomic way on. |
+| An empty `PUT` empties a graph of up to 1,000 triples. | **A choice,** for compatibility. Refusing it [was built](variants/no-empty-put.patch), but 0.1.0 documents that request, and Jena's `put` of an empty model sends it. |
 
-The last two rows can be undone with `hexad revert` for `history`. Tagging the snapshot before each such commit would make that last, but every routine replacement would then hold disk and block purges.
+The last three rows can be undone with `hexad revert` for `history`. Tagging the snapshot before each such commit would make that last, but every routine replacement would then hold disk and block purges.

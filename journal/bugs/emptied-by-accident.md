@@ -26,8 +26,8 @@ Such a load now answers for every graph that the request has cleared or left emp
 
 ## A `PUT` of no bytes
 
-It is refused on a graph that has any triple. At first that took over 1,000, but one donor's graph is smaller. The loader's rule of 90% would break clients that mean to shrink a graph, such as Jena's `put`, and they cannot add a parameter.
-The look is not part of the commit, so a graph that is first written between the two is emptied, as it would be by any `PUT`.
+It is refused on a graph of over 1,000 triples, the size from which `load --replace` guards one. The loader's rule of 90% would break clients that mean to shrink a graph, such as Jena's `put`, and they cannot add a parameter.
+The count stops at 1,001. It is not part of the commit, so a graph that grows past that between the two is emptied.
 
 ## A mistyped parameter
 

@@ -15,6 +15,7 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Error, GraphRights};
+use hexad_node::load::UNGUARDED_TRIPLES_MAX;
 use hexad_node::{
     AnswerSink, Existence, Explain, Precondition, QueryRequest, ReadScope, SnapshotChoice, StagedWrite,
     UpdateRequest, Updated, despite_overload, graph_name, writer_name,
@@ -315,7 +316,7 @@ impl Operation<'_> {
         });
         let is_put = self.head.method == Method::PUT;
         if is_put && documents.iter().all(|document| document.bytes.trim_ascii().is_empty()) {
-            self.refuse_emptying_the_graph().await?;
+            self.refuse_emptying_a_large_graph().await?;
         }
         let replaces_graph = is_put && is_doubtful && (!self.is_readable() || self.has_triples().await?);
         let Parsed { quads: data, room, doubt, .. } =
@@ -391,13 +392,15 @@ impl Operation<'_> {
     }
 
     /// No bytes are what curl sends for a file that is missing, and for a pipe whose producer has failed.
-    async fn refuse_emptying_the_graph(&self) -> Result<(), Problem> {
+    async fn refuse_emptying_a_large_graph(&self) -> Result<(), Problem> {
         self.rights()
             .require_read(graph_name(&self.graph), "a PUT of an empty document, unlike a DELETE,")?;
-        if self.has_triples().await? {
+        let first_triples = format!("SELECT ?p {} LIMIT {}", self.pattern(), UNGUARDED_TRIPLES_MAX + 1);
+        let count = format!("SELECT (COUNT(*) AS ?count) {{ {first_triples} }}");
+        if self.matches(&format!("{{ {{ {count} }} FILTER(?count > {UNGUARDED_TRIPLES_MAX}) }}")).await? {
             return Err(Problem::bad_request(format!(
                 "the document is empty, as when its file is missing or its producer has failed, and the graph {} has \
-                 triples; to remove them all, send DELETE to this URL",
+                 over {UNGUARDED_TRIPLES_MAX} triples; to remove them all, send DELETE to this URL",
                 self.graph
             )));
         }

@@ -64,7 +64,7 @@ function draw({ cluster, shards, hubs, nodes }) {
   const commit = Math.max(0, ...reports.map((report) => report.status.commit));
   const ready = reports.filter((report) => report.status.state === "ready").length;
   byId("cluster-summary").textContent =
-    `${cluster}: ${ready} of ${nodes.length} nodes ready · ${several(shards, "shard")} · ${several(hubs, "hub")} · commit ${count(commit)}`;
+    `${cluster}: ${ready} of ${nodes.length} nodes ready · ${several(shards, "shard")} · ${several(hubs, "hub")} · log position ${count(commit)}`;
   const drawCopies = (members) => {
     const copies = Object.entries(Object.groupBy(members, (node) => node.copy));
     const title = (number) => (copies.length > 1 ? [element("p", { className: "faint" }, `Copy ${number}`)] : []);

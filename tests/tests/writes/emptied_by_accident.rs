@@ -55,24 +55,26 @@ fn a_silent_load_without_a_destination_may_not_leave_a_named_graph_emptied() {
 }
 
 #[test]
-fn a_put_of_no_bytes_empties_no_graph() {
+fn a_put_of_no_bytes_empties_only_a_small_graph() {
     let cluster = Cluster::start(1);
     for path in ["/store?graph=urn:g", "/store?default"] {
         let put = |triples: usize| {
             let document: String = (0..triples).map(|number| format!("<urn:s> <urn:p> {number} .")).collect();
             cluster.request(1, "PUT", path).body("text/turtle", document)
         };
+        put(1000).send().ok();
         put(0).header("Idempotency-Key", path).send().ok();
         assert_eq!(size(&cluster), 0);
 
-        put(1).send().ok();
+        put(1001).send().ok();
         let reply = put(0).send();
         assert!(reply.status == 400 && reply.text().contains("DELETE"), "{} {}", reply.status, reply.text());
         assert_eq!(cluster.request(1, "PUT", path).body("text/turtle", " \r\n").send().status, 400);
         // A repeat is told of its first commit, whatever the graph holds by now.
         put(0).header("Idempotency-Key", path).send().ok();
-        assert_eq!(size(&cluster), 1);
+        assert_eq!(size(&cluster), 1001);
 
+        put(1).send().ok();
         cluster.request(1, "DELETE", path).send().ok();
     }
 }

@@ -138,8 +138,8 @@ fn a_request_that_is_incomplete_or_not_understood_destroys_nothing() {
     }
     assert_eq!(values(&cluster), ["\"1\""]);
 
-    assert_eq!(raw_status(&cluster, &(head("1.1") + "Content-Length: 0\r\n\r\n"), false), Some(400));
-    assert_eq!(values(&cluster), ["\"1\""]);
+    assert_eq!(raw_status(&cluster, &(head("1.1") + "Content-Length: 0\r\n\r\n"), false), Some(204));
+    assert!(values(&cluster).is_empty(), "a document that says that it is empty is taken at its word");
 }
 
 #[test]
