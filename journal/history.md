@@ -62,7 +62,19 @@ A revert could have compared only the states at its commit and now. That misses 
 
 ## Cost
 
-Six nodes of 256 MiB, a test build, on six cores of a machine with a load of 45 to 200. `query_time_max` was 5 s, so that `history` of 0 and of an hour would differ within a run of 35 s, on 5 million triples with 50,000 written a second.
+The target was under 5% of the main job's top rate, and it is met. `scripts/access-cost` runs four clusters side by side on a quiet machine of 32 cores, three times, on rotating cores.
+Each has three nodes on five cores, 10 million triples, 50,000 written a second, and a build without LTO. No checked answer was wrong.
+
+| | CPU seconds for 27 s at 700 queries/s | against both "off" | highest rate with a p99 under 1 s |
+| --- | --- | --- | --- |
+| off: no tokens, no history | 102.1, 90.1, 93.7 | | 1,100, 1,100, 1,100 |
+| off again | 101.8, 90.8, 93.5 | | 1,100, 1,100, 1,238 |
+| a token, history, and a tag every 10 s | 102.0, 91.4, 94.3 | 0.0, +1.0, +0.7% | 1,100, 1,169, 1,169 |
+| the same with a limited token | 101.3, 92.0, 95.6 | −0.6, +1.7, +2.1% | 1,169, 1,100, 1,306 |
+
+The search has steps of 6% and of 4 s, so the CPU is the finer measure. The main job is in the default graph. A limited token's union of many named graphs was not measured, nor was a full hour of history.
+
+**An earlier attempt.** Six nodes of 256 MiB, a test build, on six cores of a machine with a load of 45 to 200. `query_time_max` was 5 s, so that `history` of 0 and of an hour would differ within a run of 35 s, on 5 million triples with 50,000 written a second.
 
 | | `history` 0 | an hour |
 | --- | --- | --- |

@@ -64,6 +64,24 @@ That all text is gone is judged from the disks. Each node lists its folders, syn
 One run of real processes: three nodes of 128 MiB on two cores of a very busy machine, 1.1 million triples, of which 100,000 were dropped, with 125,000 terms.
 The purge took 19 s, and no node passed 83 MiB. A client that kept writing the dropped subjects again, and reading them back, met no error in 638 requests. The slowest took 0.9 s.
 
+## At 32 million triples
+
+`scripts/purge-times` loads 24 and 8 million triples, drops the latter with their 1.36 million terms, and purges. Meanwhile a client writes dropped triples again, and reads them back.
+Three nodes had all the data each, and shared two cores of a machine with a load of about 200. One run each, so the CPU seconds say more than the times. They include the client's requests.
+
+| a batch is | memory | seconds | CPU seconds | the client's p99, and its slowest | largest node |
+| --- | --- | --- | --- | --- | --- |
+| a list of ids | 1 GiB | 61 | 68 | 0.15 and 1.0 s | 280 MiB |
+| **a sparse bitmap** | 1 GiB | 34 | 46 | 0.31 and 1.0 s | 325 MiB |
+| a list of ids | 128 MiB | 360 | 385 | 0.36 and 1.2 s | 44 MiB |
+| **a sparse bitmap** | 128 MiB | 135 | 180 | 1.05 and 2.3 s | 42 MiB |
+
+No request was refused, no answer was wrong, and the disks went from 2.2 to 1.6 GiB. The erasures now follow each other closely, so more of the client's requests meet one.
+
+One list was one scan and one commit. But the terms of a release have neighbouring ids in each bucket, so a bitmap holds up to 64 times as many in the same memory.
+It is erased by several commits, and before each the shards read only the runs that are new since the last. The argument above did not change.
+Look-ups in the indexes would need no scan at all, but graphs have no index, and a hub's entries move between shards. That was not built.
+
 ## What went wrong on the way
 
 - **Live terms were lost, and only the check with real processes saw it** (seed 111005). An erasure keeps merges off the dictionary by a flag, which a split's separation did not look at. It planned its merge with run numbers that the erasure then replaced, and removed runs that it had not read.
@@ -75,7 +93,7 @@ The purge took 19 s, and no node passed 83 MiB. A client that kept writing the d
 
 ## What is left
 
-- Each batch of unused terms costs a scan of every SPO. A batch has 65,536 ids at most, and fewer on small nodes. That suits erasing a donor, and is slow after dropping a release. No purge has been timed on a large store.
+- Each batch still costs a scan of every SPO, and has 8 million terms at most. Each of its commits rewrites whole pieces of the dictionary, while queries wait. In a shard of many GiB those have 256 MB, which has not been tried.
 - Loads that always overlap hold it up for ever. It says so.
 - A recovery cannot rebuild a lost piece from the log's terms if an erasure has changed that piece: the digest differs. It then needs another replica's buckets.
 - If no peer can lend a copy, a replica that was away applies the erasure although its zone's base is behind. That zone then needs its log to be recovered alone.

@@ -265,6 +265,7 @@ fn names_do_not_depend_on_the_node_or_the_host_header() {
 #[test]
 fn a_parameter_that_would_change_the_meaning_is_refused_and_others_are_ignored() {
     let cluster = Cluster::start(1);
+    let at_first = format!("at={}", cluster.query(1, "ASK {}").ok().commit());
     put(&cluster, 1, 1).send().ok();
     let with = |parameter: &str, request: Request| {
         let (name, value) = parameter.split_once('=').unwrap();
@@ -294,8 +295,7 @@ fn a_parameter_that_would_change_the_meaning_is_refused_and_others_are_ignored()
             "{parameter}"
         );
     }
-    let at = format!("at={}", query().send().ok().commit());
-    assert_eq!([query(), update(), get()].map(|request| with(&at, request)), [200, 400, 404]);
+    assert_eq!([query(), update(), get()].map(|request| with(&at_first, request)), [200, 400, 404]);
     for parameter in ["using-graph-uri=urn:g", "using-named-graph-uri=urn:g"] {
         assert_eq!([query(), update(), get()].map(|request| with(parameter, request)), [400, 204, 400]);
     }
