@@ -50,6 +50,7 @@ struct Inner {
     memtable_bytes: Gauge,
     unflushed_bytes: Gauge,
     count_bytes: Gauge,
+    adjacency_bytes: Gauge,
 }
 
 /// The memory of one Bloom filter.
@@ -184,6 +185,7 @@ impl Cache {
             memtable_bytes: Gauge::default(),
             unflushed_bytes: Gauge::default(),
             count_bytes: Gauge::default(),
+            adjacency_bytes: Gauge::default(),
         }))
     }
 
@@ -217,6 +219,11 @@ impl Cache {
     /// The size of the counts that the stores keep.
     pub(crate) fn count_bytes(&self) -> &Gauge {
         &self.0.count_bytes
+    }
+
+    /// The size of the stores' adjacency lists.
+    pub(crate) fn adjacency_bytes(&self) -> &Gauge {
+        &self.0.adjacency_bytes
     }
 
     /// Makes room for a Bloom filter, unless it is too large or filters have used up their share.

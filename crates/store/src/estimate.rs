@@ -92,9 +92,8 @@ fn repeated_values(runs: &[(&IndexRun, Estimate)], prefix_len: usize, low: &Key)
     }
     let (start, mut sampled, mut with_repeats) = (rank(largest, low)?.entries, 0.0, 0.0);
     for sample in 0..RUN_SAMPLES {
-        let (piece, within) =
-            piece_with(largest, start + of_largest.entries * (2 * sample + 1) / (2 * RUN_SAMPLES));
-        let keys = keys_with(&piece.table.key_at(within)?[..=prefix_len]);
+        let key = key_at(largest, start + of_largest.entries * (2 * sample + 1) / (2 * RUN_SAMPLES))?;
+        let keys = keys_with(&key[..=prefix_len]);
         let (mut entries, mut holders) = (0, 0);
         for (run, _) in runs {
             let count = rank(run, &keys.end)?.entries - rank(run, &keys.start)?.entries;
@@ -134,6 +133,12 @@ pub(crate) fn rank(run: &IndexRun, key: &Key) -> Result<Rank> {
 fn key_near(run: &IndexRun, rank: u64) -> Result<Option<Key>> {
     let (piece, within) = piece_with(run, rank);
     piece.table.key_near(within)
+}
+
+/// The key of the entry that has `rank` others before it.
+pub(crate) fn key_at(run: &IndexRun, rank: u64) -> Result<Key> {
+    let (piece, within) = piece_with(run, rank);
+    piece.table.key_at(within)
 }
 
 /// The piece that holds the entry with `rank` entries before it, and its rank there.

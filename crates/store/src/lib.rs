@@ -16,6 +16,7 @@
 //!
 //! Nothing here is asynchronous or starts a thread. The node decides when to flush, compact and scrub.
 
+mod adjacency;
 mod cache;
 mod clears;
 mod codec;

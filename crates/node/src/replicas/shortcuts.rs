@@ -1,4 +1,4 @@
-//! What a replica works out ahead of its queries: counts, and the Bloom filters of runs. No answer depends on having them.
+//! What a replica works out ahead of its queries: counts, adjacency lists, and the Bloom filters of runs. No answer depends on having them.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -38,6 +38,10 @@ pub(super) async fn keep_shortcuts(
         if store.has_old_counts() {
             let store = store.clone();
             check(shared.env.tasks.blocking_in_background(move || store.update_counts()).await);
+        }
+        if store.has_sought_predicates() {
+            let store = store.clone();
+            check(shared.env.tasks.blocking_in_background(move || store.review_adjacency().map(drop)).await);
         }
         // A bulk load needs the cores and the disk.
         if !shared.log.layout().loads.is_empty() {

@@ -7,7 +7,8 @@ use hexad_model::{Commit, Id, Result};
 use super::Request;
 use super::candidates::{Candidates, Probe};
 use super::matches::{Matches, TOMBSTONE};
-use super::search::{Hit, MemtableSearch, RunSearch, Visibility};
+use super::search::{Hit, ListSearch, MemtableSearch, RunSearch, Visibility};
+use crate::adjacency::{Adjacency, lists_for};
 use crate::clears::LastGraph;
 use crate::codec::{IndexBlock, repeat};
 use crate::entry::Entry;
@@ -21,6 +22,7 @@ type Columns = [u64; 4];
 #[expect(clippy::large_enum_variant, reason = "a box would cost every seek an allocation")]
 enum Search {
     Run(RunSearch),
+    Lists(ListSearch),
     Memtable(MemtableSearch),
 }
 
@@ -72,7 +74,12 @@ impl Layer {
             runs.iter().enumerate().filter(|(_, run)| run.summary.first_commit <= view.at && view.needs(run))
         {
             open(probe.candidates(run.filter(), run.summary.entries >= large_run_entries), &|candidates| {
-                Search::Run(RunSearch::new(index, run, request.prefix_len, candidates.keys(request)))
+                match Some(run).filter(|_| index == 0).and_then(|oldest| lists_for(request, oldest)) {
+                    Some(lists) => Search::Lists(ListSearch::new(lists)),
+                    None => {
+                        Search::Run(RunSearch::new(index, run, request.prefix_len, candidates.keys(request)))
+                    }
+                }
             })?;
         }
         for index in 0..view.memtable_count() {
@@ -106,6 +113,7 @@ impl Layer {
         self.hits.clear();
         match &mut self.search {
             Search::Run(search) => search.find(request, keys, &mut self.hits)?,
+            Search::Lists(search) => search.find(keys, &mut self.hits),
             Search::Memtable(search) => search.find(request, keys, &mut self.hits),
         }
         if let Candidates::Some { positions, .. } = &self.candidates {
@@ -143,6 +151,7 @@ impl Layer {
                 let block = usize::from(hit.block);
                 Source::Block(&search.visits[block].block, search.visibility[block], search.adopted_stamp)
             }
+            Search::Lists(search) => Source::Lists(&search.lists),
             Search::Memtable(search) => {
                 let (memtable, at) = request.view.memtable(search.index);
                 Source::Memtable(memtable.index(request.order), at)
@@ -160,9 +169,19 @@ impl Layer {
         room: usize,
         matches: &mut Matches,
     ) -> Result<bool> {
-        let Search::Run(search) = &self.search else { return Ok(false) };
         let (mut index, end_row) = (self.current, matches.len() + room);
-        while let Some(first) = self.hits.get(index) {
+        if let Search::Lists(ListSearch { lists, .. }) = &self.search {
+            while let Some(hit) = self.hits.get(index)
+                && hit.key < end_key
+                && matches.len() + hit.entries().len() <= end_row
+            {
+                repeat(&mut matches.key, hit.key, hit.entries().len());
+                lists.extend(hit.entries(), &mut matches.columns[2]);
+                index += 1;
+            }
+            matches.columns[3].resize(matches.key.len(), lists.graph);
+        }
+        while let (Search::Run(search), Some(first)) = (&self.search, self.hits.get(index)) {
             let block = &search.visits[usize::from(first.block)].block;
             // Hits that adjoin are decoded together, as all are in a join of two large predicates.
             let mut end = first.start;
@@ -204,6 +223,10 @@ impl Layer {
         let last = hit.start as usize + hit.entries().len().min(room) - 1;
         Some(match self.source_of(request, hit) {
             Source::Block(block, ..) => block.quad(last),
+            Source::Lists(lists) => {
+                let [first, second, _] = request.keys[hit.key as usize];
+                [first.0, second.0, lists.value(last), lists.graph.0]
+            }
             Source::Memtable(entries, _) => entries[last].columns,
         })
     }
@@ -215,6 +238,7 @@ impl Layer {
         let Some(bound) = bound else { return entries };
         let end = match self.source(request) {
             Source::Block(block, ..) => block.end_through(request.prefix_len, entries.clone(), &bound),
+            Source::Lists(lists) => lists.end_through(entries.clone(), [bound[2], bound[3]]),
             Source::Memtable(all, _) => {
                 entries.start + all[entries.clone()].partition_point(|entry| entry.columns <= bound)
             }
@@ -263,6 +287,11 @@ impl Layer {
                 Source::Block(block, visibility, stamp) => {
                     rows.read_block(block, visibility, stamp, entries.clone());
                 }
+                Source::Lists(lists) => {
+                    repeat(&mut rows.matches.key, key, entries.len());
+                    lists.extend(entries.clone(), &mut rows.matches.columns[2]);
+                    repeat(&mut rows.matches.columns[3], lists.graph, entries.len());
+                }
                 Source::Memtable(all, at) => rows.read_memtable(&all[entries.clone()], at),
             }
             let is_cut = entries.end < self.hits[self.current].end as usize;
@@ -290,6 +319,8 @@ fn is_plain(block: &IndexBlock, visibility: Visibility, entries: Range<usize>) -
 enum Source<'a> {
     /// With the stamp that stands in for the stored ones.
     Block(&'a IndexBlock, Visibility, Option<u64>),
+    /// All their entries are visible inserts.
+    Lists(&'a Adjacency),
     /// With the last commit that is visible in it.
     Memtable(&'a [Entry], Commit),
 }

@@ -1,10 +1,12 @@
 //! Finding where a scan's keys have entries in one run or memtable, some way ahead of reading them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use hexad_model::{Id, Result};
 
 use super::Request;
+use crate::adjacency::Adjacency;
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
 use crate::entry::{Entry, Key, gallop, key_of, precedes, share_prefix};
 use crate::file::{GROUP_BLOCKS, Sweep, Visit};
@@ -13,13 +15,15 @@ use crate::run::IndexRun;
 
 /// A memtable is searched until it has this many hits in hand.
 const MEMTABLE_HITS: usize = 256;
+/// Adjacency lists are searched for so many keys at a time.
+const LISTED_KEYS: usize = 128;
 
 /// Entries that match one key. There is at least one.
 #[derive(Clone, Copy)]
 pub(super) struct Hit {
     /// The key's position among those of the scan.
     pub key: u32,
-    /// Positions in a block or in a memtable.
+    /// Positions in a block, in adjacency lists or in a memtable.
     pub start: u32,
     pub end: u32,
     /// In a run, which block of the group in hand.
@@ -154,6 +158,30 @@ fn visibility(request: &Request, piece: &IndexPiece, block: &IndexBlock) -> Opti
         (false, true) => Visibility::Versioned,
         (false, false) => Visibility::Partial,
     })
+}
+
+/// The search of a run's adjacency lists, in place of its blocks.
+pub(super) struct ListSearch {
+    pub lists: Arc<Adjacency>,
+    next_key: usize,
+}
+
+impl ListSearch {
+    pub fn new(lists: Arc<Adjacency>) -> Self {
+        Self { lists, next_key: 0 }
+    }
+
+    /// Fills the empty `hits`, which stay empty at the end.
+    pub fn find(&mut self, keys: &[[Id; 3]], hits: &mut Vec<Hit>) {
+        hits.reserve(LISTED_KEYS);
+        while hits.is_empty() && self.next_key < keys.len() {
+            let first = self.next_key;
+            self.next_key = keys.len().min(first + LISTED_KEYS);
+            self.lists.join(&keys[first..self.next_key], |position, Range { start, end }| {
+                hits.push(Hit { key: (first + position) as u32, start, end, block: 0, may_continue: false });
+            });
+        }
+    }
 }
 
 /// The search of one memtable or overlay.

@@ -309,7 +309,7 @@ fn commits_between(a: &View, b: &View) -> Range<Commit> {
 }
 
 /// What `view` would see if there were no other layer than `run`.
-fn alone(view: &View, run: &Arc<IndexRun>) -> Arc<View> {
+pub(crate) fn alone(view: &View, run: &Arc<IndexRun>) -> Arc<View> {
     let runs = Arc::new(Runs::from_iter([Run::Index(run.clone())]));
     Arc::new(View {
         layers: Arc::new(Layers { runs, ..Layers::default() }),

@@ -7,7 +7,7 @@ use hexad_model::{Commit, GraphTarget, Id, Order, Result};
 
 use super::{Groups, Question};
 use crate::entry::{Entry, Key, precedes};
-use crate::estimate::rank;
+use crate::estimate::{key_at, rank};
 use crate::piece::IndexPiece;
 use crate::run::IndexRun;
 use crate::snapshot::View;
@@ -64,11 +64,7 @@ impl<'a> Part<'a> {
 
     pub fn middle_key(&self) -> Result<Key> {
         match self {
-            Self::Run(run, ranks) => {
-                let middle = ranks.start.midpoint(ranks.end);
-                let (piece, ranks) = pieces(run, middle..middle + 1).next().expect("a part is not empty");
-                piece.table.key_at(ranks.start)
-            }
+            Self::Run(run, ranks) => key_at(run, ranks.start.midpoint(ranks.end)),
             Self::Memtable(entries) => Ok(entries[entries.len() / 2].key()),
         }
     }
