@@ -46,6 +46,6 @@ Larger stores were not measured.
 
 ## What is left
 
-- A first count is a scan, on the node's idle cores, where the file mixes graphs of which only some count, or where two large runs interleave.
+- A first count is a scan, on the node's idle cores, where the file mixes graphs of which only some count, or where two large runs interleave. The commonest are [now made ahead](unmerged-runs.md).
 - Kept counts are not on disk, and each replica has its own.
 - Graphs that `FROM` lists or a token allows are not a question that is kept.
