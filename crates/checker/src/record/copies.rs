@@ -30,6 +30,7 @@ const SPARE_PORT: u16 = 9878;
 
 pub(super) struct Backup {
     place: PathBuf,
+    is_by_files: bool,
     call: Call,
     commit: Result<u64, Failure>,
     /// Those that had been begun when it ended.
@@ -38,7 +39,7 @@ pub(super) struct Backup {
 
 impl User<'_> {
     /// Backups and dumps take turns, and each is tried until it succeeds.
-    pub(super) fn take_copies(&mut self) {
+    pub(super) fn take_copies(&mut self, is_by_files: bool) {
         self.all.wait_for_the_main_jobs_graph();
         let mut means = Means::Backup;
         while !eventually(REST, || self.all.stopped.load(Relaxed)) {
@@ -51,12 +52,13 @@ impl User<'_> {
                 all.record_copy(Means::Dump, call(), contents, &all.shelves.lock().clone());
             } else {
                 let place = all.dir.join(format!("backups/{:016x}", self.random.random::<u64>()));
-                let said = run(all.hexad(&["backup", "--threads=2", "--endpoint", &to.url]).arg(&place));
+                let form = if is_by_files { "--files" } else { "--threads=2" };
+                let said = run(all.hexad(&["backup", form, "--endpoint", &to.url]).arg(&place));
                 let commit =
                     said.map_err(|error| Failure::Lost(error.to_string())).and_then(|_| commit_of(&place));
                 means = if commit.is_ok() { Means::Dump } else { means };
                 let shelves = all.shelves.lock().clone();
-                all.keep(Backup { place, call: call(), commit, shelves });
+                all.keep(Backup { place, is_by_files, call: call(), commit, shelves });
             }
         }
     }
@@ -84,8 +86,15 @@ impl Clients<'_> {
         let (spare, url) = (self.dir.join("spare"), format!("http://127.0.0.1:{SPARE_PORT}"));
         let up = ["cluster", "up", "--nodes=2", "--zones=1", &format!("--port={SPARE_PORT}"), "--dir"];
         run(self.hexad(&up).arg(&spare))?;
-        for Backup { place, call, commit, shelves } in backups {
-            run(&mut self.hexad(&["update", "--endpoint", &url, "DROP ALL"]))?;
+        for Backup { place, is_by_files, call, commit, shelves } in backups {
+            // Only the nodes of a new cluster restore files by themselves.
+            if is_by_files {
+                run(self.hexad(&["cluster", "down", "--dir"]).arg(&spare))?;
+                std::fs::remove_dir_all(&spare)?;
+                run(self.hexad(&up).arg(&spare))?;
+            } else {
+                run(&mut self.hexad(&["update", "--endpoint", &url, "DROP ALL"]))?;
+            }
             let outcome = load::outcome(&self.hexad(&["restore", "--endpoint", &url]).arg(&place).output()?);
             let contents = match (commit, outcome) {
                 (Err(failure), Err(_)) => Err(failure),
@@ -136,7 +145,10 @@ impl Clients<'_> {
 }
 
 fn commit_of(backup: &Path) -> Result<u64, Failure> {
-    let manifest = std::fs::read(backup.join("manifest.json")).unwrap_or_default();
+    let mut files = std::fs::read_dir(backup).into_iter().flatten().flatten().map(|entry| entry.path());
+    let by_files = files.find(|path| path.extension().is_some_and(|it| it == "manifest"));
+    let manifest =
+        std::fs::read(by_files.unwrap_or_else(|| backup.join("manifest.json"))).unwrap_or_default();
     let commit =
         serde_json::from_slice::<serde_json::Value>(&manifest).ok().and_then(|it| it["commit"].as_u64());
     commit.ok_or_else(|| Failure::Malformed(format!("{} names no commit", backup.display())))

@@ -89,6 +89,8 @@ pub enum Also {
     Loads,
     /// Dumps, and backups that are restored at the end
     Copies,
+    /// As `copies`, with backups by files
+    FileCopies,
     /// Requests that are timed against their `timeout`
     Timeouts,
     /// Keys sent again in their tenth minute. The run lasts at least as long
@@ -114,7 +116,8 @@ impl Also {
         match self {
             Self::Graphs => vec![keep, keep, |user| user.read_shelves(false)],
             Self::Loads => vec![|user| user.keep_large_shelves(), |user| user.read_shelves(true)],
-            Self::Copies => vec![|user| user.take_copies()],
+            Self::Copies => vec![|user| user.take_copies(false)],
+            Self::FileCopies => vec![|user| user.take_copies(true)],
             Self::Timeouts => vec![|user| user.time_timeouts()],
             Self::LateKeys => vec![|user| user.resend_late()],
             Self::Tokens => vec![|user| user.try_tokens(), |user| user.try_limited_tokens()],
