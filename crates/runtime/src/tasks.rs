@@ -54,6 +54,8 @@ fn downcast<T: 'static>(output: AnyOutput) -> T {
 enum Urgency {
     Urgent,
     Ordinary,
+    /// Counts as ordinary work, but has the priority of the background.
+    Long,
     Background,
 }
 
@@ -168,6 +170,12 @@ impl Tasks {
         downcast(self.run_blocking(Urgency::Background, Box::new(|| erase(work()))).await)
     }
 
+    /// As [`Tasks::blocking`], for a request that computes for seconds. It gives way to short queries and to writes, and takes
+    /// none of the few threads that merges need.
+    pub async fn blocking_for_long<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        downcast(self.run_blocking(Urgency::Long, Box::new(|| erase(work()))).await)
+    }
+
     /// How many calls of [`Tasks::blocking_in_background`] run at once.
     pub fn background_threads(&self) -> usize {
         background_threads(self.0.threads.as_ref())
@@ -178,7 +186,7 @@ impl Tasks {
             Blocking::Threads { ordinary, urgent, background } => {
                 let threads = match urgency {
                     Urgency::Urgent => urgent,
-                    Urgency::Ordinary => ordinary,
+                    Urgency::Ordinary | Urgency::Long => ordinary,
                     Urgency::Background => background,
                 };
                 let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
@@ -187,7 +195,7 @@ impl Tasks {
                     threads::run_blocking_work(|| stack::release_after(work))
                 };
                 let thread = match &self.0.threads {
-                    Some(threads) if urgency == Urgency::Background => {
+                    Some(threads) if matches!(urgency, Urgency::Long | Urgency::Background) => {
                         threads.spawn_blocking_in_background(work)
                     }
                     #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]

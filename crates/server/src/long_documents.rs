@@ -99,11 +99,11 @@ pub async fn stage(
     };
     let helpers = parters.into_iter().map(|parter| {
         let parsing = parsing.clone();
-        env.tasks.blocking(move || parsing.help(parter))
+        env.tasks.blocking_for_long(move || parsing.help(parter))
     });
     let parse = async {
         // Helpers wait for the reader, so it must have its thread first.
-        let (read, helped) = futures::join!(env.tasks.blocking(read), join_all(helpers));
+        let (read, helped) = futures::join!(env.tasks.blocking_for_long(read), join_all(helpers));
         let failures = [read].into_iter().chain(helped).filter_map(Result::err);
         failures.min_by_key(|&(lines, _)| lines).map_or(Ok(()), |(_, error)| Err(error))
     };

@@ -80,7 +80,7 @@ impl Spool {
             let (shard, own_input) = (layout.placement.shards()[index].id, input.clone());
             let turn = turns.acquire().await;
             let sort = move || own_input.sort(index, order, memory_bytes / at_once);
-            let (names, counts) = node.env().tasks.blocking(sort).await.map_err(blame_node)?;
+            let (names, counts) = node.env().tasks.blocking_for_long(sort).await.map_err(blame_node)?;
             drop(turn);
             for name in names.chunks(1) {
                 own_fetching.holders(own_session, &node.log().layout(), shard, name).await;
