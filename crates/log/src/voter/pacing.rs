@@ -34,9 +34,10 @@ const GAP_PER_READ_DELAY: u32 = 4;
 
 /// The time between rounds while writes are gathered. It is a quarter of what a write may take.
 pub(super) const GATHERING: Duration = Duration::from_millis(25);
-/// A round costs little beside this many writes, or this many bytes of them, so it waits for no more.
+/// A round costs less than this many writes, or this many bytes of them, so it waits for no more. For as few rounds, that
+/// delays writes less than a shorter time would: the write that fills a round does not wait at all.
 const GATHERED_WRITES_MAX: usize = 8;
-const GATHERED_BYTES_MAX: usize = 256 << 10;
+const GATHERED_BYTES_MAX: usize = 48 << 10;
 /// Each wait costs one credit, and one that pays earns this many. So gathering goes on if a third of the waits pay.
 const CREDIT_EARNED: u32 = 3;
 const CREDIT_MAX: u32 = 8;
@@ -57,7 +58,7 @@ pub(super) fn round_gap(placement: &Placement, read_delay: Duration) -> Duration
 
 /// Says when the next round is due.
 ///
-/// A wait *pays* if a write joins another in its second half. Writers that wait for their answers all come back in the
+/// A wait *pays* if a write joins another in its second half, or fills the round. Writers that wait for their answers all come back in the
 /// first half, and after that nobody comes.
 pub(super) struct Pacing {
     last_round: Instant,
@@ -74,6 +75,7 @@ struct Round {
     records: usize,
     bytes: usize,
     is_urgent: bool,
+    is_full: bool,
     has_waited: bool,
     has_paid: bool,
 }
@@ -92,11 +94,11 @@ impl Pacing {
             self.credit = CREDIT_EARNED;
         }
         round.has_waited |= waited < GATHERING;
-        round.has_paid |= round.records > 0 && waited >= GATHERING / 2;
         round.records += 1;
         round.bytes += record.size_bytes();
-        round.is_urgent |=
-            !is_blind || round.records >= GATHERED_WRITES_MAX || round.bytes >= GATHERED_BYTES_MAX;
+        round.is_full = round.records >= GATHERED_WRITES_MAX || round.bytes >= GATHERED_BYTES_MAX;
+        round.has_paid |= round.records > 1 && (round.is_full || waited >= GATHERING / 2);
+        round.is_urgent |= !is_blind || (round.is_full && round.records == 1);
     }
 
     fn is_gathering(&self) -> bool {
@@ -105,7 +107,8 @@ impl Pacing {
 
     /// When the records that are held should be proposed.
     pub fn due(&self) -> Instant {
-        self.last_round + if self.is_gathering() { self.gap.max(GATHERING) } else { self.gap }
+        self.last_round
+            + if self.is_gathering() && !self.round.is_full { self.gap.max(GATHERING) } else { self.gap }
     }
 
     /// Notes that they have been. The next round comes after `gap` at the earliest.
