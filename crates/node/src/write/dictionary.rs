@@ -35,7 +35,7 @@ const DELAY_PER_TERM: Duration = Duration::from_micros(50);
 const ALL_CLEAR_LIFETIME: Duration = Duration::from_millis(500);
 /// Up to this many terms are looked up without a change of thread.
 const INLINE_TERMS_MAX: usize = 4;
-/// More new terms in one commit are a bulk, which would only drive the terms of other writers out of the cache.
+/// More new terms without any quad are those of a large write, and would only drive the terms of other writers out of the cache.
 const CACHED_NEW_TERMS_MAX: usize = 2048;
 
 /// What is to be found out. Sent as it is, it asks a relay to do so.
@@ -187,12 +187,14 @@ impl Dictionary {
     /// Completes `found` with the ids that the log gave to the terms that were missing.
     pub(super) fn remember(
         &self,
-        terms: &TermList,
+        request: &WriteRequest,
         found: Found,
         numbered: Vec<Id>,
         erased_at: Commit,
     ) -> Vec<Id> {
-        let (is_bulk, mut numbered) = (numbered.len() > CACHED_NEW_TERMS_MAX, numbered.into_iter());
+        let has_quads = !request.inserts.is_empty() || !request.deletes.is_empty();
+        let is_bulk = !has_quads && numbered.len() > CACHED_NEW_TERMS_MAX;
+        let (terms, mut numbered) = (request.terms.terms(), numbered.into_iter());
         if is_bulk {
             return found.ids.into_iter().filter_map(|id| id.or_else(|| numbered.next())).collect();
         }

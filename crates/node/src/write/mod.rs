@@ -83,7 +83,7 @@ impl Node {
             self.write_steps.note("log", began);
             match outcome {
                 Outcome::Committed { commit, ids: numbered } => {
-                    return Ok((commit, self.dictionary.remember(terms, found, numbered, erased_at)));
+                    return Ok((commit, self.dictionary.remember(request, found, numbered, erased_at)));
                 }
                 Outcome::Repeated { commit } => return Ok((commit, Vec::new())),
                 Outcome::KeyReused { commit } => return Err(Error::KeyReused { commit }),
