@@ -53,8 +53,14 @@ pub(crate) fn number(job: &Job<'_>, parsed: &mut Parsed, progress: &ProgressBar)
     let mut all =
         Numbered { ids: std::mem::take(&mut parsed.segments), new_terms: 0, lost_races: 0, complete_at: 0 };
     let layout = job.session.cluster.layout();
-    for shards in waves::plan(job.placement.shards(), &layout, parsed.term_bytes, threads) {
-        number_wave(job, shards, &mut all, workers, &id_scratch, progress)?;
+    let mut waves = waves::plan(job.placement.shards(), &layout, parsed.term_bytes, threads);
+    while !waves.is_empty() {
+        // A loader that is turned away from a crowded wave tries another.
+        let start = job.session.count(progress, || {
+            waves.rotate_left(1);
+            Ok(LoadStep::StartTerms(buckets_of(waves[0])))
+        })?;
+        number_wave(job, waves.remove(0), start, &mut all, workers, &id_scratch, progress)?;
     }
     Ok(all)
 }
@@ -64,17 +70,20 @@ fn look_ups_max(job: &Job<'_>) -> usize {
     LOOK_UPS_MAX.min(LOOK_UPS_PER_NODE * job.placement.members().len())
 }
 
+fn buckets_of(wave: &[Shard]) -> ShardId {
+    ShardId { start: wave[0].id.start, end: wave[wave.len() - 1].id.end }
+}
+
 fn number_wave(
     job: &Job<'_>,
     shards: &[Shard],
+    (started_at, counters): (Commit, ShardCounters),
     all: &mut Numbered,
     workers: usize,
     id_scratch: &Scratch,
     progress: &ProgressBar,
 ) -> Result<()> {
-    let (session, threads) = (job.session, job.settings.threads);
-    let buckets = ShardId { start: shards[0].id.start, end: shards[shards.len() - 1].id.end };
-    let (started_at, counters) = session.count(progress, || Ok(LoadStep::StartTerms(buckets)))?;
+    let (session, threads, buckets) = (job.session, job.settings.threads, buckets_of(shards));
     let slots = &mut all.ids[job.partitions.of(buckets.start)..=job.partitions.of(buckets.end - 1)];
     let wave = Wave {
         cluster: session.cluster,

@@ -36,7 +36,8 @@ impl Sequencer {
                 Err(Outcome::Load(LoadOutcome::Done(load)))
             }
             LoadRecord::Step(load, LoadStep::StartTerms(wave)) => {
-                match self.state.loads.obstacle_to_numbering(load, wave) {
+                let loads = &self.state.loads;
+                match loads.obstacle_to_numbering(load, wave).or_else(|| loads.crowd_at(load, wave)) {
                     Some(reason) => Err(Outcome::Load(LoadOutcome::Wait(reason))),
                     None => self.enter_load(record, &[], draft),
                 }

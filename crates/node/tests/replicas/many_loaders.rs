@@ -82,6 +82,40 @@ fn loaders_that_wait_to_number_their_terms_make_no_entries() {
     });
 }
 
+#[test]
+fn a_loader_is_turned_away_from_a_crowded_shard_until_another_leaves_it() {
+    for_each_seed(async |world| {
+        let cluster =
+            TestCluster::start_with(world, TestConfig { shards: Some(4), ..TestConfig::new(3) }).await;
+        let node = cluster.node(1);
+        let shards = Vec::from_iter(node.log().layout().placement.shards().iter().map(|it| it.id));
+        let open = async |token| opened(LoadRecord::Open { token }.answer(&node).await);
+        let loads = join_all((0..25).map(open)).await;
+        let starts = async |load, wave| match LoadRecord::Step(load, LoadStep::StartTerms(wave))
+            .answer(&node)
+            .await
+            .unwrap()
+        {
+            LoadOutcome::Counters(..) => true,
+            LoadOutcome::Wait(_) => false,
+            other => panic!("{other:?}"),
+        };
+        for &load in &loads[..24] {
+            assert!(starts(load, shards[1]).await);
+        }
+        let (last, wide) = (loads[24], ShardId { start: 0, end: shards[1].end });
+        let before = ReadCommit.answer(&node).await.unwrap();
+        for _ in 0..50 {
+            assert!(!starts(last, shards[1]).await && !starts(last, wide).await);
+        }
+        assert!(ReadCommit.answer(&node).await.unwrap() - before < 10);
+        // A repeat is answered, and other shards are free.
+        assert!(starts(loads[0], shards[1]).await && starts(last, shards[2]).await);
+        LoadRecord::Step(loads[0], LoadStep::Abort).answer(&node).await.unwrap();
+        assert!(starts(last, wide).await);
+    });
+}
+
 /// Together they have six times the new terms that the leader remembers.
 #[test]
 fn large_writes_that_come_together_take_turns_and_one_entry_each() {
