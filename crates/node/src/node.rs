@@ -90,7 +90,7 @@ impl Node {
             large_write_turn: Arc::new(tokio::sync::Semaphore::new(1)),
             history_readers: crate::history::Readers::new(&env.memory),
             purging: crate::purge::Purging::default(),
-            load_quotas: crate::load::Quotas::new(&env.memory),
+            load_quotas: crate::load::Quotas::new(&env),
             load_turn: crate::load::CommitTurn::default(),
             cpu_use: crate::cpu_use::CpuUse::new(env.cpu.cores()).into(),
             env,

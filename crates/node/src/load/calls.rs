@@ -364,7 +364,9 @@ impl Call for IdsOf {
     type Reply = Vec<Option<Id>>;
 
     async fn answer(self, node: &Node) -> Result<Self::Reply> {
-        let log = node.log().clone();
+        // A call that waits for a commit holds no turn.
+        drop(node.replicas().latest_snapshot(self.shard, self.at).await?);
+        let (log, _turn) = (node.log().clone(), node.load_quotas.turn_to_look_up().await?);
         read(node, self.shard, self.at, move |snapshot| snapshot.ids_of(&self.terms, &log.layout().bands))
             .await
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hexad_log::{LoadRecord, LoadStep};
 use hexad_model::{BUCKETS, Error, Result};
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{Env, Memory, Pool, Reservation};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -29,6 +29,8 @@ const BUDGET_BYTES_PER_ID_CHECK: usize = 64 << 20;
 /// answers under way for at most so many buckets, and one confined client for fewer.
 const COUNTED_BUCKETS_MAX: usize = 8 * BUCKETS;
 const COUNTED_BUCKETS_PER_CLIENT: usize = 2 * BUCKETS;
+/// A look-up that is begun after this wait has twice as long left, so its work is not lost to a time-out.
+const LOOK_UP_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The limits of one node.
 pub(crate) struct Quotas {
@@ -40,6 +42,7 @@ pub(crate) struct Quotas {
     admin_call_bodies: Arc<Share>,
     counted_buckets: Arc<Semaphore>,
     pub(super) id_checks: Semaphore,
+    look_ups: Semaphore,
 }
 
 /// What some clients may hold together. First come, first served.
@@ -115,8 +118,11 @@ fn waiters_per_client(memory: &Memory) -> usize {
 }
 
 impl Quotas {
-    pub fn new(memory: &Memory) -> Self {
+    pub fn new(env: &Env) -> Self {
+        let memory = &env.memory;
         Self {
+            // The further one is for while another waits for the disk.
+            look_ups: Semaphore::new(env.tasks.background_threads().min(env.cpu.cores() + 1)),
             memory: memory.clone(),
             all_confined: Share::new(memory, 50, 75, 3 * waiters_per_client(memory)),
             by_owner: Mutex::default(),
@@ -142,6 +148,12 @@ impl Quotas {
     /// Memory for receiving a finished file.
     pub(super) async fn for_admin_upload(&self, bytes: usize) -> Result<Grant> {
         self.grant(std::slice::from_ref(&self.admin_uploads), Pool::Client, bytes).await
+    }
+
+    /// A turn to look terms up. Look-ups wait here and not for a thread, or each buffer of an upload would wait behind them all.
+    pub(super) async fn turn_to_look_up(&self) -> Result<impl Send> {
+        let turn = timeout(LOOK_UP_WAIT_MAX, self.look_ups.acquire()).await;
+        turn.map_err(|_| Error::Overloaded("other loads are looking up terms".into()))
     }
 
     /// Room for an answer of the log that holds the counters of so many `buckets`.
