@@ -3,6 +3,8 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::select_all;
@@ -28,13 +30,19 @@ const HURRY_TIME: Duration = Duration::from_secs(10);
 /// How many further threads of a node may merge. They leave one of its threads of low priority to other work.
 pub(super) const HELPERS_MAX: usize = 3;
 const HELPER_POLL_GAP: Duration = Duration::from_millis(500);
+/// With so many loads unmerged, merges take no rest until all are done.
+const UNMERGED_LOADS_MIN: usize = 4;
+/// A core counts as idle while a thread of low priority gets this share of it, over a stint of this length.
+const IDLE_SHARE_MIN: f64 = 0.8;
+const STINT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pace {
     /// One thread, which gives way to queries until there are so many runs that they gain more from having them merged, or
     /// other shards may be waiting for their memory.
     Usual,
-    /// No query runs, and many loaders need the cores. They read only the dictionary, so that goes first.
+    /// No query runs, and many loaders need the cores. They read only the dictionary, so that goes first. The orderings
+    /// get only cores that would be idle.
     AmidLoads,
     /// Merges are far behind, and nobody else needs the cores.
     CatchingUp,
@@ -52,10 +60,14 @@ struct Merging<'a> {
     replica: &'a Replica,
     store: &'a Arc<ShardStore>,
     many_loads_at: parking_lot::Mutex<Option<Instant>>,
+    /// Whether the merges that are due or under way began with a pile of loads. The last of those do not look overdue.
+    follows_loads: AtomicBool,
 }
 
 pub(super) async fn keep_merging(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
-    let merging = Merging { shared, replica, store, many_loads_at: None.into() };
+    // The node may have stopped amid such merges.
+    let follows_loads = store.is_compaction_urgent().into();
+    let merging = Merging { shared, replica, store, many_loads_at: None.into(), follows_loads };
     loop {
         replica.compaction_wanted.notified().await;
         let outcome = tokio::select! {
@@ -85,11 +97,15 @@ impl Merging<'_> {
         let is_awaited = self.replica.has_held_up_within(HURRY_TIME) || self.store.flush_backlog() > 0;
         if !is_awaited && many_loads_at.is_some_and(|at| at.elapsed() < STRAGGLERS_WAIT_MAX) {
             Pace::AmidLoads
-        } else if (is_awaited || loads == 0) && self.store.is_compaction_overdue() {
+        } else if (is_awaited || loads == 0) && self.is_behind() {
             Pace::CatchingUp
         } else {
             Pace::Usual
         }
+    }
+
+    fn is_behind(&self) -> bool {
+        self.follows_loads.load(Relaxed) || self.store.is_compaction_overdue()
     }
 
     /// Ends when no merge is due or under way.
@@ -98,42 +114,70 @@ impl Merging<'_> {
         loop {
             store.set_shares_files(shared.shares_files(store.shard()));
             if !store.needs_compaction() {
+                self.follows_loads.store(false, Relaxed);
                 return Ok(());
+            }
+            if store.unmerged_loads() >= UNMERGED_LOADS_MIN && self.is_behind() {
+                self.follows_loads.store(true, Relaxed);
             }
             let turn = shared.compactions.acquire().await;
             let start = Instant::now();
             let has_stepped = if self.pace() == Pace::AmidLoads {
-                let long_lists = MergeChoice::ListsLongerThan(shared.unread_runs_max() / 2);
-                self.step(MergeChoice::Dictionary, true).await? || self.step(long_lists, false).await?
+                let runs_max = shared.unread_runs_max() / 2;
+                // A merge that a helper has left off may hold the memory that the dictionary's needs.
+                let cannot_wait = store.longest_list() > runs_max || !store.has_room_to_merge();
+                self.step(MergeChoice::Dictionary, true).await?
+                    || cannot_wait && self.step(MergeChoice::ListsLongerThan(runs_max), false).await?
             } else {
                 self.step(MergeChoice::Any, store.is_compaction_urgent()).await?
             };
             drop(turn);
             if !has_stepped {
                 sleep(MERGE_RETRY_GAP).await;
-            } else if !store.is_compaction_overdue() && store.has_room_to_merge() {
+            } else if !self.is_behind() && store.has_room_to_merge() {
                 sleep(start.elapsed().min(STEP_TIME_MAX) * REST_PER_STEP).await;
             }
         }
     }
 
-    /// Merges a further list whenever the replica is [catching up](Pace::CatchingUp), until that fails.
+    /// Merges a further list whenever the replica is [catching up](Pace::CatchingUp), or has an idle core amid loads, until
+    /// that fails.
     async fn help(&self) -> Error {
         // Each merge may hold its whole list twice for a while.
         let has_disk = || self.shared.env.disk.checked_free_bytes() > self.store.disk_bytes() / 2;
         loop {
             sleep(HELPER_POLL_GAP).await;
-            while self.pace() == Pace::CatchingUp
+            while let pace @ (Pace::CatchingUp | Pace::AmidLoads) = self.pace()
                 && has_disk()
                 && let Ok(_turn) = self.shared.merge_helpers.try_acquire()
             {
-                match self.step(MergeChoice::Any, false).await {
+                let goes_on = match pace {
+                    Pace::AmidLoads => self.stint_on_idle_core().await,
+                    _ => self.step(MergeChoice::Any, false).await,
+                };
+                match goes_on {
                     Ok(true) => {}
                     Ok(false) => break,
                     Err(error) => return error,
                 }
             }
         }
+    }
+
+    /// Merges for a [`STINT`], and says whether there is more to do and nobody else wanted the core. That tells of loaders on the
+    /// same machine too, and of a busy host or disk, which the node's own use of CPU would not.
+    async fn stint_on_idle_core(&self) -> Result<bool> {
+        let (start, mut used) = (Instant::now(), Duration::ZERO);
+        while start.elapsed() < STINT {
+            let (cpu, store) = (self.shared.env.cpu.clone(), self.store.clone());
+            let step = move || cpu.measure(|| store.compact_step_of(MergeChoice::Even));
+            let (has_stepped, cost) = self.shared.env.tasks.blocking_in_background(step).await;
+            if !has_stepped? {
+                return Ok(false);
+            }
+            used += cost;
+        }
+        Ok(used >= start.elapsed().mul_f64(IDLE_SHARE_MIN))
     }
 
     async fn step(&self, choice: MergeChoice, is_urgent: bool) -> Result<bool> {

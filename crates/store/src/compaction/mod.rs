@@ -117,6 +117,10 @@ impl Merges {
     }
 }
 
+fn is_loaded(run: &Run) -> bool {
+    run.last_piece().file().name.adopted_at != 0
+}
+
 impl ShardStore {
     pub(crate) fn piece_bytes(&self) -> u64 {
         piece_bytes(self.disk_bytes(), &self.disk, &self.cache)
@@ -184,6 +188,13 @@ impl ShardStore {
         self.longest_list() > LOADED_RUNS_MAX.max(allowed_runs)
     }
 
+    /// The most runs in any ordering that are still as a bulk load made them.
+    pub fn unmerged_loads(&self) -> usize {
+        let runs = &self.layers().runs;
+        let count = |order| runs.list(Some(order)).into_iter().filter(is_loaded).count();
+        Order::ALL.into_iter().map(count).max().unwrap_or(0)
+    }
+
     /// How many more runs than usual the longest list has gained since the last bulk load that is not yet merged.
     /// Each load adds a run and forces a flush, and slowing the writers would not make those fewer.
     pub fn flush_backlog(&self) -> usize {
@@ -192,7 +203,7 @@ impl ShardStore {
         if layers.runs.depth() <= USUAL_RUNS_MAX {
             return 0;
         }
-        let loaded = layers.runs.iter().filter(|run| run.last_piece().file().name.adopted_at != 0);
+        let loaded = layers.runs.iter().filter(is_loaded);
         let last_loaded = loaded.map(|run| run.number()).max();
         let later =
             |order| layers.runs.list(order).iter().filter(|it| Some(it.number()) > last_loaded).count();

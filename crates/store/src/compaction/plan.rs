@@ -30,6 +30,8 @@ const YOUNG_PARTS: u64 = 16;
 const SPARED_RUNS_MAX: usize = 12;
 /// Look-ups then pass about eight runs, and each of hundreds of loads is rewritten three or four times.
 const LOADED_DICTIONARIES_WIDTH_MIN: usize = 12;
+/// A merge is even if no input has more than one part in this many of it.
+const EVEN_PARTS: u64 = 4;
 
 /// Which of the merges that are due may be begun. While many runs are on their way, a narrow merge is mostly wasted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,18 +41,28 @@ pub enum MergeChoice {
     Dictionary,
     /// Those of full width, in lists with more runs than this.
     ListsLongerThan(usize),
+    /// Those of the orderings that are even and of full width. They would be made however many runs are still to come.
+    Even,
 }
 
 impl MergeChoice {
     pub(super) fn covers(self, list: Option<Order>) -> bool {
-        self != Self::Dictionary || list.is_none()
+        match self {
+            Self::Dictionary => list.is_none(),
+            Self::Even => list.is_some(),
+            Self::Any | Self::ListsLongerThan(_) => true,
+        }
     }
 
-    fn allows(self, width: usize, runs: usize) -> bool {
+    fn allows(self, inputs: &[Run], runs: usize) -> bool {
+        let (width, bytes) = (inputs.len(), inputs.iter().map(Run::bytes).sum());
         match self {
             Self::Any => true,
             Self::Dictionary => width >= LOADED_DICTIONARIES_WIDTH_MIN,
             Self::ListsLongerThan(length) => width == MERGE_WIDTH_MAX && runs > length,
+            Self::Even => {
+                width == MERGE_WIDTH_MAX && inputs.iter().all(|it| it.bytes() * EVEN_PARTS <= bytes)
+            }
         }
     }
 }
@@ -95,7 +107,8 @@ impl Planner<'_> {
         let plans = lists.filter(|&list| choice.covers(list)).flat_map(|order| {
             let runs = self.layers.runs.list(order);
             let first = self.spared_count(&runs);
-            let due = self.due(order, &runs, first).filter(|range| choice.allows(range.len(), runs.len()));
+            let due =
+                self.due(order, &runs, first).filter(|range| choice.allows(&runs[range.clone()], runs.len()));
             let ranges = [self.cut_short(&runs, first), due];
             ranges.map(|range| Some(Plan::new(order, &runs, range?)))
         });

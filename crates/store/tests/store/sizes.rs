@@ -116,6 +116,22 @@ fn amid_loads_only_long_lists_are_merged_and_no_run_twice() {
 }
 
 #[test]
+fn even_merges_wait_for_sixteen_runs_of_a_size() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let store = open(&env);
+        for commit in 1..=50 {
+            let mut quads = Quads::default();
+            quads.apply(&numbered_commit(commit, 2000));
+            store.adopt(commit, &stage(&env, &quads, &[]), None).unwrap();
+            while store.compact_step_of(MergeChoice::Even).unwrap() {}
+            let (merged, unmerged) = (commit as usize / 16, commit as usize % 16);
+            assert_eq!((store.longest_list(), store.unmerged_loads()), (merged + unmerged, unmerged));
+        }
+    });
+}
+
+#[test]
 fn the_runs_of_loads_with_no_write_between_them_are_merged_as_a_tree() {
     sim::run(0, async |world| {
         let env = world.start(1);
