@@ -417,6 +417,33 @@ fn a_proxys_page_is_not_taken_for_the_receipt_of_a_file() {
 }
 
 #[test]
+#[ignore = "it waits for 45 s"]
+fn a_load_outlasts_uploads_that_stall_again_and_again() {
+    let (cluster, mut first_upload, mut stalled) = (Cluster::start(1), None, Vec::new());
+    let proxy = web_server(move |mut visit| {
+        let is_upload = visit.path.contains("/load/files/");
+        if is_upload && first_upload.get_or_insert_with(std::time::Instant::now).elapsed().as_secs() < 40 {
+            return stalled.push(visit.socket);
+        }
+        let (mut status, mut body) = (200, Vec::new());
+        if visit.path.contains("/load/") {
+            let reply =
+                Request::new(if is_upload { "PUT" } else { "POST" }, visit.path).bare_body(visit.body).send();
+            (status, body) = (reply.status, reply.body);
+        }
+        let head =
+            format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+        let _ = visit.socket.write_all(&[head.as_bytes(), &body].concat());
+    });
+    let mut load = hexad();
+    load.args(["load", "--endpoint", cluster.url(1)]);
+    load.env("http_proxy", &proxy).env("HTTP_PROXY", &proxy).env("NO_PROXY", "<-loopback>");
+    let load = load.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    assert!(finish(load, triples(1000).as_bytes(), 0).contains("stopped taking"));
+    assert_eq!(size(&cluster), 1000);
+}
+
+#[test]
 fn a_proxys_page_is_taken_neither_for_an_answer_nor_for_a_revocation() {
     let proxy = web_server(|mut visit| {
         write!(visit.socket, "HTTP/1.0 200 OK\r\nContent-Length: 14\r\n\r\nPlease log in.").unwrap();

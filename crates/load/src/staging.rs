@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 
 use crate::cluster::{Cluster, RETRY_PAUSE, Reply, is_transient};
 use crate::patience::{Hindrance, Patience};
+use crate::progress::Stop;
 use crate::scratch::Extent;
 use crate::session::Session;
 use crate::settings::Settings;
@@ -237,13 +238,7 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
         });
     let path = format!("/load/files/{}/{}/{}/{}", session.load, shard.start, shard.end, file.name);
     let request = session.cluster.put(node, &base, &path).header("content-length", file.bytes.len());
-    let watchdog = async {
-        while Instant::now() < *due.lock() {
-            tokio::time::sleep(RETRY_PAUSE).await;
-            session.cluster.stop.check()?;
-        }
-        Err(Error::Timeout(format!("{base} stopped taking {}", file.name)))
-    };
+    let watchdog = fail_when_overdue(&due, &session.cluster.stop, &base, &file.name);
     let sending = async {
         tokio::select! {
             reply = Reply::to(&base, request.body(reqwest::Body::wrap_stream(pieces))) => reply?.check_receipt(&base),
@@ -253,11 +248,26 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
     session.cluster.liveness.watch(node, &base, sending).await
 }
 
+async fn fail_when_overdue(due: &Mutex<Instant>, stop: &Stop, base: &str, name: &str) -> Result<()> {
+    while Instant::now() < *due.lock() {
+        tokio::time::sleep(RETRY_PAUSE).await;
+        stop.check()?;
+    }
+    Err(Error::Timeout(format!("{base} stopped taking {name}")))
+}
+
 #[cfg(test)]
 mod tests {
     use hexad_model::{Member, Replica};
 
     use super::*;
+
+    /// `a_load_outlasts_uploads_that_stall_again_and_again` shows what follows from that, in real time.
+    #[tokio::test]
+    async fn a_stalled_upload_earns_the_patience_for_a_slow_node() {
+        let stalled = fail_when_overdue(&Instant::now().into(), &Stop::default(), "node", "spo").await;
+        assert!(Hindrance::of(&stalled.unwrap_err()) == Hindrance::Slow);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_zone_is_waited_for_but_a_slow_further_copy_is_not() {
