@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use hexad_model::{Commit, Epoch, Error, NodeId, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Bootstrap, Founding, Identity, Recovery};
 use crate::Node;
@@ -24,6 +24,9 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) const FULL_TIMEOUT: Duration = Duration::from_secs(3);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_PER_SEED: Duration = Duration::from_millis(2);
+/// With more seeds than this, an empty node waits up to so many pauses between its samples.
+const FEW_SEEDS_MAX: usize = 32;
+const PAUSES_PER_SAMPLE: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct AskPresence;
@@ -252,6 +255,21 @@ impl Bootstrap {
     pub(super) fn discovery_pause(&self) -> Duration {
         let pause = PAUSE_MIN + PAUSE_PER_SEED * self.0.config.seeds.len() as u32;
         self.env().random.duration(pause / 2, pause)
+    }
+
+    /// Waits until an empty node should look for its cluster again. In a large one each sample opens new connections, whose
+    /// handshakes would crowd out the founding. So in between it asks only the coordinator, which is the first to know of that.
+    pub(super) async fn pause_before_joining(&self) {
+        sleep(self.discovery_pause()).await;
+        if self.0.config.seeds.len() > FEW_SEEDS_MAX {
+            let coordinator = Vec::from_iter(self.coordinator());
+            let founding = async {
+                while Census::of(self, &coordinator).await.members().next().is_none() {
+                    sleep(self.discovery_pause()).await;
+                }
+            };
+            let _ = timeout(self.discovery_pause() * PAUSES_PER_SAMPLE, founding).await;
+        }
     }
 
     /// Meets the other epochs of this node's cluster that the seeds are in. Fails if this node is to stop.

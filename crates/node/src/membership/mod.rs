@@ -37,7 +37,7 @@ use hexad_log::{LastWrite, Log};
 use hexad_model::{Epoch, Error, Layout, NodeId, Result};
 use hexad_runtime::{Disk, Env};
 use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use self::discovery::{AskFounding, AskPresence, AskTwin, Census};
 pub use self::epochs::Recovery;
@@ -252,7 +252,11 @@ impl Bootstrap {
             }
             if let Err(error) = self.try_to_join().await {
                 self.report_obstacle(error.to_string());
-                let _ = timeout(self.discovery_pause(), self.0.identity.wait()).await;
+                tokio::select! {
+                    biased;
+                    _ = self.0.identity.wait() => {}
+                    () = self.pause_before_joining() => {}
+                }
             }
         }
     }
