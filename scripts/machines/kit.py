@@ -23,13 +23,18 @@ class Kit:
         run = json.loads((folder / "run.json").read_text())
         self.triples: str = run["triples"]
         self.machines: list[dict[str, Any]] = tomllib.loads((folder / "cluster.toml").read_text())["machines"]
-        self.urls = [f"https://{machine['host']}:{machine['port']}" for machine in self.machines]
+        self.nodes_each: int = self.machines[0]["nodes"]
+        self.urls = [f"https://{it['host']}:{it['port'] + n}" for it in self.machines for n in range(self.nodes_each)]
         authority = str(self.folder / "certificates/ca.pem")
         hosts = ",".join(machine["host"] for machine in self.machines)
         os.environ.update(HEXAD_TOKEN=run["token"], HEXAD_CA=authority, NO_PROXY=hosts, no_proxy=hosts)
         tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority))
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
         self.opener.addheaders = [("Authorization", f"Bearer {run['token']}")]
+
+    def nodes_of(self, machine: int) -> range:
+        """Their numbers, which begin at 1."""
+        return range(machine * self.nodes_each + 1, (machine + 1) * self.nodes_each + 1)
 
     def command(self, *words: object) -> list[str]:
         return [str(self.folder / "hexad"), *map(str, words)]

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Every phase of scripts/many-machines, in order, with processes for machines.
-# Usage: rehearse.sh BINARY NEW_FOLDER MACHINES TRIPLES [PORT [OPTIONS OF found]]
+# Usage: [NODES=ON_EACH_MACHINE] rehearse.sh BINARY NEW_FOLDER MACHINES TRIPLES [PORT [OPTIONS OF found]]
 set -euo pipefail
 binary=$1 folder=$2 count=$3 triples=$4 port=${5:-7878}
 script=$(dirname "$0")/../many-machines
@@ -20,12 +20,13 @@ on_all() {
 
 machines=()
 for index in $servers; do machines+=("${zones[index * 3 / count]}=127.12.$((index / 250)).$((index % 250 + 1))"); done
-client prepare "$binary" "${machines[@]}" --triples "$triples" --memory 256MiB --voter-memory 1GiB --port "$port"
+client prepare "$binary" "${machines[@]}" --triples "$triples" --memory 256MiB --voter-memory 1GiB --port "$port" \
+  --nodes "${NODES:-1}"
 trap 'on_all kill 2>/dev/null' EXIT
 on_all start
 server 0 sample --seconds 120 &
 client found "${@:6}"
-on_all load --one-in 2 -- --memory 128MiB
+on_all load --one-in 2 --parts 2 -- --memory 128MiB
 client settle --seconds 60
 client survey
 client probe count search search-by-filter small-graph
@@ -35,8 +36,8 @@ sleep 8
 client probe star --times 1
 wait $main_job
 
-leader=$(client leader | sed -nE 's/.* led by .*\.([0-9]+)\.([0-9]+):.*/\1 * 250 + \2 - 1/p')
-server $((leader)) kill
+client leader
+on_all kill --if-leader
 client watch --seconds 2 | tail -n 2
 client climb varied --rates 100 200 --probe-seconds 2 --hold-seconds 5 --holds 1 -- \
   --write-rate 10k --mix varied --mix-seed 5 --warm-up 2 --failover 0.5

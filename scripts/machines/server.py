@@ -21,40 +21,55 @@ PROFILE_LINES = 70
 
 
 def add_phases(phases: Phases) -> None:
-    for run in (start, kill, digest):
+    for run in (start, digest):
         add_phase(phases, run)
-    add_phase(phases, load).add_argument("--one-in", type=int, default=1, help="of so many machines has a part")
+    add_phase(phases, kill).add_argument("--if-leader", action="store_true", help="only if one of them leads")
+    phase = add_phase(phases, load)
+    phase.add_argument("--one-in", type=int, default=1, help="of so many machines has a part")
+    phase.add_argument("--parts", type=int, default=1, help="that each loads in turn, for the runs of a larger cluster")
     add_phase(phases, sample).add_argument("--seconds", type=int, default=7200)
     phase = add_phase(phases, profile)
     phase.add_argument("name")
     phase.add_argument("--seconds", type=int, default=10)
 
 
-def node_pid(kit: Kit, index: int) -> int:
-    return int((kit.work / f"cluster/run/{index + 1}.pid").read_text().split()[0])
+def node_pids(kit: Kit, index: int) -> list[int]:
+    return [int((kit.work / f"cluster/run/{node}.pid").read_text().split()[0]) for node in kit.nodes_of(index)]
 
 
 def start(kit: Kit, args: argparse.Namespace) -> None:
-    """Starts this machine's node, on the data that it has."""
+    """Starts this machine's nodes, on the data that they have."""
     host, config = kit.machines[args.index]["host"], kit.folder / "cluster.toml"
     with (kit.out / "starts.txt").open("a") as log:
         print(f"started at {time.time():.1f}", file=log, flush=True)
-        words = [f"--dir={kit.work / 'cluster'}", f"--config={config}", f"--host={host}", f"--only={args.index + 1}"]
+        nodes = ",".join(map(str, kit.nodes_of(args.index)))
+        words = [f"--dir={kit.work / 'cluster'}", f"--config={config}", f"--host={host}", f"--only={nodes}"]
         subprocess.run(kit.command("cluster", "up", *words), check=True, stdout=log)
 
 
 def kill(kit: Kit, args: argparse.Namespace) -> None:
-    """Kills this machine's node."""
-    os.kill(node_pid(kit, args.index), signal.SIGKILL)
+    """Kills this machine's nodes."""
+    states = (json.loads(kit.request(f"{kit.urls[node - 1]}/ready")[0]) for node in kit.nodes_of(args.index))
+    if args.if_leader and not any(state["leader"] for state in states):
+        return
+    with (kit.out / "starts.txt").open("a") as log:
+        print(f"killed at {time.time():.1f}", file=log)
+    for pid in node_pids(kit, args.index):
+        os.kill(pid, signal.SIGKILL)
 
 
 def load(kit: Kit, args: argparse.Namespace) -> None:
     """Generates and loads this machine's part of the graph. Words after -- go to `hexad load`."""
-    loaders = range(0, len(kit.urls), args.one_in)
-    if args.index not in loaders:
-        return
-    generate = kit.command("generate", f"--triples={kit.triples}", f"--part={loaders.index(args.index)}/{len(loaders)}")
-    loader = kit.command("load", f"--endpoint={kit.urls[args.index]}", f"--temp-dir={kit.work}", *args.options, "-")
+    loaders = range(0, len(kit.machines), args.one_in)
+    if args.index in loaders:
+        parts = len(loaders) * args.parts
+        for part in range(loaders.index(args.index), parts, len(loaders)):
+            load_part(kit, kit.urls[args.index * kit.nodes_each], f"{part}/{parts}", args.options)
+
+
+def load_part(kit: Kit, url: str, part: str, options: list[str]) -> None:
+    generate = kit.command("generate", f"--triples={kit.triples}", f"--part={part}")
+    loader = kit.command("load", f"--endpoint={url}", f"--temp-dir={kit.work}", *options, "-")
     with (kit.out / "load.txt").open("a", buffering=1) as log:
         for _try in range(LOAD_TRIES):
             print(f"began at {time.time():.1f}", file=log)
@@ -70,10 +85,13 @@ def load(kit: Kit, args: argparse.Namespace) -> None:
 
 
 def read_node(kit: Kit, index: int) -> dict[str, float]:
-    folder = Path(f"/proc/{node_pid(kit, index)}")
-    stat = (folder / "stat").read_text().rpartition(")")[2].split()
-    anonymous = (folder / "status").read_text().partition("RssAnon:")[2].split()[0]
-    return {"node_s": (int(stat[11]) + int(stat[12])) / 100, "node_mib": int(anonymous) >> 10}
+    """The CPU time of the machine's nodes together, and the memory of the largest."""
+    ticks = mebibytes = 0
+    for pid in node_pids(kit, index):
+        stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        anonymous = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
+        ticks, mebibytes = ticks + int(stat[11]) + int(stat[12]), max(mebibytes, int(anonymous) >> 10)
+    return {"node_s": ticks / 100, "node_mib": mebibytes}
 
 
 def sample(kit: Kit, args: argparse.Namespace) -> None:
