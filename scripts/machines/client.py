@@ -71,7 +71,12 @@ def found(kit: Kit, args: argparse.Namespace) -> None:
     """Founds the cluster, and gives it bands from a sample of the graph. Words after -- go to `hexad cluster bands`."""
     init = kit.command("cluster", "init", f"--endpoint={kit.urls[0]}")
     # It is refused while any node is slow to answer.
-    if not any(subprocess.run(init, check=False).returncode == 0 for _ in range(FOUNDING_TRIES)):
+    for _ in range(FOUNDING_TRIES):
+        outcome = subprocess.run(init, check=False, stderr=subprocess.PIPE, text=True)
+        print(outcome.stderr[:300])
+        if outcome.returncode == 0 or "is not ready yet" in outcome.stderr or "founded already" in outcome.stderr:
+            break
+    else:
         raise SystemExit(1)
     while len(ask_all(kit, "/ready")) < len(kit.urls):
         time.sleep(1)

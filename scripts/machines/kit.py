@@ -22,9 +22,11 @@ class Kit:
             made.mkdir(parents=True, exist_ok=True)
         run = json.loads((folder / "run.json").read_text())
         self.triples: str = run["triples"]
-        self.machines: list[dict[str, Any]] = tomllib.loads((folder / "cluster.toml").read_text())["machines"]
+        config = tomllib.loads((folder / "cluster.toml").read_text())
+        self.machines: list[dict[str, Any]] = config["machines"]
+        scheme = "https" if "certificates" in config else "http"
         self.nodes_each: int = self.machines[0]["nodes"]
-        self.urls = [f"https://{it['host']}:{it['port'] + n}" for it in self.machines for n in range(self.nodes_each)]
+        self.urls = [f"{scheme}://{it['host']}:{it['port'] + n}" for it in self.machines for n in range(self.nodes_each)]
         authority = str(self.folder / "certificates/ca.pem")
         hosts = ",".join(machine["host"] for machine in self.machines)
         os.environ.update(HEXAD_TOKEN=run["token"], HEXAD_CA=authority, NO_PROXY=hosts, no_proxy=hosts)

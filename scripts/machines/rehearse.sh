@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Every phase of scripts/many-machines, in order, with processes for machines.
-# Usage: [NODES=ON_EACH_MACHINE] rehearse.sh BINARY NEW_FOLDER MACHINES TRIPLES [PORT [OPTIONS OF found]]
+# Usage: [NODES=ON_EACH_MACHINE] [NO_TLS=1] rehearse.sh BINARY NEW_FOLDER MACHINES TRIPLES [PORT [OPTIONS OF found]]
 set -euo pipefail
 binary=$1 folder=$2 count=$3 triples=$4 port=${5:-7878}
 script=$(dirname "$0")/../many-machines
@@ -21,7 +21,7 @@ on_all() {
 machines=()
 for index in $servers; do machines+=("${zones[index * 3 / count]}=127.12.$((index / 250)).$((index % 250 + 1))"); done
 client prepare "$binary" "${machines[@]}" --triples "$triples" --memory 256MiB --voter-memory 1GiB --port "$port" \
-  --nodes "${NODES:-1}"
+  --nodes "${NODES:-1}" ${NO_TLS:+--no-tls}
 trap 'on_all kill 2>/dev/null' EXIT
 on_all start
 server 0 sample --seconds 120 &
