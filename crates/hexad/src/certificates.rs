@@ -79,7 +79,7 @@ pub fn issue(folder: &Path, mut machines: Vec<Vec<String>>) -> Result<usize> {
         let mut params = valid_for(MACHINE_DAYS, &names[0], CertificateParams::new(names.clone())?);
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         save(folder, &names[0], &key, &params.signed_by(&key, &authority)?)?;
     }
     Ok(machines.len())
@@ -105,9 +105,15 @@ fn authority(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
     }
     ensure!(!folder.join("ca.key").try_exists()?, "{} has a ca.key but no ca.pem", folder.display());
     fs::create_dir_all(folder)?;
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     save(folder, "ca", &key, &params.self_signed(&key)?)?;
     Ok(Issuer::new(params, key))
+}
+
+/// The library's default is P-384, whose handshakes are so slow that hundreds of nodes can starve each other with them
+/// (journal/runs/thousand-nodes-again.md).
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 /// From yesterday, because clocks differ.
