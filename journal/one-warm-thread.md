@@ -32,12 +32,27 @@ The prototypes had plans written by hand, and no budgets, routing, admission or 
 | Both of those | 0.89, 0.88, 0.90 | | |
 | Copying the code into huge pages of each process | 1.18, 1.18, 1.15 | | We take the cause to be that nodes no longer share it in the caches. |
 
+The [switches and the code for huge pages](variants/one-warm-thread) are kept. The order of functions was given to `lld` as `--symbol-ordering-file`.
+
 **The queue.** Tokio wakes a second thread when two tasks are ready, or after three have run in a chain. That thread mostly finds nothing, and then waits on the sockets in place of the first. So a query's steps wander among threads.
 [Now](../crates/runtime/src/run_queue.rs) a second is woken only when a task has waited 250 µs, or before a thread blocks. That number was not tuned.
 With running ahead, a short query's `futex` calls fell from 4.1 to 1.8, its `epoll_wait` from 8.7 to 7.6, and its ordinary threads' context switches from 7.8 to 5.4.
 
+On 16 quiet cores, where a thread can stay warm, it gains more. These are short queries on 3 million triples, for 2 s each, in turn:
+
+| | at 4,000/s: CPU, ms | median, ms | p99 | at 24,000/s: CPU | median | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| tokio's scheduler | 1.06, 1.04 | 1.72, 1.67 | 3.7, 3.7 | 0.54, 0.54 | 7.0, 7.0 | 13.5, 13.6 |
+| the queue | 0.87 | 1.71 | 4.4 | 0.48 | 8.1 | 15.1 |
+| and running ahead | 0.93, 0.87 | 1.79, 1.62 | 5.0, 4.7 | 0.50, 0.48 | 8.6, 8.1 | 18.7, 15.0 |
+
+**So the queue saves 11 to 17% of the CPU, and adds about a millisecond to the p99.** Running ahead saves nothing there, since a round trip on loopback is next to nothing.
+One earlier set on 20 million triples gave 0.92, 0.79 and 0.86 ms at 4,000/s, and 1.63, 1.48 and 1.63 for the varied mix at 2,000/s.
+It began with 24,000/s on nodes that had just started, and **there the queue was worse:** a p99 of 379 and 427 ms against 39, with no error. All three were still working off a backlog. We did not repeat that.
+
 - Two ways to steer tokio's own scheduler were dropped on reading it. Handing wakes on one at a time stops at its limit of three. Holding spare threads in `on_thread_park` leaves them counted as searching, and wakes from other pools would be lost.
 - The first version started a task of tokio's for each wake. Among 133 nodes, where nearly every wake has one task, that alone was 3.5% of the samples. Runners now rest.
+- Only one further runner is called at a time. Lest all wait for a thread that has lost its core, that lapses after 2 ms. This came from reading the code, after the figures above.
 - **The price:** a task that computes without a checkpoint now holds up all that became ready with it, until something else wakes a thread. Before, it held up one.
 
 Boxing the dispatcher's future takes 4.7 kB out of each level of the planner's. By the bytes that is under 1%, and it was not timed alone.
@@ -50,7 +65,9 @@ The rest is a task's own cost, and cutting rows up for the next stage. Only one 
 ## The roofline
 
 A short query has 8.5 messages between nodes, six of them for its snapshot, and one exchange with its client. With a send and a receive for each, that is **19 system calls before any wait**, so 15 needs shared rounds.
-The kernel's part of them is a quarter of today's CPU, and the store's a thirtieth. So even with no other code, a lone query would take over a quarter of what it does.
-A chain is nearer: in the varied mix the operators have a fifth of the time, and the store a tenth.
+The kernel's part of them is a quarter of today's CPU, and the store's a thirtieth. That is the floor for a lone query, and we are 3.5 times above it.
+In the varied mix, with its chains, the kernel has a fifth of the time and the store a tenth, so that is about 3 times above its floor.
 
-What is left is a build guided by a profile, which we did not try, and waiting for company at low rates, which would buy CPU that is not needed then with latency that is.
+An idle node of 133 takes 3 ms a second, an eighth of it for parsing its identity file, which grows with the cluster. That was left.
+
+What is left for a query is a build guided by a profile, which we did not try, and waiting for company at low rates, which would buy CPU that is not needed then with latency that is.

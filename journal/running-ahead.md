@@ -29,6 +29,9 @@ A guess that is newer than the confirmed commit is wrong too, since a recovery m
 
 A look-up by a literal takes 3. `a_right_guess_saves_a_round_trip` times the saving in the simulation.
 
+On six nodes at 200 queries/s, with 50,000 triples written a second, 92% of 4,000 guesses were right, and 83% in the worst stretch of 200. That share is not known for a large cluster.
+On loopback it gains [no time and at most 4% of the CPU](one-warm-thread.md#options). It was not timed on a real network.
+
 ## What still waits for the log
 
 - **A query with a token.** Its rights are judged at the confirmed commit before it is parsed, and it then reads that snapshot. It takes one round trip more than the table says.
