@@ -658,6 +658,12 @@ fn wait_for_logs(nodes: &[NodeStatus], write: usize) {
     let has_it =
         |node: &NodeStatus| find_in_log(&node.data_dir, format!("urn:s{write}-0").as_bytes()).is_some();
     wait_until("every log has every write", || nodes.iter().all(has_it));
+    // A write is acknowledged once a majority has noted it, and a zone that is recovered alone keeps only what it has.
+    let has_noted = |node: &NodeStatus| {
+        let log = hexad_log::recovery::inspect(&hexad_runtime::Disk::new(&node.data_dir).unwrap());
+        log.is_ok_and(|log| log.entries.is_some_and(|entries| entries.committed == entries.last))
+    };
+    wait_until("every log has noted them as committed", || nodes.iter().all(has_noted));
 }
 
 /// Changes one bit of a write in a node's log.
