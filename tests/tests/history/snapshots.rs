@@ -115,6 +115,8 @@ fn no_number_of_one_cluster_names_anything_in_another() {
     let commits =
         clusters.each_ref().map(|it| Vec::from_iter((0..30).map(|n| replace(it, &format!("v{n}")))));
     for (cluster, foreign) in clusters.iter().zip(commits.iter().rev()) {
+        let list = cluster.request(1, "GET", "/log?before=5000").send();
+        assert!(list.status == 400 && !list.text().contains("latest"), "{}", list.text());
         for commit in foreign {
             let patch = cluster.request(1, "GET", &format!("/changes?after={commit}")).send();
             let revert = cluster.request(1, "POST", &format!("/log/{commit}/revert")).send();

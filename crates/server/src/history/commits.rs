@@ -43,7 +43,11 @@ pub async fn list(State(server): State<Arc<Server>>, head: Parts) -> Result<Resp
     let node = server.node.clone();
     let work = async move {
         let timeline = &node.log().layout().timeline;
-        let before = before.map(|number| timeline.commit_of(&SnapshotName::Number(number), Commit::MAX / 2));
+        // It may be one that has yet to be made.
+        let before = before.map(|number| match number == 0 || timeline.has_skipped(number) {
+            true => Err(hexad_model::Error::Invalid(format!("there is no commit {number} in this cluster"))),
+            false => timeline.commit_of(&SnapshotName::Number(number.min(Commit::MAX / 2)), Commit::MAX / 2),
+        });
         let filter = LogFilter { before: before.unwrap_or(Ok(Commit::MAX))?, ..filter };
         let LogPage { commits, next } = node.list_commits(&filter, deadline).await?;
         let commits = Vec::from_iter(commits.iter().map(|it| describe(timeline.number_of(it.commit), it)));
