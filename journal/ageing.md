@@ -67,3 +67,20 @@ The profile is more telling. Scans went from 1.8 to 2.5 times the time in `exec`
 tombstone, until a merge with the oldest run after the history has passed them. Since that run, a tombstone marks the row that it hides instead of forcing a merge of the layers,
 which made no clear difference in a replay. What would help is less history: it is kept for as long as a query *may* run, and not as long as one does. That needs the oldest
 snapshot in use in the whole cluster, and recovery relies on the history too, so I did not build it.
+
+## Half an hour of them
+
+The target has since become 1.2. Six nodes, `hexad bench --writes steady --duration 1800`, with the data in memory, on a machine at a load of 90 to 430. No checked answer was wrong, of 490 and 513.
+
+**At the full rates the run failed.** With 50 million triples on three shared cores, the nodes kept 2.3 busy in the first five minutes and then ran out. From the fifth minute on queries were refused, 9% in all.
+That says more of the cores than of the store.
+
+**At a quarter of the size and rates** (25 million triples, 50 queries/s and 12,500 triples/s on two cores, now with [adjacency lists](adjacency-lists.md)), nothing failed:
+
+| minutes | 1-5 | 6-10 | 11-15 | 16-20 | 21-25 | 26-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the mean of their p99s, ms | 59.6 | 69.6 | 58.6 | 65.1 | 62.1 | 71.7 |
+| CPU a query, writes included, ms | 16.0 | 17.4 | 17.6 | 18.8 | 18.6 | |
+
+So the p99 ends at **1.20 times** the first five minutes', a hair over the target, and the machine's load moves it by as much. The folders grew from 1.9 to 4.5 GB, since an hour of history is kept.
+Every deleted entry and its tombstone are therefore still in the runs at the end. Only the adjacency lists are free of them.

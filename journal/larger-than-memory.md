@@ -91,3 +91,16 @@ Two nodes with 100 million triples, 1 GB each, served one chain at a time. The b
   A third, because evicting returns fewer pages than bytes, and because the allocator turns slow at 70% of the budget. A smaller node does not lend. If one limit covers the page cache too, the loan comes out of that, and the first table says to expect no gain.
 - **Bloom filters are [made again](../crates/store/src/refilter.rs) after a start,** from the young runs. Storing them would add to every flush and merge. A look-up of an absent key in five runs reads one block again, and not five. Its gain in CPU was not measured.
 - **Checksums of smaller pieces were not built.** At 128 MiB, copying, clearing and checking the bytes are 21% of the CPU, and finding the pages and calling the kernel about as much. A seek would need the block's head and then a piece, so two calls to save part of the first share.
+
+## With adjacency lists
+
+I hoped that [lists](adjacency-lists.md) of the hottest predicates would spare a small cache most of its misses. One node with 1 GB of data, in the operating system's memory; one pass on a busy machine.
+
+| CPU for a query, ms | gene to trials | gene to disease | evidence count | all paths | compound star | lookup |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 GiB | 8.9 | 4.4 | 5.9 | 48 | 1.08 | 0.91 |
+| 128 MiB, lists off | 39 | 17 | 28 | 220 | 1.34 | 1.19 |
+| 128 MiB | 40 | 17 | 29 | 209 | 1.20 | 0.93 |
+| that, over the first row | 4.4 | 3.8 | 4.9 | 4.4 | 1.1 | 1.0 |
+
+They change nothing, since those of the large hops do not fit in a third of that cache. **Short queries meet the target of twice, and chains still miss it.**

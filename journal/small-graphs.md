@@ -37,3 +37,16 @@ The list is a [kept count](counts.md). Nearly all of its 60 ms go to merging the
 
 The column now has runs, and a table of the block's graphs. The aim was 26, and I expected the table to help on the object's side. It gained nothing there: the subjects of one block of objects are of unrelated graphs,
 and one of 100,000 graphs takes 17 bits, against the 18.5 that are stored. Reaching 26 would take leaving the graph out on that side, and asking the subject's shard for it. Data whose subjects sort as their graphs do should fare better, and was not measured.
+
+## Replacing a graph, again
+
+Medians of 40 requests with 1,000 triples, in ms, on a busy machine and with the data in memory:
+
+| | `PUT`, all terms new | `PUT`, terms known | `GET` |
+| --- | --- | --- | --- |
+| one node, 300 million triples | 14.6, 17.8 | 4.4, 4.7 | 4.6, 4.8 |
+| six nodes, 25 million | 15.9 | 9.5 | 6.1 |
+| six nodes, empty, while profiled | 13.2 | 11.8 | 6.3 |
+
+The store's size no longer shows, but **10 ms is missed when the terms are new.** In the last row the log took 5.7 ms of a write, and look-ups 0.8. Waking threads is a sixth of the profile, and no function of ours has 3%.
+So it is the cost of [any write](group-commit.md) of that size, and nothing was changed.

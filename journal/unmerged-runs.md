@@ -61,7 +61,7 @@ The table shows no gain from the filters, since a chain has dozens of keys for e
 | first asked, ms of wall time | before | now |
 | --- | --- | --- |
 | 300 million triples in four or five runs, one node: all; by predicate; by class | 3,003; 1,220; 1,246 | 7; 3; 69, and then 3 |
-| 50 million on six nodes, after half an hour of steady writes: all; by class | 2,460; 1,285 |  |
+| six nodes after half an hour of steady writes, with 50 million before and 25 now: all; by class | 2,460; 1,285 | 4; 5 |
 | 36 million on one core, just after writes at 50,000 triples/s | | 32; 13 |
 
 Every written triple is now looked up twice, whether or not anybody counts. Over 14 s of such writes one node took 6.6 and 6.8 s of CPU, against 5.8 and 6.3: **a tenth more,** at low priority.
