@@ -80,7 +80,7 @@ impl Node {
         let zone = &config.me.zone;
         let scheduler = Scheduler::new(&env);
         let waits = scheduler.clone();
-        log.give_way_to_reads(move || waits.short_query_delay());
+        log.give_way_to_reads(move || waits.congestion().unwrap_or_else(|| waits.short_query_delay()));
         let peers = Peers::start(&env, &scheduler);
         let replicas = Replicas::start(&env, zone, &config.settings, &log, &scheduler, &peers).await?;
         let queries = Queries::start(&env, &config.settings, &log, &scheduler, &peers, &replicas)?;

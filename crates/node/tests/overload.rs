@@ -317,6 +317,35 @@ fn writes_are_committed_in_fewer_rounds_for_as_long_as_short_queries_wait_for_co
 }
 
 #[test]
+fn flushes_give_way_in_the_first_seconds_of_a_congestion_and_not_for_ever() {
+    sim::run(5, async |world| {
+        let cluster = loaded(&world).await;
+        (1..=NODES).for_each(|node| world.set_slowness(node, 20 * SLOWNESS));
+        let (entries, cluster) = (&Vec::from_iter(1..=NODES), &cluster);
+        let readers = join_all((0..60).map(async |_| {
+            loop {
+                ask(cluster, entries, 0).await;
+                sleep(SECOND / 10).await;
+            }
+        }));
+        let flush_time = async {
+            sleep(3 * SECOND).await;
+            let commit = cluster.insert(1, &[["<x:a", "<x:q", "<x:b"]]).await.unwrap();
+            let began = Instant::now();
+            let is_flushed = || cluster.node(1).status().replicas.iter().all(|it| it.durable >= commit);
+            cluster.wait_until("the write is flushed", is_flushed).await;
+            began.elapsed()
+        };
+        let flush_time = tokio::select! {
+            biased;
+            time = flush_time => time,
+            _ = readers => unreachable!("they go on for ever"),
+        };
+        assert!((4 * SECOND..12 * SECOND).contains(&flush_time), "{flush_time:?}, where one second is usual");
+    });
+}
+
+#[test]
 fn a_small_cycle_is_closed_without_further_stages_while_each_would_wait_for_cores() {
     sim::run(6, async |world| {
         let cluster = loaded(&world).await;

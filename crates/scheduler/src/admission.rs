@@ -25,9 +25,9 @@ use crate::in_flight::InFlight;
 use crate::pacer::Pacer;
 use crate::tolerance::Tolerance;
 use crate::tuning::{
-    BACKLOG_DELAY_MAX, BACKLOG_TIME_MAX, CROWD_MIN, FORECAST_DELAY_MIN, HOG_OTHERS_MIN, LEVEL_FACTOR,
-    LONG_QUERY, MORSEL, OUTAGE_MIN, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS, TURN_WAIT_MAX,
-    UNPARSED_REFUSALS_TIME, UPDATE_TURNS_PER_CORE, WAIT_MAX,
+    BACKLOG_DELAY_MAX, BACKLOG_TIME_MAX, CONGESTION_TIME_MAX, CROWD_MIN, FORECAST_DELAY_MIN, HOG_OTHERS_MIN,
+    LEVEL_FACTOR, LONG_QUERY, MORSEL, OUTAGE_MIN, OVERLOAD_WAIT_MAX, QUEUE_DELAY_MAX, SAMPLES_AVERAGED,
+    TOLERATED_LOSS_PARTS, TURN_WAIT_MAX, UNPARSED_REFUSALS_TIME, UPDATE_TURNS_PER_CORE, WAIT_MAX,
 };
 use crate::{Class, ClientKey, Scheduler};
 
@@ -50,6 +50,8 @@ pub struct Admission {
     flood_tolerance: Tolerance,
     /// When a client was last told of overload, after its query had been looked at.
     refused_at: Mutex<Option<Instant>>,
+    /// When a query last met an outage.
+    outage_seen_at: Mutex<Option<Instant>>,
     memory: Memory,
     random: Random,
 }
@@ -89,6 +91,7 @@ impl Admission {
             tolerance: Tolerance::new(),
             flood_tolerance: Tolerance::new(),
             refused_at: Mutex::default(),
+            outage_seen_at: Mutex::default(),
             memory: env.memory.clone(),
             random: env.random.clone(),
         }
@@ -185,6 +188,9 @@ impl Admission {
         deadline: Instant,
         scheduler: &Scheduler,
     ) -> Result<Option<SemaphorePermit<'_>>> {
+        if held_up >= OUTAGE_MIN {
+            self.note_outage();
+        }
         let cores_fill = async {
             while scheduler.short_query_delay() < BACKLOG_DELAY_MAX {
                 sleep(BACKLOG_DELAY_MAX).await;
@@ -206,7 +212,24 @@ impl Admission {
         if class.client.is_flood() && !self.bears(class, self.pacer.expected_wait()) {
             return Err(flood_refusal());
         }
-        self.admit(estimate, queue_delay.max(scheduler.total_delay(class) * estimate.waits))
+        let measured = queue_delay.max(scheduler.total_delay(class) * estimate.waits);
+        if self.is_too_long_after_outage(estimate, measured) && scheduler.shares_cores() {
+            return Err(Error::Overloaded("an outage has just ended, and queries wait for a core".into()));
+        }
+        self.admit(estimate, measured)
+    }
+
+    /// Clients that an outage has failed send each query several times, and stop only when answers are prompt again.
+    fn is_too_long_after_outage(&self, estimate: &Estimate, measured: Duration) -> bool {
+        measured > OVERLOAD_WAIT_MAX
+            && estimate.long_wait_max.is_none()
+            && self.outage_seen_at.lock().is_some_and(|at| at.elapsed() < CONGESTION_TIME_MAX)
+            && self.in_flight.goes_by_measured_waits(estimate.main_class)
+    }
+
+    /// Notes that a query has waited out an outage, or failed for one.
+    pub fn note_outage(&self) {
+        *self.outage_seen_at.lock() = Some(Instant::now());
     }
 
     /// Holds a flood's query while other clients wait for cores. It keeps the result while it runs.
@@ -346,6 +369,22 @@ fn queries_that_are_cut_short_can_raise_their_shapes_class_and_never_lower_it() 
         };
         assert_eq!(class_after(Duration::ZERO), Class::of(client, 30 * MORSEL));
         assert_eq!(class_after(100 * MORSEL), Class::of(client, 100 * MORSEL));
+    });
+}
+
+#[test]
+fn queues_are_kept_short_for_some_seconds_after_an_outage() {
+    hexad_runtime::sim::run(0, async |world| {
+        let env = world.start(1);
+        let (admission, scheduler) = (Admission::new(&env), Scheduler::new(&env));
+        let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
+        let is_let_in = || !admission.is_too_long_after_outage(&estimate, 2 * OVERLOAD_WAIT_MAX);
+        drop(admission.wait_for_turn_unless_busy(OUTAGE_MIN, Instant::now(), &scheduler).await);
+        assert!(is_let_in(), "one short query at a time always is");
+        let _rival = admission.count_in_flight(&estimate);
+        assert!(!is_let_in());
+        sleep(CONGESTION_TIME_MAX).await;
+        assert!(is_let_in());
     });
 }
 

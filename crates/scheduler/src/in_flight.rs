@@ -28,6 +28,11 @@ struct Level {
 }
 
 impl Level {
+    /// Measured waits outlast their queue, and would leave the cores idle or have the node answer nobody.
+    fn goes_by_measured_waits(&self, class: Class) -> bool {
+        self.ended < FORECAST_ENDS_MIN && !(class.is_short() && self.queries.is_empty())
+    }
+
     /// How long a new query of `client` would take.
     fn forecast(&self, client: ClientKey) -> Duration {
         // Clients take turns, so none gets more queries through meanwhile than this one does.
@@ -55,12 +60,16 @@ impl InFlight {
         self.0.lock().values().any(|level| level.queries.contains_key(&client))
     }
 
+    /// Whether a query of `class` goes by measured waits, which show a queue only once it is seconds long.
+    pub fn goes_by_measured_waits(&self, class: Class) -> bool {
+        self.with_level(class, |level| level.goes_by_measured_waits(class))
+    }
+
     /// How long a new query of `class` would wait, where others like it have been `measured` to.
     pub fn expected_wait(&self, class: Class, measured: Duration) -> Duration {
         let own = self.with_level(class, |level| {
-            // Measured waits outlast their queue, and would leave the cores idle or have the node answer nobody.
-            let is_plain = level.ended >= FORECAST_ENDS_MIN || (class.is_short() && level.queries.is_empty());
-            level.forecast(class.client).max(if is_plain { Duration::ZERO } else { measured })
+            let counted = if level.goes_by_measured_waits(class) { measured } else { Duration::ZERO };
+            level.forecast(class.client).max(counted)
         });
         // A costly query is never let in while a cheaper one would be refused.
         let forecast_at = |level| self.with_level(Class { level, ..class }, |it| it.forecast(class.client));

@@ -20,7 +20,10 @@ use tokio::time::Instant;
 
 use crate::hogs::Hogs;
 use crate::queue::{Permit, RunQueue};
-use crate::tuning::{CROWD_MIN, FORECAST_DELAY_MIN, HOG_HARM_MAX, HOG_REST_TIMES_MAX, LONG_QUERY, MORSEL};
+use crate::tuning::{
+    CROWD_MIN, FORECAST_DELAY_MIN, HOG_HARM_MAX, HOG_REST_TIMES_MAX, LONG_QUERY, MORSEL,
+    SHARED_CORES_CROWDING,
+};
 use crate::waits::RecentWaits;
 use crate::{Class, Job};
 
@@ -218,6 +221,23 @@ impl Scheduler {
             return LONG_QUERY * (self.0.background.classes_waiting() / self.0.cpu.cores()) as u32;
         }
         self.0.recent_waits.get(class)
+    }
+
+    /// How long short queries wait for cores, if they have lately come to wait so long that other work should give way.
+    pub fn congestion(&self) -> Option<Duration> {
+        self.0.recent_waits.congestion.delay()
+    }
+
+    /// Whether its jobs wait more in the kernel's queue, where short queries pass no others, than they compute.
+    pub(crate) fn shares_cores(&self) -> bool {
+        self.0.recent_waits.crowding() >= SHARED_CORES_CROWDING
+    }
+
+    /// Waits until there is no [congestion](Scheduler::congestion), which takes some seconds at most.
+    pub async fn wait_out_congestion(&self) {
+        while let Some(delay) = self.congestion() {
+            tokio::time::sleep(delay).await;
+        }
     }
 
     /// As [`Scheduler::total_delay`], for the short queries of all clients together.

@@ -25,6 +25,14 @@ pub const SHORT_WAIT_HALF_LIFE: Duration = Duration::from_secs(2);
 /// Longer waits than this would slow writers no further. They would only take longer to be forgotten.
 pub const SHORT_WAIT_MAX: Duration = Duration::from_millis(100);
 
+/// While short queries have waited this long for cores, on average and in mid-query, the slowest take about a second.
+/// Other work then [gives way](crate::Scheduler::congestion) to them. The average fades at this pace where none ends.
+pub const CONGESTED_DELAY: Duration = Duration::from_millis(150);
+pub const CONGESTION_HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// It does so for this long at most. Merges that are put off for much longer make queries slower than they were.
+pub const CONGESTION_TIME_MAX: Duration = Duration::from_secs(10);
+
 /// A query that has waited this long for cores is overdue, and a queue with such a delay is backed up.
 pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);
 
@@ -117,6 +125,9 @@ pub const TURN_WAIT_MAX: Duration = Duration::from_millis(1_500);
 /// The backlog of an outage is refused once short queries wait this long for cores on average, which is half of the time
 /// that they are allowed in all.
 pub const BACKLOG_DELAY_MAX: Duration = Duration::from_millis(50);
+
+/// A node shares its cores with others if its morsels take this many times their CPU time.
+pub const SHARED_CORES_CROWDING: f64 = 2.0;
 
 /// So many updates' queries that admission would refuse may run for each core. A query spends most of its time waiting for
 /// other nodes, so fewer would leave cores idle.

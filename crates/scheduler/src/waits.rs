@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use crate::congestion::Congestion;
 use crate::peers::faded;
 use crate::tuning::{
     CLIENTS_SAMPLED, CROWD_MIN, FLOOD_HARM_HALF_LIFE, LONG_QUERY, MORSEL, SAMPLES_AVERAGED,
@@ -37,6 +38,7 @@ pub(crate) struct RecentWaits {
     short_queries: Mutex<Option<(Duration, Instant)>>,
     /// The same without the queries of floods, and with a shorter memory.
     beside_floods: Mutex<Option<(Duration, Instant)>>,
+    pub congestion: Congestion,
 }
 
 #[derive(Default)]
@@ -60,7 +62,7 @@ impl Wait {
     }
 }
 
-fn averaged(before: Duration, sample: Duration) -> Duration {
+pub(crate) fn averaged(before: Duration, sample: Duration) -> Duration {
     (before * (JOBS_AVERAGED - 1) + sample) / JOBS_AVERAGED
 }
 
@@ -143,6 +145,7 @@ impl RecentWaits {
         };
         if class.is_short() {
             add_to(&self.short_queries, SHORT_WAIT_HALF_LIFE);
+            self.congestion.record(sample, now);
         }
         if class.is_short() && !class.client.is_flood() {
             add_to(&self.beside_floods, FLOOD_HARM_HALF_LIFE);

@@ -25,8 +25,13 @@ const GAP_PER_REPLICA: Duration = Duration::from_micros(150);
 const GAP_PER_REPLICA_OF_A_HOST: Duration = Duration::from_micros(500);
 /// With few replicas the rounds cost little, so slowing them much would gain the reads nothing.
 const BUSY_GAP_PER_REPLICA_MAX: Duration = Duration::from_micros(1_500);
-/// Longer gaps were measured to gain the reads little more (journal/bugs/i1-fault-on-busy-cores.md).
+/// In a lasting overload, longer gaps were measured to gain the reads little more (journal/bugs/i1-fault-on-busy-cores.md).
 const GAP_MAX: Duration = Duration::from_millis(60);
+/// A delay this long is reported only for the seconds of a congestion. The gap is then as long, within these bounds,
+/// which keep a write under half a second.
+const CONGESTED_READ_DELAY: Duration = Duration::from_millis(150);
+const CONGESTED_GAP_PER_REPLICA_MAX: Duration = Duration::from_millis(6);
+const CONGESTED_GAP_MAX: Duration = Duration::from_millis(250);
 /// Reads wait this long on any machine that is well used.
 const USUAL_READ_DELAY: Duration = Duration::from_millis(5);
 /// The gap is this many times the rest of their delay. That is measured in mid-query, and so is only a part of the whole.
@@ -51,6 +56,9 @@ pub(super) fn round_gap(placement: &Placement, read_delay: Duration) -> Duration
     if for_size > GATHERING {
         let hosts = BTreeSet::from_iter(placement.members().iter().map(Member::host)).len();
         for_size = for_size.min(GATHERING.max(GAP_PER_REPLICA_OF_A_HOST * (replicas / hosts.max(1)) as u32));
+    }
+    if read_delay >= CONGESTED_READ_DELAY {
+        return read_delay.min(CONGESTED_GAP_PER_REPLICA_MAX * replicas as u32).min(CONGESTED_GAP_MAX);
     }
     let for_reads = read_delay.saturating_sub(USUAL_READ_DELAY) * GAP_PER_READ_DELAY;
     for_size.max(for_reads.min(BUSY_GAP_PER_REPLICA_MAX * replicas as u32)).min(GAP_MAX)
@@ -178,7 +186,7 @@ mod tests {
 
     #[test]
     fn only_replicas_that_share_machines_make_long_gaps() {
-        let gap = |nodes: u32, nodes_per_host: u32| {
+        let gap_at = |nodes: u32, nodes_per_host: u32, read_delay| {
             let member = |id| Member {
                 id,
                 zone: "a".into(),
@@ -193,8 +201,11 @@ mod tests {
                 replicas: vec![Replica { node, serving }],
             };
             let placement = Placement::new((0..nodes).map(member).collect(), (0..nodes).map(shard).collect());
-            round_gap(&placement, Duration::ZERO)
+            round_gap(&placement, read_delay)
         };
+        let congested = [4, 32, 512].map(|nodes| gap_at(nodes, 1, Duration::from_millis(400)).as_millis());
+        assert_eq!(congested, [24, 192, 250]);
+        let gap = |nodes, nodes_per_host| gap_at(nodes, nodes_per_host, Duration::ZERO);
         assert_eq!([gap(32, 1), gap(512, 1), gap(512, 128)], [Duration::ZERO, GATHERING, GAP_MAX]);
     }
 }

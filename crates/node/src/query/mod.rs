@@ -332,6 +332,9 @@ impl Node {
         let answer = scheduler.run(&query.job, Box::pin(query.attempts(router, first, new_sink))).await;
         report.is_finished = answer.is_ok();
         drop(report);
+        if answer.as_ref().is_err_and(Error::is_unavailable) && query.request.restartable {
+            admission.note_outage();
+        }
         answer
     }
 

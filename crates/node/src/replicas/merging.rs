@@ -94,7 +94,7 @@ impl Merging<'_> {
             MANY_LOADS.. => *many_loads_at = Some(Instant::now()),
             _ => {}
         }
-        let is_awaited = self.replica.has_held_up_within(HURRY_TIME) || self.store.flush_backlog() > 0;
+        let is_awaited = self.is_awaited();
         if !is_awaited && many_loads_at.is_some_and(|at| at.elapsed() < STRAGGLERS_WAIT_MAX) {
             Pace::AmidLoads
         } else if (is_awaited || loads == 0) && self.is_behind() {
@@ -108,6 +108,11 @@ impl Merging<'_> {
         self.follows_loads.load(Relaxed) || self.store.is_compaction_overdue()
     }
 
+    /// Whether a load, a writer or the replica's own feed waits for its merges.
+    fn is_awaited(&self) -> bool {
+        self.replica.has_held_up_within(HURRY_TIME) || self.store.flush_backlog() > 0
+    }
+
     /// Ends when no merge is due or under way.
     async fn merge_all(&self) -> Result<()> {
         let Self { shared, store, .. } = *self;
@@ -119,6 +124,11 @@ impl Merging<'_> {
             }
             if store.unmerged_loads() >= UNMERGED_LOADS_MIN && self.is_behind() {
                 self.follows_loads.store(true, Relaxed);
+            }
+
+            if let Some(delay) = shared.scheduler.congestion().filter(|_| !self.is_awaited()) {
+                sleep(delay).await;
+                continue;
             }
             let turn = shared.compactions.acquire().await;
             let start = Instant::now();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hexad_model::{Commit, ShardId};
 use hexad_store::{Scrub, ShardStore};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{Replica, Role, Shared};
 
@@ -81,7 +81,11 @@ async fn keep_flushing(shared: &Shared, replica: &Replica, store: &Arc<ShardStor
         }
         // At random, so that the replicas on one machine do not all flush, and then compact, together.
         let pause = shared.env.random.duration(interval / 2, interval);
-        let _ = timeout(pause, replica.flush_wanted.notified()).await;
+        tokio::select! {
+            biased;
+            () = replica.flush_wanted.notified() => {}
+            () = async { sleep(pause).await; shared.scheduler.wait_out_congestion().await } => {}
+        }
     }
 }
 
@@ -125,6 +129,7 @@ async fn keep_scrubbing(shared: &Shared, replica: &Replica, store: &Arc<ShardSto
             Ok((Some(bytes), place)) => {
                 scrub = place;
                 shared.scrub_pace.spend(bytes).await;
+                shared.scheduler.wait_out_congestion().await;
                 continue;
             }
             Ok((None, _)) => {}
