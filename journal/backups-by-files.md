@@ -24,14 +24,30 @@ One replica of each shard uploads its checkpoint, cut into chunks of 2 MiB that 
 
 Ids are reserved only when every chunk has been checked and all six orderings have the manifest's count. So a restore that finds damage leaves the cluster as new as it was.
 
+### One large shard
+
+A billion triples in one shard were not restored in seven minutes. Each of the seven lists was one piece of work, and the dictionary looked every term up again, to drop the second ids that racing loads leave.
+
+| option | |
+| --- | --- |
+| A thread for each list, four at once. | 40 million triples took 30 s on three busy cores. The longest list sets the time, however many cores there are. |
+| Adopt a piece as it is if all of it is visible. | Nearly free after a bulk load. But in a live store a young run overlaps every piece, so only a benchmark would gain. Not built. |
+| **Cut each list into ranges of about one file.** | Chosen. The cuts come from the backup's own directories, so replicas with any number of threads write the same files. |
+
+- The dictionary is **merged** by the store's own code, which keeps a term's first id first without any look-up. It arrives as one run, where it used to keep all of the backup's.
+- A node has a background thread for every two cores, and at least the four that it had.
+- **Three lists lie on the disk at once,** one of them downloading, in place of the whole shard.
+
+These were measured only together: 50 million triples take 2.6 s on 32 quiet cores, and [a billion 60 s](runs/one-billion.md). That is as long as their backup, which does little but write the same 21 GB, so the disk is probably the limit now.
+
 ## Figures
 
-`scripts/bulk-times HEXAD backups N`: one replica on eight nodes, to a folder on the same disk. Three cores of a busy machine, once each, with all files in the page cache.
+`scripts/bulk-times HEXAD backups N`: one replica on eight nodes, to a folder on the same disk. Three cores of a busy machine, once each, before lists were cut, with all files in the page cache.
 
 | triples | load | backup | again, after one write | restore |
 | --- | --- | --- | --- | --- |
 | 20 million, 429 MiB | 16 s | 0.8 s | 0.4 s, 13 KiB | 3.7 s |
 | 60 million, 1.3 GiB | 72 s | 2.5 s | 1.0 s, 13 KiB | 14 s |
 
-At those rates a billion take 42 s to back up, and 3 to 4 minutes on three cores to restore. [In one shard, the restore was slower](runs/one-billion.md). At 22 GB the disk will count too: a backup reads and writes them once,
-and a restore reads them once and writes them twice, since it keeps a shard's download until it has made the new files.
+[A billion](runs/one-billion.md) take a minute each way. At 22 GB the disk will count too: a backup reads and writes them once,
+and a restore reads them once and writes them twice, since it keeps a list's download until it has made the new files.

@@ -52,12 +52,33 @@ A round costs six voters 18 syncs and 20 messages, and a hundred writes a second
 
 The leader cannot tell a stream from a few clients in a loop by their rate. It can once it waits: those clients all come back early, and then nobody comes.
 So a wait *pays* if a write joins another in its second half, and gathering goes on while a third of the waits do. It is tried only when two writes overlap, and at most every 3 s.
-Eight writes or 256 KiB end a wait. So does any write that has read something, whose chance of a conflict would grow.
+Eight writes end a wait, or [enough bytes](#how-long-to-gather). So does any write that has read something, whose chance of a conflict would grow.
 
 By itself this took the log's threads from 18,200 samples to 14,000, and their syncs from 4,700 to 2,800. That is a tenth of a write, and understates it: the busy machine's slow syncs
 had already grouped some writes, and only the older binary had LTO. The hint `log/voter/committed` now waits for 50 ms of quiet in place of 20, or it would be rewritten after every round.
 
 Four clients in a loop lose 8%, where the trials explain under 3%. Some of their waits probably seem to pay. By arithmetic, a few clients whose own cycle takes 13 to 25 ms can lose up to half; that was not measured.
+
+## How long to gather
+
+With 256 KiB as the end of a wait, the main job's median write took 2.5 times as long as without gathering. These are its writes alone, on six nodes with three cores of a machine at a load of 160 to 400.
+Each is the median of three runs of 12 s in turn, with the range of the CPU. The two halves are separate series.
+
+| a wait ends after | µs a triple | median, ms | p99, ms |
+| --- | --- | --- | --- |
+| no wait | 25.2 (24.8 to 28.6) | 11.3 | 28.5 |
+| 6 ms | 25.7 (23.0 to 27.3) | 11.9 | 35.0 |
+| 12 ms | 25.2 (22.9 to 26.7) | 17.5 | 39.0 |
+| 25 ms | 21.4 (21.0 to 23.6) | 26.8 | 51.2 |
+| no wait | 26.0 (25.0 to 27.6) | 12.0 | 33.2 |
+| **25 ms, or 48 KiB** | 23.1 (20.7 to 23.5) | 17.8 | 43.4 |
+| 25 ms, or 96 KiB | 21.9 (21.2 to 23.2) | 23.9 | 45.8 |
+| 25 ms, or 256 KiB | 22.0 (20.2 to 22.2) | 26.0 | 48.2 |
+
+No setting has both the least CPU and the least wait. **Ending by size is the better bargain:** 48 KiB keeps about three quarters of the saving for two fifths of the added wait, where a timer with the same wait saved nothing that shows.
+The ranges overlap, but there is a reason too: the write that fills a round does not wait at all. 48 KiB are about 300 triples, which cost as much as the round. Commits of ten triples never get there, and are gathered as before.
+
+A round that several writes fill now counts as having paid. Otherwise only the unlucky rounds would be judged, and gathering would turn itself off.
 
 ## Memtables
 
@@ -94,4 +115,6 @@ This is from [the simulation](variants/timing-wide-writes.patch), with one seed:
 - **Confirming a snapshot with three of six voters.** The round is about a quarter of a short query, and the largest part that has a name; no function of ours has over 2%. Any half meets every majority, so one probe in three could go.
   But it need not meet a majority of the voters *before* a change, and half of the voters may be replaced by empty folders if they are one zone. Either would give a stale read. **So short queries are no cheaper than before.**
 - **Looking up the key beside the terms** would save one round trip of six, or a tenth of a write's wait.
+- **Quicker look-ups on a large shard.** [At 40 billion triples](runs/forty-billion-again.md) they took 65 ms of a write's 100. By reading, a new term is sought in each run of the dictionary in turn, at up to two reads of the disk each, and those shards had
+  many unmerged runs. That cause is not confirmed. Starting the reads of all runs at once would hide it.
 - **A lone writer** still pays for 18 syncs. Notes that are overwritten in place, or that ride in the segment, would change the format and what damage can be told.

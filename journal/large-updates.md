@@ -66,3 +66,28 @@ Nodes of 1 GiB on three cores of a busy machine, once each. Each had one thread 
 The spool takes 10 to 17 bytes a triple. In the first row sorting batches is a quarter of the CPU, and merging, encoding runs and decoding the spool are most of the rest.
 Six sorts of 100 million entries at about 100 ns each would be 60 s of CPU, so the last row is four times from that: its 16-way merges compare one entry at a time.
 On 16 cores a node of six has six threads for sorting, which by these figures gives over a million triples a second. [It does, unless the terms are new](runs/one-billion.md#large-updates).
+
+## New terms
+
+An update with new terms ran at 0.6 to 0.7 million triples a second on 16 cores. Two threads set that pace: the one that parses a document had 22% of a `PUT`'s CPU, and the leader's numbers every term.
+
+- **N-Triples and N-Quads are parsed by up to four threads.** The reader offers each block to the others, and parses it itself if they are busy. Turtle cannot be cut, and keeps one thread.
+- **The leader's table of recent terms keeps 32 bits of each hash.** Half of that thread's time was cache misses on text, for near misses and whenever the table grew.
+- **A large update's new terms pass the entry node's cache by.** Evicting for them took 6% of all CPU. My first version did so for any write of over 2,048 new terms; two tests showed that a writer who uses them again needs them.
+
+On three busy cores, twice each in turn, these together took an `INSERT WHERE` of 3 million new blank nodes from 38.3 and 37.0 s to 19.7 and 20.1. A `PUT` of 3 million stayed at 5.2 to 5.8 s, since so small a node has one parser.
+
+The log still carries every new term to six disks, and three replicas each compress it. Staging the dictionary as files, as a load does, would spare that, but needs the loader's sort of terms and its second pass after a race.
+
+## Beside the main job
+
+Sorting and parsing ran at the priority of short queries. They now run at that of merges, but not on their four threads, which they would hold for minutes.
+This is `scripts/bulk-times HEXAD beside 5M`: a `COPY` and a `PUT` of 2 million triples each, beside 50 queries and 50,000 written triples a second, with six nodes and the client on three busy cores. Twice each, in turn:
+
+| | the updates, s | queries' p99, ms | writes' p99, ms |
+| --- | --- | --- | --- |
+| no large update, once | | 50 | 43 |
+| ordinary priority | 12.4, 12.6 | 432, 453 | 192, 269 |
+| **low priority** | 15.3, 14.5 | 203, 197 | 114, 104 |
+
+With so few cores the shortest classes and the writes still **miss** their 100 ms. The terms' way through the log is not lowered.

@@ -77,6 +77,8 @@ My first version called that roll on any failure. In the run above, 399 loaders 
 A thread held all the distinct terms of a 256th of the buckets. Cutting by hash until the pieces fit would have lost the order of the text, on which the dictionary's compression rests. So it is an external merge sort, for every size, since the look-ups need pieces anyway.
 A plain merge holds one term of each input, which may be 2 MiB. So the order is by 256 bytes and then by hash, and the rest is read when the term is taken.
 
+With `--memory 256MiB` on three cores, once each, the loader peaked at 150 MiB for 3 million triples, 176 MiB for 40 million, and 131 MiB for 1.7 GB of distinct literals.
+
 What still grows: the index of the temporary files, and 24 bytes for each new term of one bucket in the store's writer.
 
 ## Small loads on a busy machine

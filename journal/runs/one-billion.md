@@ -1,28 +1,28 @@
 # A billion triples in one replica, and updates of 100 million
 
-One run each, on a quiet machine with 32 cores and 128 GiB, without LTO, on a8a1560e with today's script. The page cache could hold all the files.
+A quiet machine with 32 cores and 128 GiB, without LTO. The page cache could hold all the files.
 
 ## One replica
 
-`scripts/bulk-times HEXAD replica 1000M`: one node of 8 GiB, founded with one shard. The loader's files were in memory, and the generator ran beside it.
+`scripts/bulk-times HEXAD save 1000M`, and then `restore`: one node of 8 GiB, founded with one shard, with the backup on the same disk. The loader's files were in memory, and the generator ran beside it.
 
-| | measured | target |
-| --- | --- | --- |
-| load | 327 s; 21 GB | |
-| restart after a clean stop | 0.4 s | |
-| `COUNT(*)`, just after it | under 0.05 s | |
-| the main mix at 200/s for 30 s, without writes | median 3.0 ms, p99 73.5 ms, on 2.4 cores; no error; 220 answers checked, none wrong | |
-| backup by files | 58 s; 29 s again after one write, with 13 KiB new | 3 minutes: met |
-| restore | **unfinished** when the run was stopped at 890 s. The timed steps before it add up to 455 s, and the oracle's time was not noted | 3 minutes: **not met** |
-| repair | not reached | |
+| | a8a1560e | with [the restore in ranges](../backups-by-files.md#one-large-shard) | target |
+| --- | --- | --- | --- |
+| load, to 21 GB | 327 s | 309 s | |
+| backup by files; again after one write | 58 s; 29 s | 65 s; 30 s | 3 minutes: met |
+| restore | unfinished after about seven minutes, on one thread | 61 s and 59 s | 3 minutes: met |
+| restart after a clean stop | 0.4 s | 0.4 s | |
+| `COUNT(*)`, just after it | under 0.05 s | 0.2 s | |
+| the main mix at 200/s for 30 s, without writes | p99 73.5 ms, on 2.4 cores | p99 63.7 ms, on 2.4 cores | |
 
-**A shard was restored on one thread.** The earlier estimate came from eight shards, which hid that. The dictionary and the six orderings are now written by up to four threads, within the memory that backups had before.
-For 20 million triples, on eight cores that other work kept busy, that took a restore from 10.4, 8.7 and 11.8 s to 5.7, 8.4 and 9.6 s, in turn. The old binary had thin LTO, and the new one none.
-Those threads have a low priority, so this says little of an idle node. The billion was not run again.
+The last three rows are of the loaded store on the left, and of the restored one on the right. Each time 220 answers were checked, and none was wrong. No measured query failed,
+but the restored node refused 11 with a 429 in the ten seconds of warm-up after its restart.
+
+A second copy, which stood in for a repair, never began. The backup had left 37 GB free, and a further copy is made only where there is room for twice its size. Nothing said so; 30 million triples on a small disk showed it.
 
 ## Large updates
 
-`taskset -c 0-15 scripts/bulk-times HEXAD updates 100M`: six nodes of 1 GiB. Each update is one commit with a key, and the counts after the first two were right.
+One run on a8a1560e. `taskset -c 0-15 scripts/bulk-times HEXAD updates 100M`: six nodes of 1 GiB. Each update is one commit with a key, and the counts after the first two were right.
 
 | | seconds | million triples a second; the target is one |
 | --- | --- | --- |
