@@ -191,8 +191,13 @@ impl Admission {
         if held_up >= OUTAGE_MIN {
             self.note_outage();
         }
+        // On cores of its own, a node soon works off the burst of the newest queries, which is no reason to refuse any.
+        let is_busy = || match scheduler.shares_cores() {
+            true => scheduler.short_query_delay() >= BACKLOG_DELAY_MAX,
+            false => scheduler.congestion().is_some(),
+        };
         let cores_fill = async {
-            while scheduler.short_query_delay() < BACKLOG_DELAY_MAX {
+            while !is_busy() {
                 sleep(BACKLOG_DELAY_MAX).await;
             }
         };

@@ -122,8 +122,8 @@ pub const OUTAGE_MIN: Duration = Duration::from_millis(1_300);
 /// have room, and a long query must not keep the others waiting.
 pub const TURN_WAIT_MAX: Duration = Duration::from_millis(1_500);
 
-/// The backlog of an outage is refused once short queries wait this long for cores on average, which is half of the time
-/// that they are allowed in all.
+/// On shared cores, the backlog of an outage is refused once short queries wait this long on average, which is half of the
+/// time that they are allowed in all.
 pub const BACKLOG_DELAY_MAX: Duration = Duration::from_millis(50);
 
 /// A node shares its cores with others if its morsels take this many times their CPU time.
