@@ -91,3 +91,5 @@ This is `scripts/bulk-times HEXAD beside 5M`: a `COPY` and a `PUT` of 2 million 
 | **low priority** | 15.3, 14.5 | 203, 197 | 114, 104 |
 
 With so few cores the shortest classes and the writes still **miss** their 100 ms. The terms' way through the log is not lowered.
+
+The price is starving on a machine that others keep busy: a test with 300,000 triples, which takes 13 s, once took 237. So only updates of about a million triples or more give way.

@@ -170,10 +170,15 @@ impl Tasks {
         downcast(self.run_blocking(Urgency::Background, Box::new(|| erase(work()))).await)
     }
 
-    /// As [`Tasks::blocking`], for a request that computes for seconds. It gives way to short queries and to writes, and takes
-    /// none of the few threads that merges need.
-    pub async fn blocking_for_long<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        downcast(self.run_blocking(Urgency::Long, Box::new(|| erase(work()))).await)
+    /// As [`Tasks::blocking`]. If the request `is_long`, it gives way to short queries and to writes, but takes none of the few
+    /// threads that merges need.
+    pub async fn blocking_for_request<T: Send + 'static>(
+        &self,
+        is_long: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let urgency = if is_long { Urgency::Long } else { Urgency::Ordinary };
+        downcast(self.run_blocking(urgency, Box::new(|| erase(work()))).await)
     }
 
     /// How many calls of [`Tasks::blocking_in_background`] run at once.

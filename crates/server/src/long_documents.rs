@@ -35,6 +35,8 @@ const EXPANDED_BYTES_ALLOWED: u64 = 64 << 20;
 const PARSERS_MAX: usize = 4;
 /// A part that is being filled takes up to this many times its size, with its parser's block.
 const PARSER_PARTS: usize = 4;
+/// A shorter document is parsed in a second or so, and keeps the ordinary priority.
+const GIVING_WAY_BYTES: u64 = 128 << 20;
 const BLOCKS_PER_PART: usize = 4;
 
 pub struct LongDocument {
@@ -66,7 +68,7 @@ pub async fn stage(
     let (mut step, (sender, mut parts)) = (spool.new_step(), mpsc::channel(1));
     let document = Document::new(format, Some(base.as_str()), BlankNodes::Fresh(env.random.u128()))?;
     let parsers = if document.is_line_based() { (env.cpu.cores() / 2).clamp(1, PARSERS_MAX) } else { 1 };
-    let part_bytes = step.part_bytes();
+    let (part_bytes, is_long) = (step.part_bytes(), text.len_bytes() > GIVING_WAY_BYTES);
     let held_bytes = held_bytes + (parsers - 1) * PARSER_PARTS * part_bytes;
     room.cover(held_bytes)?;
     let (abandoned, _abandon) = (room.abandoned.clone(), room.abandoned.clone().drop_guard());
@@ -99,11 +101,11 @@ pub async fn stage(
     };
     let helpers = parters.into_iter().map(|parter| {
         let parsing = parsing.clone();
-        env.tasks.blocking_for_long(move || parsing.help(parter))
+        env.tasks.blocking_for_request(is_long, move || parsing.help(parter))
     });
     let parse = async {
         // Helpers wait for the reader, so it must have its thread first.
-        let (read, helped) = futures::join!(env.tasks.blocking_for_long(read), join_all(helpers));
+        let (read, helped) = futures::join!(env.tasks.blocking_for_request(is_long, read), join_all(helpers));
         let failures = [read].into_iter().chain(helped).filter_map(Result::err);
         failures.min_by_key(|&(lines, _)| lines).map_or(Ok(()), |(_, error)| Err(error))
     };

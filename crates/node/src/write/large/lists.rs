@@ -89,6 +89,11 @@ impl Lists {
         Self { ends: vec![None; 2 * layout.placement.shards().len()], graphs: BTreeSet::new() }
     }
 
+    /// How far into the file they reach.
+    pub fn end_bytes(&self) -> u64 {
+        self.ends.iter().flatten().map(|link| link.offset + link.len_bytes as u64).max().unwrap_or(0)
+    }
+
     pub fn has_any(&self, shard_index: usize, side: Side) -> bool {
         self.ends[position(shard_index, side)].is_some()
     }

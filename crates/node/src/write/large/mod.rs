@@ -148,7 +148,7 @@ impl Step {
                 }
                 file.append(&lists, Dealt::new(&session.layout, &part.deletes, &part.inserts))
             };
-            tasks.blocking_for_long(append).await.map_err(blame_node)
+            tasks.blocking(append).await.map_err(blame_node)
         };
         self.writing.push_back(self.session.node.env().tasks.spawn(write));
         Ok(())

@@ -23,6 +23,8 @@ use crate::write::{WriteRequest, resolved_write};
 
 /// Half of a node's blocking threads. Sorts also leave a quarter of its cores to queries.
 const SORTS_AT_ONCE_MAX: usize = 8;
+/// About a million quads. Fewer are sorted in a second or two, which a low priority could stretch beyond their timeout.
+const LONG_LISTS_BYTES: u64 = 16 << 20;
 const FILE_BYTES: u64 = 32 << 20;
 /// A replica that takes longer for a file is left to catch up after the commit, if the log can do without it. If not, it gets twice as long.
 const FETCH_TIME: Duration = Duration::from_secs(10);
@@ -64,6 +66,7 @@ impl Spool {
         let input = &Arc::new(Input { session: session.0.clone(), file, steps, cleared_after });
         let (node, layout, memory_bytes) = (&session.0.node, &session.0.layout, session.0.memory.bytes());
 
+        let is_long = input.steps.iter().map(Lists::end_bytes).any(|bytes| bytes > LONG_LISTS_BYTES);
         let cores = tokio::runtime::Handle::current().metrics().num_workers();
         let at_once =
             (cores * 3 / 4).min(memory_bytes / ChangeSort::MEMORY_BYTES_MIN).clamp(1, SORTS_AT_ONCE_MAX);
@@ -80,7 +83,8 @@ impl Spool {
             let (shard, own_input) = (layout.placement.shards()[index].id, input.clone());
             let turn = turns.acquire().await;
             let sort = move || own_input.sort(index, order, memory_bytes / at_once);
-            let (names, counts) = node.env().tasks.blocking_for_long(sort).await.map_err(blame_node)?;
+            let (names, counts) =
+                node.env().tasks.blocking_for_request(is_long, sort).await.map_err(blame_node)?;
             drop(turn);
             for name in names.chunks(1) {
                 own_fetching.holders(own_session, &node.log().layout(), shard, name).await;
