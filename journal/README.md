@@ -15,7 +15,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Adjacency lists](adjacency-lists.md) for hot predicates, and [queries on unmerged runs](unmerged-runs.md)
 - [Hubs at full size](hubs-at-size.md): more objects are spread, a quota for each task of a top-k, and `DISTINCT` by a bitmap
 - [A shard that is larger than memory](larger-than-memory.md)
-- [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); [hundreds of loaders](many-loaders.md), and [merging amid them](merging-amid-loads.md); and [replacing a graph with a write token](replacing-graphs.md)
+- [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); [hundreds of loaders](many-loaders.md), [merging amid them](merging-amid-loads.md), and [bounding them at a shard](bounding-loaders.md); and [replacing a graph with a write token](replacing-graphs.md)
 - [Backups by files](backups-by-files.md)
 
 **Commits**

@@ -42,4 +42,4 @@ The changes were not measured apart. One shard has one wave, and its replicas sh
 
 [The load took over twice as long as before](runs/forty-billion-again.md#the-load), and most loaders failed at least once. That run also had the band for literals, which put nearly all of the dictionary on a fifth of the machines.
 Nobody waited for merges any more, but those waits had been the only brake on loaders. **So no gain of this design is shown at size, and it may have made things worse.**
-It lacks a bound on the loaders at one shard. And a replica should merge whenever its own cores are idle, whatever loads are open elsewhere.
+It lacks a bound on the loaders at one shard. And a replica should merge whenever its own cores are idle, whatever loads are open elsewhere. [Both were added later](bounding-loaders.md).

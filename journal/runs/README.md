@@ -16,6 +16,8 @@ Give a new run a file of its own, and a line here.
 - [What a query costs after direct calls](cost-after-direct-calls.md), on 399 nodes and on six
 - [40 billion triples on 399 machines](forty-billion.md), and [the check after it](check-after-the-first-full-run.md), with the timed seeds
 - [40 billion triples again](forty-billion-again.md), where the load collapsed
+- [A machine's share of that, on 18 machines](a-machines-share.md), merged, with faults
+- [A thousand small nodes again](thousand-nodes-again.md), where the main job collapsed
 - [The main mix with writes](main-mix-with-writes.md), against bca937f, and what history costs
 - [A billion triples in one replica, and updates of 100 million](one-billion.md)
 - [Six nodes at 1096c3e](six-nodes-1096c3e.md), against bca937f, the first version and Virtuoso

@@ -7,3 +7,54 @@
 One machine can start that many, but 1,000 wide queries a second need about a hundred cores.
 
 The smallest cluster that can be compared is the earlier one: 40 machines of 4 cores with 25 nodes each, and a client of 8. It is held for 22 minutes at most, or 62 core-hours.
+
+## Rehearsal: founding with TLS
+
+150 nodes with TLS could not be founded on four busy cores. There were two causes, and each was enough. One try of each:
+
+| | certificates on P-384 | on P-256 |
+| --- | --- | --- |
+| an empty node asks eight random seeds three times a second | `cluster init` was refused 20 times | the same |
+| between samples it [asks only the coordinator](../../crates/node/src/membership/discovery.rs) | founded, but the log had not begun after 70 s | all ready in 26 s |
+
+Each sample opened new connections. And `hexad certificates` took its library's default curve, P-384, for which the TLS library has only generic code: one function of it had a quarter of the cores.
+Both are mended. Every earlier run with TLS had the slow certificates.
+
+## The run: the main job collapsed
+
+The build was of the time of b22e6d53, without LTO. The machines, 325 shards and budgets were as in the earlier test. **New were TLS, bands, 300 clients, and requests to all 1,000 nodes instead of 200.**
+The certificates were on P-256, and made with OpenSSL. The machines were held for 19 minutes, and took 53 core-hours. **They vary twofold in speed, and their traffic passes through tunnels that use their own cores.**
+The [reports](results/thousand-nodes-again/reports.txt) and [the machines' figures](results/thousand-nodes-again/machines.txt) are kept.
+
+| | target | measured | the earlier test | |
+| --- | --- | --- | --- | --- |
+| started, founded and given bands | | 37 s | | |
+| 2 billion triples loaded, by 40 loaders | | 167 s, none failed; merged 40 s later | 207 s | |
+| `COUNT(*)`, which equalled what they read | | 116 ms, then 19 | | |
+| a star of 600 million bindings, alone; not checked | | 0.7 s | 1.4 s | |
+| 200 queries/s with the writes | p99 250 ms | **the cluster stopped serving** | 310 ms | **missed** |
+| the top rate | 1,000/s | **none** | 375/s | **missed** |
+
+**What was seen.**
+
+- Within 20 s of the first traffic the machines were saturated. The leader waited 15 ms for a core and handed over, and the next one lost the lead after 9 s.
+- For five minutes the log had a leader only for moments, and made about ten commits. Queries got 503s and 429s, and the writers' first 150 or so writes were all that committed.
+- Voters named each other as in the same term with no leader, or as "cannot connect: timed out". Of four machines that we looked at, three had dropped 0.7 to 1.6 million connection attempts at full listen queues.
+- When the traffic ended it recovered by itself, in about a minute. No node passed 130 MiB, and none was seen to crash.
+- The bench gave no report, since the outcome of its last writes was unknown. **So no answer of this run was checked, and its writes were not audited.**
+
+**What I infer, and have not shown.** The first wide queries open hundreds of connections on each node. Their handshakes time out on full cores and are made again, and the voters' messages starve among them. With no leader, a thousand nodes then keep calling on six voters.
+The profile came too late, when all was idle again. The earlier test also had a slow start, with a p99 of 703 ms, but got through it.
+
+**So we do not know whether this is TLS or a regression.** I tried twice to find out within the time, and both tries were my mistakes.
+
+1. I restarted the nodes without TLS on the same data. That changes each node's address, which is one change of the layout for each, and every node fetches each layout. Queries were served after 5 s, but **only two nodes a second became ready.**
+2. I emptied the folders, and ran the founding and the load in one go. The founding gave up a second before the first node listened, and the loaders waited for it for 200 s. Too little time was left then.
+
+It also cost five minutes that the first step was the whole main job, which I did not watch. A step of ten seconds would have shown the same.
+
+## What to try, in order
+
+1. The same without TLS, and with TLS at rates that rise from 20/s.
+2. Bound the handshakes that a node has under way, and back off after one that timed out. The voters' connections to each other should go first.
+3. Take many nodes' new addresses in one change of the layout.
