@@ -53,6 +53,10 @@ The profile came too late, when all was idle again. The earlier test also had a 
 
 It also cost five minutes that the first step was the whole main job, which I did not watch. A step of ten seconds would have shown the same.
 
+## A second run: was it TLS?
+
+One machine cannot say, since a thousand nodes saturate it at 20 queries/s with or without TLS. So the same build runs once more on as many machines, and only TLS is turned off, as it was in the earlier test. They are held for 17 minutes at most.
+
 ## What to try, in order
 
 1. The same without TLS, and with TLS at rates that rise from 20/s.

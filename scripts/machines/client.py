@@ -76,6 +76,7 @@ def found(kit: Kit, args: argparse.Namespace) -> None:
         print(outcome.stderr[:300])
         if outcome.returncode == 0 or "is not ready yet" in outcome.stderr or "founded already" in outcome.stderr:
             break
+        time.sleep(1)
     else:
         raise SystemExit(1)
     while len(ask_all(kit, "/ready")) < len(kit.urls):
