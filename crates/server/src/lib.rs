@@ -261,7 +261,8 @@ mod tests {
                     let record =
                         Record::SetToken { name: "other".into(), token: Some(writer_token("other")) };
                     server.node.log().append(record, Instant::now() + SECOND).await.unwrap();
-                    let written = server.node.log().read_commit().await.unwrap().commit;
+                    let written =
+                        server.node.number_of(server.node.log().read_commit().await.unwrap().commit);
                     registration.connection.count_received(usize::from(is_body_late));
                     send_body.send("ASK {}").unwrap();
                     written

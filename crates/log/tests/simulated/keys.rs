@@ -232,17 +232,21 @@ fn a_jump_of_the_leaders_clock_expires_no_key() {
 
 #[test]
 fn a_write_and_the_look_up_of_its_key_take_one_round_between_them() {
-    /// That of a large cluster whose reads wait for cores.
-    const ROUND_GAP: Duration = Duration::from_millis(60);
+    // The gaps of a large cluster whose reads wait for cores, and of one that is congested.
+    assert_one_round_for_each_write(SECOND / 10, Duration::from_millis(60));
+    assert_one_round_for_each_write(SECOND, Duration::from_millis(250));
+}
+
+fn assert_one_round_for_each_write(read_delay: Duration, gap: Duration) {
     sim::run(1, async |world| {
         let cluster = Cluster::start(world, 45, 3).await;
-        (0..3).for_each(|node| cluster.log(node).give_way_to_reads(|| SECOND));
+        (0..3).for_each(|node| cluster.log(node).give_way_to_reads(move || read_delay));
         let (log, started) = (cluster.log(0), Instant::now());
         for number in 0..20 {
             log.look_up_key(&number.to_string(), log.known_commit(), started + 10 * SECOND).await.unwrap();
             cluster.write(0, keyed(number)).await;
         }
-        assert!((19 * ROUND_GAP..25 * ROUND_GAP).contains(&started.elapsed()), "{:?}", started.elapsed());
+        assert!((19 * gap..25 * gap).contains(&started.elapsed()), "{:?}", started.elapsed());
     });
 }
 
