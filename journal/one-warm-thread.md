@@ -3,7 +3,9 @@
 **Problem.** After direct calls and the thinner shell, a short query on six nodes still took 0.7 to 0.9 of bca937f's CPU. The aim was a third, and prototypes had gained 2.2 to 2.8 times.
 
 **Method.** Unless it says otherwise: six nodes with eight threads each, on four cores of a machine with a load of 150 to 300 on 32, 10 million triples, no writes, no LTO, and mix seed 1.
-Runs in turn drifted by 30%, so **three clusters ran at once on the same cores**, at the same rate. Their ratios then repeat within about 2%. Shared cores keep all caches cold.
+Runs in turn drifted by 30%, so for the options **two or three clusters ran at once on the same cores**, at the same rate. Their ratios then repeat within about 2%. Shared cores keep all caches cold.
+
+[The figures against bca937f](runs/cost-of-a-query.md) are apart.
 
 ## Where the time goes
 

@@ -21,4 +21,5 @@ Give a new run a file of its own, and a line here.
 - [The main mix with writes](main-mix-with-writes.md), against bca937f, and what history costs
 - [A billion triples in one replica, and updates of 100 million](one-billion.md)
 - [Six nodes at 1096c3e](six-nodes-1096c3e.md), against bca937f, the first version and Virtuoso
+- [What a query costs](cost-of-a-query.md), against every target
 - [The raw reports and plots](results)
