@@ -58,6 +58,7 @@ The first two columns ran in turn, with a build from just before the run queue a
 | its cores | 0.12, 0.13, 0.13 | 0.12, 0.11, 0.13 | 0.11, 0.12 |
 | the busiest without a vote, over the mean | 1.4, 1.5, 1.5 | 1.4, 1.5, 1.6 | 1.7, 2.3 |
 
+With bands [an earlier build](../bands.md) took 9.7 to 10.0 ms on other seeds, so **the run queue shows no gain at this width.**
 The busiest node's work has stayed at [an eighth of a core](../voters-at-width.md#at-productions-width), so its ratio grows as the others get cheaper.
 
 ## On a busy machine
