@@ -73,3 +73,9 @@ In the varied mix, with its chains, the kernel has a fifth of the time and the s
 An idle node of 133 takes 3 ms a second, an eighth of it for parsing its identity file, which grows with the cluster. That was left.
 
 What is left for a query is a build guided by a profile, which we did not try, and waiting for company at low rates, which would buy CPU that is not needed then with latency that is.
+
+## Tasks that outlived the threads
+
+Tokio drops its tasks when it shuts down, and at first nothing dropped ours. A node that was stopping, and waited up to 3 s for a blocked log, kept its sockets open and answered nothing on them.
+`a_node_that_stops_writes_its_waiting_lines_and_counts_those_that_it_dropped` failed once in a busy run of the suite, and then in 18 of 30 runs side by side, against none before the queue.
+Tasks that are ready or woken after the shutdown are now dropped on a thread of their own. A list of all live tasks would do it too, for a lock at each task's start and end.

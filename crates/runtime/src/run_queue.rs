@@ -11,9 +11,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak, mpsc};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
@@ -52,12 +52,40 @@ struct State {
     resting_runners: Vec<Waker>,
     /// When tokio was given a further runner, unless one has begun since.
     runner_called_at: Option<Instant>,
+    /// Where tasks go once tokio has shut down.
+    disposal: Option<mpsc::Sender<Runnable>>,
+}
+
+/// Tokio drops this as it shuts down, and then wakes whatever waits for a socket or a timer. Those tasks must be dropped,
+/// or their sockets stay open. That takes a thread, since whoever wakes a task may hold a lock that dropping it needs.
+struct ShutdownWatch(Weak<RunQueue>);
+
+impl Drop for ShutdownWatch {
+    fn drop(&mut self) {
+        let Some(queue) = self.0.upgrade() else { return };
+        let ((disposal, woken), threads) = (mpsc::channel(), queue.threads.clone());
+        let mut state = queue.state.lock();
+        state.disposal = Some(disposal);
+        let ready = std::mem::take(&mut state.ready);
+        drop(state);
+        let _ = std::thread::Builder::new().spawn(move || {
+            let _context = threads.enter();
+            ready.into_iter().map(|(task, _)| task).chain(woken).for_each(drop);
+        });
+    }
 }
 
 impl RunQueue {
     pub fn new(threads: Handle) -> Arc<Self> {
         let thread_count = threads.metrics().num_workers();
-        Arc::new(Self { threads, thread_count, state: Mutex::default(), has_ready: false.into() })
+        let queue =
+            Arc::new(Self { threads, thread_count, state: Mutex::default(), has_ready: false.into() });
+        let watch = ShutdownWatch(Arc::downgrade(&queue));
+        queue.threads.spawn(async move {
+            let _watch = watch;
+            std::future::pending::<()>().await;
+        });
+        queue
     }
 
     /// Dropping the handle aborts the task. Awaiting it resumes the task's panic.
@@ -75,6 +103,10 @@ impl RunQueue {
         // A waker may be dropped while its thread ends.
         let current = CURRENT.try_with(|it| it.borrow().as_ref().map(Arc::as_ptr)).ok().flatten();
         let (now, mut state) = (Instant::now(), self.state.lock());
+        if let Some(disposal) = &state.disposal {
+            // If the thread could not start, the process's end closes the sockets.
+            return disposal.send(task).unwrap_or_else(std::mem::forget);
+        }
         state.ready.push_back((task, now));
         self.has_ready.store(true, Relaxed);
         if IS_BLOCKED.get() {
@@ -179,7 +211,6 @@ pub(crate) fn while_blocked<T>(call: impl FnOnce() -> T) -> T {
 mod tests {
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::SeqCst;
-    use std::sync::mpsc;
 
     use futures::FutureExt;
     use futures::future::join_all;
@@ -234,6 +265,16 @@ mod tests {
             tokio::time::sleep(Duration::from_millis(20)).await;
             assert!(!restless.iter().any(crate::Task::is_finished));
         });
+    }
+
+    #[test]
+    fn waiting_tasks_are_dropped_when_the_threads_end() {
+        let (held, dropped) = mpsc::channel::<()>();
+        in_task(1, async |tasks| {
+            tasks.spawn(tokio::time::sleep(Duration::from_secs(3_600)).map(|()| drop(held))).detach();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        });
+        assert_eq!(dropped.recv_timeout(Duration::from_secs(60)), Err(mpsc::RecvTimeoutError::Disconnected));
     }
 
     #[test]
