@@ -46,7 +46,7 @@ The [reports](results/thousand-nodes-again/reports.txt) and [the machines' figur
 **What I infer, and have not shown.** The first wide queries open hundreds of connections on each node. Their handshakes time out on full cores and are made again, and the voters' messages starve among them. With no leader, a thousand nodes then keep calling on six voters.
 The profile came too late, when all was idle again. The earlier test also had a slow start, with a p99 of 703 ms, but got through it.
 
-**So we do not know whether this is TLS or a regression.** I tried twice to find out within the time, and both tries were my mistakes.
+**This run cannot say whether that is TLS or a regression.** I tried twice to find out within the time, and both tries were my mistakes.
 
 1. I restarted the nodes without TLS on the same data. That changes each node's address, which is one change of the layout for each, and every node fetches each layout. Queries were served after 5 s, but **only two nodes a second became ready.**
 2. I emptied the folders, and ran the founding and the load in one go. The founding gave up a second before the first node listened, and the loaders waited for it for 200 s. Too little time was left then.
@@ -57,8 +57,32 @@ It also cost five minutes that the first step was the whole main job, which I di
 
 One machine cannot say, since a thousand nodes saturate it at 20 queries/s with or without TLS. So the same build runs once more on as many machines, and only TLS is turned off, as it was in the earlier test. They are held for 17 minutes at most.
 
+**Without TLS it did not collapse, and both targets are still missed.** The machines, which were others, were held for 15 minutes, and took 42 core-hours.
+Here are its [reports](results/thousand-nodes-again/reports-without-tls.txt) and [machines](results/thousand-nodes-again/machines-without-tls.txt). The load took 174 s. The steps are in their order, and all had the writes.
+
+| queries/s | sent to so many nodes | seconds | p99 ms | errors | |
+| --- | --- | --- | --- | --- | --- |
+| 200 | 1,000 | the first 40 | 3,234 | 0 | this is where it had collapsed |
+| 200 | 1,000 | 300 | **1,561** | 0 | median 96 ms |
+| 200 | 200, as in the earlier test | 45 | **542** | 0 | median 37 ms; the earlier test's p99 was 310 |
+| 200 | 40 | 15 | 330 | 0 | median 28 ms; every class within its limit |
+| 400 | 200 | 15 | 539 | 0 | the earlier test stayed under 1 s only up to 375/s |
+| 400 | 40 | 12 | 380 | 0 | every class within its limit |
+| 700 | 40 | 12 | 1,439 | 0 | |
+| 1,000 | 40 | 12 | failed | 2,352 | |
+
+![Five minutes at 200 queries/s, sent to all nodes](results/thousand-nodes-again/main-200-without-tls.svg)
+
+The oracle checked 440 answers and the star, and **none was wrong.** The writes were audited, and the lead moved once. No step above 200/s lasted the minute that a top rate takes.
+
+- **A query is slower the more nodes share the traffic,** although the nodes kept only 36 of 160 cores busy. I chose the steps with fewer nodes after seeing that. Each of 1,000 nodes gets a query every 5 s, so I guess that its connections and statistics are always cold.
+  Three machines had each opened about 20,000 connections, and had dropped none at a listen queue.
+- **Like for like, the p99 at 200/s is worse than the earlier test's,** and the rate somewhat better. Chains' medians were 124 to 162 ms, against 105 to 117, and a compound star's 18, against 26.
+  One machine lost up to 2 of its 4 cores to its host in those minutes, and with bands one machine holds much of a namespace. So this may be the machines, and a regression is not ruled out.
+- Measured from outside at the end of the five minutes, the median machine used 38% of its cores and 44% of its memory. No node passed 136 MiB.
+
 ## What to try, in order
 
-1. The same without TLS, and with TLS at rates that rise from 20/s.
-2. Bound the handshakes that a node has under way, and back off after one that timed out. The voters' connections to each other should go first.
+1. Bound the handshakes that a node has under way, and back off after one that timed out. The voters' connections to each other should go first.
+2. Find what a seldom-asked node waits for.
 3. Take many nodes' new addresses in one change of the layout.
