@@ -2,6 +2,7 @@
 
 import argparse
 import collections
+import contextlib
 import json
 import os
 import re
@@ -55,7 +56,10 @@ def kill(kit: Kit, args: argparse.Namespace) -> None:
     with (kit.out / "starts.txt").open("a") as log:
         print(f"killed at {time.time():.1f}", file=log)
     for pid in node_pids(kit, args.index):
-        os.kill(pid, signal.SIGKILL)
+        # The number of a node that has ended may be another process's by now.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if bytes(kit.work / "cluster") in Path(f"/proc/{pid}/cmdline").read_bytes():
+                os.kill(pid, signal.SIGKILL)
 
 
 def load(kit: Kit, args: argparse.Namespace) -> None:
