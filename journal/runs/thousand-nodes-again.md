@@ -20,6 +20,9 @@ The smallest cluster that can be compared is the earlier one: 40 machines of 4 c
 Each sample opened new connections. And `hexad certificates` took its library's default curve, P-384, for which the TLS library has only generic code: one function of it had a quarter of the cores.
 Both are mended. Every earlier run with TLS had the slow certificates.
 
+**The rehearsal could kill a stranger.** It killed the leader, and later all nodes, by their stored process ids, so it signalled the leader's a second time. On a busy machine ids are reused quickly.
+A node of an unrelated fault test vanished within seconds of one such signal. The id was not kept, so that is likely and not proved. The script now checks a process's command line first.
+
 ## The run: the main job collapsed
 
 The build was of the time of b22e6d53, without LTO. The machines, 325 shards and budgets were as in the earlier test. **New were TLS, bands, 300 clients, and requests to all 1,000 nodes instead of 200.**
