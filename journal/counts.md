@@ -49,3 +49,8 @@ Larger stores were not measured.
 - A first count is a scan, on the node's idle cores, where the file mixes graphs of which only some count, or where two large runs interleave. The commonest are [now made ahead](unmerged-runs.md).
 - Kept counts are not on disk, and each replica has its own.
 - Graphs that `FROM` lists or a token allows are not a question that is kept.
+
+## On 300 million triples
+
+One node on eight quiet cores gave the distinct subjects for each predicate in **1.18, 1.05 and 1.03 s**, seconds after one load. The target is 3.
+From six loads, in three runs, the same answer took 5.2 s of CPU, and 3.5 s on four cores of a busy machine.

@@ -36,7 +36,7 @@ The band costs queries nothing. Thousands of hubs cost a third more, and that is
 | for each class; and again | 131; 3 | 1,018; 992 | 650; 4 | 5; 4 |
 | the star over all types | 226 | 437 | 338 | 450 |
 
-The first three rows of the second column were taken just after a start, while filters were being made, and are too high by that. The counts and the star gave equal answers in all four.
+The first three rows of the second column were taken just after a start, probably while filters were being made, which would count towards them. The counts and the star gave equal answers in all four.
 
 ## What was wrong
 
