@@ -11,4 +11,6 @@ Those runs kept only the counts. In two repeats of the first case on a busy mach
 
 **Fixed in part.** [Three causes are gone](../hogs-and-faults.md). Failures remain beside a flood of short queries, and beside huge queries on 99 nodes of one machine. [Later runs](../early-refusals.md#overload-floods-and-faults) also had failures beside a flood of the varied mix, and in three of 22 faults.
 
+[Two more are gone](../holding-floods.md): huge queries filled the memory, and a flood kept the cores full. [Failures remain](../runs/overload-on-six-and-99.md) on 99 nodes, and beside a flood of short queries on a busy machine.
+
 **Test.** `scripts/overload --faults all` exits with 1. It needs an idle machine, and is not in CI.

@@ -18,6 +18,7 @@ Give a new run a file of its own, and a line here.
 - [40 billion triples again](forty-billion-again.md), where the load collapsed
 - [A machine's share of that, on 18 machines](a-machines-share.md), merged, with faults
 - [A thousand small nodes again](thousand-nodes-again.md), where the main job collapsed
+- [Overload, floods and three rarer faults](overload-on-six-and-99.md), on six nodes and on 99
 - [The main mix with writes](main-mix-with-writes.md), against bca937f, and what history costs
 - [A billion triples in one replica, and updates of 100 million](one-billion.md)
 - [Six nodes at 1096c3e](six-nodes-1096c3e.md), against bca937f, the first version and Virtuoso
