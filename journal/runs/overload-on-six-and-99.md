@@ -49,10 +49,10 @@ With 99 nodes on only four cores, a flood at seven queries a second for each nod
 These had results on 9 to 18 nodes, and only the files on six. Each figure is one run of the checker on five busy cores, without its limits on time. None of them violated a promise.
 On 99 nodes the clients rested 1.5 s between requests, so a stop of about that length may be none.
 
-| | six nodes | 99 nodes, 9e4cc45a, seed 40099 |
+| | six nodes | 99 nodes, 67ca1f84, seed 40099 |
 | --- | --- | --- |
 | `dead-in-every-zone` | Cannot happen: each node holds half of the shards, so two of three dead nodes share one. | A load committed while no zone was whole. The longest gap was 1.9 s in writes and 2.7 s in reads. |
-| `slow-dials:zone`: a zone restarts, and each connection takes 3 s | Every query was then answered. Reads stopped for 0.07 s on 9e4cc45a, and for 3.1 s on ce4f1458 with another zone. | Every query was then answered, after 37,352 slow connections. Reads stopped for 9.4 s and writes for 10.2 s. |
+| `slow-dials:zone`: a zone restarts, and each connection takes 3 s | Every query was then answered. Reads stopped for 0.07 s on 67ca1f84, and for 3.1 s on ce4f1458 with another zone. | Every query was then answered, after 37,352 slow connections. Reads stopped for 9.4 s and writes for 10.2 s. |
 | few open files | `scarce-files`, with 512: no node ran out, on either build. | All the runs above on 99 nodes had a limit of 4,096. We searched the logs of those on the busy machine, and no node had run out. |
 | `lose-member`: a power cut, and one member stays dead | It first grows to nine, since all six vote. Service was back 1.3 and 1.8 s after the command. | Writes were back 2.9 s after the command, and reads after 5.7 s. |
 
