@@ -74,4 +74,7 @@ That earlier build, with frame pointers, at a load of 90 to 260 on 32 cores. The
 Of Virtuoso's 1,000 answers in each round, 24, 22 and 17 were wrong, and its times were kept.
 Allocations include reallocations, on all six nodes, with 10 million triples at 1,000/s. The linker wrapped jemalloc's functions, and one call in 16 was sampled.
 
-The scenario `slow-shards` ran once before and once after, with 3 million triples. Both missed two of its targets on that machine. With the last slowing the p99 was 200 and 222 ms, and nothing failed. `hubs` and `hops` were not run again.
+The scenario `slow-shards` ran once before and once after, with 3 million triples. Both missed two of its targets on that machine. With the last slowing the p99 was 200 and 222 ms, and nothing failed.
+
+`hubs` and `hops` ran twice on bca937f and on the final code, in turn, with 5 million triples on twelve nodes, five busy cores and `hub_entries_min=20000`. Both builds met every target of `hubs`, and missed the same three of `hops`, which are meant for 200 million triples.
+Two of those are a little worse now: 31.8% of a count's bytes go to the entry node, where it was 28.6, and all paths take 25.8 messages a shard, where it was 25.1. Counting paths ships 0.78 rows for each node, where it was 1.88. The times varied twofold between rounds.
