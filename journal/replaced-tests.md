@@ -431,3 +431,16 @@ Each was read beside its old form, by somebody who did not change it. No fault t
 | replicas: `lending.rs` | As strict. The twelve and the nine still need all of their replicas. The new test of eight needs eight of nine. |
 | load: `hubs.rs` and `bands/choice.rs`; log: `records.rs`; simulation: `backups.rs`, `past.rs` and `plant-bugs.sh` | As strict. They follow changed signatures, or a helper has moved. |
 | simulation: [an old disk from before its node joined](#an-old-disk-from-before-its-node-joined) | Right, and as strict for data and answers. Such a folder has no log, so P98 demands the wait that the old test forbade. As with emptied disks, that node keeps the flag for its later starts. |
+
+## Tests that changed after 9e4cc45a
+
+Each was read beside its old form, by somebody who did not change it. No fault test's seed, timing or limit changed.
+
+| test | verdict |
+| --- | --- |
+| admission: a busy level that has drained | Strict again: the door is asked, and 200 in flight are refused, now a hundred times each. The node is first put in overload, as P297 requires. A second test bounds the first refusal from both sides. |
+| recover: `wait_for_logs` | Right, and as strict. The tests need every log to hold the writes, and a zone [counts only for what it has noted](bugs/l1-refused-write-returns.md). A zone that lags is the subject of `recover-lagging`. |
+| recover, releases, `cut_short`, memory, history, purge and the simulation: numbers and positions | As strict. Each gets the same commit by its other name. The simulation converts with the node's own function, so only real processes check the numbers themselves. |
+| history: two in `limited.rs` | Stricter. They allowed a blank row for a commit of hidden graphs, and now forbid it. |
+| workbench: `browsing.cjs` | Stricter. The cut at 10,000 rows is gone, and both new edges are tried, with the cells' contents. |
+| replicas: `failover.rs`; simulation: `backups.rs`; the checker's `copies` | As strict. They share a helper with a new test, or follow a changed signature. |
