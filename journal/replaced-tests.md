@@ -444,3 +444,5 @@ Each was read beside its old form, by somebody who did not change it. No fault t
 | history: two in `limited.rs` | Stricter. They allowed a blank row for a commit of hidden graphs, and now forbid it. |
 | workbench: `browsing.cjs` | Stricter. The cut at 10,000 rows is gone, and both new edges are tried, with the cells' contents. |
 | replicas: `failover.rs`; simulation: `backups.rs`; the checker's `copies` | As strict. They share a helper with a new test, or follow a changed signature. |
+| log: `a_write_and_the_look_up_of_its_key…` | As strict in rounds: the same 19 to 25, now at both gaps. Its old case, a read delay of 1 s, takes four times as long, since a congestion now slows writers by design. |
+| server: `a_query_reads_the_snapshot_…` | As strict. It compares a number with a number. |
