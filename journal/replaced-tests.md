@@ -434,7 +434,7 @@ Each was read beside its old form, by somebody who did not change it. No fault t
 
 ## Tests that changed after 9e4cc45a
 
-Each was read beside its old form, by somebody who did not change it. No fault test's seed, timing or limit changed.
+Each was read beside its old form, by somebody who did not change it. No fault test's seed or limit changed, and only `wait_for_logs` waits for more.
 
 | test | verdict |
 | --- | --- |
