@@ -59,6 +59,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [A cache of plans](plan-cache.md), and why its parameters are safe
 - [Bursts, standing queues, and the two seconds](bursts-and-faults.md)
 - [Overload from hundreds of clients](many-clients.md) (N7)
+- [Congestion after an outage or a repair](congestion.md)
 - [Refusals that nobody deserved: hogs, faults and idle cores](hogs-and-faults.md), and [a lone client that was taken for a flood](early-refusals.md)
 - [Floods are held, and one client cannot fill the memory](holding-floods.md)
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself

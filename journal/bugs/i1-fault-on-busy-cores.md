@@ -4,9 +4,7 @@ Status: tried
 
 Found by: the review of 3cbfda1 that drew up the list of bugs.
 
-With the changes below, seeds 5005, 2003 and 1003 kept the limit once each. But seed 5005 broke it again in its next run, in 3 of 23 faults, so the bug is rarer and not cured.
-Two more causes have been mended since, [an outage's backlog](#the-backlog-of-an-outage) and [scans of small graphs](#scans-of-small-graphs), and the seed still failed after each.
-In [the latest runs](#the-latest-runs), seeds 5005 and 1003 passed once each. One pass shows no cure, so the bug stays open.
+The latest causes, their fixes and the runs since are in [congestion.md](../congestion.md). This page has what came before.
 
 **How it showed.** Seed 5005 of crates/checker/old-seeds.sh failed. Reads stopped for up to 2.9 s on 3cbfda1, and for up to 4.4 s on a8c96f9. Answers stayed right, and writes kept the limit.
 
@@ -176,4 +174,4 @@ Once each, unchanged, without LTO, on eight cores of their own. Other checks sha
 | 5005 | `no-calls-in:zone`, twice | 4.5 and 4.4 s |
 
 Seed 5005 had 14 such faults on 780f4d12, but no stop was then over 3.2 s. Three of these stops **lasted exactly as long as their fault,** while writes went on after about a second.
-That points to a call which is not tried elsewhere, and not to busy cores. It was not traced.
+We took that for a call which is not tried elsewhere. [When they were reproduced](../congestion.md), such stops had begun before their faults.
