@@ -78,6 +78,14 @@ Each is the median of three runs of 12 s in turn, with the range of the CPU. The
 No setting has both the least CPU and the least wait. **Ending by size is the better bargain:** 48 KiB keeps about three quarters of the saving for two fifths of the added wait, where a timer with the same wait saved nothing that shows.
 The ranges overlap, but there is a reason too: the write that fills a round does not wait at all. 48 KiB are about 300 triples, which cost as much as the round. Commits of ten triples never get there, and are gathered as before.
 
+On a quiet machine with 32 cores, `scripts/bulk-times HEXAD writes 5M` then gave this, in turn and without LTO. The target of half the CPU is **still missed**.
+
+| | bca937f | 5649e205 | ratio of medians; worst pair | the ratio at 256 KiB, from the first table |
+| --- | --- | --- | --- | --- |
+| µs a triple | 32.0, 29.8, 33.6 | 22.4, 23.6, 23.9 | 0.74; 0.79 | 0.72 |
+| median, ms | 7.6, 7.6, 7.9 | 13.2, 13.2, 13.5 | 1.7; 1.7 | 2.5 |
+| p99, ms | 21.1, 20.5, 19.8 | 33.7, 34.3, 33.2 | 1.6; 1.7 | 1.7 |
+
 A round that several writes fill now counts as having paid. Otherwise only the unlucky rounds would be judged, and gathering would turn itself off.
 
 ## Memtables

@@ -69,13 +69,14 @@ On 16 cores a node of six has six threads for sorting, which by these figures gi
 
 ## New terms
 
-An update with new terms ran at 0.6 to 0.7 million triples a second on 16 cores. Two threads set that pace: the one that parses a document had 22% of a `PUT`'s CPU, and the leader's numbers every term.
+An update with new terms ran at 0.6 to 0.7 million triples a second on 16 cores. I suspected two threads: the one that parses a document had 22% of a `PUT`'s CPU, and the leader's numbers every term.
 
 - **N-Triples and N-Quads are parsed by up to four threads.** The reader offers each block to the others, and parses it itself if they are busy. Turtle cannot be cut, and keeps one thread.
 - **The leader's table of recent terms keeps 32 bits of each hash.** Half of that thread's time was cache misses on text, for near misses and whenever the table grew.
 - **A large update's new terms pass the entry node's cache by.** Evicting for them took 6% of all CPU. My first version did so for any write of over 2,048 new terms; two tests showed that a writer who uses them again needs them.
 
 On three busy cores, twice each in turn, these together took an `INSERT WHERE` of 3 million new blank nodes from 38.3 and 37.0 s to 19.7 and 20.1. A `PUT` of 3 million stayed at 5.2 to 5.8 s, since so small a node has one parser.
+[On 16 quiet cores](runs/one-billion.md#large-updates) they reach only 0.81 and 0.74 million a second, so I was mostly wrong about the parser.
 
 The log still carries every new term to six disks, and three replicas each compress it. Staging the dictionary as files, as a load does, would spare that, but needs the loader's sort of terms and its second pass after a race.
 
