@@ -19,8 +19,9 @@ impl Format {
     pub const FIRST: Self = Self(13);
     pub const V14: Self = Self(14);
     pub const V15: Self = Self(15);
+    pub const V16: Self = Self(16);
     /// The latest that this build knows, in which it founds a cluster.
-    pub const NEWEST: Self = Self::V15;
+    pub const NEWEST: Self = Self::V16;
 
     /// Fails unless a cluster in this format can do `what`, which came with the format `needed`.
     pub fn require(self, needed: Self, what: &str) -> Result<()> {
