@@ -8,7 +8,8 @@ These are the bugs of 1e4bca27, worst first. Most open ones still lack a test th
 | --- | --- |
 | V1, O11 to O14 | not begun |
 | U5, U1 | not begun |
-| T9, T2, T10 | a fix is in [unfinished/](unfinished), and has not passed CI |
+| T9, T2 | a fix is in [unfinished/](unfinished), and has not passed CI |
+| T10 | tried and failed: its script still shows the bug with that patch |
 | J16 | not begun |
 | X1, J3, V5 | a fix is in [unfinished/](unfinished), and has not passed CI |
 | X21, X22 | a fix is in [unfinished/](unfinished), and has not passed CI |
@@ -82,3 +83,8 @@ The independent test of the operator's tools found these. None is begun.
 - **S1, S21, J42.** Keep revoked hashes in the layout from format 16, and refuse them in `set_token`. Carry them in the recovery's layout change, in `is_saved_in_essence`, in backups and through `undo::restore`. Keep them from loaders.
 - **S15.** A mutual proof in `network/tcp.rs`, before the greeting. Old peers must be accepted until format 16, and an empty node must not be talked into that mode.
 - **S19.** Counts of all graphs reach a plan through `Statistics::counts`, `count_objects`, `estimate_searches`, `has_text`, the census in `top.rs`, and hubs. Operators also choose by them, in `degree.rs`, `sift.rs`, `classes.rs` and `Match::entries`.
+- **V1, O13, O14.** Remembering refusals at the leader is not enough: it refuses without a quorum, and an earlier copy in a deposed leader's log may still commit. Once a copy is astray, a refusal should be definite only after an entry that buries its name has committed. That must cover what `is_idempotent` exempts, and a key that is repeated through another node.
+- **O11.** `AddToken` and `AddPrefix` need one name across the tries of `ask_anyone`; check `SetBands`, `Renumber` and a load's `Open` too. **O12.** `Endpoint::call` reports a 504 as a failure.
+- **O2.** A `DELETE` that finds no witness should commit its key without the clear.
+- **U5.** Raise the disk's format in `Plan::apply_with_logs`, and check each built store's `retained()`. **U1, S21.** One exhaustive comparison of layouts could serve `losses_in` and `revived_rights`; the former's `else` chain hides lost fields behind later commits.
+- **O1, O18.** A mark in the folder is safer than `recovery.survivors`, since a wiped survivor would pass as recovered. Fix these before J1 and U2, which are in `RollCall::wait_for_disks`.
