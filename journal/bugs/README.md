@@ -88,3 +88,4 @@ The independent test of the operator's tools found these. None is begun.
 - **O2.** A `DELETE` that finds no witness should commit its key without the clear.
 - **U5.** Raise the disk's format in `Plan::apply_with_logs`, and check each built store's `retained()`. **U1, S21.** One exhaustive comparison of layouts could serve `losses_in` and `revived_rights`; the former's `else` chain hides lost fields behind later commits.
 - **O1, O18.** A mark in the folder is safer than `recovery.survivors`, since a wiped survivor would pass as recovered. Fix these before J1 and U2, which are in `RollCall::wait_for_disks`.
+- **The patch for empty sources and backups** fails three tests. `faults_of_the_bucket…` is a real regression: a `HEAD` reply has no body, so a retryable 400 is taken as final; try a ranged `GET` in `Place::has`. `a_silent_copy_or_move…` gets a 400 for one `MOVE SILENT` written twice. `a_request_that_is_incomplete…` probably expects the old empty `PUT`. Drop the patch's change, journal entry and changelog sentence for T10.
