@@ -341,3 +341,37 @@ fn a_built_in_prefix_that_was_deleted_stays_so_unless_the_new_cluster_has_set_it
         }
     }
 }
+
+#[test]
+fn a_manifest_that_cannot_be_examined_is_not_passed_over_for_an_older() {
+    let (source, target) = (Cluster::start(1), Cluster::start(1));
+    let place = &place_beside(&source);
+    let [older, _] = [1, 2].map(|value| {
+        source.update(1, &format!("INSERT DATA {{ <urn:a> <urn:p> {value} }}")).ok();
+        back_up(&source, place)
+    });
+    let latest =
+        paths_in(Path::new(place)).find(|path| path.to_string_lossy().contains("backup-000002")).unwrap();
+    fs::remove_file(&latest).unwrap();
+    std::os::unix::fs::symlink("nowhere", latest).unwrap();
+    assert!(complaint(&target, &["restore", place], 1).contains("--at"));
+    run(&target, &["restore", "--at", &older, place], 0);
+}
+
+#[test]
+fn one_whose_chunks_have_gone_fails_and_writes_no_manifest() {
+    let (source, mut first_chunk) = (Cluster::start(1), None);
+    let (written, manifests) = mpsc::channel();
+    let bucket = bucket(move |visit| {
+        let is_put = visit.head[0].starts_with("PUT");
+        if is_put && visit.path.contains("chunks") {
+            first_chunk.get_or_insert_with(|| visit.path.to_string());
+        } else if is_put && visit.path.contains("manifest") {
+            written.send(()).unwrap();
+        }
+        (!is_put && first_chunk.as_deref() == Some(&*visit.path)).then_some(Fault::Refusal(404, "NoSuchKey"))
+    });
+    source.update(1, "INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    run_on(&bucket, &source, &["backup", "--files"], 1);
+    assert_eq!(manifests.try_iter().count(), 0);
+}

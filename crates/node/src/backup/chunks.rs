@@ -22,6 +22,7 @@ pub const MARKER: &str = "hexad-backups";
 pub(super) const CHUNK_BYTES: usize = 2 << 20;
 /// How many chunks a job has on their way, for each of its turns.
 pub(super) const CHUNKS_AT_ONCE: usize = 2;
+const CHECKS_AT_ONCE: usize = 32;
 
 /// One shard of a backup.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,6 +54,22 @@ impl ShardBackup {
     pub async fn check_is_in(&self, place: &Place) -> Result<()> {
         let found = place.get(&chunk_path(&self.list_sha256)).await?;
         found.map(drop).ok_or_else(|| not_shared(self.node, &place.name, "what it wrote is not there"))
+    }
+
+    /// Fails unless every one of its chunks is in the place.
+    pub async fn check_is_whole(&self, place: &Place) -> Result<()> {
+        let lost = |path: &str| {
+            Error::Invalid(format!(
+                "{}/{path} has gone since it was written, so no backup was made. Was the place unmounted or deleted?",
+                place.name
+            ))
+        };
+        let path = chunk_path(&self.list_sha256);
+        let list = place.get(&path).await?.ok_or_else(|| lost(&path))?;
+        let BackupFiles { chunks, .. } = decode_record(&list, &path)?.value;
+        let check = async |path: String| if place.has(&path).await? { Ok(()) } else { Err(lost(&path)) };
+        let checks = chunks.iter().map(|(_, sha256)| check(chunk_path(sha256)));
+        stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
     }
 
     /// Copies its files to `folder`, checks them, and opens the shard as the backup has it.

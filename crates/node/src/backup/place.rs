@@ -162,6 +162,11 @@ impl Place {
         }
     }
 
+    pub async fn has(&self, name: &str) -> Result<bool> {
+        // The reply to a `HEAD` has no body, which would say whether its error may pass.
+        Ok(self.store.head(&Path::from(name)).await.is_ok() || self.get(name).await?.is_some())
+    }
+
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let path = &Path::from(name);
         let put = self.retrying(|| self.store.put(path, bytes.clone().into())).await;
@@ -258,11 +263,14 @@ fn files_in(folder: &std::path::Path) -> std::io::Result<Vec<(String, u64)>> {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
         // While the library writes a file, it calls it `NAME#1`.
-        if !name.contains('#')
-            && let Ok(metadata) = entry.path().metadata()
-            && metadata.is_file()
-        {
-            files.push((name, metadata.len()));
+        if name.contains('#') {
+            continue;
+        }
+        match entry.path().metadata() {
+            Ok(metadata) if metadata.is_file() => files.push((name, metadata.len())),
+            Ok(_) => {}
+            // It may be the latest manifest. Whoever needs it fails to read it, and nobody else is held up.
+            Err(_) => files.push((name, 0)),
         }
     }
     Ok(files)

@@ -134,9 +134,18 @@ impl<'a> Catalog<'a> {
     /// Makes a backup whole. It ranks after those that were whole when the catalog was read.
     pub async fn add(&self, manifest: &FilesManifest) -> Result<()> {
         assert!(manifest.has_each_bucket_once());
+        for shard in &manifest.shards {
+            shard.check_is_whole(self.place).await?;
+        }
         let number = self.entries.last().map_or(0, |entry| entry.number).saturating_add(1);
         let name =
             format!("backup-{number:06}-commit-{}-{:08x}.manifest", manifest.commit, rand::random::<u32>());
-        self.place.put(&name, encode_record(manifest).into()).await
+        self.place.put(&name, encode_record(manifest).into()).await?;
+        // The manifest may have gone to a bare mount point, or to a place that was deleted after the check above.
+        if !self.place.has(MARKER).await? || !self.place.has(&name).await? {
+            let place = &self.place.name;
+            return Err(Error::Invalid(format!("{place} was unmounted or deleted, so no backup was made")));
+        }
+        Ok(())
     }
 }
