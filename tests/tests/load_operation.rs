@@ -314,5 +314,7 @@ fn an_empty_file_replaces_nothing() {
     let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{place}']")).start();
     cluster.update(1, &format!("INSERT DATA {{ <urn:s> <urn:p> 1 }} ; LOAD <{place}/empty.nt>")).ok();
     assert_eq!(cluster.update(1, &format!("CLEAR ALL ; LOAD <{place}/empty.nt>")).status, 400);
+    std::fs::write(folder.path().join("comment.nt"), "# Release 7\n").unwrap();
+    assert_eq!(cluster.update(1, &format!("CLEAR ALL ; LOAD <{place}/comment.nt>")).status, 400);
     assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["1"]]);
 }

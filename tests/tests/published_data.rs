@@ -136,7 +136,11 @@ fn a_failed_download_does_not_replace_a_graph() {
 
     load(&cluster, &["--lenient", &write(cluster.dir(), "dirty.nt", junk(20) + &triples(0..200))], 0);
     assert_eq!(subjects(&cluster).len(), 200);
-    cluster.request(1, "PUT", "/store?graph=urn:g").body("application/ld+json", "[]").send().ok();
+    let put_nothing =
+        || cluster.request(1, "PUT", "/store?graph=urn:g").body("application/ld+json", "[]").send();
+    assert_eq!((put_nothing().status, subjects(&cluster).len()), (400, 200));
+    cluster.request(1, "DELETE", "/store?graph=urn:g").send().ok();
+    put_nothing().ok();
     assert!(subjects(&cluster).is_empty());
 }
 

@@ -21,8 +21,7 @@ use crate::{Problem, Server, outbound};
 
 const MAY_BE_ERROR_PAGE: &str = "nothing in this XML is in RDF's namespace, so it may be an error page, and replaces no \
                                  graph; if it is data, put it in an rdf:RDF";
-const MAY_BE_LOST_INPUT: &str =
-    "the compressed document is empty; to empty a graph, send an empty one uncompressed";
+const MAY_BE_LOST_INPUT: &str = "the compressed document is empty; to empty a graph, send DELETE";
 
 /// What a parsed quad takes besides the text of its terms, and how many copies of that text are made.
 const QUAD_BYTES: usize = 2 * size_of::<Quad>();
@@ -256,7 +255,7 @@ impl Collector {
             let has_keys = || matches!(format, RdfFormat::JsonLd { .. }) && text.contains(&b'"');
             if self.quads.len() == quad_count && has_keys() {
                 return Err(Error::Invalid(
-                    "this JSON gives no triple; if the graph is meant to be empty, send []".into(),
+                    "this JSON gives no triple; to empty a graph, send DELETE".into(),
                 ));
             }
         }

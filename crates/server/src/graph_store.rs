@@ -15,7 +15,6 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Error, GraphRights};
-use hexad_node::load::UNGUARDED_TRIPLES_MAX;
 use hexad_node::{
     AnswerSink, Existence, Explain, Precondition, QueryRequest, ReadScope, SnapshotChoice, StagedWrite,
     UpdateRequest, Updated, despite_overload, graph_name, writer_name,
@@ -36,6 +35,9 @@ use crate::room::Room;
 use crate::running::{Job, Kind};
 use crate::spool::Contents;
 use crate::{Problem, Role, Server, body, conditions, documents, routes};
+
+const HAS_NO_TRIPLE: &str = "the document has no triple, as when its file is missing or its producer has failed, and the \
+                             graph has some; to remove them all, send DELETE to this URL";
 
 struct Operation<'a> {
     server: &'a Arc<Server>,
@@ -315,14 +317,15 @@ impl Operation<'_> {
             document.format == RdfFormat::RdfXml || hexad_formats::is_compressed(&document.bytes)
         });
         let is_put = self.head.method == Method::PUT;
-        if is_put && documents.iter().all(|document| document.bytes.trim_ascii().is_empty()) {
-            self.refuse_emptying_a_large_graph().await?;
-        }
         let replaces_graph = is_put && is_doubtful && (!self.is_readable() || self.has_triples().await?);
         let Parsed { quads: data, room, doubt, .. } =
             documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
-        // Another write may fill the graph after the look above.
-        let doubt = doubt.filter(|_| is_put);
+        if is_put && data.is_empty() {
+            self.rights()
+                .require_read(graph_name(&self.graph), "a PUT of an empty document, unlike a DELETE,")?;
+        }
+        // The commit checks this, since another write may fill the graph until then.
+        let doubt = data.is_empty().then_some(HAS_NO_TRIPLE).or(doubt).filter(|_| is_put);
         self.insert(Triples::Parsed(data, room), precondition, doubt, key, is_minted).await
     }
 
@@ -389,22 +392,6 @@ impl Operation<'_> {
 
     fn drop_graph(&self) -> hexad_sparql::Operation {
         hexad_sparql::Operation::Drop { silent: true, graph: self.graph.clone().into() }
-    }
-
-    /// No bytes are what curl sends for a file that is missing, and for a pipe whose producer has failed.
-    async fn refuse_emptying_a_large_graph(&self) -> Result<(), Problem> {
-        self.rights()
-            .require_read(graph_name(&self.graph), "a PUT of an empty document, unlike a DELETE,")?;
-        let first_triples = format!("SELECT ?p {} LIMIT {}", self.pattern(), UNGUARDED_TRIPLES_MAX + 1);
-        let count = format!("SELECT (COUNT(*) AS ?count) {{ {first_triples} }}");
-        if self.matches(&format!("{{ {{ {count} }} FILTER(?count > {UNGUARDED_TRIPLES_MAX}) }}")).await? {
-            return Err(Problem::bad_request(format!(
-                "the document is empty, as when its file is missing or its producer has failed, and the graph {} has \
-                 over {UNGUARDED_TRIPLES_MAX} triples; to remove them all, send DELETE to this URL",
-                self.graph
-            )));
-        }
-        Ok(())
     }
 
     async fn has_triples(&self) -> Result<bool, Problem> {

@@ -66,9 +66,14 @@ impl Parameters {
         self.0.extract_if(.., move |(key, _)| key == name).map(|(_, value)| value)
     }
 
-    /// Empty values are left out: HTML forms send them for fields that were not filled in.
+    /// Empty values are left out: HTML forms send them for fields that were not filled in. But not from an update's
+    /// dataset, where an unset variable would turn the update on the default graph.
     pub fn take_graphs(&mut self, name: &str) -> Result<Vec<NamedNode>, Problem> {
-        self.take_all(name).filter(|value| !value.is_empty()).map(|value| graph(name, value)).collect()
+        let is_of_update = name.starts_with("using-");
+        self.take_all(name)
+            .filter(|value| is_of_update || !value.is_empty())
+            .map(|value| graph(name, value))
+            .collect()
     }
 
     pub fn take_flag(&mut self, name: &str) -> Result<Option<bool>, Problem> {

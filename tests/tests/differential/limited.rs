@@ -196,7 +196,10 @@ impl Trial<'_> {
             204 if updated == visible => self.count("updates without effect"),
             204 => self.count("updates that changed a graph"),
             403 => self.count("forbidden updates"),
-            _ => ensure!(reference::fails_to_refill(update, &visible, &visible), "{outcome:?}"),
+            _ => ensure!(
+                reference::fails_to_refill(update, &visible, &visible, &mut visible.clone()),
+                "{outcome:?}"
+            ),
         }
         if outcome.0 != 204 {
             updated = visible.clone();

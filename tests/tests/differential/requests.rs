@@ -166,7 +166,7 @@ impl<'a> Session<'a> {
     /// `None` if the specification leaves the outcome open, or it is too large.
     fn update(&mut self) -> Result<Option<Write>> {
         let given = self.chance(35).then(|| self.dataset(["using-graph-uri", "using-named-graph-uri"]));
-        let (mut store, mut is_refused) = (self.store.clone(), false);
+        let (mut store, mut kept, mut is_refused) = (self.store.clone(), self.store.clone(), false);
         let (mut prologues, mut texts) = (String::new(), Vec::new());
         for index in 0..self.random.random_range(1..6) {
             let prologue = if index == 0 { self.world.prologue.clone() } else { self.prologue() };
@@ -189,7 +189,7 @@ impl<'a> Session<'a> {
                 }
                 _ => {}
             }
-            is_refused |= reference::fails_to_refill(&update, &store, &self.store);
+            is_refused |= reference::fails_to_refill(&update, &store, &self.store, &mut kept);
             match reference::apply(&update, &store) {
                 Ok(updated) if updated.len() < 1000 => store = updated,
                 _ => return Ok(None),
@@ -327,7 +327,14 @@ impl<'a> Session<'a> {
                 holds &= matches == must_match;
             }
         }
-        let outcome = if holds { Ok(store) } else { Err(412) };
+        let is_emptied = method == "PUT" && !before.is_empty() && store.graph(&graph).is_empty();
+        let outcome = if is_emptied {
+            Err(400)
+        } else if holds {
+            Ok(store)
+        } else {
+            Err(412)
+        };
         Ok(Write { method, path, parameters, headers, body, outcome })
     }
 

@@ -23,7 +23,15 @@ fn a_silent_fill_may_fail_unless_the_request_has_emptied_its_destination() {
         ("CLEAR DEFAULT ; LOAD SILENT :typo INTO GRAPH :g ; ADD SILENT :typo TO :g", 204, 1),
         ("DROP SILENT GRAPH :new ; LOAD SILENT :typo INTO GRAPH :new ; ADD SILENT :typo TO :new", 204, 2),
         ("LOAD SILENT :typo INTO GRAPH :g ; DROP GRAPH :g", 204, 1),
-        ("COPY DEFAULT TO :g ; ADD SILENT :optional TO :g", 204, 2),
+        ("COPY DEFAULT TO :g ; ADD SILENT :typo TO :g", 400, 2),
+        ("MOVE SILENT DEFAULT TO :g ; MOVE SILENT DEFAULT TO :g", 400, 2),
+        ("COPY DEFAULT TO :g ; ADD :typo TO :g", 400, 2),
+        (
+            "DELETE WHERE { GRAPH :g { ?s ?p ?o } } ; ADD DEFAULT TO :g ; LOAD SILENT :typo INTO GRAPH :g",
+            400,
+            2,
+        ),
+        ("DELETE DATA { GRAPH :g { :s :p 1 } } ; ADD DEFAULT TO :g ; ADD SILENT :typo TO :g", 400, 2),
         ("ADD :inbox TO :g ; CLEAR GRAPH :inbox", 204, 2),
     ] {
         update("DROP ALL ; INSERT DATA { :s :p 0 GRAPH :g { :s :p 1 } }").ok();
@@ -55,24 +63,29 @@ fn a_silent_load_without_a_destination_may_not_leave_a_named_graph_emptied() {
 }
 
 #[test]
-fn a_put_of_no_bytes_empties_only_a_small_graph() {
+fn a_put_of_no_triples_empties_no_graph() {
     let cluster = Cluster::start(1);
     for path in ["/store?graph=urn:g", "/store?default"] {
         let put = |triples: usize| {
             let document: String = (0..triples).map(|number| format!("<urn:s> <urn:p> {number} .")).collect();
             cluster.request(1, "PUT", path).body("text/turtle", document)
         };
-        put(1000).send().ok();
         put(0).header("Idempotency-Key", path).send().ok();
         assert_eq!(size(&cluster), 0);
 
-        put(1001).send().ok();
+        put(2).send().ok();
         let reply = put(0).send();
         assert!(reply.status == 400 && reply.text().contains("DELETE"), "{} {}", reply.status, reply.text());
-        assert_eq!(cluster.request(1, "PUT", path).body("text/turtle", " \r\n").send().status, 400);
+        for text in [" \r\n", "\u{feff}", "@prefix : <urn:> .", "# <urn:s> <urn:p> 1 ."] {
+            assert_eq!(
+                cluster.request(1, "PUT", path).body("text/turtle", text).send().status,
+                400,
+                "{text}"
+            );
+        }
         // A repeat is told of its first commit, whatever the graph holds by now.
         put(0).header("Idempotency-Key", path).send().ok();
-        assert_eq!(size(&cluster), 1001);
+        assert_eq!(size(&cluster), 2);
 
         put(1).send().ok();
         cluster.request(1, "DELETE", path).send().ok();
@@ -90,6 +103,9 @@ fn a_mistyped_parameter_does_not_turn_an_update_on_the_default_graph() {
             assert!(reply.status == 400 && reply.text().contains("using-graph-uri"), "{name}={graph}");
         }
     }
+    for name in ["using-graph-uri", "using-named-graph-uri"] {
+        assert_eq!(delete().parameter(name, "").send().status, 400, "{name}");
+    }
     for name in ["default-grpah-uri", "named-grap-uri"] {
         assert_eq!(cluster.query_request(1, "ASK {}").parameter(name, "urn:g").send().status, 400, "{name}");
     }
@@ -103,14 +119,14 @@ fn a_mistyped_parameter_does_not_turn_an_update_on_the_default_graph() {
 }
 
 #[test]
-fn an_empty_default_graph_replaces_only_a_small_graph() {
+fn an_empty_default_graph_replaces_no_graph() {
     let cluster = Cluster::start(1);
     let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
     let publish = |triples: usize| {
         let data: String = (0..triples).map(|number| format!(":s :p {number} . ")).collect();
         update(&format!("INSERT DATA {{ {data} }} ; MOVE DEFAULT TO :g")).ok();
     };
-    publish(1001);
+    publish(1);
     for (text, status) in [
         ("MOVE DEFAULT TO :g", 400),
         ("COPY DEFAULT TO :g", 400),
@@ -120,10 +136,19 @@ fn an_empty_default_graph_replaces_only_a_small_graph() {
         ("ADD DEFAULT TO :g", 204),
     ] {
         let reply = update(text);
-        assert_eq!((reply.status, size(&cluster)), (status, 1001), "{text}: {}", reply.text());
+        assert_eq!((reply.status, size(&cluster)), (status, 1), "{text}: {}", reply.text());
         assert!(status == 204 || reply.text().contains("DROP GRAPH <urn:g>"), "{text}: {}", reply.text());
     }
-    publish(1000);
-    update("MOVE DEFAULT TO :g").ok();
-    assert_eq!(size(&cluster), 0);
+    update("MOVE DEFAULT TO :new").ok();
+}
+
+#[test]
+fn a_graph_is_not_removed_after_a_mistyped_copy_of_it() {
+    let cluster = Cluster::start(1);
+    let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
+    update("INSERT DATA { :s :p 0 GRAPH :g { :s :p 1, 2 } }").ok();
+    for removal in ["DELETE WHERE { GRAPH :g { ?s ?p ?o } }", "COPY DEFAULT TO :g", "MOVE DEFAULT TO :g"] {
+        let reply = update(&format!("ADD :typo TO :spare ; {removal}"));
+        assert_eq!((reply.status, size(&cluster)), (400, 3), "{removal}");
+    }
 }

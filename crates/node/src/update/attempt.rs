@@ -20,7 +20,6 @@ use super::view::View;
 use super::{
     Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, spooled, transfer, union,
 };
-use crate::load::UNGUARDED_TRIPLES_MAX;
 use crate::lowering::CancelOnDrop;
 use crate::{Node, StagedWrite, WriteRequest};
 
@@ -164,41 +163,39 @@ async fn run_operation(
                 )));
             }
         }
-        // The default graph exists even when it is empty, as after an earlier sending of this `MOVE`. So only a large
-        // destination is spared, as from an empty `PUT`.
-        Operation::Transfer { kind, silent, from: from @ GraphName::DefaultGraph, to } => {
-            if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
-                let is_emptied = is_empty_by_now(node, request, to, changes, seen).await?;
-                if (is_emptied || *kind != Transfer::Add)
-                    && was_large(node, request, to, changes, seen).await?
-                {
-                    if *silent && !is_emptied {
-                        return Ok(index + 1 + transfer::step_count(*kind));
-                    }
-                    return Err(Error::Invalid(format!(
-                        "the default graph is empty, and would replace the graph {to}, which has over \
-                         {UNGUARDED_TRIPLES_MAX} triples; to remove them all, write DROP GRAPH {to} instead"
-                    )));
-                }
-            }
-        }
         // Its steps follow it, as operations of their own.
         Operation::Transfer { kind, silent, from, to } => {
             if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
-                if is_empty_by_now(node, request, to, changes, seen).await?
-                    && may_have_had_triples(node, request, to, changes, seen).await?
-                {
+                let is_default = *from == GraphName::DefaultGraph;
+                let empty_default = || {
+                    format!("the default graph is empty; to remove all triples, write only DROP GRAPH {to}")
+                };
+                if is_emptied(node, request, to, changes, seen).await? {
+                    let lack = match is_default {
+                        true => empty_default(),
+                        false => format!(
+                            "there is no graph {from} to fill it from; correct its name, or leave out that operation"
+                        ),
+                    };
                     return Err(Error::Invalid(format!(
-                        "this update has emptied the graph {to}, and there is no graph {from} to fill it from; correct \
-                         its name, or leave out that operation"
+                        "this update has emptied the graph {to}, and {lack}"
                     )));
                 }
-                if *silent {
+                // The default graph exists even when it is empty, so it is refused only where it would replace triples.
+                let is_harmless = *silent
+                    || is_default
+                        && (*kind == Transfer::Add
+                            || !has_solution(node, request, &any_triple_of(to), changes, seen).await?
+                                && request.rights.read.allows(graph_name(to)));
+                if is_harmless {
                     return Ok(index + 1 + transfer::step_count(*kind));
                 }
-                return Err(Error::Invalid(format!(
-                    "there is no graph {from} to add, copy or move; correct its name, or write SILENT to skip this operation"
-                )));
+                return Err(Error::Invalid(match is_default {
+                    true => empty_default(),
+                    false => format!(
+                        "there is no graph {from} to add, copy or move; correct its name, or write SILENT to skip this operation"
+                    ),
+                }));
             }
         }
         Operation::Load { source, .. } => {
@@ -350,17 +347,27 @@ async fn read<'a>(
     Ok(view)
 }
 
-/// Whether the operations so far have removed triples, and `graph` has none after them.
-async fn is_empty_by_now(
+/// Whether `graph` had triples, and the operations so far have removed them all. What they have put in their place does
+/// not count, since it may be only one part of a release.
+async fn is_emptied(
     node: &Arc<Node>,
     request: &UpdateRequest,
     graph: &GraphName,
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    let has_removed =
-        !changes.deletes.is_empty() || changes.spooled.has_deletes || template::is_cleared(changes, graph);
-    Ok(has_removed && !has_solution(node, request, &any_triple_of(graph), changes, seen).await?)
+    if !template::is_cleared(changes, graph) {
+        if changes.deletes.is_empty() && !changes.spooled.has_deletes {
+            return Ok(false);
+        }
+        let inserts = std::mem::take(&mut changes.inserts);
+        let has_kept_any = has_solution(node, request, &any_triple_of(graph), changes, seen).await;
+        changes.inserts = inserts;
+        if has_kept_any? {
+            return Ok(false);
+        }
+    }
+    may_have_had_triples(node, request, graph, changes, seen).await
 }
 
 /// Names a graph that a failed `LOAD` into `destination` may have been meant to fill, and that would lose its triples.
@@ -387,11 +394,7 @@ async fn emptied_before_load(
     }
     // Each takes one or two short queries, and the request's deadline bounds them.
     for graph in graphs {
-        // The document may be one of several that make a release, so a graph that was cleared counts as emptied even
-        // if the others are in it.
-        let is_emptied = template::is_cleared(changes, &graph)
-            || is_empty_by_now(node, request, &graph, changes, seen).await?;
-        if is_emptied && may_have_had_triples(node, request, &graph, changes, seen).await? {
+        if is_emptied(node, request, &graph, changes, seen).await? {
             return Ok(Some(format!("the graph {graph}")));
         }
     }
@@ -418,35 +421,10 @@ async fn had_solution(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    Ok(earlier_solutions(node, request, pattern, 1, changes, seen).await? > 0)
-}
-
-/// Whether `graph`, without the `changes`, has too many triples to be emptied by accident, or may have, since the
-/// client cannot read it. It counts as read.
-async fn was_large(
-    node: &Arc<Node>,
-    request: &UpdateRequest,
-    graph: &GraphName,
-    changes: &mut Changes,
-    seen: &mut Seen,
-) -> Result<bool> {
-    let limit = UNGUARDED_TRIPLES_MAX as usize + 1;
-    Ok(!request.rights.read.allows(graph_name(graph))
-        || earlier_solutions(node, request, &any_triple_of(graph), limit, changes, seen).await? == limit)
-}
-
-async fn earlier_solutions(
-    node: &Arc<Node>,
-    request: &UpdateRequest,
-    pattern: &GraphPattern,
-    limit: usize,
-    changes: &mut Changes,
-    seen: &mut Seen,
-) -> Result<usize> {
     let view = View::unchanged(node, request, node.read_commit(request.deadline).await?);
     seen.snapshot.get_or_insert(view.commit());
     seen.patterns.extend(reads::reads_of(pattern, None).iter().map(|read| changes.pattern(read)));
-    Ok(view.select(pattern, &[], false, Some(limit)).await?.rows())
+    Ok(view.select(pattern, &[], false, Some(1)).await?.rows() > 0)
 }
 
 fn is_small(operation: &Operation) -> bool {

@@ -4,7 +4,7 @@
 use hexad_sparql::{Operation, Transfer, Update};
 use rustc_hash::FxHashSet;
 use spargebra::algebra::{GraphPattern, GraphTarget};
-use spargebra::term::{GraphName, QuadPattern, TriplePattern, Variable};
+use spargebra::term::{GraphName, GraphNamePattern, QuadPattern, TriplePattern, Variable};
 
 /// Replaces each transfer. This comes after the protocol's dataset has been applied, which must not reach them.
 ///
@@ -12,13 +12,9 @@ use spargebra::term::{GraphName, QuadPattern, TriplePattern, Variable};
 /// mistyped name, or a `MOVE` that is sent twice, would empty the destination. `SILENT` hides only the check's error.
 ///
 /// An `ADD` stays too, since with other operations it can be a `COPY` or `MOVE` that is written out. It counts as silent
-/// unless the request clears or drops another graph than its source.
+/// unless the request [reduces](reduced_graphs) another graph than its source.
 pub(super) fn expand(update: &mut Update) {
-    let target_of = |operation: &Operation| match operation {
-        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => Some(graph.clone()),
-        _ => None,
-    };
-    let cleared: FxHashSet<GraphTarget> = update.operations.iter().filter_map(target_of).collect();
+    let reduced: FxHashSet<GraphTarget> = update.operations.iter().flat_map(reduced_graphs).collect();
     for operation in std::mem::take(&mut update.operations) {
         let Operation::Transfer { kind, silent, from, to } = operation else {
             update.operations.push(operation);
@@ -27,8 +23,8 @@ pub(super) fn expand(update: &mut Update) {
         if from == to {
             continue;
         }
-        let clears_only_source = cleared.iter().all(|target| *target == from.clone().into());
-        let may_skip = silent || kind == Transfer::Add && clears_only_source;
+        let reduces_only_source = reduced.iter().all(|target| *target == from.clone().into());
+        let may_skip = silent || kind == Transfer::Add && reduces_only_source;
         update.operations.push(Operation::Transfer {
             kind,
             silent: may_skip,
@@ -44,6 +40,29 @@ pub(super) fn expand(update: &mut Update) {
             update.operations.push(Operation::Drop { silent, graph: from.into() });
         }
         assert_eq!(update.operations.len() - first_step, step_count(kind));
+    }
+}
+
+/// The graphs from which `operation` removes triples that it does not list.
+fn reduced_graphs(operation: &Operation) -> Vec<GraphTarget> {
+    let target_of = |graph: &GraphNamePattern| match graph {
+        GraphNamePattern::NamedNode(iri) => GraphTarget::NamedNode(iri.clone()),
+        GraphNamePattern::DefaultGraph => GraphTarget::DefaultGraph,
+        GraphNamePattern::Variable(_) => GraphTarget::NamedGraphs,
+    };
+    match operation {
+        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => vec![graph.clone()],
+        Operation::DeleteInsert { delete, .. } => {
+            delete.iter().map(|quad| target_of(&quad.graph_name)).collect()
+        }
+        Operation::Transfer { kind: Transfer::Copy | Transfer::Move, from, to, .. } if from != to => {
+            vec![to.clone().into()]
+        }
+        Operation::Transfer { .. }
+        | Operation::InsertData { .. }
+        | Operation::DeleteData { .. }
+        | Operation::Load { .. }
+        | Operation::Create { .. } => Vec::new(),
     }
 }
 

@@ -104,20 +104,21 @@ async fn quads_of(
         return Err(cannot_load(source, reason));
     }
     moved_to.iter().chain([&url]).try_for_each(|url| documents::refuse_if_cut_off(url.path(), &bytes))?;
-    // This is what a failed download or export leaves, and nothing here stands for `--allow-empty`.
-    if replaces_graph && bytes.is_empty() {
-        return Err(cannot_load(
-            source,
-            "it is empty, and the update may remove triples; leave the LOAD out",
-        ));
-    }
     // After a redirect, the base is [the last URL](https://www.rfc-editor.org/rfc/rfc3986#section-5.1.3).
     let base =
         moved_to.map_or_else(|| Ok(source.clone()), |url| iri_of_url(url.as_str()).map(NamedNode::from));
     let base =
         base.map_err(|error| cannot_load(source, format_args!("its new URL is not an IRI: {error}")))?;
     let documents = vec![Stored { format, charset, bytes: bytes.into() }];
-    documents::parse(server, documents, base, graph.clone(), replaces_graph, room).await
+    let parsed = documents::parse(server, documents, base, graph.clone(), replaces_graph, room).await?;
+    // This is what a failed download or export leaves, and nothing here stands for `--allow-empty`.
+    if replaces_graph && parsed.quads.is_empty() {
+        return Err(cannot_load(
+            source,
+            "it is empty, and the update may remove triples; leave the LOAD out",
+        ));
+    }
+    Ok(parsed)
 }
 
 /// Gets the context of a JSON-LD document, if it is in one of the `places`.

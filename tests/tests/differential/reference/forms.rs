@@ -108,26 +108,38 @@ fn described_iris(pattern: &GraphPattern) -> Vec<Term> {
 }
 
 /// Whether a transfer in `update`, which runs on `store`, finds no source for a graph that has been emptied since the
-/// request began, on `original`. hexad refuses such a request.
-pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset) -> bool {
-    update.operations.iter().enumerate().any(|(index, operation)| {
-        let Operation::DeleteInsert { insert, pattern, .. } = operation else { return false };
-        let ([quad], GraphPattern::Graph { name: NamedNodePattern::NamedNode(from), .. }) =
-            (&insert[..], &**pattern)
-        else {
-            return false;
-        };
-        let to = match &quad.graph_name {
-            GraphNamePattern::NamedNode(iri) => GraphName::from(iri.clone()),
-            _ => GraphName::DefaultGraph,
-        };
-        // spargebra's rewriting of each kind of transfer has this step.
-        let add = spargebra::SparqlParser::new().parse_update(&format!("ADD {from} TO {to}"));
-        let so_far = Update { operations: update.operations[..=index].to_vec(), ..update.clone() };
-        add.is_ok_and(|add| add.operations.first() == Some(operation))
-            && !original.graph(&to).is_empty()
-            && apply(&so_far, store).is_ok_and(|now| now.graph(from).is_empty() && now.graph(&to).is_empty())
-    })
+/// request began, on `original`. hexad refuses such a request. `kept` follows the original quads that were never removed.
+pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, kept: &mut Dataset) -> bool {
+    let mut store = store.clone();
+    for (index, operation) in update.operations.iter().enumerate() {
+        if crate::failed_transfer::begins(&update.operations[index..], &store) {
+            continue;
+        }
+        let mut removal = operation.clone();
+        if let Operation::DeleteInsert { insert, pattern, .. } = &mut removal
+            && let [quad] = &std::mem::take(insert)[..]
+        {
+            let from = crate::failed_transfer::source(pattern);
+            let to = match &quad.graph_name {
+                GraphNamePattern::NamedNode(iri) => GraphName::from(iri.clone()),
+                _ => GraphName::DefaultGraph,
+            };
+            // spargebra's rewriting of each kind of transfer has this step.
+            let add = spargebra::SparqlParser::new().parse_update(&format!("ADD {from} TO {to}"));
+            if add.is_ok_and(|add| add.operations.first() == Some(operation))
+                && store.graph(&from).is_empty()
+                && !original.graph(&to).is_empty()
+                && kept.graph(&to).is_empty()
+            {
+                return true;
+            }
+        }
+        let after = |operation| apply(&Update { operations: vec![operation], ..update.clone() }, &store);
+        let (Ok(reduced), Ok(updated)) = (after(removal), after(operation.clone())) else { return false };
+        *kept = kept.iter().filter(|&quad| reduced.contains(quad)).collect();
+        store = updated;
+    }
+    false
 }
 
 /// The store after an update.
