@@ -2,7 +2,7 @@
 //!
 //! N-Quads that are cut off between two lines are still valid. So a dump marks what is whole, and a document
 //! that begins a dump without ending it is refused. Marks and lines are only counted, so dumps may be sorted, or
-//! joined end to end.
+//! joined end to end. A backup's parts also name their backup, since a part of an interrupted one may lie among them.
 
 use std::io::{self, Read};
 
@@ -10,6 +10,7 @@ use std::io::{self, Read};
 pub const DUMP_BEGINS: &str = "# hexad dump begins\n";
 /// The first line of a backup's other parts.
 pub const DUMP_CONTINUES: &str = "# hexad dump continues\n";
+const BACKUP_PREFIX: &str = "# hexad dump of backup ";
 const END_PREFIX: &str = "# hexad dump ends after ";
 const END_SUFFIX: &str = " quads";
 /// More than any mark has.
@@ -20,6 +21,11 @@ pub fn dump_ends(quads: u64) -> String {
     format!("{END_PREFIX}{quads}{END_SUFFIX}\n")
 }
 
+/// The second line of each part of the backup with this `id`.
+pub fn dump_of_backup(id: u64) -> String {
+    format!("{BACKUP_PREFIX}{id:016x}\n")
+}
+
 /// The marks that a text has had so far.
 #[derive(Default)]
 pub(crate) struct DumpMarks {
@@ -27,6 +33,8 @@ pub(crate) struct DumpMarks {
     endings: u64,
     is_continued: bool,
     quads_promised: u64,
+    backup_id: Option<Vec<u8>>,
+    mixes_backups: bool,
 }
 
 impl DumpMarks {
@@ -39,6 +47,8 @@ impl DumpMarks {
             self.beginnings += 1;
         } else if line.ends_with(DUMP_CONTINUES.trim_end().as_bytes()) {
             self.is_continued = true;
+        } else if let Some(id) = line.strip_prefix(BACKUP_PREFIX.as_bytes()) {
+            self.mixes_backups |= self.backup_id.get_or_insert_with(|| id.to_vec()) != id;
         } else if let Some(quads) = quads_in_ending(line) {
             self.endings += 1;
             self.quads_promised = self.quads_promised.saturating_add(quads);
@@ -50,6 +60,13 @@ impl DumpMarks {
 
     /// Fails if the text, which has ended after at most so many `statements`, holds only a part of a dump.
     pub fn check_whole(&self, statements: u64) -> Result<(), String> {
+        if self.mixes_backups {
+            return Err(
+                "it joins parts of several backups, as when an interrupted one has left a part behind. Use \
+                        `hexad restore`, or join only the parts that one manifest lists"
+                    .into(),
+            );
+        }
         let is_framed = self.endings >= self.beginnings && (self.beginnings > 0 || !self.is_continued);
         let problem = if is_framed && statements >= self.quads_promised {
             return Ok(());

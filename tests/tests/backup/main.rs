@@ -408,3 +408,22 @@ fn a_dump_replaces_an_earlier_dump_but_not_a_file_that_was_meant_to_be_loaded() 
         assert_eq!(kept, [only_copy], "{name}");
     }
 }
+
+#[test]
+fn joined_parts_of_two_backups_are_refused() {
+    let (source, target) = (Cluster::start(1), Cluster::start(1));
+    let [stale, whole] = ["given", "withdrawn"].map(|consent| {
+        source.update(1, &format!("DROP ALL ; INSERT DATA {{ <urn:donor> <urn:consent> '{consent}' }}")).ok();
+        let place = source.dir().join(consent);
+        run(&source, &["backup", place.to_str().unwrap()], 0);
+        std::fs::read(place.join("part-000000.nq.zst")).unwrap()
+    });
+    for name in ["joined.nq.zst", "joined.ttl.zst"] {
+        let joined = target.dir().join(name);
+        for (parts, status) in [([&stale[..], &whole], 1), ([&whole, &stale], 1), ([&whole, &[]], 0)] {
+            std::fs::write(&joined, parts.concat()).unwrap();
+            run(&target, &["load", joined.to_str().unwrap()], status);
+        }
+        assert_eq!(dump(&target), dump(&source));
+    }
+}

@@ -19,7 +19,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 
-use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
+use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends, dump_of_backup};
 use hexad_model::{Commit, Error, Result};
 use hexad_node::backup::Place;
 use hexad_node::load::{Audience, GetAudience, QuadsAfter};
@@ -111,9 +111,11 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
 fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) -> Result<Manifest> {
     let parts = Mutex::new(Vec::new());
     let needs_token = cluster.ask_anyone(&GetAudience)? == Audience::TokenHolders;
+    let own_mark = dump_of_backup(rand::random());
     let put_part = |mut bytes: Vec<u8>| {
         let mut parts = parts.lock();
-        bytes.splice(..0, compress(if parts.is_empty() { DUMP_BEGINS } else { DUMP_CONTINUES })?);
+        let first_line = if parts.is_empty() { DUMP_BEGINS } else { DUMP_CONTINUES };
+        bytes.splice(..0, compress(&[first_line, &own_mark].concat())?);
         let part = Part::new(parts.len(), &claim.tag, &bytes);
         parts.push(part.clone());
         drop(parts);
