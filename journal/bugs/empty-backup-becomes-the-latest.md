@@ -9,6 +9,6 @@ Refusing at the restore instead would have let the scheduled backups go on repor
 
 A new cluster with a single triple passed that rule. So a backup is also refused if it has fewer quads than the latest and its [commit numbers](../commit-numbers.md) show that its cluster does not go on from that one.
 
-**What remains.** Another cluster that has been through a restore or a recovery may not be refused. The earlier backups stay, and `--at` chooses one.
+That missed a cluster which had been through a restore or a recovery, so [clusters' ids](J16-another-clusters-backup.md) have replaced the numbers.
 
 **Test.** `one_of_an_empty_cluster_does_not_take_the_place_of_one_with_data` and `a_new_cluster_that_is_used_before_its_restore_spoils_neither_the_place_nor_a_mirror` in tests/tests/backup/files.rs.

@@ -166,6 +166,10 @@ impl Cluster {
         self.requests.confined_to.is_some()
     }
 
+    pub fn id(&self) -> hexad_model::RandomId {
+        self.history.cluster_id()
+    }
+
     /// The newest that was fetched.
     pub fn layout(&self) -> Arc<Layout> {
         self.layout.lock().clone()

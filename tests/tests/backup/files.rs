@@ -375,3 +375,41 @@ fn one_whose_chunks_have_gone_fails_and_writes_no_manifest() {
     run_on(&bucket, &source, &["backup", "--files"], 1);
     assert_eq!(manifests.try_iter().count(), 0);
 }
+
+#[test]
+fn only_the_cluster_of_the_latest_or_one_restored_since_backs_up_to_a_place() {
+    let [source, stranger, drill, heir] = [(); 4].map(|()| Cluster::start(1));
+    let (place, elsewhere) = (&place_beside(&source), &place_beside(&stranger));
+    let is_refused =
+        |cluster| complaint(cluster, &["backup", "--files", place], 1).contains("another cluster");
+    source.update(1, "INSERT DATA { <urn:a> <urn:p> 1, 2 }").ok();
+    let first = back_up(&source, place);
+
+    stranger.update(1, "INSERT DATA { <urn:b> <urn:p> 1 }").ok();
+    back_up(&stranger, elsewhere);
+    stranger.update(1, "DROP ALL").ok();
+    run(&stranger, &["restore", elsewhere], 0);
+    assert!(is_refused(&stranger));
+    stranger.update(1, "INSERT DATA { <urn:b> <urn:p> 2, 3 }").ok();
+    assert!(is_refused(&stranger));
+    back_up(&stranger, elsewhere);
+
+    run(&drill, &["restore", place], 0);
+    back_up(&source, place);
+    assert!(is_refused(&drill));
+
+    // As version 0.2.0 named them.
+    for path in Vec::from_iter(paths_in(Path::new(place))) {
+        if let Some((start, _)) = path.file_name().unwrap().to_str().unwrap().split_once("-cluster-") {
+            fs::rename(&path, format!("{place}/{start}.manifest")).unwrap();
+        }
+    }
+    assert!(is_refused(&stranger));
+    back_up(&source, place);
+
+    run(&heir, &["restore", "--at", &first, place], 0);
+    heir.update(1, "DELETE DATA { <urn:a> <urn:p> 1 }").ok();
+    back_up(&heir, place);
+    back_up(&heir, place);
+    assert!(is_refused(&source));
+}

@@ -196,6 +196,11 @@ impl History {
     pub fn of(node: &Node) -> Self {
         Self { epoch: node.identity().epoch }
     }
+
+    /// It stays the same through recoveries.
+    pub fn cluster_id(self) -> hexad_model::RandomId {
+        self.epoch.cluster_id
+    }
 }
 
 impl fmt::Display for History {

@@ -201,7 +201,13 @@ fn restore_quads(
         if !settings.quiet {
             println!("Restoring the backup that was taken at commit {}.", manifest.commit);
         }
-        return files::Restore { cluster, settings, place, manifest, empty_at }.run(args.on_client);
+        let restored = files::Restore { cluster, settings, place, manifest, empty_at }.run(args.on_client);
+        if !matches!(restored, Err(Failure::NothingChanged(_)))
+            && let Err(error) = runtime.block_on(catalog.note_restore(cluster.id()))
+        {
+            eprintln!("warning: this cluster's own backups will need a new place: {error}");
+        }
+        return restored;
     }
     let manifest = runtime.block_on(read_manifest(place)).map_err(refused)?;
     extras.get_or_init(|| manifest.extras());

@@ -1,15 +1,21 @@
 //! The backups by files in one place. Each has a manifest, which is written last: without one, chunks are no backup.
 //!
-//! A manifest is named `backup-NUMBER-commit-COMMIT-ID.manifest`. The number orders them, since they may be of
-//! several clusters. The random id keeps two backups that begin together from sharing a name.
+//! A manifest is named `backup-NUMBER-commit-COMMIT-ID-cluster-CLUSTER.manifest`. The number orders them, since they may be
+//! of several clusters. The random id keeps two backups that begin together from sharing a name.
+//!
+//! A place belongs to the cluster that made its latest backup. A restore leaves the note `restored-CLUSTER-after-NUMBER`,
+//! which lets the restored cluster take the place over, for as long as no other backup is made there.
 
-use hexad_model::{BUCKETS, Band, Commit, Error, Id, Result, Tokens};
+use std::collections::BTreeSet;
+
+use hexad_model::{BUCKETS, Band, Commit, Error, Id, RandomId, Result, Tokens};
 use hexad_node::backup::{MARKER, Place, ShardBackup};
 use hexad_stored::{Stored, Syntax, decode_record, encode_record};
 use serde::{Deserialize, Serialize};
 
 use crate::export::backup::extras::{Extras, OwnPrefixes};
 
+const NOTE_PREFIX: &str = "restored-";
 const MARKER_TEXT: &str =
     "`hexad backup --files` writes here. Its backups share their chunks, so delete none of those.\n";
 
@@ -56,6 +62,8 @@ struct Entry {
     number: u64,
     commit: Commit,
     name: String,
+    /// Version 0.2.0 did not name it.
+    cluster_id: Option<u128>,
 }
 
 impl Entry {
@@ -66,7 +74,13 @@ impl Entry {
             number: number.parse().ok()?,
             commit: rest.split_once('-')?.0.parse().ok()?,
             name: name.into(),
+            cluster_id: rest.split_once("-cluster-").and_then(|(_, id)| u128::from_str_radix(id, 16).ok()),
         })
+    }
+
+    /// Names the note which says that a cluster was restored while this backup was the latest.
+    fn restore_note(&self, RandomId(cluster_id): RandomId) -> String {
+        format!("{NOTE_PREFIX}{cluster_id:032x}-after-{:06}", self.number)
     }
 }
 
@@ -74,6 +88,7 @@ pub struct Catalog<'a> {
     place: &'a Place,
     /// Oldest first.
     entries: Vec<Entry>,
+    restore_notes: BTreeSet<String>,
 }
 
 impl<'a> Catalog<'a> {
@@ -83,7 +98,9 @@ impl<'a> Catalog<'a> {
         let mut entries = Vec::from_iter(files.iter().filter_map(|(name, _)| Entry::of_name(name)));
         entries.sort_unstable();
         let is_one = !entries.is_empty() || files.iter().any(|(name, _)| name == MARKER);
-        Ok(is_one.then_some(Self { place, entries }))
+        let restore_notes =
+            files.into_iter().map(|(name, _)| name).filter(|it| it.starts_with(NOTE_PREFIX)).collect();
+        Ok(is_one.then_some(Self { place, entries, restore_notes }))
     }
 
     /// Fails if the place holds something else.
@@ -99,11 +116,25 @@ impl<'a> Catalog<'a> {
         if place.get(MARKER).await?.is_none() {
             place.put(MARKER, MARKER_TEXT.into()).await?;
         }
-        Ok(found.unwrap_or(Self { place, entries: Vec::new() }))
+        Ok(found.unwrap_or(Self { place, entries: Vec::new(), restore_notes: BTreeSet::new() }))
     }
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    /// Whether this cluster made the latest backup, or was restored from here since. A backup that names no cluster is
+    /// known by its commit.
+    pub fn belongs_to(&self, cluster_id: RandomId, has_commit: impl Fn(Commit) -> bool) -> bool {
+        self.entries.last().is_none_or(|latest| {
+            latest.cluster_id.map_or_else(|| has_commit(latest.commit), |id| id == cluster_id.0)
+                || self.restore_notes.contains(&latest.restore_note(cluster_id))
+        })
+    }
+
+    pub async fn note_restore(&self, cluster_id: RandomId) -> Result<()> {
+        let latest = self.entries.last().expect("a backup was restored");
+        self.place.put(&latest.restore_note(cluster_id), "This cluster may back up here next.\n".into()).await
     }
 
     /// The backup of the commit `at`, or else the latest. A damaged one is never passed over for an older.
@@ -132,15 +163,25 @@ impl<'a> Catalog<'a> {
     }
 
     /// Makes a backup whole. It ranks after those that were whole when the catalog was read.
-    pub async fn add(&self, manifest: &FilesManifest) -> Result<()> {
+    pub async fn add(&self, manifest: &FilesManifest, RandomId(cluster_id): RandomId) -> Result<()> {
         assert!(manifest.has_each_bucket_once());
         for shard in &manifest.shards {
             shard.check_is_whole(self.place).await?;
         }
         let number = self.entries.last().map_or(0, |entry| entry.number).saturating_add(1);
-        let name =
-            format!("backup-{number:06}-commit-{}-{:08x}.manifest", manifest.commit, rand::random::<u32>());
+        let (commit, id) = (manifest.commit, rand::random::<u32>());
+        let name = format!("backup-{number:06}-commit-{commit}-{id:08x}-cluster-{cluster_id:032x}.manifest");
         self.place.put(&name, encode_record(manifest).into()).await?;
+        // Of two clusters that back up at once, at least one sees the other's manifest here.
+        let is_rival =
+            |entry: &Entry| entry.number >= number && entry.cluster_id.is_some_and(|id| id != cluster_id);
+        if Self::find(self.place).await?.is_some_and(|now| now.entries.iter().any(is_rival)) {
+            self.place.delete(&name).await?;
+            return Err(Error::Invalid(format!(
+                "another cluster has backed up to {} meanwhile, so no backup was made; choose a new place",
+                self.place.name
+            )));
+        }
         // The manifest may have gone to a bare mount point, or to a place that was deleted after the check above.
         if !self.place.has(MARKER).await? || !self.place.has(&name).await? {
             let place = &self.place.name;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use hexad_log::LoadOutcome;
-use hexad_model::{Error, HubState, NodeId, Placement, Result, Shard, ShardId};
+use hexad_model::{Error, HubState, NodeId, Placement, Result, Shard, ShardId, SnapshotName};
 use hexad_node::backup::{GetTokens, Place, PlaceAddress, SINCE, SaveShard, ShardBackup};
 use hexad_node::load::{Audience, GetAudience};
 use indicatif::ProgressBar;
@@ -23,7 +23,6 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     // One that is damaged must not keep a new backup of data from being made.
     let latest = cluster.runtime.block_on(catalog.read(None)).ok();
     let may_hold_data = latest.as_ref().map_or(!catalog.is_empty(), |it| it.quads() > 0);
-    let latest_size = latest.as_ref().map(|it| (it.commit, it.quads()));
     let earlier = latest.map_or(Vec::new(), |it| it.shards);
     let progress = progress_bar("backup", Amount::Pieces(cluster.layout().placement.shards().len()), quiet);
     let session = open_while_no_hub_spreads(cluster, &progress)?;
@@ -32,23 +31,17 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         session.abandon();
         saved
     })?;
-    // Numbers only grow, through restores and recoveries too.
-    let goes_on_from = |commit| manifest.commit > commit && !cluster.layout().timeline.has_skipped(commit);
-    let is_smaller_stranger =
-        latest_size.is_some_and(|(commit, quads)| !goes_on_from(commit) && manifest.quads() < quads);
-    if is_smaller_stranger || may_hold_data && manifest.quads() == 0 {
-        let what = if manifest.quads() == 0 {
-            "the cluster is empty"
-        } else {
-            "this is another cluster, with less data"
-        };
+    let timeline = &cluster.layout().timeline;
+    let has_commit = |number| timeline.commit_of(&SnapshotName::Number(number), session.load).is_ok();
+    if may_hold_data && (manifest.quads() == 0 || !catalog.belongs_to(cluster.id(), has_commit)) {
+        let what = if manifest.quads() == 0 { "the cluster is empty" } else { "this is another cluster" };
         return Err(Error::Invalid(format!(
             "{what}, and its backup would be restored instead of the latest one in {}, so none was made. \
              Check --endpoint, or run `hexad restore` if you meant that. To back up this cluster, choose a new place",
             place.name
         )));
     }
-    cluster.runtime.block_on(catalog.add(&manifest))?;
+    cluster.runtime.block_on(catalog.add(&manifest, cluster.id()))?;
     progress.finish_and_clear();
     if !quiet {
         println!(
