@@ -112,7 +112,7 @@ fn authority(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
 
 /// The library's default is P-384, whose handshakes are so slow that hundreds of nodes can starve each other with them
 /// (journal/runs/thousand-nodes-again.md).
-fn new_key() -> Result<KeyPair> {
+pub fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
@@ -140,21 +140,30 @@ pub fn load(folder: &Path, host: &str) -> Result<(Arc<ServerConfig>, PeerTls)> {
         T::from_pem_file(&path).with_context(|| format!("cannot read {}", path.display()))
     }
     check_file_name(host)?;
-    let mut roots = RootCertStore::empty();
-    roots.add(read(folder.join("ca.pem"))?)?;
-    let chain: Vec<CertificateDer<'_>> = vec![read(folder.join(format!("{host}.pem")))?];
+    let authority = read(folder.join("ca.pem"))?;
+    let own: CertificateDer<'_> = read(folder.join(format!("{host}.pem")))?;
     let key: PrivateKeyDer<'_> = read(folder.join(format!("{host}.key")))?;
+    let server = ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
+    let for_clients = server.with_no_client_auth().with_single_cert(vec![own.clone()], key.clone_key())?;
+    Ok((for_clients.into(), mutual_tls(authority, own, key)?))
+}
 
+/// Shows `own`, and accepts only peers whose certificates `authority` has signed.
+pub fn mutual_tls(
+    authority: CertificateDer<'static>,
+    own: CertificateDer<'static>,
+    key: PrivateKeyDer<'static>,
+) -> Result<PeerTls> {
+    let mut roots = RootCertStore::empty();
+    roots.add(authority)?;
     let peers_only =
         WebPkiClientVerifier::builder_with_provider(Arc::new(roots.clone()), cryptography()).build()?;
     let server = ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
-    let for_clients =
-        server.clone().with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
-    let for_peers =
-        server.with_client_cert_verifier(peers_only).with_single_cert(chain.clone(), key.clone_key())?;
+    let server =
+        server.with_client_cert_verifier(peers_only).with_single_cert(vec![own.clone()], key.clone_key())?;
     let client = ClientConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
-    let to_peers = client.with_root_certificates(roots).with_client_auth_cert(chain, key)?;
-    Ok((for_clients.into(), PeerTls { server: for_peers.into(), client: to_peers.into(), name: None }))
+    let client = client.with_root_certificates(roots).with_client_auth_cert(vec![own], key)?;
+    Ok(PeerTls { server: server.into(), client: client.into(), name: None, is_only_for_tokens: false })
 }
 
 /// Also makes it the process's default, which the HTTP client needs.

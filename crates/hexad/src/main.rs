@@ -12,6 +12,7 @@ mod config;
 mod demo;
 mod log_writer;
 mod node;
+mod peer_key;
 mod process;
 mod recover;
 mod surroundings;

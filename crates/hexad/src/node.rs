@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::PidFile;
 use crate::config::{self, Config, Entry, Machine};
+use crate::peer_key::{self, PeerKey};
 use crate::surroundings::NodeFiles;
 use crate::{allocator, certificates, process};
 
@@ -237,6 +238,7 @@ impl Plan {
         let memory_bytes = config.memory_bytes(me.member.voter)?;
         let tls = config.certificates.as_ref().map(|folder| certificates::load(folder, &me.machine.host));
         let (http_tls, peer_tls) = tls.transpose()?.unzip();
+        let peer_tls = peer_tls.map_or_else(|| peer_key::tls(shared_key(args, &config)?), Ok)?;
         Ok(Self {
             env: EnvConfig {
                 node: id,
@@ -244,7 +246,7 @@ impl Plan {
                 listen: me.member.peer_address.clone(),
                 folder: args.dir.clone(),
                 memory_bytes,
-                tls: peer_tls,
+                tls: Some(peer_tls),
             },
             node: NodeConfig {
                 cluster: config.cluster.clone(),
@@ -313,6 +315,18 @@ impl Plan {
         tracing::info!("drained");
         Ok(())
     }
+}
+
+/// A node runs without one too, since its cluster may have no tokens, or be in the middle of its upgrade.
+fn shared_key(args: &Args, config: &Config) -> Result<Option<rcgen::KeyPair>> {
+    if args.config.is_none() && args.peers.is_empty() {
+        return Ok(None);
+    }
+    let key = PeerKey::beside(args.config.as_ref().unwrap_or(&args.dir))?.read();
+    if let (Err(error), Some(_)) = (&key, config.http_settings()?.admin_token_sha256) {
+        eprintln!("warning: this node cannot prove to others that it belongs: {error:#}");
+    }
+    Ok(key.ok())
 }
 
 fn remove_durably(path: &Path) -> std::io::Result<()> {

@@ -121,7 +121,12 @@ fn tls(own: &Identity, trusted: &Identity) -> Option<PeerTls> {
         .unwrap()
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, key);
-    Some(PeerTls { server: server.unwrap().into(), client: client.unwrap().into(), name: None })
+    Some(PeerTls {
+        server: server.unwrap().into(),
+        client: client.unwrap().into(),
+        name: None,
+        is_only_for_tokens: false,
+    })
 }
 
 #[tokio::test]

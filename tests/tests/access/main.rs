@@ -6,6 +6,7 @@ mod graphs;
 mod jwts;
 mod launcher;
 mod origins;
+mod peers;
 mod policy;
 mod stalled_loads;
 

@@ -3,6 +3,7 @@
 //! The real binaries wrote the archives in `tests/old_folders`. If one of these tests fails, users' data would not
 //! survive the upgrade: mend the code, and never make the archive again.
 
+mod access;
 mod archive;
 mod contents;
 mod first_start;

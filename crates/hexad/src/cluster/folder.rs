@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.toml    its settings
+//! peers.key       what its nodes know each other by: see `peer_key`
 //! host            which of the file's machines this is; missing if it is all of them
 //! unfounded       there from the making of this folder until its nodes have founded their cluster
 //! node-3/         a node's data and nothing else, so it can be wiped or swapped for a copy
@@ -28,6 +29,7 @@ use rustix::process::Pid;
 
 use super::PidFile;
 use crate::config::Config;
+use crate::peer_key::PeerKey;
 
 const LOG_LINES_SHOWN: usize = 5;
 /// A node calls its own disk sick after half of this.
@@ -91,6 +93,10 @@ impl Folder {
             self.replace("host", host)?;
         }
         self.replace("cluster.toml", &toml::to_string(config)?)
+    }
+
+    pub fn peer_key(&self) -> Result<PeerKey> {
+        PeerKey::beside(&self.config_path())
     }
 
     /// Lets the nodes found a cluster by themselves. They take the permission away when they have.

@@ -16,6 +16,7 @@ use super::status::Prober;
 use super::{Folder, POLL_INTERVAL, limits};
 use crate::config::{Config, DEFAULT_PORT, Entry, Machine};
 use crate::node::{Overrides, resolve};
+use crate::peer_key::PeerKey;
 use crate::{certificates, process};
 
 const DEFAULT_NODES: usize = 6;
@@ -128,6 +129,9 @@ pub async fn run(args: Args) -> Result<()> {
     );
     check_epochs(&folder, &contents, &missing)?;
     folder.save(&config, host.as_deref())?;
+    if let Some(file) = args.config.as_ref().filter(|_| config.certificates.is_none()) {
+        folder.peer_key()?.take_from(&PeerKey::beside(file)?)?;
+    }
     // Voters first: everybody else waits for them.
     missing.sort_by_key(|member| !member.voter);
     let start = |member: &&Member| {

@@ -3,6 +3,8 @@
 //! Every node's file has a policy too. If that supersedes the cluster's, the node commits it when it starts. If it
 //! merely differs, the node stops, so that nobody takes a setting for applied when it is not.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 
 use hexad_log::Record;
@@ -42,6 +44,15 @@ impl Node {
 }
 
 impl Bootstrap {
+    /// Has peers prove that they belong, once another node has turned tokens on.
+    pub(super) async fn shut_out_strangers(&self, node: &Node) -> Infallible {
+        let has_tokens = |layout: &Arc<Layout>| node.access_policy(layout).admin_token_sha256.is_some();
+        if node.log().watch_layout().wait_for(has_tokens).await.is_ok() {
+            self.env().net.admission().turn_tokens_on();
+        }
+        pending().await
+    }
+
     /// Waits until the cluster has the policy of this node's file. Fails if it is not going to.
     pub(super) async fn agree_on_access(&self, node: &Node, mut layout: Arc<Layout>) -> Result<()> {
         let in_file = &self.0.config.access;

@@ -88,6 +88,9 @@ impl Bootstrap {
         for seed in config.seeds.iter().chain([&config.me]) {
             env.net.set_configured_address(seed.id, &seed.peer_address);
         }
+        if config.access.admin_token_sha256.is_some() {
+            env.net.admission().turn_tokens_on();
+        }
         Self(Arc::new(Shared {
             env,
             config,
@@ -137,6 +140,9 @@ impl Bootstrap {
             let moved = identity.clone();
             env.retry_io(move |disk| moved.leave_format_12(disk)).await?;
             self.enter_format(identity.format);
+            if identity.has_joined {
+                env.net.admission().trust_format();
+            }
             self.repair_identity(identity.clone()).await;
             self.wait_for_survivors(identity.epoch, &survivors).await;
             // Before any peer is told of the epoch, since that is when they compare histories.

@@ -65,6 +65,7 @@ impl Bootstrap {
             outcome = self.register(&node, &saved) => outcome,
             never = self.note_lost_logs(&node, &saved) => Ok(never),
             never = self.follow_upgrades(&node, &saved) => Ok(never),
+            never = self.shut_out_strangers(&node) => Ok(never),
             never = self.upgrade_from_format_12(&node) => Ok(never),
             outcome = self.watch_seeds(&node) => outcome,
             never = self.pass_on_later_writes() => Ok(never),

@@ -68,11 +68,25 @@ impl Node {
         if upgrade.to == upgrade.from {
             return Ok(upgrade);
         }
+        let keyless = self.would_be_shut_out(members.iter().copied()).await;
+        if !keyless.is_empty() {
+            return Err(Error::Conflict(format!(
+                "nodes {keyless:?} have not shown the peers.key of node {}, which a cluster with tokens and no \
+                 certificates needs. Copy that file to their machines, restart them, and run this again",
+                self.env().node
+            )));
+        }
         match self.log().append(Record::Upgrade { format: upgrade.to, known_by: members }, deadline).await? {
             Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(upgrade),
             Outcome::Refused(reason) => Err(Error::Conflict(format!("{reason}; run this again"))),
             other => Err(Error::Internal(format!("the log answered an upgrade with {other:?}"))),
         }
+    }
+
+    /// Those of `nodes` that cannot prove that they belong, though they would have to after an upgrade.
+    async fn would_be_shut_out(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+        let check = async |node| (!self.env().net.would_admit(node).await).then_some(node);
+        join_all(nodes.into_iter().map(check)).await.into_iter().flatten().collect()
     }
 
     /// The members, and the answer of each that gives one in time.
@@ -129,8 +143,12 @@ impl Bootstrap {
             if twice(None) >= members.len() {
                 break;
             }
+            let present = Vec::from_iter(members.iter().zip(&answers).filter_map(|(&id, it)| it.map(|_| id)));
             // Every node does this, and most have heard by now that another was first.
-            if twice(Some(Format::NEWEST)) > members.len() && node.log().layout().format == Format::FIRST {
+            if twice(Some(Format::NEWEST)) > members.len()
+                && node.would_be_shut_out(present).await.is_empty()
+                && node.log().layout().format == Format::FIRST
+            {
                 let record = Record::Upgrade { format: Format::NEWEST, known_by: members };
                 let outcome = node.log().append(record, Instant::now() + LOG_TIMEOUT).await;
                 tracing::debug!(?outcome, "asked for the newest format");

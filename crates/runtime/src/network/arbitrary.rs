@@ -30,7 +30,11 @@ impl Network {
             rest = tail;
         }
         stream.extend(rest);
-        let stream = Stream { reader: Box::new(Cursor::new(stream)), writer: Box::new(tokio::io::sink()) };
+        let stream = Stream {
+            reader: Box::new(Cursor::new(stream)),
+            writer: Box::new(tokio::io::sink()),
+            is_proven: true,
+        };
         inbound::serve(stranger.0, super::TrafficClass::Query, async { Ok(stream) }).await;
     }
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use super::addresses::Source;
+use super::admission::UNPROVEN;
 use super::forks::Claim;
 use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
 use super::{Shared, TrafficClass};
@@ -56,6 +57,7 @@ pub(super) struct Peer {
     pub is_discovery: bool,
     /// `None` for a node of [format 12](super::format_12).
     pub newest_format: Option<Format>,
+    pub is_proven: bool,
 }
 
 /// Gives the history that the peer claims, unless that is of another epoch.
@@ -82,6 +84,9 @@ pub(super) async fn greet(
         },
         Err(refusal) => refusal,
     };
+    if refusal.reason == UNPROVEN {
+        network.admission.note_demand();
+    }
     if let Some((fork, claim)) = refusal.fork.as_deref() {
         network.forks.meet_callee(to, *fork, claim);
     }
@@ -111,10 +116,11 @@ pub(super) async fn greet(
 /// Gives the peer, and the history that it claims unless that is of another epoch.
 pub(super) async fn answer(
     network: &Shared,
+    is_proven: bool,
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<(Peer, Option<Claim>)> {
-    let peer = check(network, &read(reader).await?);
+    let peer = check(network, is_proven, &read(reader).await?);
     let verdict: Verdict = peer.clone().map(|_| (network.epoch.get().copied(), network.forks.claim()));
     write(writer, &frame(network, &verdict)).await?;
     peer.map_err(|refusal| malformed(refusal.reason))
@@ -137,7 +143,7 @@ pub(super) fn hello(network: &Shared, to: NodeId, traffic_class: TrafficClass, i
 }
 
 fn frame(network: &Shared, payload: &impl Serialize) -> Vec<u8> {
-    let Formats { oldest, newest } = network.format.and_later();
+    let Formats { oldest, newest } = network.admission.format.and_later();
     seal(encode(payload).expect("a greeting is short"), Kind::Hello, newest.0, oldest.0.into())
 }
 
@@ -164,7 +170,7 @@ fn judge(network: &Shared, epoch: Option<Epoch>, claim: &Claim) -> Result<Option
     }
 }
 
-fn check(network: &Shared, frame: &Frame) -> Result<(Peer, Option<Claim>), Refusal> {
+fn check(network: &Shared, is_proven: bool, frame: &Frame) -> Result<(Peer, Option<Claim>), Refusal> {
     let refuse = |reason| Err(Refusal { reason, epoch: None, fork: None });
     let hello: Hello = match decode(frame.payload()) {
         Ok(hello) => hello,
@@ -175,6 +181,10 @@ fn check(network: &Shared, frame: &Frame) -> Result<(Peer, Option<Claim>), Refus
             "this node belongs to cluster {:?}, not {:?}",
             network.cluster, hello.cluster
         ));
+    }
+    if !is_proven && network.admission.demands_proof() {
+        // By the epoch, which `/ready` tells anybody, an old build knows that it is its own cluster that was upgraded.
+        return Err(Refusal { reason: UNPROVEN.into(), epoch: network.epoch.get().copied(), fork: None });
     }
     if hello.to != network.node {
         return refuse(format!("this is node {}, not node {}", network.node, hello.to));
@@ -191,7 +201,7 @@ fn check(network: &Shared, frame: &Frame) -> Result<(Peer, Option<Claim>), Refus
         ));
     }
     let (epoch, own_formats, formats) =
-        (network.epoch.get().copied(), network.format.and_later(), formats_in(frame));
+        (network.epoch.get().copied(), network.admission.format.and_later(), formats_in(frame));
     match formats {
         Some(formats) if !formats.overlaps(own_formats) => {
             let reason = format!(
@@ -232,7 +242,12 @@ fn check(network: &Shared, frame: &Frame) -> Result<(Peer, Option<Claim>), Refus
         return Err(Refusal { reason, epoch, fork: None });
     }
     Ok((
-        Peer { id: hello.from, is_discovery: hello.is_discovery, newest_format: formats.map(|it| it.newest) },
+        Peer {
+            id: hello.from,
+            is_discovery: hello.is_discovery,
+            newest_format: formats.map(|it| it.newest),
+            is_proven,
+        },
         claim,
     ))
 }

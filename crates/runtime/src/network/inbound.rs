@@ -88,9 +88,9 @@ pub(super) async fn serve(
     stream: impl Future<Output = io::Result<Stream>>,
 ) {
     let greeting = async {
-        let Stream { reader, mut writer } = stream.await?;
+        let Stream { reader, mut writer, is_proven } = stream.await?;
         let mut reader = FrameReader::new(reader, &network.arriving);
-        let peer = handshake::answer(&network, &mut reader, &mut writer).await?;
+        let peer = handshake::answer(&network, is_proven, &mut reader, &mut writer).await?;
         io::Result::Ok((peer, reader, writer))
     };
     let ((peer, claim), reader, writer) = match timeout(GREETING_TIMEOUT, greeting).await {
@@ -167,8 +167,9 @@ impl Inbound {
         tokio::select! {
             biased;
             outcome = self.network.forks.parted_from(claim) => outcome,
+            outcome = self.network.admission.shut_out(self.peer.is_proven) => outcome,
             // The peer then dials again, and is told that it is too old.
-            () = self.network.format.passed(self.peer.newest_format.unwrap_or(Format::NEWEST)) => Ok(()),
+            () = self.network.admission.format.passed(self.peer.newest_format.unwrap_or(Format::NEWEST)) => Ok(()),
             outcome = self.outbox.drain_into(writer) => outcome,
             () = self.deserted.notified() => Ok(()),
             () = self.left_idle() => Ok(()),

@@ -10,6 +10,7 @@
 //! or may not have been handled.
 
 mod addresses;
+mod admission;
 mod arbitrary;
 mod backlog;
 mod dormant;
@@ -46,6 +47,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
 use self::addresses::{AddressBook, Source};
+pub use self::admission::Admission;
 use self::backlog::Backlog;
 pub use self::forks::{Backing, Forks};
 pub use self::frame::MESSAGE_BYTES_MAX;
@@ -161,6 +163,8 @@ impl From<RpcError> for Error {
 pub(crate) struct Stream {
     pub reader: Reader,
     pub writer: Writer,
+    /// Whether the other end has shown that it belongs to the cluster.
+    pub is_proven: bool,
 }
 
 type Reader = Box<dyn AsyncRead + Send + Unpin>;
@@ -177,6 +181,11 @@ pub(crate) trait Dialer: Send + Sync {
 
     /// Says that `address` may be dialled later.
     fn expect(&self, _address: &str) {}
+
+    /// What it goes by. The network asks once.
+    fn admission(&self) -> Arc<Admission> {
+        Arc::default()
+    }
 }
 
 #[derive(Clone)]
@@ -190,7 +199,7 @@ struct Shared {
     /// A later epoch of this cluster, in which a peer that was dialled turned out to be.
     later_epoch: watch::Sender<Option<Epoch>>,
     forks: Forks,
-    format: ActiveFormat,
+    admission: Arc<Admission>,
     /// Set while [`Network::has_duplicate_at`] runs.
     seeks_duplicate: AtomicBool,
     tasks: Tasks,
@@ -233,7 +242,7 @@ impl Network {
             epoch: OnceLock::new(),
             later_epoch: Default::default(),
             forks: Forks::new(node),
-            format: ActiveFormat::default(),
+            admission: dialer.admission(),
             seeks_duplicate: AtomicBool::new(false),
             tasks: tasks.clone(),
             dialer: Box::new(dialer),
@@ -449,7 +458,24 @@ impl Network {
 
     /// The cluster's format. Peers that do not know it are not connected to.
     pub fn format(&self) -> &ActiveFormat {
-        &self.0.format
+        &self.0.admission.format
+    }
+
+    /// Whether peers must prove that they belong.
+    pub fn admission(&self) -> &Admission {
+        &self.0.admission
+    }
+
+    /// Whether `node` would still be a peer in a format that demands the [proof](Admission).
+    pub async fn would_admit(&self, node: NodeId) -> bool {
+        if node == self.0.node || !self.0.admission.has_tokens() {
+            return true;
+        }
+        let dial = self.0.dialer.dial(node, self.address(node), TrafficClass::Discovery);
+        matches!(
+            tokio::time::timeout(outbound::SILENCE_MAX, dial).await,
+            Ok(Ok(Stream { is_proven: true, .. }))
+        )
     }
 
     /// Changes whenever a peer that this node dials turns out to be in a later epoch of the same cluster.
@@ -474,7 +500,7 @@ impl Network {
 
     async fn is_accepted_at(&self, node: NodeId, address: &str, is_hearsay: bool) -> bool {
         let greeting = async {
-            let Stream { reader, mut writer } =
+            let Stream { reader, mut writer, is_proven: _ } =
                 self.0.dialer.dial(node, Some(address.into()), TrafficClass::Discovery).await?;
             let mut reader = FrameReader::new(reader, &self.0.arriving);
             handshake::greet(&self.0, node, TrafficClass::Control, is_hearsay, &mut reader, &mut writer).await
@@ -513,7 +539,7 @@ impl Network {
 
     fn encode<M: Message>(&self, message: &M) -> Result<Vec<u8>> {
         // The first test is of constants, so most messages take no lock.
-        if M::SINCE > Format::FIRST && M::SINCE > self.0.format.get() {
+        if M::SINCE > Format::FIRST && M::SINCE > self.format().get() {
             return Err(Error::Internal(format!(
                 "{} was sent before the upgrade to format {}",
                 M::NAME,

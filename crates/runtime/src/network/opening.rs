@@ -27,6 +27,7 @@ pub(super) struct Opened {
     pub reader: FrameReader<Reader>,
     pub writer: Writer,
     pub claim: Option<Claim>,
+    pub is_proven: bool,
 }
 
 /// Tries each address of the peer. If all fail, the error is that of the most promising.
@@ -57,7 +58,7 @@ async fn open_at(network: &Shared, connection: &Outbound, address: Option<String
             }
         }
     };
-    let Stream { reader, mut writer } = timeout(DIAL_TIME_MAX, dialling).await??;
+    let Stream { reader, mut writer, is_proven } = timeout(DIAL_TIME_MAX, dialling).await??;
     connection.is_dialling.store(false, Relaxed);
     let mut reader = FrameReader::new(reader, &network.arriving);
     let is_hearsay = network.addresses.is_hearsay(network.node, peer, address.as_deref());
@@ -66,5 +67,5 @@ async fn open_at(network: &Shared, connection: &Outbound, address: Option<String
     if let Some(address) = address {
         network.addresses.set(peer, Source::LastConnection, &address);
     }
-    Ok(Opened { reader, writer, claim })
+    Ok(Opened { reader, writer, claim, is_proven })
 }

@@ -257,15 +257,17 @@ impl Running {
         let (connection, network) = (&self.connection, &*self.network);
         // Boxed, so that an open connection does not keep the memory.
         let opening = Box::pin(open(network, connection));
-        let Opened { mut reader, writer, claim } = match connection.outbox.unless_stalled(opening).await {
-            Ok(opened) => opened,
-            Err(error) => return self.reason = format!("cannot connect: {error}"),
-        };
+        let Opened { mut reader, writer, claim, is_proven } =
+            match connection.outbox.unless_stalled(opening).await {
+                Ok(opened) => opened,
+                Err(error) => return self.reason = format!("cannot connect: {error}"),
+            };
         let _ = connection.opened.set(Ok(()));
         let mut upkeep = Dormant::new(async {
             tokio::select! {
                 biased;
                 outcome = network.forks.parted_from(claim) => outcome,
+                outcome = network.admission.shut_out(is_proven) => outcome,
                 outcome = connection.outbox.drain_into(writer) => outcome,
                 outcome = connection.watch() => outcome,
             }

@@ -1,7 +1,8 @@
 //! Real sockets, with or without TLS.
 //!
 //! A connection begins with one byte that names its traffic class, so that the listener can hand the socket to that traffic class's
-//! threads before anything else is read.
+//! threads before anything else is read. Where TLS is [only for tokens](super::admission), that byte also says whether TLS
+//! follows, and the first byte that comes back inside it says whether the cluster may still have old builds.
 
 use std::future::ready;
 use std::io;
@@ -22,9 +23,11 @@ use super::inbound::GREETING_TIMEOUT;
 use super::metered::{Metered, TLS_SEND_BYTES_MAX};
 use super::sockets::{PLAIN_BYTES, SocketMeter, Sockets, TLS_BYTES};
 use super::strangers::Strangers;
-use super::{Dialer, Names, Network, Stream, TrafficClass};
+use super::{Admission, Dialer, Names, Network, Stream, TrafficClass};
 use crate::{EnvConfig, Memory, Tasks, ThreadPool};
 
+/// A bit of the first byte. Builds before format 16 hang up on it.
+const PROOF_FOLLOWS: u8 = 0x80;
 /// Every node of a large cluster may dial at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
 /// Bytes that are unacknowledged for this long break the connection, before its back-off has grown.
@@ -40,6 +43,8 @@ pub struct PeerTls {
     pub client: Arc<ClientConfig>,
     /// The name that a dialled peer's certificate must bear. By default, the host that was dialled.
     pub name: Option<ServerName<'static>>,
+    /// Whether it is used only as [`Admission`] says. Otherwise every connection has it.
+    pub is_only_for_tokens: bool,
 }
 
 impl Network {
@@ -53,6 +58,7 @@ impl Network {
             own_address: address.ip(),
             tls: config.tls.clone(),
             names: Names::default(),
+            admission: Arc::default(),
             sockets: Sockets::new(memory),
         };
         let network = Self::new(config.node, &config.cluster, memory, tasks, tcp.clone());
@@ -71,7 +77,7 @@ impl Network {
                         timeout(GREETING_TIMEOUT, self.clone().hand_to_traffic_class(socket, tcp.clone()));
                     let handshake = control.spawn(async { _ = handshake.await });
                     // Without TLS there are no strangers: whoever reaches the port is trusted.
-                    if tcp.tls.is_none() {
+                    if tcp.offered_tls().is_none() {
                         handshake.detach();
                         continue;
                     }
@@ -88,10 +94,15 @@ impl Network {
     }
 
     async fn hand_to_traffic_class(self, mut socket: TcpStream, tcp: Tcp) -> io::Result<()> {
-        let number = socket.read_u8().await?;
+        let first_byte = socket.read_u8().await?;
+        let (number, has_proof) = (first_byte & !PROOF_FOLLOWS, first_byte & PROOF_FOLLOWS != 0);
         let traffic_class = *TrafficClass::ALL.get(usize::from(number)).ok_or(io::ErrorKind::InvalidData)?;
-        let stream =
-            self.0.tasks.in_pool(traffic_class.pool()).spawn(accepted(socket.into_std()?, tcp)).await;
+        let stream = self
+            .0
+            .tasks
+            .in_pool(traffic_class.pool())
+            .spawn(accepted(socket.into_std()?, has_proof, tcp))
+            .await;
         self.accept(traffic_class, ready(stream));
         Ok(())
     }
@@ -103,9 +114,59 @@ struct Tcp {
     tls: Option<PeerTls>,
     sockets: Arc<Sockets>,
     names: Names,
+    admission: Arc<Admission>,
 }
 
 impl Tcp {
+    fn offered_tls(&self) -> Option<&PeerTls> {
+        self.tls.as_ref().filter(|tls| !tls.is_only_for_tokens || self.admission.offers_proof())
+    }
+
+    async fn connect(&self, peer: SocketAddr, first_byte: u8) -> io::Result<TcpStream> {
+        let socket = socket_for(peer)?;
+        // One-way rows are not followed by pings. Without this, a connection that was cut would go on
+        // swallowing them for as long as the kernel backs off: minutes after the network has healed.
+        #[cfg(target_os = "linux")]
+        nix::sys::socket::setsockopt(
+            &socket,
+            nix::sys::socket::sockopt::TcpUserTimeout,
+            &UNACKNOWLEDGED_MS_MAX,
+        )?;
+        // From our own address, so that a firewall rule can name this node.
+        if !self.own_address.is_unspecified() && peer.is_ipv4() == self.own_address.is_ipv4() {
+            // The port is left to `connect`, which may share it between peers. Otherwise every connection
+            // takes one for itself, and a hundred nodes on one address run out.
+            #[cfg(target_os = "linux")]
+            nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
+            socket.bind(SocketAddr::new(self.own_address, 0))?;
+        }
+        let mut socket = socket.connect(peer).await?;
+        socket.set_nodelay(true)?;
+        socket.write_u8(first_byte).await?;
+        Ok(socket)
+    }
+
+    async fn dial_with(
+        &self,
+        tls: &PeerTls,
+        address: &str,
+        peer: SocketAddr,
+        traffic_class: TrafficClass,
+    ) -> io::Result<Stream> {
+        let flag = if tls.is_only_for_tokens { PROOF_FOLLOWS } else { 0 };
+        let socket = self.connect(peer, traffic_class.number() | flag).await?;
+        let name = tls.name.clone().map_or_else(|| host_name(address), Ok)?;
+        let stream = TlsConnector::from(tls.client.clone()).connect(name, Metered::tls(socket)).await;
+        let mut stream = stream.map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidData if tls.is_only_for_tokens => self.admission.note_other_key(address),
+            _ => error,
+        })?;
+        if tls.is_only_for_tokens && stream.read_u8().await? == u8::from(true) {
+            self.admission.trust_format();
+        }
+        Ok(encrypted(stream.into(), &self.sockets))
+    }
+
     async fn resolve(&self, address: &str) -> io::Result<SocketAddr> {
         if let Ok(numeric) = address.parse() {
             return Ok(numeric);
@@ -118,6 +179,10 @@ impl Tcp {
 }
 
 impl Dialer for Tcp {
+    fn admission(&self) -> Arc<Admission> {
+        self.admission.clone()
+    }
+
     fn expect(&self, address: &str) {
         if let (Err(_), Some((host, _))) = (address.parse::<SocketAddr>(), host_and_port(address)) {
             self.names.prefetch(host);
@@ -133,30 +198,14 @@ impl Dialer for Tcp {
         Box::pin(async move {
             let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
             let peer = self.resolve(&address).await?;
-            let socket = socket_for(peer)?;
-            // One-way rows are not followed by pings. Without this, a connection that was cut would go on
-            // swallowing them for as long as the kernel backs off: minutes after the network has healed.
-            #[cfg(target_os = "linux")]
-            nix::sys::socket::setsockopt(
-                &socket,
-                nix::sys::socket::sockopt::TcpUserTimeout,
-                &UNACKNOWLEDGED_MS_MAX,
-            )?;
-            // From our own address, so that a firewall rule can name this node.
-            if !self.own_address.is_unspecified() && peer.is_ipv4() == self.own_address.is_ipv4() {
-                // The port is left to `connect`, which may share it between peers. Otherwise every connection
-                // takes one for itself, and a hundred nodes on one address run out.
-                #[cfg(target_os = "linux")]
-                nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
-                socket.bind(SocketAddr::new(self.own_address, 0))?;
+            if let Some(tls) = self.offered_tls() {
+                match Box::pin(self.dial_with(tls, &address, peer, traffic_class)).await {
+                    // It may be an old build, or have yet to be given the key.
+                    Err(_) if tls.is_only_for_tokens && !self.admission.demands_proof() => {}
+                    outcome => return outcome,
+                }
             }
-            let mut socket = socket.connect(peer).await?;
-            socket.set_nodelay(true)?;
-            socket.write_u8(traffic_class.number()).await?;
-            let Some(tls) = &self.tls else { return Ok(plain(socket, &self.sockets)) };
-            let name = tls.name.clone().map_or_else(|| host_name(&address), Ok)?;
-            let stream = TlsConnector::from(tls.client.clone()).connect(name, Metered::tls(socket)).await?;
-            Ok(encrypted(stream.into(), &self.sockets))
+            Ok(plain(self.connect(peer, traffic_class.number()).await?, &self.sockets))
         })
     }
 }
@@ -183,17 +232,23 @@ fn host_name(address: &str) -> io::Result<ServerName<'static>> {
     ServerName::try_from(host.to_owned()).map_err(io::Error::other)
 }
 
-async fn accepted(socket: std::net::TcpStream, tcp: Tcp) -> io::Result<Stream> {
+async fn accepted(socket: std::net::TcpStream, has_proof: bool, tcp: Tcp) -> io::Result<Stream> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
-    let Some(tls) = tcp.tls else { return Ok(plain(socket, &tcp.sockets)) };
-    let stream = Box::pin(TlsAcceptor::from(tls.server).accept(Metered::tls(socket))).await?;
+    let Some(tls) = tcp.tls.filter(|tls| has_proof || !tls.is_only_for_tokens) else {
+        return Ok(plain(socket, &tcp.sockets));
+    };
+    let mut stream = Box::pin(TlsAcceptor::from(tls.server).accept(Metered::tls(socket))).await?;
+    if tls.is_only_for_tokens {
+        stream.write_u8(tcp.admission.may_have_old_builds().into()).await?;
+        stream.flush().await?;
+    }
     Ok(encrypted(stream.into(), &tcp.sockets))
 }
 
 fn plain(socket: TcpStream, sockets: &Arc<Sockets>) -> Stream {
     let (reader, writer) = socket.into_split();
-    metered(reader, writer, sockets.add(PLAIN_BYTES))
+    metered(reader, writer, sockets.add(PLAIN_BYTES), false)
 }
 
 /// A connection is counted only after its handshake, so that strangers cannot have peers' connections closed.
@@ -205,14 +260,15 @@ fn encrypted(mut stream: TlsStream<Metered<TcpStream, SocketMeter>>, sockets: &A
         TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_SEND_BYTES_MAX)),
     }
     let (reader, writer) = tokio::io::split(stream);
-    metered(reader, writer, meter)
+    metered(reader, writer, meter, true)
 }
 
 fn metered(
     reader: impl AsyncRead + Send + Unpin + 'static,
     writer: impl AsyncWrite + Send + Unpin + 'static,
     meter: SocketMeter,
+    is_proven: bool,
 ) -> Stream {
     let writer = Box::new(Metered::frames(writer, meter.another()));
-    Stream { reader: Box::new(Metered::frames(reader, meter)), writer }
+    Stream { reader: Box::new(Metered::frames(reader, meter)), writer, is_proven }
 }

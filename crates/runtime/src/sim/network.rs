@@ -196,9 +196,10 @@ impl Dialer for Port {
             let listener = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
             let (our_writer, their_reader) = self.switch.pipe(self.node, to, (self.node, to));
             let (their_writer, our_reader) = self.switch.pipe(to, self.node, (self.node, to));
-            listener
-                .accept(traffic_class, async { Ok(Stream { reader: their_reader, writer: their_writer }) });
-            Ok(Stream { reader: our_reader, writer: our_writer })
+            listener.accept(traffic_class, async {
+                Ok(Stream { reader: their_reader, writer: their_writer, is_proven: true })
+            });
+            Ok(Stream { reader: our_reader, writer: our_writer, is_proven: true })
         })
     }
 }
