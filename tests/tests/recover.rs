@@ -811,3 +811,65 @@ fn a_change_of_tokens_that_only_the_folders_set_aside_hold_is_not_dropped_unaske
     cluster.down();
     assert!(refused(&cluster, &["--zone=c"], "--roll-back").contains("other tokens"));
 }
+
+fn order(cluster: &Cluster, node: NodeId, command: &[&str]) {
+    let output = cluster.hexad(&[command, &["--endpoint", cluster.url(node)]].concat());
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn a_store_that_is_rolled_back_keeps_its_tags_and_its_history() {
+    let cluster = Cluster::builder().nodes(6).set("voters_max", "3").set("flush_interval", "100ms").start();
+    let (_, others) = zones(&cluster);
+    let voter = others.iter().find(|node| node.voter).unwrap();
+    let ahead = others.iter().find(|node| node.zone == voter.zone && !node.voter).unwrap().id;
+    let wait_synced = |node: NodeId, commit: u64| {
+        wait_until("it has synced", || cluster.metric(node, "hexad_replica_durable_commit") >= commit as f64);
+    };
+    write(&cluster, ahead, 0);
+    order(&cluster, ahead, &["tag", "create", "release"]);
+    let untagged = write(&cluster, ahead, 1).to_string();
+    cluster.update(ahead, "DELETE WHERE { ?s ?p ?o }");
+    wait_synced(voter.id, write(&cluster, ahead, 2));
+    cluster.terminate(voter.id);
+    wait_synced(ahead, write(&cluster, ahead, 3));
+    cluster.down();
+
+    recover(&cluster, &["--zone", &voter.zone, "--roll-back"]).unwrap();
+    cluster.up();
+    for node in cluster.ids() {
+        assert_eq!(writes(&cluster, node), [2]);
+        let count_at = |at: &str| {
+            let request = cluster.query_request(node, "SELECT * { ?s ?p ?o }").parameter("at", at);
+            request.header("Accept", "text/tab-separated-values").send().ok().rows().len()
+        };
+        assert_eq!([count_at("release"), count_at(&untagged)], [20, 40]);
+    }
+}
+
+#[test]
+fn tags_and_prefixes_that_a_recovery_or_its_undoing_drops_are_named_and_need_the_flag() {
+    let cluster = Cluster::start(3);
+    write(&cluster, 1, 0);
+    let zone = cluster.status().remove(2).zone;
+    let order_and_stop = |name: &str| {
+        order(&cluster, 1, &["tag", "create", name]);
+        order(&cluster, 1, &["prefix", "set", name, "urn:release:"]);
+        cluster.down();
+    };
+    let check_refusal = |flags: &[&str], name: &str| {
+        let refusal = recover(&cluster, flags).unwrap_err();
+        for part in [&format!("the tag {name}"), &format!("the prefix {name}:"), "--roll-back"] {
+            assert!(refusal.contains(part), "{refusal}");
+        }
+        recover(&cluster, &[flags, &["--roll-back"]].concat()).unwrap();
+    };
+    assert_eq!(writes(&cluster, 3), [0]);
+    cluster.terminate(3);
+    assert_eq!(writes(&cluster, 1), [0]);
+    order_and_stop("before");
+    check_refusal(&["--zone", &zone], "before");
+    cluster.up();
+    order_and_stop("after");
+    check_refusal(&["--undo"], "after");
+}

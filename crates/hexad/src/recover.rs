@@ -181,6 +181,9 @@ pub fn run(args: Args) -> Result<()> {
             name_machines(&silent)
         );
     }
+    if let Some(first) = plan.shortens_history_to() {
+        println!("The surviving stores no longer hold the snapshots before commit {first} that have no tag.");
+    }
     if !plan.keeps_keys() {
         println!(
             "Some idempotency keys are lost. So that no write applies twice, the cluster refuses keys that it does not \

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use hexad_node::Identity;
-use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, revived_rights, write_since};
+use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, orders_since, write_since};
 use hexad_runtime::Disk;
 
 use super::{Args, set_aside};
@@ -31,6 +31,15 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
     for (path, disk) in &disks {
         let step = check(args, disk, number);
         steps.push(step.with_context(|| format!("in {}; nothing was changed", path.display()))?);
+    }
+    let orders = orders_since(disks.iter().map(|(_, disk)| disk).zip(&steps), number)?.join(", ");
+    if !orders.is_empty() {
+        let effect = format!("undoing takes back what was done since the recovery: {orders}");
+        ensure!(
+            args.roll_back,
+            "{effect}. Add --roll-back, and do it again once the cluster runs. Nothing was changed"
+        );
+        eprintln!("warning: {effect}. Do it again once the cluster runs.");
     }
     if !args.roll_back
         && let Some(node) = may_hold_writes(&Vec::from_iter(disks.iter().map(|(_, disk)| disk)), number)?
@@ -99,12 +108,6 @@ fn check(args: &Args, disk: &Disk, number: u32) -> Result<Undo> {
         bail!(
             "the cluster has taken writes since the recovery, up to commit {commit}. Add --roll-back to drop them"
         );
-    }
-    let revived = revived_rights(disk, &step)?.join(", ");
-    if !revived.is_empty() {
-        let effect = format!("undoing brings back what was revoked since the recovery: {revived}");
-        ensure!(args.roll_back, "{effect}. Add --roll-back, and revoke that again once the cluster runs");
-        eprintln!("warning: {effect}. Revoke that again once the cluster runs.");
     }
     // Such a folder is often a mount point.
     ensure!(

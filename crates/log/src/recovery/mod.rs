@@ -273,20 +273,35 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
     new_ids.sort_unstable();
     // The layout of a new base has the founding's version, so the change must fit the founding's own layout too.
     let old = if restart.keeps_entries { &state.layout.placement } else { &restart.founding };
-    let change = LayoutChange::new(&state.layout, layout.version)
-        .with_placement(old, &layout.placement)
-        .awaiting_second_zone(layout.awaits_second_zone)
-        .with_retired(layout.retired.clone())
-        .with_hubs(layout.hubs.iter().collect())
-        .with_timeline(layout.timeline.clone())
-        .with_access(layout.access.clone())
-        .with_prefixes((layout.format >= hexad_model::Format::V14).then(|| layout.prefixes.clone()))
-        .with_purge(layout.purge)
-        .with_format(layout.format)
-        .with_bands(layout.bands.clone())
-        .with_loads(Vec::new());
-    let names = state.layout.tokens.keys().chain(layout.tokens.keys());
-    let change = names.fold(change, |change, name| change.with_token(name, layout.tokens.get(name).cloned()));
+    let Layout {
+        version,
+        placement,
+        hubs,
+        loads,
+        tokens,
+        awaits_second_zone,
+        retired,
+        access,
+        timeline,
+        format,
+        bands,
+        prefixes,
+        purge,
+    } = Layout::clone(layout);
+    let change = LayoutChange::new(&state.layout, version)
+        .with_placement(old, &placement)
+        .awaiting_second_zone(awaits_second_zone)
+        .with_retired(retired)
+        .with_hubs(hubs.iter().collect())
+        .with_timeline(timeline)
+        .with_access(access)
+        .with_prefixes((format >= hexad_model::Format::V14).then_some(prefixes))
+        .with_purge(purge)
+        .with_format(format)
+        .with_bands(bands)
+        .with_loads(loads);
+    let names = state.layout.tokens.keys().chain(tokens.keys());
+    let change = names.fold(change, |change, name| change.with_token(name, tokens.get(name).cloned()));
     let abort_loads = LoadRecord::Expire { idle_since: Commit::MAX };
     // Trimming was allowed on the word of replicas that are now lost, and the survivors may be further behind.
     let trimmable = Some(0);

@@ -58,10 +58,29 @@ impl NewBase {
     }
 
     fn add_key(&mut self, entry: &Entry) -> Result<()> {
-        let (Effect { time_ms, key, note, page_of_notes, .. }, state) =
-            (effect_of(entry)?, &mut self.snapshot.state);
-        let sealed =
-            state.apply(entry.index, &Effect { time_ms, key, note, page_of_notes, ..Effect::default() });
+        let Effect {
+            time_ms,
+            key,
+            note,
+            reverts,
+            page_of_notes,
+            graph_list,
+            // The recovery's own entry settles these.
+            new_ids: _,
+            layout: _,
+            heir: _,
+            trimmable: _,
+            zones: _,
+            // No append or load outlives its epoch.
+            request: _,
+            load: _,
+            inserts_quads: _,
+            // With only some of the entries, it would not be the last write.
+            is_write: _,
+        } = effect_of(entry)?;
+        let kept = Effect { time_ms, key, note, reverts, page_of_notes, graph_list, ..Effect::default() };
+        let state = &mut self.snapshot.state;
+        let sealed = state.apply(entry.index, &kept);
         self.store.key_files.follow(&state.keys, sealed);
         self.store.key_files.write()
     }

@@ -267,8 +267,10 @@ impl Identity {
     }
 
     /// What the folder's identity becomes when a recovery has rewritten it.
-    pub(crate) fn recovered_into(self, epoch: Epoch, recovery: Recovery) -> Self {
+    pub(crate) fn recovered_into(self, epoch: Epoch, recovery: Recovery, format: Format) -> Self {
         Self {
+            format,
+            is_from_format_12: self.is_from_format_12 && format == self.format,
             epoch,
             recovery: Some(recovery),
             known_commit: 0,

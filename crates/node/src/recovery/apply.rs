@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, Frames, NewBase};
-use hexad_model::{Error, NodeId, RaftTerms, Result};
+use hexad_model::{Error, Layout, NodeId, RaftTerms, Result, Timeline};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, ShardStore};
 use hexad_stored::{Stored, Syntax};
@@ -149,7 +149,9 @@ impl Plan {
     /// [inspected beside](super::inspect_beside) them. Those are only read.
     pub fn apply_with_logs(&self, env: &Env, current: &Report, other_folders: &[Disk]) -> Result<String> {
         self.check(current)?;
-        let disk = &env.disk;
+        let (disk, format) = (&env.disk, self.restart.layout.format);
+        // An earlier format has no place for a store's history. No node starts on the new files until the identity names it.
+        disk.format().raise(format);
         disk.remove_dir(WORK_FOLDER)?;
         disk.create_dir(WORK_FOLDER)?;
         let original = original_files(disk)?;
@@ -170,7 +172,7 @@ impl Plan {
         disk.remove_dir(WORK_FOLDER)?;
         STOP_NOTES.into_iter().chain([last_commit::FILE]).try_for_each(|name| disk.remove(name))?;
         disk.sync_dir("")?;
-        current.identity.clone().recovered_into(self.epoch, self.recovery.clone()).write(disk)?;
+        current.identity.clone().recovered_into(self.epoch, self.recovery.clone(), format).write(disk)?;
         let progress = Progress { is_finished: true, ..progress };
         progress.write(disk)?;
         Ok(progress.original)
@@ -211,6 +213,8 @@ impl Plan {
             }
             if self.spreads_hubs {
                 self.spread_hubs(work, folder)?;
+            } else if holder.folder.is_some() {
+                self.check_history(work, folder)?;
             }
         }
         if node == self.restart.voter && self.restart.keeps_entries {
@@ -230,6 +234,23 @@ impl Plan {
             base.write()?;
         }
         log::restart(&work.disk, node, &self.restart)
+    }
+
+    /// Fails unless a store that has been built holds every snapshot that the new layout promises.
+    fn check_history(&self, env: &Env, folder: Folder) -> Result<()> {
+        let Layout { format, timeline, .. } = &*self.restart.layout;
+        let env = Env { disk: env.disk.read_only(), ..env.clone() };
+        let store = ShardStore::open_existing(&env, &folder.path(), folder.shard, &Cache::new(&env.memory))?;
+        let retained = store.retained();
+        let has_all =
+            retained.oldest <= timeline.floor() && timeline.tags().values().all(|&it| retained.contains(it));
+        if has_all || *format < Timeline::SINCE {
+            return Ok(());
+        }
+        Err(Error::Corrupt(format!(
+            "the store that was built for shard {} lacks snapshots which the recovery was to keep",
+            folder.shard
+        )))
     }
 
     /// Brings a store in the work folder to the end of `bridges`.

@@ -259,6 +259,12 @@ impl Plan {
         self.restart.keeps_entries || self.salvaged_keys.is_some()
     }
 
+    /// The first snapshot that is left, if mending the stores costs earlier ones that have no tag.
+    pub fn shortens_history_to(&self) -> Option<CommitNumber> {
+        let timeline = &self.restart.layout.timeline;
+        (timeline.floor() > self.last_layout.timeline.floor()).then(|| timeline.number_of(timeline.floor()))
+    }
+
     /// Whether the idempotency key of every commit that is kept is kept too.
     pub fn keeps_keys(&self) -> bool {
         self.restart.keeps_entries || self.salvaged_keys.as_ref().is_some_and(|keys| keys.is_complete)
@@ -518,8 +524,12 @@ impl<'a> Survivors<'a> {
                 .values()
                 .map(|it| it.identity.format)
                 .fold(newest.format.max(committed[0].format), Ord::max),
-            // A token that was revoked stays so, even if that commit is dropped.
-            ..latest.clone()
+            // What has been ordered stays so, even if that commit is dropped. Above all, a revoked token does.
+            tokens: latest.tokens.clone(),
+            access: latest.access.clone(),
+            retired: latest.retired.clone(),
+            timeline: latest.timeline.clone(),
+            prefixes: latest.prefixes.clone(),
         };
         Ok(Outcome { layout, holders, spreads_hubs })
     }

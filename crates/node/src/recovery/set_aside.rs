@@ -12,6 +12,7 @@ use hexad_store::Lineage;
 
 use super::Plan;
 use super::history::{Committed, committed_histories};
+use super::orders::dropped_orders;
 use super::report::{before_recovery, read_identity};
 use crate::Identity;
 use crate::membership::last_commit;
@@ -118,32 +119,35 @@ impl Plan {
         let of_epoch = folders.iter().filter(|folder| folder.identity.epoch == epoch);
         let idle_through =
             of_epoch.filter_map(|it| it.idle_through(self.commit)).fold(self.commit, Commit::max);
-        let changes_access = |layout: &&Layout| {
-            let recovered = &self.restart.layout;
-            layout.version > self.commit
-                && (layout.tokens != recovered.tokens || layout.access != recovered.access)
+        let orders_in = |folder: &SetAside| {
+            let later = folder
+                .newest_layout()
+                .filter(|it| folder.identity.epoch == epoch && it.version > self.commit)?;
+            let orders = dropped_orders(&self.restart.layout, later, self.commit);
+            (!orders.is_empty()).then(|| {
+                format!(
+                    "has other tokens, tags or settings as of commit {}: {}",
+                    self.number_of(later.version),
+                    orders.join(", ")
+                )
+            })
         };
         let loss_in = |folder: &SetAside| {
             let (latest, newest) = (folder.latest_epoch, folder.newest_commit());
-            let loss = if latest.cluster_id != epoch.cluster_id {
-                return None;
+            let commits = if latest.cluster_id != epoch.cluster_id {
+                None
             } else if latest != epoch && latest.number >= epoch.number {
-                format!("knows of {latest}, of which the survivors have nothing")
+                Some(format!("knows of {latest}, of which the survivors have nothing"))
             } else if folder.identity.epoch != epoch {
                 // An earlier recovery has given it up already.
-                return None;
+                None
             } else if folder.contradicts(&kept) {
-                "holds other commits than the survivors do, under the same numbers".to_owned()
-            } else if newest > idle_through {
-                format!(
-                    "has the commits from {} to {}",
-                    self.number_of(self.commit + 1),
-                    self.number_of(newest)
-                )
+                Some("holds other commits than the survivors do, under the same numbers".to_owned())
             } else {
-                let version = folder.newest_layout().filter(changes_access)?.version;
-                format!("has other tokens or rights, as of commit {}", self.number_of(version))
+                let [first, last] = [self.commit + 1, newest].map(|commit| self.number_of(commit));
+                (newest > idle_through).then(|| format!("has the commits from {first} to {last}"))
             };
+            let loss = commits.into_iter().chain(orders_in(folder)).reduce(|a, b| format!("{a}, and {b}"))?;
             Some(format!(
                 "node {} (zone {}), whose folder is set aside, {loss}",
                 folder.node(),

@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 
 use hexad_log::{LastWrite, saved_layout};
-use hexad_model::{Commit, Error, NodeId, Result};
+use hexad_model::{Commit, Error, Layout, NodeId, Result};
 use hexad_runtime::Disk;
 
 use super::apply::{
     KEPT_FOLDER, PROGRESS_FILE, REPLACED, STOP_NOTES, WORK_FOLDER, keep_contents, note_unfinished,
     original_files,
 };
+use super::orders::dropped_orders;
 use crate::membership::last_commit;
 use crate::{Identity, load};
 
@@ -50,23 +51,33 @@ pub fn write_since(disk: &Disk, number: u32) -> Result<Option<Commit>> {
     Ok(last.map(|commit| layout().map_or(commit, |it| it.timeline.number_of(commit))))
 }
 
-/// The rights that were taken away after the recovery, and that `step` gives back. This blocks.
-pub fn revived_rights(disk: &Disk, step: &Undo) -> Result<Vec<String>> {
-    let Undo::Restore(original) = step else { return Ok(Vec::new()) };
-    // As in `write_since`.
-    if original_files(disk)?.is_some() {
-        return Ok(Vec::new());
+/// What has been ordered since the recovery into epoch `number`, other than writes, and is taken back by these steps.
+/// This blocks.
+pub fn orders_since<'a>(
+    steps: impl Iterator<Item = (&'a Disk, &'a Undo)>,
+    number: u32,
+) -> Result<Vec<String>> {
+    let (mut former, mut present, mut shared) = (Vec::new(), Vec::new(), 0);
+    for (disk, step) in steps {
+        let identity = Identity::read(disk)?.filter(|identity| identity.epoch.number == number);
+        let Some(recovery) = identity.and_then(|identity| identity.recovery) else { continue };
+        shared = recovery.commit;
+        if let Undo::Restore(original) = step {
+            former.extend(newest_layout(&disk.within(original))?);
+        }
+        // As in `write_since`.
+        if original_files(disk)?.is_none() {
+            present.extend(newest_layout(disk)?.filter(|layout| layout.version > shared));
+        }
     }
-    let rights_in = |disk: &Disk| {
-        let log = hexad_log::recovery::inspect(&disk.read_only())?;
-        let newest = log.layouts_known_committed().max_by_key(|layout| layout.version);
-        Ok::<_, Error>(newest.map(|it| (it.tokens.clone(), it.access.clone().unwrap_or_default())))
-    };
-    let (tokens, policy) = rights_in(disk)?.unwrap_or_default();
-    let (former_tokens, former_policy) = rights_in(&disk.within(original))?.unwrap_or_default();
-    let revoked = former_tokens.iter().filter(|&(name, token)| tokens.get(name) != Some(token));
-    let of_policy = (policy != former_policy).then(|| "the former first token and anonymous role".to_owned());
-    Ok(revoked.map(|(name, _)| format!("the token {name}")).chain(of_policy).collect())
+    let [former, present] = [&former, &present].map(|layouts| layouts.iter().max_by_key(|it| it.version));
+    Ok(former.zip(present).map(|(kept, dropped)| dropped_orders(kept, dropped, shared)).unwrap_or_default())
+}
+
+fn newest_layout(disk: &Disk) -> Result<Option<Layout>> {
+    let founding = Identity::read(disk)?.map(|it| it.founding.layout(it.epoch)).transpose()?;
+    let log = hexad_log::recovery::inspect(disk)?;
+    Ok(log.layouts_known_committed().chain(&founding).max_by_key(|layout| layout.version).cloned())
 }
 
 /// The first of these folders' nodes that has run in epoch `number`, unless they prove that it has taken no write.
