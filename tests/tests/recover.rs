@@ -873,3 +873,16 @@ fn tags_and_prefixes_that_a_recovery_or_its_undoing_drops_are_named_and_need_the
     order_and_stop("after");
     check_refusal(&["--undo"], "after");
 }
+
+#[test]
+fn the_former_files_may_be_deleted_before_the_first_start() {
+    let cluster = Cluster::start(3);
+    write(&cluster, 1, 0);
+    cluster.down();
+    recover(&cluster, &[]).unwrap();
+    for node in cluster.ids() {
+        fs::remove_dir_all(cluster.data_dir(node).join("before-recovery")).unwrap();
+    }
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0]);
+}

@@ -59,7 +59,7 @@ impl Node {
         let is_newcomer = !identity.has_joined && !identity.is_original;
         let was_recovered = is_newcomer
             && identity.epoch.is_recovered()
-            && env.retry_io(|disk| disk.exists(crate::recovery::KEPT_FOLDER)).await?;
+            && env.retry_io(crate::recovery::was_recovered).await?;
         let log_config = LogConfig {
             known_commit: identity.known_commit,
             is_folder_new: identity.has_lost_log || is_newcomer,

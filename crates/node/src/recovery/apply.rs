@@ -4,6 +4,7 @@
 //! before-recovery/<n>/   all that the folder held, as hard links; it stays until an operator deletes it
 //! recovery.part/         the new log and stores, while they are built
 //! recovery.json          names the former, from when the folder first changes until the node next starts
+//! recovered              an empty file that stays, so that the node is not taken for one that began with nothing
 //! ```
 //!
 //! The new files are built beside the old ones and checked, and only then moved into place. For as long as
@@ -33,6 +34,7 @@ use crate::replicas::folders::{self, Folder};
 pub(crate) const KEPT_FOLDER: &str = "before-recovery";
 pub(super) const WORK_FOLDER: &str = "recovery.part";
 pub(super) const PROGRESS_FILE: &str = "recovery.json";
+pub(super) const MARK_FILE: &str = "recovered";
 /// The folders that a recovery replaces.
 pub(super) const REPLACED: [&str; 2] = [log::FOLDER, folders::FOLDER];
 /// The files that keep a node stopped, or have it stop others. They are about the epoch that the folder leaves.
@@ -94,6 +96,12 @@ pub(crate) fn check_finished(disk: &Disk) -> Result<Vec<NodeId>> {
         ));
     }
     Ok(progress.survivors)
+}
+
+/// Whether a recovery has written this folder. That its node was a survivor does not say so: it may have been emptied since.
+pub(crate) fn was_recovered(disk: &Disk) -> Result<bool> {
+    // Versions up to 0.2.0 left no mark.
+    Ok(disk.exists(MARK_FILE)? || disk.exists(KEPT_FOLDER)?)
 }
 
 /// Called before a node first uses its files. From then on, a recovery starts from those and not from the former.
@@ -171,6 +179,7 @@ impl Plan {
         }
         disk.remove_dir(WORK_FOLDER)?;
         STOP_NOTES.into_iter().chain([last_commit::FILE]).try_for_each(|name| disk.remove(name))?;
+        disk.create(MARK_FILE)?.sync()?;
         disk.sync_dir("")?;
         current.identity.clone().recovered_into(self.epoch, self.recovery.clone(), format).write(disk)?;
         let progress = Progress { is_finished: true, ..progress };

@@ -26,7 +26,7 @@ mod salvage;
 mod set_aside;
 pub mod undo;
 
-pub(crate) use self::apply::{KEPT_FOLDER, check_finished, make_final};
+pub(crate) use self::apply::{KEPT_FOLDER, check_finished, make_final, was_recovered};
 pub use self::plan::Plan;
 pub use self::report::{Report, inspect, inspect_beside};
 pub use self::set_aside::SetAside;

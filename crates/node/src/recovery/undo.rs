@@ -10,7 +10,7 @@ use hexad_model::{Commit, Error, Layout, NodeId, Result};
 use hexad_runtime::Disk;
 
 use super::apply::{
-    KEPT_FOLDER, PROGRESS_FILE, REPLACED, STOP_NOTES, WORK_FOLDER, keep_contents, note_unfinished,
+    KEPT_FOLDER, MARK_FILE, PROGRESS_FILE, REPLACED, STOP_NOTES, WORK_FOLDER, keep_contents, note_unfinished,
     original_files,
 };
 use super::orders::dropped_orders;
@@ -173,6 +173,9 @@ fn restore(disk: &Disk, original: &str) -> Result<Option<String>> {
         disk.hard_link(noted, last_commit::FILE)?;
     }
     identity.write(disk)?;
+    if !identity.epoch.is_recovered() {
+        disk.remove(MARK_FILE)?;
+    }
     disk.remove_dir(WORK_FOLDER)?;
     remove_notes(disk)?;
     disk.remove(PROGRESS_FILE)?;
