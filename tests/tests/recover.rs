@@ -642,7 +642,8 @@ fn dictionaries_that_are_damaged_in_different_places_are_mended_from_each_other(
     };
     for (node, percent) in nodes.iter().zip([55, 70, 85]) {
         let runs = contents(&node.data_dir.join("shards")).into_iter();
-        let runs = runs.filter(|(path, bytes)| path.extension().is_some() && is_dictionary(bytes));
+        let runs =
+            runs.filter(|(path, bytes)| path.extension() == Some("run".as_ref()) && is_dictionary(bytes));
         let (path, mut bytes) = runs.max_by_key(|(_, bytes)| bytes.len()).unwrap();
         let at = bytes.len() * percent / 100;
         bytes[at] ^= 1;
