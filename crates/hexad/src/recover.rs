@@ -139,7 +139,7 @@ pub fn run(args: Args) -> Result<()> {
     let given_up = listed.iter().filter(|it| !plan.survivors().contains(&it.id)).collect();
     let silent = check_stopped(&config, given_up, &plan)?;
     // Only now, so that nobody is offered a flag that drops writes while the cluster still runs.
-    consent::check(&args, &folder, &listed, &plan)?;
+    let withdrawn = consent::check(&args, &folder, &listed, &plan)?;
 
     for Survivor { env, report, .. } in &survivors {
         plan.check_logs(report.identity.node, &env.disk, &at_hand).context("nothing was changed")?;
@@ -154,6 +154,7 @@ pub fn run(args: Args) -> Result<()> {
         for damage in report.repairable_damage() {
             eprintln!("In {}: {damage}. Other files hold the same, so nothing is lost.", path.display());
         }
+        withdrawn.note_in(&env.disk).with_context(|| format!("in {}; run this again", path.display()))?;
         let kept = plan
             .apply_with_logs(env, report, &at_hand)
             .with_context(|| format!("in {}; run this again", path.display()))?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hexad_model::{
     AccessPolicy, BUCKETS, Band, Bands, Bucket, Commit, Erasure, Format, GraphTarget, Id, NodeId, Placement,
-    Purge, Quad, RaftTerms, ShardChanges, TermKind, TermList, Token,
+    Purge, Quad, RaftTerms, Revoked, ShardChanges, TermKind, TermList, Token,
 };
 use hexad_stored::named;
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,8 @@ pub enum Record {
         next: Option<Id>,
         is_first: bool,
     },
+    /// Revokes these tokens for good, whether or not the cluster has them.
+    Revoke(Revoked),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -195,6 +197,7 @@ impl Record {
             Self::Purge(_) | Self::FoundSince(..) => Purge::SINCE,
             Self::Revert(..) | Self::ListGraphs { .. } => Format::V15,
             Self::SetPrefix { .. } => Format::V14,
+            Self::Revoke(_) => Revoked::SINCE,
             Self::Timeline(_) | Self::ReadNotes | Self::Authored(..) => hexad_model::Timeline::SINCE,
             Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
             Self::SetToken { token: Some(token), .. } if token.has_limits() => Format::V14,
@@ -292,6 +295,7 @@ impl Record {
                 Self::SetToken { name, token } => {
                     name.len() + token.as_ref().map_or(0, |token| token.graphs.size_bytes())
                 }
+                Self::Revoke(revoked) => size_of_val(revoked.ids()),
                 Self::SetBands(bands) => named::size_bytes(bands),
                 Self::SetPrefix { name, iri } => name.len() + iri.as_ref().map_or(0, String::len),
                 // The limits on a record's size do not depend on who sends it.

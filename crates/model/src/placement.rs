@@ -7,7 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Prefixes, Purge, Timeline, Tokens,
+    AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Prefixes, Purge, Revoked, Timeline,
+    Tokens,
 };
 
 pub type NodeId = u32;
@@ -262,6 +263,8 @@ pub struct Layout {
     pub prefixes: Arc<Prefixes>,
     #[serde(default, skip_serializing_if = "Purge::is_blank")]
     pub purge: Purge,
+    #[serde(default, skip_serializing_if = "Revoked::is_empty")]
+    pub revoked: Arc<Revoked>,
 }
 
 impl Layout {
@@ -281,6 +284,7 @@ impl Layout {
             bands: Bands::NONE,
             prefixes: Arc::default(),
             purge: Purge::default(),
+            revoked: Arc::default(),
         }
     }
 

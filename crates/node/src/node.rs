@@ -39,6 +39,8 @@ pub struct Node {
     pub(crate) cpu_use: parking_lot::Mutex<crate::cpu_use::CpuUse>,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
+    /// Set before the first request, if the folder had such a note.
+    pub(crate) withdrawn: OnceLock<crate::Withdrawn>,
     pub(crate) last_commit: Arc<LastCommit>,
     pub(crate) lease: placement::Lease,
     pub(crate) pending_votes: placement::PendingVotes,
@@ -103,6 +105,7 @@ impl Node {
             write_steps: Default::default(),
             queries,
             arrival: OnceLock::new(),
+            withdrawn: OnceLock::new(),
             last_commit,
             lease: placement::Lease::default(),
             pending_votes: placement::PendingVotes::default(),

@@ -202,7 +202,7 @@ async fn bearer_of(
         Some(provider) if oidc::is_jwt(token) && layout.format >= Format::V14 => {
             Box::pin(server.jwts.verify(provider, token, sha256)).await.map(Some)
         }
-        _ => Ok(tokens::find(layout, sha256)),
+        _ => Ok(tokens::find(layout, sha256).filter(|found| !server.node.is_withdrawn(&found.token))),
     }
 }
 

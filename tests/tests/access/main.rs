@@ -8,6 +8,7 @@ mod launcher;
 mod origins;
 mod peers;
 mod policy;
+mod revocations;
 mod stalled_loads;
 
 use std::io::Write;

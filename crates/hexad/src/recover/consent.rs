@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use hexad_model::Member;
+use hexad_node::Withdrawn;
 use hexad_node::recovery::{Plan, SetAside};
 use hexad_runtime::Disk;
 
@@ -12,7 +13,8 @@ use super::{Args, name_machines};
 use crate::cluster::Folder;
 
 /// Fails if the plan may drop an acknowledged write without the flag for that. The refusal names all that are missing.
-pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Result<()> {
+/// It gives the revocations among what is dropped, which no flag gives up.
+pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Result<Withdrawn> {
     let (mut set_aside, mut unreadable) = (Vec::new(), Vec::new());
     for member in listed.iter().filter(|it| args.config.is_none() && !plan.survivors().contains(&it.id)) {
         match read_left_out(folder.data_dir(member.id), plan) {
@@ -69,7 +71,7 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
         },
         flags.join(" ")
     );
-    Ok(())
+    Ok(plan.withdrawn_in(&set_aside))
 }
 
 /// Reads the folder at `path`, or else the one that an earlier run of this recovery has moved away from there.

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use hexad_node::Identity;
 use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, orders_since, write_since};
+use hexad_node::{Identity, Withdrawn};
 use hexad_runtime::Disk;
 
 use super::{Args, set_aside};
@@ -39,7 +39,9 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
             args.roll_back,
             "{effect}. Add --roll-back, and do it again once the cluster runs. Nothing was changed"
         );
-        eprintln!("warning: {effect}. Do it again once the cluster runs.");
+        eprintln!(
+            "warning: {effect}. Revocations are carried over; do the rest again once the cluster runs."
+        );
     }
     if !args.roll_back
         && let Some(node) = may_hold_writes(&Vec::from_iter(disks.iter().map(|(_, disk)| disk)), number)?
@@ -51,6 +53,7 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
         );
     }
 
+    note_withdrawn(&disks, &steps, &folders, number)?;
     // First, since the folders no longer show who comes back if this is cut short and repeated.
     if args.config.is_none() {
         for node in config.retired.clone() {
@@ -87,6 +90,27 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
             "The cluster's file has retired = {:?}. Take off any node that was retired after the recovery.",
             Vec::from_iter(config.retired)
         );
+    }
+    Ok(())
+}
+
+/// Tells every folder that will run what any has seen revoked, before the first is changed.
+fn note_withdrawn(
+    disks: &[(&PathBuf, Disk)],
+    steps: &[Undo],
+    folders: &[PathBuf],
+    number: u32,
+) -> Result<()> {
+    let mut withdrawn = Withdrawn::default();
+    for ((_, disk), step) in disks.iter().zip(steps) {
+        withdrawn = withdrawn.and(&step.withdrawn_in(disk)?);
+    }
+    for path in folders {
+        for path in [Some(path.clone()), folder_set_aside(path, number)?].into_iter().flatten() {
+            if holds_data(&path)? {
+                withdrawn.note_in(&Disk::new(&path)?).with_context(|| format!("in {}", path.display()))?;
+            }
+        }
     }
     Ok(())
 }

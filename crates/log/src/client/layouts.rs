@@ -333,6 +333,7 @@ impl Layouts {
         layout.placement.shards().len() == saved.placement.shards().len()
             && layout.hubs == saved.hubs
             && layout.tokens == saved.tokens
+            && layout.revoked == saved.revoked
             && layout.access == saved.access
             && layout.prefixes == saved.prefixes
             && layout.timeline == saved.timeline

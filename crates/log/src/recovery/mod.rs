@@ -287,6 +287,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         bands,
         prefixes,
         purge,
+        revoked,
     } = Layout::clone(layout);
     let change = LayoutChange::new(&state.layout, version)
         .with_placement(old, &placement)
@@ -299,6 +300,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         .with_purge(purge)
         .with_format(format)
         .with_bands(bands)
+        .with_revoked(revoked.ids())
         .with_loads(loads);
     let names = state.layout.tokens.keys().chain(tokens.keys());
     let change = names.fold(change, |change, name| change.with_token(name, tokens.get(name).cloned()));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use hexad_model::{
     AccessPolicy, Band, Bands, Commit, Format, Hub, Id, NodeId, PREFIX_BYTES_MAX, PREFIXES_BYTES_MAX,
-    Placement, Prefixes, RandomId, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Timeline, Token,
+    Placement, Prefixes, RandomId, Revoked, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Timeline, Token, TokenId,
 };
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
@@ -130,6 +130,7 @@ impl Sequencer {
         let rules_bytes: usize = layout.tokens.values().chain(token).map(|it| it.graphs.size_bytes()).sum();
         match (token, layout.tokens.get(name)) {
             (Some(_), Some(_)) => return refuse(format!("there is a token called {name} already")),
+            (Some(token), None) if layout.revoked.contains(token) => return refuse("it has been revoked"),
             (Some(_), None) if layout.tokens.len() >= TOKENS_MAX => {
                 return refuse("there are too many tokens");
             }
@@ -137,9 +138,18 @@ impl Sequencer {
                 return refuse("the tokens list too many graphs; revoke some, or name graphs by a prefix");
             }
             (None, None) => return refuse(format!("there is no token called {name}")),
+            (None, Some(old)) if layout.format >= Revoked::SINCE => return self.revoke(&[old.id()], draft),
             _ => {}
         }
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_token(name, token.cloned()));
+        Ok(draft.committed())
+    }
+
+    pub(super) fn revoke(&self, ids: &[TokenId], draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        let change = LayoutChange::new(layout, draft.commit).with_revoked(ids);
+        let named = layout.tokens.iter().filter(|(_, token)| ids.contains(&token.id()));
+        draft.effect.layout = Some(named.fold(change, |change, (name, _)| change.with_token(name, None)));
         Ok(draft.committed())
     }
 

@@ -211,6 +211,7 @@ impl Sequencer {
             }
             Record::SetBands(bands) => self.set_bands(bands, &mut draft),
             Record::SetPrefix { name, iri } => self.set_prefix(name, iri.as_deref(), &mut draft),
+            Record::Revoke(revoked) => self.revoke(revoked.ids(), &mut draft),
             Record::SetAccess(policy) => self.set_access(policy, &mut draft),
             Record::LookUpKey { key, sent_after } if self.state.keys.remembers_for(*sent_after) => {
                 if let (Some(left), None) = (self.state.keys.loss_left(time_ms), key.unused_through) {

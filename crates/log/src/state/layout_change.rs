@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use hexad_model::{
     AccessPolicy, Bands, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Prefixes, Purge,
-    Shard, ShardId, Timeline, Token,
+    Revoked, Shard, ShardId, Timeline, Token, TokenId,
 };
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,9 @@ pub(crate) struct LayoutChange {
     /// Blank unless it has changed.
     #[serde(default, skip_serializing_if = "is_default")]
     purge: Purge,
+    /// Those that are to be remembered as revoked from now on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    revoked: Vec<TokenId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +77,7 @@ impl LayoutChange {
             bands: Bands::NONE,
             prefixes: None,
             purge: Purge::default(),
+            revoked: Vec::new(),
         }
     }
 
@@ -96,6 +100,10 @@ impl LayoutChange {
     pub fn with_token(mut self, name: &str, token: Option<Token>) -> Self {
         self.tokens.push((name.to_owned(), token));
         self
+    }
+
+    pub fn with_revoked(self, ids: &[TokenId]) -> Self {
+        Self { revoked: ids.to_vec(), ..self }
     }
 
     pub fn with_access(self, access: Option<Arc<AccessPolicy>>) -> Self {
@@ -151,6 +159,9 @@ impl LayoutChange {
                 Some(token) => tokens.insert(name, token),
                 None => tokens.remove(&name),
             };
+        }
+        if !self.revoked.is_empty() {
+            Arc::<Revoked>::make_mut(&mut layout.revoked).add(&self.revoked);
         }
         if !self.purge.is_blank() {
             layout.purge = self.purge;

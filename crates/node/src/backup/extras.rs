@@ -1,7 +1,7 @@
 //! Tokens and prefixes on their way into a backup, and out of one. Of a token, only its hash travels.
 
 use hexad_log::{Outcome, Record};
-use hexad_model::{Error, Prefixes, Result, Token, Tokens};
+use hexad_model::{Error, Prefixes, Result, Revoked, Token, Tokens};
 use hexad_stored::named::Named;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -20,6 +20,36 @@ impl Call for GetTokens {
 
     async fn answer(self, node: &Node) -> Result<Self::Reply> {
         Ok(Named(Tokens::clone(&confirmed_layout(node.log()).await.1.tokens)))
+    }
+}
+
+/// The tokens that the cluster remembers as revoked. From format 16 on.
+#[derive(Serialize, Deserialize)]
+pub struct GetRevoked;
+
+impl Call for GetRevoked {
+    const PATH: &'static str = "/load/backup/revoked";
+    type Reply = Revoked;
+
+    async fn answer(self, node: &Node) -> Result<Revoked> {
+        Ok(Revoked::clone(&confirmed_layout(node.log()).await.1.revoked))
+    }
+}
+
+/// Has the cluster remember these too. From format 16 on.
+#[derive(Serialize, Deserialize)]
+pub struct AddRevoked(pub Revoked);
+
+impl Call for AddRevoked {
+    const PATH: &'static str = "/load/backup/add-revoked";
+    type Reply = ();
+
+    async fn answer(self, node: &Node) -> Result<()> {
+        match node.log().append(Record::Revoke(self.0), Instant::now() + Self::TIMEOUT).await? {
+            Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(()),
+            Outcome::Refused(reason) => Err(Error::Invalid(reason)),
+            other => Err(Error::Internal(format!("the log answered a revocation with {other:?}"))),
+        }
     }
 }
 

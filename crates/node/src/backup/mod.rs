@@ -20,7 +20,7 @@ mod save;
 mod stage;
 
 pub use chunks::{MARKER, ShardBackup};
-pub use extras::{AddPrefix, AddToken, GetTokens};
+pub use extras::{AddPrefix, AddRevoked, AddToken, GetRevoked, GetTokens};
 pub(crate) use jobs::BackupJobs;
 pub use jobs::JobOutcome;
 pub use place::{Place, PlaceAddress};

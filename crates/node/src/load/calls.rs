@@ -137,7 +137,12 @@ impl Call for GetLayout {
             node.log().layout_at_least(now.layout_version).await?;
         }
         // A client has no use for the hashes of other clients' tokens.
-        Ok(Named(Layout { tokens: Default::default(), access: None, ..Layout::clone(&node.log().layout()) }))
+        Ok(Named(Layout {
+            tokens: Default::default(),
+            revoked: Default::default(),
+            access: None,
+            ..Layout::clone(&node.log().layout())
+        }))
     }
 }
 

@@ -13,7 +13,7 @@ use hexad_runtime::Disk;
 use tokio::time::{Instant, sleep};
 
 use super::supervision::LOG_TIMEOUT;
-use super::{Bootstrap, Identity};
+use super::{Bootstrap, Identity, Withdrawn};
 use crate::Node;
 use crate::node::confirmed_layout;
 
@@ -29,10 +29,16 @@ impl Identity {
     }
 }
 
+/// `in_force`, unless it was replaced in a history that has been given up.
+pub(super) fn latest<'a>(in_force: &'a AccessPolicy, withdrawn: Option<&'a Withdrawn>) -> &'a AccessPolicy {
+    withdrawn.and_then(|it| it.policy.as_deref()).filter(|it| it.supersedes(in_force)).unwrap_or(in_force)
+}
+
 impl Node {
     /// The policy as of `layout`, or else that of this node's file, if that is about to take its place.
     pub fn access_policy<'a>(&'a self, layout: &'a Layout) -> &'a AccessPolicy {
         let (in_file, in_force) = (&self.config().access, self.identity().access_policy(Some(layout)));
+        let in_force = latest(in_force, self.withdrawn.get());
         if in_file.supersedes(in_force) { in_file } else { in_force }
     }
 

@@ -8,6 +8,7 @@
 //! - `identity` is the file in each folder.
 //! - `last_commit` is the file by which a node remembers how far the log had come.
 //! - `access` keeps a node's file from changing who may use the cluster by accident.
+//! - `withdrawn` carries revocations through a recovery and its undoing.
 //! - `discovery` asks the nodes that the configuration lists what they belong to.
 //! - `witnesses` holds a voter back whose folder may be from before the cluster grew.
 //! - `epochs` decides which side stops when a recovered cluster meets older nodes.
@@ -26,6 +27,7 @@ pub(crate) mod last_commit;
 mod supervision;
 mod survivors;
 mod upgrade;
+mod withdrawn;
 mod witnesses;
 
 use std::collections::BTreeSet;
@@ -47,6 +49,7 @@ use self::founding::{Announce, Found};
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE, FOUNDING_VERSION};
 pub use self::identity::{Founding, Identity};
 pub use self::upgrade::Upgrade;
+pub use self::withdrawn::Withdrawn;
 use self::witnesses::AskRoster;
 use crate::{Node, NodeConfig};
 
@@ -164,7 +167,10 @@ impl Bootstrap {
         if identity.epoch.is_recovered() && !identity.has_joined {
             identity.given_up = self.other_seeds();
         }
-        config.access.check_against(identity.access_policy(saved.as_deref()))?;
+        let withdrawn = env.retry_io(Withdrawn::read).await?;
+        config
+            .access
+            .check_against(access::latest(identity.access_policy(saved.as_deref()), withdrawn.as_ref()))?;
         let (census, roster) = self.check_against_peers(&mut identity).await?;
         identity.known_commit = identity.known_commit.max(census.newest_commit(identity.epoch));
         self.check_is_not_running(identity.epoch, &census).await?;
@@ -172,6 +178,9 @@ impl Bootstrap {
         self.note_if_log_is_gone(&mut identity).await?;
 
         let node = Node::open(env.clone(), config.clone(), identity).await?;
+        if let Some(withdrawn) = withdrawn {
+            node.withdrawn.get_or_init(|| withdrawn);
+        }
         node.log().hear_of_layout(roster.version, roster.node);
         census.tell_layouts(&node);
         self.0.log.get_or_init(|| node.log().clone());

@@ -80,6 +80,7 @@ impl Bootstrap {
     /// before it is ready. Returns only if the log will not have it.
     async fn register(&self, node: &Node, saved: &Mutex<SavedIdentity>) -> Result<Infallible> {
         let me = &self.0.config.me;
+        self.commit_withdrawn(node).await;
         let arrival = loop {
             let (point, layout) = confirmed_layout(node.log()).await;
             self.agree_on_access(node, layout.clone()).await?;

@@ -22,6 +22,7 @@ mod mending;
 mod orders;
 mod plan;
 mod report;
+mod rights;
 mod salvage;
 mod set_aside;
 pub mod undo;

@@ -25,6 +25,8 @@ pub(super) fn dropped_orders(kept: &Layout, dropped: &Layout, shared: Commit) ->
         loads: _,
         // It holds no data, and whatever needs the upgrade asks for it again.
         format: _,
+        // These are carried over: see `rights`.
+        revoked: _,
     } = dropped;
     let mut orders = Vec::new();
     orders.extend(

@@ -526,6 +526,7 @@ impl<'a> Survivors<'a> {
                 .fold(newest.format.max(committed[0].format), Ord::max),
             // What has been ordered stays so, even if that commit is dropped. Above all, a revoked token does.
             tokens: latest.tokens.clone(),
+            revoked: latest.revoked.clone(),
             access: latest.access.clone(),
             retired: latest.retired.clone(),
             timeline: latest.timeline.clone(),

@@ -12,7 +12,9 @@ use axum::routing::{post, put};
 use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, ShardId};
-use hexad_node::backup::{AddPrefix, AddToken, GetTokens, Renumber, SaveShard, StageBackup};
+use hexad_node::backup::{
+    AddPrefix, AddRevoked, AddToken, GetRevoked, GetTokens, Renumber, SaveShard, StageBackup,
+};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter, GetHistory,
@@ -61,6 +63,8 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(SaveShard::PATH, post(answer::<SaveShard>))
         .route(StageBackup::PATH, post(answer::<StageBackup>))
         .route(GetTokens::PATH, post(answer::<GetTokens>))
+        .route(GetRevoked::PATH, post(answer::<GetRevoked>))
+        .route(AddRevoked::PATH, post(answer::<AddRevoked>))
         .route(AddPrefix::PATH, post(answer::<AddPrefix>))
         .route(Renumber::PATH, post(answer::<Renumber>))
         .route(AddToken::PATH, post(answer::<AddToken>))

@@ -1,7 +1,7 @@
 //! What a backup holds beside its quads. It is restored after their commit, so that a restore which fails lets nobody in.
 
-use hexad_model::{Layout, Prefixes, Result, Tokens};
-use hexad_node::backup::{AddPrefix, AddToken};
+use hexad_model::{Layout, Prefixes, Result, Revoked, Tokens};
+use hexad_node::backup::{AddPrefix, AddRevoked, AddToken, GetRevoked};
 use hexad_stored::named::Named;
 
 use crate::cluster::Cluster;
@@ -12,6 +12,7 @@ pub type OwnPrefixes = Vec<(String, Option<String>)>;
 #[derive(Clone, Default)]
 pub struct Extras {
     pub tokens: Tokens,
+    pub revoked: Revoked,
     pub prefixes: OwnPrefixes,
 }
 
@@ -23,9 +24,17 @@ pub fn own_prefixes(layout: &Layout) -> OwnPrefixes {
     changed.map(|name| (name.clone(), now.get(name).cloned())).collect()
 }
 
+pub fn revoked_in(cluster: &Cluster) -> Result<Revoked> {
+    if cluster.layout().format >= Revoked::SINCE {
+        cluster.ask_anyone(&GetRevoked)
+    } else {
+        Ok(Revoked::default())
+    }
+}
+
 impl Extras {
     pub fn is_empty(&self) -> bool {
-        self.tokens.is_empty() && self.prefixes.is_empty()
+        self.tokens.is_empty() && self.revoked.is_empty() && self.prefixes.is_empty()
     }
 
     /// None of the cluster's own is replaced.
@@ -41,7 +50,15 @@ impl Extras {
             let what = if iri.is_some() { "prefix" } else { "deletion of the prefix" };
             report(format!("{what} {name}"), cluster.ask_anyone(&AddPrefix { name, iri })?);
         }
+        if !self.revoked.is_empty() && cluster.layout().format >= Revoked::SINCE {
+            cluster.ask_anyone(&AddRevoked(self.revoked.clone()))?;
+        }
+        let revoked_here = revoked_in(cluster)?;
         for (name, token) in self.tokens {
+            if self.revoked.contains(&token) || revoked_here.contains(&token) {
+                eprintln!("warning: the token {name} was left out, since it has been revoked.");
+                continue;
+            }
             report(format!("token {name}"), cluster.ask_anyone(&AddToken { name, token: Named(token) })?);
         }
         Ok(())

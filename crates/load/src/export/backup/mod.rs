@@ -197,7 +197,8 @@ fn restore_quads(
     if let Some(catalog) = runtime.block_on(Catalog::find(place)).map_err(refused)? {
         let manifest = &runtime.block_on(catalog.read(args.at)).map_err(refused)?;
         let empty_at = check_target(cluster, args, manifest.needs_token).map_err(refused)?;
-        extras.get_or_init(|| manifest.extras());
+        let found = runtime.block_on(catalog.extras(manifest)).map_err(refused)?;
+        extras.get_or_init(|| found);
         if !settings.quiet {
             println!("Restoring the backup that was taken at commit {}.", manifest.commit);
         }
@@ -227,7 +228,7 @@ fn restore_quads(
 async fn read_extras(args: &RestoreArgs) -> Result<Extras> {
     let place = Place::find(&args.place).await?;
     Ok(match Catalog::find(&place).await? {
-        Some(catalog) => catalog.read(args.at).await?.extras(),
+        Some(catalog) => catalog.extras(&catalog.read(args.at).await?).await?,
         None => read_manifest(&place).await?.extras(),
     })
 }

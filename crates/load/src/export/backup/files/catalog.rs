@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_model::{BUCKETS, Band, Commit, Error, Id, RandomId, Result, Tokens};
+use hexad_model::{BUCKETS, Band, Commit, Error, Id, RandomId, Result, Revoked, Tokens};
 use hexad_node::backup::{MARKER, Place, ShardBackup};
 use hexad_stored::{Stored, Syntax, decode_record, encode_record};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub struct FilesManifest {
     pub bands: Vec<Band>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub prefixes: OwnPrefixes,
+    #[serde(default, skip_serializing_if = "Revoked::is_empty")]
+    pub revoked: Revoked,
 }
 
 impl Stored for FilesManifest {
@@ -45,10 +47,6 @@ impl Stored for FilesManifest {
 impl FilesManifest {
     pub fn quads(&self) -> u64 {
         self.shards.iter().map(|shard| shard.quads).sum()
-    }
-
-    pub fn extras(&self) -> Extras {
-        Extras { tokens: self.tokens.clone(), prefixes: self.prefixes.clone() }
     }
 
     fn has_each_bucket_once(&self) -> bool {
@@ -160,6 +158,22 @@ impl<'a> Catalog<'a> {
             Ok(_) | Err(Error::Corrupt(_)) => Err(choose(format!("{path} is damaged, or has been edited"))),
             Err(error) => Err(error),
         }
+    }
+
+    /// Those of `manifest`, with what the latest sound backup knows to have been revoked since.
+    pub async fn extras(&self, manifest: &FilesManifest) -> Result<Extras> {
+        let mut revoked = manifest.revoked.clone();
+        for entry in self.entries.iter().rev().take_while(|entry| entry.commit != manifest.commit) {
+            match self.read(Some(entry.commit)).await {
+                // That it is damaged may be the very reason why an older one is restored.
+                Err(Error::Invalid(_) | Error::UnknownFormat(_)) => {}
+                later => {
+                    revoked.add(later?.revoked.ids());
+                    break;
+                }
+            }
+        }
+        Ok(Extras { tokens: manifest.tokens.clone(), revoked, prefixes: manifest.prefixes.clone() })
     }
 
     /// Makes a backup whole. It ranks after those that were whole when the catalog was read.

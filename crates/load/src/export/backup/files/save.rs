@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 
 use super::{Catalog, FilesManifest, is_final, run_job};
 use crate::cluster::{Cluster, RETRY_PAUSE};
-use crate::export::backup::extras::own_prefixes;
+use crate::export::backup::extras::{own_prefixes, revoked_in};
 use crate::patience::{Hindrance, Patience};
 use crate::progress::{Amount, progress_bar};
 use crate::session::{Session, unexpected, until_allowed};
@@ -85,6 +85,7 @@ fn save_at(
         .map(|(hub, _)| hub)
         .filter(|&hub| layout.hubs.state(hub, commit) == HubState::Spread);
     let tokens = cluster.ask_anyone(&GetTokens)?.0;
+    let revoked = revoked_in(cluster)?;
     let needs_token = cluster.ask_anyone(&GetAudience)? == Audience::TokenHolders;
 
     let address = PlaceAddress::from_env(&place.name)?;
@@ -124,7 +125,7 @@ fn save_at(
     let commit = layout.timeline.number_of(commit);
     let (bands, prefixes) = (layout.bands.list().to_vec(), own_prefixes(&layout));
     Ok((
-        FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token, bands, prefixes },
+        FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token, bands, prefixes, revoked },
         new_bytes,
     ))
 }
