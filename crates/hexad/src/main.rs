@@ -99,6 +99,9 @@ fn main() -> ExitCode {
         Ok(status) => (status, String::new()),
         // Its reader may have died, so this is a failure. But it may be `head`, so there is no message.
         Err(error) if error.downcast_ref().is_some_and(is_closed_pipe) => (ExitCode::FAILURE, String::new()),
+        Err(error) if error.is::<client::InDoubt>() => {
+            (hexad_load::OUTCOME_UNKNOWN.into(), format!("error: {error:#}\n"))
+        }
         Err(error) => (ExitCode::FAILURE, format!("error: {error:#}\n")),
     };
     log_writer::LogWriter::finish(&last_words);

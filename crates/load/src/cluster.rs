@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hexad_model::{Commit, Error, Format, Layout, NodeId, REFUSED_HEADER, Result, Shard, ShardId};
+use hexad_node::backup::{CALL_NAME_HEADER, Order};
 use hexad_node::load::confined::{GRAPH_HEADER, PATH_PREFIX};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, FORMATS_HEADER, GetDeadAfter, GetHistory, GetIntroducer, GetLayout, History,
@@ -194,13 +195,19 @@ impl Cluster {
 
     /// After [`Error::Timeout`] some node may have carried the call out. After any other error none has.
     pub fn ask_anyone<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        self.ask_anyone_while(self.patiently(Hindrance::Other), call)
+        self.ask_anyone_while(self.patiently(Hindrance::Other), call, None)
+    }
+
+    /// As [`Self::ask_anyone`], with one name for all tries, so that none is carried out after the answer.
+    pub fn order<C: Order>(&self, call: &C) -> Result<C::Reply> {
+        let name = format!("{} {}", rand::random::<u128>(), self.ask_anyone(&ReadCommit)?);
+        self.ask_anyone_while(self.patiently(Hindrance::Other), call, Some(&name))
     }
 
     /// As [`Self::ask_anyone`], for a call that is soon repeated, or that may be lost.
     pub fn ask_anyone_briefly<C: Call>(&self, call: &C) -> Result<C::Reply> {
         let started = Instant::now();
-        self.ask_anyone_while(|_| started.elapsed() <= BRIEF_PATIENCE, call)
+        self.ask_anyone_while(|_| started.elapsed() <= BRIEF_PATIENCE, call, None)
     }
 
     /// Says on standard error what holds the job up, whether or not that is a terminal.
@@ -213,8 +220,13 @@ impl Cluster {
         move |failure| patience.outlasts(&failure.to_string(), Hindrance::of(failure).max(at_least))
     }
 
-    fn ask_anyone_while<C: Call>(&self, goes_on: impl FnMut(&Error) -> bool, call: &C) -> Result<C::Reply> {
-        self.ask_in_turn(goes_on, call, || {
+    fn ask_anyone_while<C: Call>(
+        &self,
+        goes_on: impl FnMut(&Error) -> bool,
+        call: &C,
+        name: Option<&str>,
+    ) -> Result<C::Reply> {
+        self.ask_in_turn(goes_on, call, name, || {
             use rand::seq::IndexedRandom;
             let layout = self.layout();
             let others = layout.placement.members().choose_multiple(&mut rand::rng(), STAND_INS_MAX);
@@ -226,7 +238,7 @@ impl Cluster {
     pub fn ask_shard<C: Call>(&self, shard: ShardId, call: &C) -> Result<C::Reply> {
         let mut is_retry = false;
         // A replica that answers, and cannot serve, is catching up.
-        let reply = self.ask_in_turn(self.patiently(Hindrance::Slow), call, || {
+        let reply = self.ask_in_turn(self.patiently(Hindrance::Slow), call, None, || {
             use rand::seq::SliceRandom;
             self.stop.check()?;
             let layout = if is_retry { self.fetch_layout(0)? } else { self.layout() };
@@ -254,6 +266,7 @@ impl Cluster {
         &self,
         mut goes_on: impl FnMut(&Error) -> bool,
         call: &C,
+        name: Option<&str>,
         mut round: impl FnMut() -> Result<Vec<NodeId>>,
     ) -> Result<C::Reply> {
         let request = encode(call)?;
@@ -263,7 +276,7 @@ impl Cluster {
             let mut nodes = round()?;
             nodes.sort_by_key(|&node| self.liveness.is_suspect(node));
             for node in nodes {
-                let post = self.post_to::<C>(node, request.clone(), &mut is_in_doubt);
+                let post = self.post_to::<C>(node, request.clone(), name, &mut is_in_doubt);
                 failure = match self.answer_times.time(node, || self.runtime.block_on(post)) {
                     Ok(reply) => return Ok(reply),
                     Err(error) => error,
@@ -284,15 +297,24 @@ impl Cluster {
 
     /// One try at one node.
     pub async fn ask<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
-        self.post_to::<C>(node, encode(call)?, &mut false).await
+        self.post_to::<C>(node, encode(call)?, None, &mut false).await
     }
 
     /// Sets `is_in_doubt` if there is an answer other than a node's refusal.
-    async fn post_to<C: Call>(&self, node: NodeId, body: Bytes, is_in_doubt: &mut bool) -> Result<C::Reply> {
+    async fn post_to<C: Call>(
+        &self,
+        node: NodeId,
+        body: Bytes,
+        name: Option<&str>,
+        is_in_doubt: &mut bool,
+    ) -> Result<C::Reply> {
         let base = self.url_of(node)?;
         let mut request = self.requests.call::<C>(&base, body).header(ADDRESSEE_HEADER, self.addressee(node));
         if let Some(&commit) = self.sent_after.get() {
             request = request.header(SENT_AFTER_HEADER, commit);
+        }
+        if let Some(name) = name {
+            request = request.header(CALL_NAME_HEADER, name);
         }
         let exchange = async {
             let reply = Reply::to(&base, request).await?;

@@ -34,9 +34,15 @@ pub(crate) struct Effect {
     /// Names the append, which may be sent again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub request: Option<Key>,
+    /// Names an append of which no copy is to be taken any more.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub withdrawn: Option<Key>,
     /// The client's idempotency key.
     #[serde(default, skip_serializing_if = "is_default")]
     pub key: Option<IdempotencyKey>,
+    /// An idempotency key whose sendings so far are not to be taken.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub refused_key: Option<Key>,
     /// Ids that were given to new terms.
     #[serde(default, skip_serializing_if = "is_default")]
     pub new_ids: Vec<Id>,

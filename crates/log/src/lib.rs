@@ -37,7 +37,7 @@ mod storage;
 mod voter;
 
 pub use client::standing::{Standing, StoreProgress};
-pub use client::{Guess, Log, LogStatus, learn_from_entries, saved_history, saved_layout};
+pub use client::{CallName, Guess, Log, LogStatus, learn_from_entries, saved_history, saved_layout};
 pub use config::{LogConfig, VOTER_FREE_BYTES_MIN};
 pub use feed::Feed;
 pub use last_write::LastWrite;

@@ -91,6 +91,11 @@ pub enum Record {
     },
     /// Revokes these tokens for good, whether or not the cluster has them.
     Revoke(Revoked),
+    /// Uses up the name under which it is sent, so that no record of that name is taken later. The outcome is
+    /// [`Outcome::Withdrawn`], or [`Outcome::Repeated`] if one has been.
+    Withdraw,
+    /// Unless the key is used, no write with it is taken that looked it up before this commit. It is answered with [`Outcome::Key`].
+    WithdrawSendings(IdempotencyKey),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -149,6 +154,9 @@ pub enum TimelineChange {
 }
 
 impl Record {
+    /// The first format that has [`Record::Withdraw`].
+    pub(crate) const WITHDRAW_SINCE: Format = Format::V16;
+
     /// This record with its author, if a cluster in the format `active` keeps that.
     pub fn by(self, authorship: Authorship, active: Format) -> Self {
         if active >= hexad_model::Timeline::SINCE { Self::Authored(authorship, Box::new(self)) } else { self }
@@ -196,6 +204,7 @@ impl Record {
         match self {
             Self::Purge(_) | Self::FoundSince(..) => Purge::SINCE,
             Self::Revert(..) | Self::ListGraphs { .. } => Format::V15,
+            Self::Withdraw | Self::WithdrawSendings(_) => Self::WITHDRAW_SINCE,
             Self::SetPrefix { .. } => Format::V14,
             Self::Revoke(_) => Revoked::SINCE,
             Self::Timeline(_) | Self::ReadNotes | Self::Authored(..) => hexad_model::Timeline::SINCE,
@@ -248,9 +257,26 @@ impl Record {
     pub(crate) fn key(&self) -> Option<IdempotencyKey> {
         match self {
             Self::Write(write) | Self::BoundedWrite(write, _) | Self::LargeWrite(write, _) => write.key,
-            Self::LookUpKey { key, .. } => Some(*key),
+            Self::LookUpKey { key, .. } | Self::WithdrawSendings(key) => Some(*key),
             Self::Authored(_, record) | Self::Revert(.., record) | Self::FoundSince(_, record) => {
                 record.key()
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether it changes nothing, whenever it arrives.
+    pub(crate) fn is_question(&self) -> bool {
+        matches!(self, Self::LookUpKey { .. } | Self::ReadNotes | Self::Load(LoadRecord::Describe(..)))
+    }
+
+    /// The token, prefix or tag that it changes, if it is an administrator's order. Those name no version of it.
+    pub(crate) fn ordered_name(&self) -> Option<&str> {
+        match self {
+            Self::SetToken { name, .. }
+            | Self::SetPrefix { name, .. }
+            | Self::Timeline(TimelineChange::AddTag { name, .. } | TimelineChange::DeleteTag { name }) => {
+                Some(name)
             }
             _ => None,
         }
@@ -305,7 +331,7 @@ impl Record {
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
                 Self::ListGraphs { graphs, .. } => size_of_val(&**graphs),
                 Self::Purge(_) => 0,
-                Self::Timeline(_) | Self::ReadNotes => 0,
+                Self::Timeline(_) | Self::ReadNotes | Self::Withdraw | Self::WithdrawSendings(_) => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,
@@ -405,6 +431,14 @@ pub enum KeyState {
     Unused { through: Commit },
     /// The request with this fingerprint made this commit.
     Used { commit: Commit, fingerprint: u64 },
+    /// It is unused up to this commit, which has [withdrawn](Record::WithdrawSendings) all earlier sendings.
+    Refused { commit: Commit },
+}
+
+impl KeyState {
+    /// What a sending is told that may be older than such a commit.
+    pub const WITHDRAWN: &str = "this request may have been sent before another with its Idempotency-Key was refused, so it \
+                                 was not applied; if it is still wanted, send it again";
 }
 
 /// What a write was computed from. It commits only if nothing that matches has changed since `snapshot`.
@@ -569,6 +603,8 @@ pub enum Outcome {
     Erased {
         at: Commit,
     },
+    /// The name has been [withdrawn](Record::Withdraw), and nothing is taken under it any more.
+    Withdrawn,
 }
 
 /// A snapshot that holds every write acknowledged before it was asked for, and the layout that goes with it.

@@ -31,6 +31,8 @@ use tokio::time::Instant;
 const NOTES_KEPT: usize = 30;
 /// A longer gap between two notes is a pause.
 const GAP_MAX: Duration = Duration::from_secs(5);
+/// While no gap between two notes is longer, a request is read as good as when it is sent.
+const STEADY_GAP_MAX: Duration = Duration::from_millis(500);
 /// Half of the window that Linux offers a new connection, so a socket that holds no more does not hold its sender back.
 const SHORT_BACKLOG_BYTES_MAX: u64 = 32 << 10;
 
@@ -46,6 +48,8 @@ struct Notes {
     commits: VecDeque<Commit>,
     /// When the last was made, until the node has been ready or paused.
     noted_at: Option<Instant>,
+    /// When the last was made, and how many have been made since a longer gap than [`STEADY_GAP_MAX`].
+    steady: (Instant, usize),
 }
 
 impl Notes {
@@ -60,6 +64,7 @@ impl KnownCommits {
         Self(Mutex::new(Notes {
             commits: [0; NOTES_KEPT].into(),
             noted_at: is_backlog_new.then(Instant::now),
+            steady: (Instant::now(), if is_backlog_new { NOTES_KEPT } else { 0 }),
         }))
     }
 
@@ -76,8 +81,17 @@ impl KnownCommits {
             notes.commits = [commit; NOTES_KEPT].into();
         }
         notes.noted_at = (is_starting && !is_ready).then(Instant::now);
+        let (last, count) = notes.steady;
+        notes.steady = (Instant::now(), if last.elapsed() < STEADY_GAP_MAX { count + 1 } else { 0 });
         notes.commits.pop_front();
         notes.commits.push_back(commit);
+    }
+
+    /// Whether a request with this date has waited neither in a paused node nor behind another.
+    pub fn is_prompt(&self, SentAfter(commit): SentAfter) -> bool {
+        let notes = self.0.lock();
+        let (last, count) = notes.steady;
+        commit >= notes.commits[0] && count >= NOTES_KEPT && last.elapsed() < STEADY_GAP_MAX
     }
 
     /// For bytes that have just arrived, when the `newest` commit is known.

@@ -7,6 +7,9 @@
 //!
 //! The log is asked for a key as soon as its request arrives, so that a repeat gets the first answer whatever has changed
 //! since, and however long its body takes to come.
+//!
+//! A refusal leaves the key free, but it must hold for an earlier sending too, which may still be in a node that is cut off.
+//! So the log first withdraws all sendings so far. Only one whose node knew of that when it arrived is taken afterwards.
 
 use std::io::Read;
 
@@ -46,6 +49,7 @@ struct LookUp {
     /// A cryptographic hash of the token and the key, so that nobody can aim at another token's key.
     name: String,
     log: hexad_log::Log,
+    deadline: Instant,
     state: Task<Result<KeyState, Error>>,
 }
 
@@ -54,6 +58,8 @@ impl ClientKey {
     pub fn look_up(server: &Server, head: &Parts, deadline: Instant) -> Self {
         let start = |name: String| {
             let SentAfter(commit) = *head.extensions.get().expect("the listener dates every request");
+            let is_prompt = server.known_commits.is_prompt(SentAfter(commit));
+            let arrived_after = if is_prompt { server.node.log().known_commit() } else { commit };
             let (node, asked) = (server.node.clone(), name.clone());
             let is_new = head.headers.get(NEW_KEY_HEADER).is_some_and(|value| value == "true");
             let state = async move {
@@ -63,9 +69,19 @@ impl ClientKey {
                     false => log.look_up_key(&asked, commit, deadline).await,
                 };
                 node.write_steps.note("key", began);
-                state
+                match state? {
+                    KeyState::Refused { commit } if commit > arrived_after => {
+                        Err(Error::Unavailable(KeyState::WITHDRAWN.into()))
+                    }
+                    state => Ok(state),
+                }
             };
-            LookUp { name, log: server.node.log().clone(), state: server.node.env().tasks.spawn(state) }
+            LookUp {
+                name,
+                deadline,
+                log: server.node.log().clone(),
+                state: server.node.env().tasks.spawn(state),
+            }
         };
         Self(key_name(head).map(|name| name.map(start)))
     }
@@ -104,11 +120,17 @@ impl ClientKey {
                 | StatusCode::UNPROCESSABLE_ENTITY
                 | StatusCode::TOO_MANY_REQUESTS
         );
-        let (true, Ok(Some(LookUp { state, log, .. }))) = (could_be_read_before, self.0) else {
+        let (true, Ok(Some(LookUp { name, state, log, deadline }))) = (could_be_read_before, self.0) else {
             return problem;
         };
-        match state.await {
-            Ok(KeyState::Unused { .. }) => problem,
+        let state = match state.await {
+            Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) if !asks_for_repeat(&problem) => {
+                settle(&log, &name, &problem, deadline).await
+            }
+            other => other,
+        };
+        match state {
+            Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) => problem,
             Ok(KeyState::Used { commit, .. }) => Error::Timeout(format!(
                 "a request with this Idempotency-Key made commit {}, and this one could not be read to compare \
                  the two: {}",
@@ -119,6 +141,23 @@ impl ClientKey {
             Err(error) => error.into(),
         }
     }
+}
+
+/// What has become of the key with this `name`, whose request is about to get the `refusal`.
+async fn settle(
+    log: &hexad_log::Log,
+    name: &str,
+    refusal: &Problem,
+    deadline: Instant,
+) -> Result<KeyState, Error> {
+    match asks_for_repeat(refusal) {
+        true => log.look_up_new_key(name, log.known_commit(), deadline).await,
+        false => log.withdraw_sendings(name, deadline).await,
+    }
+}
+
+fn asks_for_repeat(refusal: &Problem) -> bool {
+    matches!(refusal.status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
 }
 
 async fn hash_on(
@@ -165,7 +204,9 @@ impl RequestKey {
         let key =
             IdempotencyKey::new(&self.name, self.fingerprint | if is_graph_absent { ABSENT_BIT } else { 0 });
         match self.state {
-            KeyState::Unused { through } => key.unused_through(through),
+            KeyState::Unused { through } | KeyState::Refused { commit: through } => {
+                key.unused_through(through)
+            }
             KeyState::Used { .. } => key,
         }
     }
@@ -173,7 +214,7 @@ impl RequestKey {
     /// What an earlier sending did, if `state` shows one. It is an error if another request has used the key.
     fn earlier(&self, server: &Server, state: KeyState) -> Result<Option<Written>, Error> {
         match state {
-            KeyState::Unused { .. } => Ok(None),
+            KeyState::Unused { .. } | KeyState::Refused { .. } => Ok(None),
             KeyState::Used { commit, fingerprint } if fingerprint & !ABSENT_BIT == self.fingerprint => {
                 Ok(Some(Written { commit, was_graph_absent: fingerprint & ABSENT_BIT != 0, counts: None }))
             }
@@ -208,11 +249,9 @@ async fn unless_committed(
     }
     match write.await {
         // Another sending may have committed meanwhile, and may even be why this one fails.
-        Err(problem) if problem.status.is_client_error() => {
-            let log = server.node.log();
-            key.earlier(server, log.look_up_new_key(&key.name, log.known_commit(), deadline).await?)?
-                .ok_or(problem)
-        }
+        Err(problem) if problem.status.is_client_error() => key
+            .earlier(server, settle(server.node.log(), &key.name, &problem, deadline).await?)?
+            .ok_or(problem),
         outcome => outcome,
     }
 }

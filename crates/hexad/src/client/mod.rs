@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use bulk::Bulk;
+use hexad_model::REFUSED_HEADER;
 use hexad_runtime::Names;
 use hexad_server::ORDER_STUCK;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
@@ -58,6 +59,16 @@ pub fn parse_endpoint(url: &str) -> Result<String> {
     // Paths are appended to it, and would become a part of the last parameter.
     ensure!(!url.contains(['?', '#']), "it cannot have parameters; name graphs with FROM or USING");
     Ok(url.into())
+}
+
+/// Among the causes of an error, it makes the command exit with 3.
+#[derive(Debug)]
+pub struct InDoubt;
+
+impl std::fmt::Display for InDoubt {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("the outcome is unknown")
+    }
 }
 
 /// Keeps the answers of the name server, so that a slow one does not make nodes look silent.
@@ -137,11 +148,20 @@ impl Endpoint {
         }
     }
 
-    /// A refusal is an error.
+    /// A refusal is an error. So is an order that may have been carried out, and that error is [`InDoubt`].
     pub async fn call(&self, method: Method, path: &str) -> Result<Response> {
         self.check_scheme().await?;
+        let mut is_in_doubt = !method.is_safe();
         let request = self.request(method, path, Some(CALL_TIMEOUT))?;
-        self.attend(async { checked(request.send().await?, "").await }).await
+        let exchange = async {
+            let response =
+                request.send().await.inspect_err(|it| is_in_doubt &= !it.is_connect() && !it.is_builder())?;
+            is_in_doubt &=
+                response.status().is_server_error() && !response.headers().contains_key(REFUSED_HEADER);
+            checked(response, "").await
+        };
+        let outcome = self.attend(exchange).await;
+        if is_in_doubt { outcome.context(InDoubt) } else { outcome }
     }
 
     /// Gives an order again and again, for as long as the cluster answers that it is under way. It shows what the

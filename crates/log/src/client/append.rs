@@ -1,7 +1,14 @@
-//! Getting a record to the leader, whoever that is, at most once.
+//! Getting a record to the leader, whoever that is, at most once, and never after its answer.
 //!
-//! A request has a random name, which the log remembers, so it can be sent until it is answered. Once a copy
-//! has gone astray, no later failure shows that nothing changed: from then on the only error is a timeout.
+//! A request has a random name, which the log remembers if it takes the record. A copy that gets no answer is *astray*:
+//! it may arrive at any time, and what the leader refuses now it may take then. So the record is sent again only
+//! where that copy can no longer be taken:
+//!
+//! - to the leader of a later term, since a copy is good for one term only, and a leader decides nothing until all that
+//!   earlier terms will ever commit is in its state;
+//! - or under a new name, once a [`Record::Withdraw`] of the old one has committed.
+//!
+//! While a copy may have been committed, the only error is a timeout.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,7 +19,8 @@ use hexad_runtime::RpcError::{Failed, NotSent};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Shared, detour};
-use crate::record::{IdempotencyKey, KeyState, Outcome, Record};
+use crate::record::{KeyState, Outcome, Record};
+use crate::sequencer::is_idempotent;
 use crate::state::Key;
 use crate::voter::messages::{Append, AppendReply};
 
@@ -24,14 +32,27 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 /// outcome unknown, and the reason unsaid.
 const LAST_TRY_MARGIN: Duration = Duration::from_millis(500);
 
-pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -> Result<Outcome> {
+/// What all tries of one call have in common, through whichever node they come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CallName {
+    pub random: u128,
+    /// A commit that was made before the first try.
+    pub sent_after: Commit,
+}
+
+pub(super) async fn append(
+    shared: &Shared,
+    record: Record,
+    call: Option<CallName>,
+    deadline: Instant,
+) -> Result<Outcome> {
     // The leader checks this too, but by then it holds the record.
     shared.limits.check_commit(
         &shared.layouts.current().placement,
         record.size_bytes(),
         "use `hexad load`",
     )?;
-    let mut delivery = Delivery { shared, deadline, is_astray: false, is_in_flight: false };
+    let mut delivery = Delivery { shared, call, deadline, is_astray: false, is_in_flight: false };
     let result = timeout_at(deadline, delivery.run(Arc::new(record))).await;
     match result {
         Ok(Ok(Outcome::KeyTooOld)) => Err(Error::Timeout(
@@ -45,14 +66,10 @@ pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -
     }
 }
 
-pub(super) async fn look_up_key(
-    shared: &Shared,
-    key: IdempotencyKey,
-    sent_after: Commit,
-    deadline: Instant,
-) -> Result<KeyState> {
+/// For a `record` that is answered with [`Outcome::Key`].
+pub(super) async fn ask_for_key(shared: &Shared, record: Record, deadline: Instant) -> Result<KeyState> {
     loop {
-        match append(shared, Record::LookUpKey { key, sent_after }, deadline).await {
+        match append(shared, record.clone(), None, deadline).await {
             Ok(Outcome::Key(state)) => return Ok(state),
             Ok(other) => return Err(Error::Internal(format!("the log answered a look-up with {other:?}"))),
             // Writers are slowed, not dropped.
@@ -68,6 +85,8 @@ fn unknown() -> Error {
 
 struct Delivery<'a> {
     shared: &'a Shared,
+    /// Other nodes may be sending under this name, so it cannot be changed. The caller withdraws it after a refusal.
+    call: Option<CallName>,
     deadline: Instant,
     /// Whether a copy may have been committed without our knowing.
     is_astray: bool,
@@ -77,16 +96,25 @@ struct Delivery<'a> {
 impl Delivery<'_> {
     async fn run(&mut self, record: Arc<Record>) -> Result<Outcome> {
         let shared = self.shared;
-        let (request, started) = (Key::new(shared.env.random.u128()), Instant::now());
-        let mut sent_after = 0;
+        let new_name = || (Key::new(shared.env.random.u128()), *shared.known_commit.borrow());
+        let (mut request, mut sent_after) =
+            self.call.map_or_else(new_name, |it| (Key::new(it.random), it.sent_after));
+        let (owns_name, started) = (self.call.is_none(), Instant::now());
+        // The log does not remember that it took such a record, and answers each copy in full.
+        let is_idempotent = is_idempotent(record.unwrapped().0);
+        // The last term whose leader may yet take a copy that is astray.
+        let mut open_term = None;
         loop {
-            if !self.is_astray {
-                sent_after = *shared.known_commit.borrow();
+            if !self.is_astray && owns_name {
+                sent_after = sent_after.max(*shared.known_commit.borrow());
             }
             let (tried, through, mut refusal) = (shared.leader(), shared.detour(), None);
             if let Some((leader, term)) = tried {
                 self.is_in_flight = true;
-                let append = Append { term, request, sent_after, record: record.clone() };
+                let has_rival = owns_name && open_term >= Some(term) && !record.is_question();
+                let withdraws = has_rival && shared.layouts.current().format >= Record::WITHDRAW_SINCE;
+                let sent = if withdraws { Arc::new(Record::Withdraw) } else { record.clone() };
+                let append = Append { term, request, sent_after, record: sent };
                 let reply = tokio::select! {
                     biased;
                     reply = detour::send(shared, through, leader, append) => reply,
@@ -98,9 +126,39 @@ impl Delivery<'_> {
                     Ok(AppendReply::Done(outcome, news)) => {
                         shared.hear_from(leader, news);
                         shared.layout_of_appends.fetch_max(news.layout_version, Ordering::Relaxed);
-                        return Ok(outcome);
+                        match outcome {
+                            Outcome::Withdrawn if owns_name => {
+                                (request, sent_after) = new_name();
+                                self.is_astray &= is_idempotent;
+                            }
+                            // The copy came first. Only the answer to the record itself waits for two zones.
+                            Outcome::Repeated { .. } if withdraws => {}
+                            // In a format without withdrawals, nothing keeps the other copy out.
+                            Outcome::Conflict
+                            | Outcome::Refused(_)
+                            | Outcome::StaleLookup { .. }
+                            | Outcome::Erased { .. }
+                                if has_rival =>
+                            {
+                                return Err(unknown());
+                            }
+                            outcome => return Ok(outcome),
+                        }
+                        open_term = None;
+                        continue;
                     }
-                    Ok(AppendReply::Forgotten) if self.is_astray => return Err(unknown()),
+                    // The copy that is astray is as old, and would get the same answer.
+                    Ok(AppendReply::Forgotten) if self.is_astray && is_idempotent => {
+                        ((request, sent_after), open_term) = (new_name(), None)
+                    }
+                    Ok(AppendReply::Forgotten) if self.is_astray || !owns_name => return Err(unknown()),
+                    Ok(AppendReply::Overtaken { unused_through }) => {
+                        // After a pause, it would be overtaken again.
+                        if unused_through > sent_after {
+                            sent_after = unused_through;
+                            continue;
+                        }
+                    }
                     Ok(AppendReply::Forgotten | AppendReply::NotTaken) => {}
                     Ok(AppendReply::Held(reason)) => {
                         if !self.is_astray && Instant::now() + LAST_TRY_MARGIN >= self.deadline {
@@ -116,7 +174,7 @@ impl Delivery<'_> {
                         refusal = Some(error)
                     }
                     Ok(AppendReply::Unknown) | Err(Failed(Error::Unreachable { .. })) => {
-                        self.is_astray = true
+                        (self.is_astray, open_term) = (true, open_term.max(Some(term)))
                     }
                     Err(_) if self.is_astray => return Err(unknown()),
                     Err(Failed(error)) => return Err(error),

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use self::append::CallName;
 use self::contact::Contact;
 pub use self::guess::Guess;
 use self::guess::Guesses;
@@ -197,16 +198,44 @@ impl Log {
     }
 
     /// Commits `record` at most once. After [`Error::Timeout`] the outcome is unknown; after any other error,
-    /// nothing has changed.
+    /// nothing has changed. Unless the outcome is unknown, no copy of the record takes effect later.
     pub async fn append(&self, record: Record, deadline: Instant) -> Result<Outcome> {
-        append::append(&self.0, record, deadline).await
+        append::append(&self.0, record, None, deadline).await
+    }
+
+    /// Commits `record` unless another try of the `call` has. A refusal is final only after [`Log::withdraw`].
+    pub async fn append_as(&self, call: CallName, record: Record, deadline: Instant) -> Result<Outcome> {
+        append::append(&self.0, record, Some(call), deadline).await
+    }
+
+    /// Keeps all tries of the `call` from committing, and says whether one has already. Before format 16 it does nothing.
+    pub async fn withdraw(&self, call: CallName, deadline: Instant) -> Result<bool> {
+        Ok(self.has_withdrawals()
+            && matches!(self.append_as(call, Record::Withdraw, deadline).await?, Outcome::Repeated { .. }))
+    }
+
+    /// As [`Log::look_up_new_key`], before a request is refused: no sending of it that is under way commits afterwards.
+    pub async fn withdraw_sendings(&self, name: &str, deadline: Instant) -> Result<KeyState> {
+        if !self.has_withdrawals() {
+            return self.look_up_new_key(name, self.known_commit(), deadline).await;
+        }
+        append::ask_for_key(&self.0, Record::WithdrawSendings(IdempotencyKey::new(name, 0)), deadline).await
+    }
+
+    fn has_withdrawals(&self) -> bool {
+        self.layout().format >= Record::WITHDRAW_SINCE
     }
 
     /// What the log knows of the idempotency key with this name. `sent_after` is a commit that was made before the key's
     /// request was sent. It fails with [`Error::Timeout`] if keys that the request may repeat have expired since,
     /// and with [`Error::Unavailable`] if a recovery has lost such keys.
     pub async fn look_up_key(&self, name: &str, sent_after: Commit, deadline: Instant) -> Result<KeyState> {
-        append::look_up_key(&self.0, IdempotencyKey::new(name, 0), sent_after, deadline).await
+        append::ask_for_key(
+            &self.0,
+            Record::LookUpKey { key: IdempotencyKey::new(name, 0), sent_after },
+            deadline,
+        )
+        .await
     }
 
     /// As [`Log::look_up_key`], for a key that was first sent after the last recovery, which so cannot have lost it.
@@ -217,7 +246,7 @@ impl Log {
         deadline: Instant,
     ) -> Result<KeyState> {
         let key = IdempotencyKey::new(name, 0).unused_through(sent_after);
-        append::look_up_key(&self.0, key, sent_after, deadline).await
+        append::ask_for_key(&self.0, Record::LookUpKey { key, sent_after }, deadline).await
     }
 
     /// Completes when the voter has found its log gone from its folder. If the node [has replicas](LogConfig::has_replicas),

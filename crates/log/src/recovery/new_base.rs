@@ -73,6 +73,8 @@ impl NewBase {
             zones: _,
             // No append or load outlives its epoch.
             request: _,
+            withdrawn: _,
+            refused_key: _,
             load: _,
             inserts_quads: _,
             // With only some of the entries, it would not be the last write.

@@ -35,12 +35,17 @@ use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::loads::LoadRecord;
 use crate::record::{KeyState, Outcome, Record, ShardEvent, Write};
-use crate::state::{Key, KeyUse, State, ZoneChange};
+use crate::state::{Key, KeyUse, State, WITHDRAWN, ZoneChange};
+
+/// Names that share a slot only cost each other a round trip.
+const ORDER_SLOTS: usize = 1024;
 
 pub(crate) struct Sequencer {
     state: State,
     /// The last commit that is in `state`.
     last: Commit,
+    /// The last commit of this term that an order made, by [`order_slot`].
+    last_orders: Vec<Commit>,
     terms: RecentTerms,
     window: Window,
     growth: Growth,
@@ -97,6 +102,7 @@ impl Sequencer {
         let mut sequencer = Self {
             state,
             last,
+            last_orders: vec![0; ORDER_SLOTS],
             terms: RecentTerms::new(unknown_through, limits.terms_bytes),
             window: Window::new(unknown_through, limits.window_bytes),
             heartbeats: Heartbeats::new(last),
@@ -130,8 +136,10 @@ impl Sequencer {
         record: &Record,
         filed: Option<Filed>,
     ) -> Option<(Commit, Outcome)> {
-        if let Some(KeyUse { commit, .. }) = self.state.requests.get(request) {
-            return Some((commit, Outcome::Repeated { commit }));
+        if let Some(KeyUse { commit, fingerprint }) = self.state.requests.get(request) {
+            let outcome =
+                if fingerprint == WITHDRAWN { Outcome::Withdrawn } else { Outcome::Repeated { commit } };
+            return Some((commit, outcome));
         }
         // Every upload of a confined load asks this. What a deposed leader says of an open load is at worst incomplete.
         if let &Record::Load(LoadRecord::Describe(load, shard)) = record {
@@ -148,13 +156,19 @@ impl Sequencer {
             Some(Filed::At(first_use)) => first_use,
             _ => self.state.keys.recent.get(key.name)?,
         };
-        if matches!(record, Record::LookUpKey { .. }) {
+        if matches!(record, Record::LookUpKey { .. } | Record::WithdrawSendings(_)) {
             Some((commit, Outcome::Key(KeyState::Used { commit, fingerprint })))
         } else if fingerprint == key.fingerprint {
             Some((commit, Outcome::Repeated { commit }))
         } else {
             Some((commit, Outcome::KeyReused { commit }))
         }
+    }
+
+    /// Whether a record that was sent after this commit could undo an order that was given after its sender had given up.
+    pub fn is_overtaken(&self, record: &Record, sent_after: Commit) -> bool {
+        order_slot(record).is_some_and(|slot| sent_after < self.last_orders[slot])
+            && self.state.layout.format >= Record::WITHDRAW_SINCE
     }
 
     /// Whether some keys were not yet in the files when those were searched, and are no longer here.
@@ -223,11 +237,24 @@ impl Sequencer {
                     )));
                 }
                 // No further than `sent_after`, since the latest proposals may never be committed.
-                Err(Outcome::Key(KeyState::Unused { through: self.last.min(*sent_after) }))
+                let unused = KeyState::Unused { through: self.last.min(*sent_after) };
+                let refusal = self.state.refused_keys.get(key.name);
+                Err(Outcome::Key(refusal.map_or(unused, |it| KeyState::Refused { commit: it.commit })))
             }
             Record::LookUpKey { .. } => Err(Outcome::KeyTooOld),
             Record::Load(record) => self.load(record, &mut draft),
+            Record::WithdrawSendings(key) => {
+                (draft.effect.key, draft.effect.refused_key) = (None, Some(key.name));
+                Ok(Outcome::Key(KeyState::Refused { commit: draft.commit }))
+            }
+            Record::Withdraw => {
+                draft.effect.withdrawn = draft.effect.request.take();
+                Ok(Outcome::Withdrawn)
+            }
         };
+        if let (Ok(_), Some(slot)) = (&verdict, order_slot(record)) {
+            self.last_orders[slot] = draft.commit;
+        }
         Ok(match verdict {
             Ok(outcome) => Decision::Propose(self.finish(draft), outcome),
             Err(outcome) => Decision::Answer(outcome),
@@ -238,6 +265,12 @@ impl Sequencer {
         let unused_through = write.key.and_then(|key| key.unused_through);
         if unused_through.is_some_and(|commit| commit < self.state.keys.expired_through()) {
             return Ok(Some(Outcome::KeyTooOld));
+        }
+        if let Some((key, through)) = write.key.zip(unused_through) {
+            let refused = &self.state.refused_keys;
+            if through < refused.get(key.name).map_or(refused.forgotten_through(), |it| it.commit) {
+                return Ok(Some(Outcome::Refused(KeyState::WITHDRAWN.into())));
+            }
         }
         if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.limits.filed_keys {
             let reason = "the commit log holds as many idempotency keys as its memory allows";
@@ -283,6 +316,10 @@ impl Draft {
     }
 }
 
+fn order_slot(record: &Record) -> Option<usize> {
+    record.ordered_name().map(|name| Key::of_bytes(name.as_bytes()).short_hash() as usize % ORDER_SLOTS)
+}
+
 /// Whether committing the record twice does no harm. Its sender then needs the whole outcome each time.
 pub(crate) fn is_idempotent(record: &Record) -> bool {
     match record {
@@ -295,6 +332,7 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
         Record::Load(_)
         | Record::LargeWrite(..)
         | Record::LookUpKey { .. }
+        | Record::WithdrawSendings(_)
         | Record::ReadNotes
         | Record::ListGraphs { .. } => true,
         _ => false,

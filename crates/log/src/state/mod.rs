@@ -34,6 +34,11 @@ pub(crate) const FOUNDING_TERM: u64 = 1;
 
 /// So 16,384 appends are remembered, or those of four minutes. The outcome of one sent again later is unknown.
 const REQUEST_GENERATIONS: usize = 4;
+/// So 49,152 refused keys are remembered, or those of twelve minutes. A write that has taken longer must be sent again.
+const REFUSAL_GENERATIONS: usize = 12;
+/// The [`KeyUse::fingerprint`] of an append's name if it was taken, and if it was withdrawn.
+const TAKEN: u64 = 0;
+pub(crate) const WITHDRAWN: u64 = 1;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -45,6 +50,9 @@ pub(crate) struct State {
     pub keys: IdempotencyKeys,
     /// The names of the latest appends.
     pub requests: RecentKeys,
+    /// The idempotency keys whose sendings were lately withdrawn, each with the last commit that did so.
+    #[serde(default, skip_serializing_if = "RecentKeys::is_unused")]
+    pub refused_keys: RecentKeys,
     pub time_ms: u64,
     /// A node that is owed a vote.
     pub heir: Option<NodeId>,
@@ -67,6 +75,7 @@ impl State {
             loads: Loads::default(),
             keys: IdempotencyKeys::default(),
             requests: RecentKeys::default(),
+            refused_keys: RecentKeys::default(),
             time_ms: 0,
             heir: None,
             trimmable: 0,
@@ -122,9 +131,14 @@ impl State {
         self.trimmable = effect.trimmable.unwrap_or(self.trimmable);
 
         self.time_ms = self.time_ms.max(effect.time_ms);
-        if let Some(request) = effect.request {
-            self.requests.insert(request, KeyUse { commit, fingerprint: 0 }, self.time_ms);
+        for (name, fingerprint) in [(effect.request, TAKEN), (effect.withdrawn, WITHDRAWN)] {
+            let Some(name) = name else { continue };
+            self.requests.insert(name, KeyUse { commit, fingerprint }, self.time_ms);
             self.requests.keep(REQUEST_GENERATIONS, 0);
+        }
+        if let Some(key) = effect.refused_key {
+            self.refused_keys.insert(key, KeyUse { commit, fingerprint: WITHDRAWN }, self.time_ms);
+            self.refused_keys.keep(REFUSAL_GENERATIONS, 0);
         }
         self.keys.apply(effect.key, commit, self.time_ms)
     }

@@ -43,7 +43,7 @@ impl Key {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeyUse {
     pub commit: Commit,
-    /// The hash of the request that made the commit. The random name of an append needs none, and has 0.
+    /// The hash of the request that made the commit. For the name of an append, it says whether that was withdrawn.
     pub fingerprint: u64,
 }
 
@@ -75,8 +75,16 @@ impl Generation {
 }
 
 impl RecentKeys {
+    pub fn is_unused(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// What was last inserted for `key`.
     pub fn get(&self, key: Key) -> Option<KeyUse> {
-        self.open.get(&key).copied().or_else(|| self.sealed.iter().find_map(|generation| generation.get(key)))
+        self.open
+            .get(&key)
+            .copied()
+            .or_else(|| self.sealed.iter().rev().find_map(|generation| generation.get(key)))
     }
 
     /// Gives the generation before `key`, if it is the first of a new one.

@@ -16,8 +16,8 @@ use super::messages::{Append, AppendReply, DiskHealth};
 use super::room::{RoomLedger, RoomVerdict};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
-use crate::record::{Outcome, Record};
-use crate::sequencer::{Decision, Filed, Proposal, Provenance, RECALLED_BYTES_MAX, Sequencer, is_idempotent};
+use crate::record::{KeyState, Outcome, Record};
+use crate::sequencer::{Decision, Filed, Proposal, Provenance, RECALLED_BYTES_MAX, Sequencer};
 use crate::state::{majority, voters_of};
 use crate::storage::raft_id;
 
@@ -241,8 +241,11 @@ impl Voter {
         if filed.is_some_and(|filed| sequencer.is_out_of_date(filed)) {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
-        if *sent_after < sequencer.state().requests.forgotten_through() && !is_idempotent(record) {
+        if *sent_after < sequencer.state().requests.forgotten_through() && !record.is_question() {
             return Ok(Answer::Now(AppendReply::Forgotten));
+        }
+        if sequencer.is_overtaken(record, *sent_after) {
+            return Ok(Answer::Now(AppendReply::Overtaken { unused_through: self.applied }));
         }
         let erased_at = sequencer.state().layout.purge.erased_at;
         if found_since < erased_at && matches!(record, Record::Write(_) | Record::BoundedWrite(..)) {
@@ -276,6 +279,9 @@ impl Voter {
         let provenance = Provenance::of(authored, self.shared.env.clock.now());
         Ok(
             match leader.sequencer.decide_if_it_fits(*request, record, provenance, leader.time_ms(), room)? {
+                Decision::Answer(outcome @ Outcome::Key(KeyState::Refused { commit })) => {
+                    Answer::After(commit, outcome)
+                }
                 Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
                 Decision::Propose(proposal, outcome) => {
                     let commit = proposal.commit;

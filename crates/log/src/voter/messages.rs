@@ -191,6 +191,10 @@ pub(crate) enum AppendReply {
     Forgotten,
     /// The leader was deposed while the record was on its way.
     Unknown,
+    /// This copy changed nothing, since another order has come after it. If it is still wanted, send it again as of this commit.
+    Overtaken {
+        unused_through: Commit,
+    },
 }
 
 impl Message for Append {

@@ -473,7 +473,9 @@ impl Voter {
 
     /// Every part has its own bound, so this only keeps the node's accounts true.
     fn count_memory(&mut self) {
-        let recent = |state: &State| state.keys.recent.size_bytes() + state.requests.size_bytes();
+        let recent = |state: &State| {
+            state.keys.recent.size_bytes() + state.requests.size_bytes() + state.refused_keys.size_bytes()
+        };
         let keys = self.state.as_ref().map_or(0, recent) + self.store.key_files.size_bytes();
         let cache = self.store.evict(self.applied, self.shared.limits.cache_bytes);
         let _ = self.memory.try_resize(keys + cache + self.leader.as_ref().map_or(0, Leader::size_bytes));

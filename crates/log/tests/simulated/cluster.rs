@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use hexad_log::{Log, LogConfig, Outcome, Record, ShardEvent, Write};
 use hexad_model::{
-    BUCKETS, Commit, Error, Id, Member, NodeId, Placement, Quad, Replica, Result, Shard, ShardId, Side,
-    TermKind,
+    BUCKETS, Commit, Error, Format, Id, Member, NodeId, Placement, Quad, Replica, Result, Shard, ShardId,
+    Side, TermKind,
 };
 use hexad_runtime::Env;
 use hexad_runtime::sim::World;
@@ -124,6 +124,14 @@ impl Cluster {
         match self.append(node, record).await {
             Ok(Outcome::Committed { commit, .. } | Outcome::Repeated { commit }) => commit,
             other => panic!("not committed: {other:?}"),
+        }
+    }
+
+    /// Puts the cluster in the newest format, and waits until every node knows.
+    pub async fn upgrade(&self) {
+        let commit = self.commit(0, Record::Upgrade { format: Format::NEWEST, known_by: self.ids() }).await;
+        for (_, log) in self.nodes.values() {
+            log.layout_at_least(commit).await.unwrap();
         }
     }
 

@@ -9,6 +9,7 @@ mod feeds;
 mod history;
 mod holes;
 mod keys;
+mod late_copies;
 mod machines;
 mod records;
 mod relays;

@@ -20,7 +20,7 @@ mod save;
 mod stage;
 
 pub use chunks::{MARKER, ShardBackup};
-pub use extras::{AddPrefix, AddRevoked, AddToken, GetRevoked, GetTokens};
+pub use extras::{AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetRevoked, GetTokens, Order};
 pub(crate) use jobs::BackupJobs;
 pub use jobs::JobOutcome;
 pub use place::{Place, PlaceAddress};

@@ -13,7 +13,8 @@ use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, ShardId};
 use hexad_node::backup::{
-    AddPrefix, AddRevoked, AddToken, GetRevoked, GetTokens, Renumber, SaveShard, StageBackup,
+    AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetRevoked, GetTokens, Order, Renumber, SaveShard,
+    StageBackup,
 };
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
@@ -65,9 +66,9 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(GetTokens::PATH, post(answer::<GetTokens>))
         .route(GetRevoked::PATH, post(answer::<GetRevoked>))
         .route(AddRevoked::PATH, post(answer::<AddRevoked>))
-        .route(AddPrefix::PATH, post(answer::<AddPrefix>))
+        .route(AddPrefix::PATH, post(carry_out::<AddPrefix>))
         .route(Renumber::PATH, post(answer::<Renumber>))
-        .route(AddToken::PATH, post(answer::<AddToken>))
+        .route(AddToken::PATH, post(carry_out::<AddToken>))
         .route(FILES_PATH, put(receive_file))
         .route(FORMAT_12_PATH, post(refuse_format_12))
 }
@@ -273,6 +274,23 @@ async fn answer<C: Call>(
     body: Body,
 ) -> Result<Response, Problem> {
     answer_with(&server, &connection, None, &headers, body, |call: C| call.answer(&server.node)).await
+}
+
+async fn carry_out<C: Order>(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let name = header_text(&headers, CALL_NAME_HEADER).and_then(|text| {
+        let (random, sent_after) = text.split_once(' ')?;
+        Some(hexad_log::CallName { random: random.parse().ok()?, sent_after: sent_after.parse().ok()? })
+    });
+    let carry_out = async |order: C| match name {
+        Some(name) => order.carry_out(&server.node, name).await,
+        None => order.answer(&server.node).await,
+    };
+    answer_with(&server, &connection, None, &headers, body, carry_out).await
 }
 
 async fn answer_terms(

@@ -48,7 +48,7 @@ impl Extras {
         };
         for (name, iri) in self.prefixes {
             let what = if iri.is_some() { "prefix" } else { "deletion of the prefix" };
-            report(format!("{what} {name}"), cluster.ask_anyone(&AddPrefix { name, iri })?);
+            report(format!("{what} {name}"), cluster.order(&AddPrefix { name, iri })?);
         }
         if !self.revoked.is_empty() && cluster.layout().format >= Revoked::SINCE {
             cluster.ask_anyone(&AddRevoked(self.revoked.clone()))?;
@@ -59,7 +59,7 @@ impl Extras {
                 eprintln!("warning: the token {name} was left out, since it has been revoked.");
                 continue;
             }
-            report(format!("token {name}"), cluster.ask_anyone(&AddToken { name, token: Named(token) })?);
+            report(format!("token {name}"), cluster.order(&AddToken { name, token: Named(token) })?);
         }
         Ok(())
     }

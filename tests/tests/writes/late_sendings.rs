@@ -1,0 +1,105 @@
+//! A sending that is held up must not take effect after a repeat of it has been answered.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+
+use hexad_tests::{Cluster, hexad, web_server};
+
+use crate::{GRAPH, TURTLE, put, raw_status, values};
+
+fn connect(url: &str) -> TcpStream {
+    TcpStream::connect(url.trim_start_matches("http://")).unwrap()
+}
+
+fn status_of(mut socket: TcpStream) -> String {
+    let mut status_line = [0; 12];
+    socket.read_exact(&mut status_line).unwrap();
+    String::from_utf8_lossy(&status_line[9..]).into()
+}
+
+#[test]
+fn a_refusal_holds_for_an_earlier_sending_of_its_key_and_not_for_a_later_one() {
+    let cluster = Cluster::start(3);
+    put(&cluster, 1, 1).send().ok();
+    let body = "<urn:s> <urn:p> 2 .";
+    let head = format!(
+        "PUT {GRAPH} HTTP/1.1\r\nHost: localhost\r\nContent-Type: {TURTLE}\r\nIf-None-Match: *\r\n\
+         Idempotency-Key: once\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut first = connect(cluster.url(2));
+    first.write_all(head.as_bytes()).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(raw_status(&cluster, &format!("{head}{body}"), false), Some(412));
+
+    cluster.request(1, "DELETE", GRAPH).send().ok();
+    first.write_all(body.as_bytes()).unwrap();
+    assert_eq!((status_of(first).as_str(), values(&cluster)), ("503", vec![]));
+
+    // A node that has just stood still cannot tell a new sending from one that waited in its socket.
+    hexad_tests::wait_until("the key is taken", || {
+        raw_status(&cluster, &format!("{head}{body}"), false) != Some(503)
+    });
+    assert_eq!(values(&cluster), ["\"2\""]);
+}
+
+/// A proxy for the node at `url`, and all that each of its connections sent.
+fn recording_proxy(url: &str) -> (String, mpsc::Receiver<Vec<u8>>) {
+    let (listener, url) = (TcpListener::bind("127.0.0.1:0").unwrap(), url.to_owned());
+    let (address, (record, records)) = (listener.local_addr().unwrap(), mpsc::channel());
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let (mut node, record) = (connect(&url), record.clone());
+            let (mut from, mut to) = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            std::thread::spawn(move || {
+                let (mut sent, mut buffer) = (Vec::new(), [0; 4096]);
+                while let Ok(len @ 1..) = client.read(&mut buffer) {
+                    sent.extend(&buffer[..len]);
+                    node.write_all(&buffer[..len]).unwrap();
+                }
+                record.send(sent)
+            });
+        }
+    });
+    (format!("http://{address}"), records)
+}
+
+#[test]
+fn a_late_call_of_a_restore_does_not_bring_a_prefix_back() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let run = |endpoint: &str, args: &[&str]| {
+        let output = hexad().args(args).args(["--endpoint", endpoint]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let (node, backup) = (cluster.url(1), folder.path().join("backup"));
+    put(&cluster, 1, 1).send().ok();
+    run(node, &["prefix", "set", "late", "urn:late:"]);
+    run(node, &["backup", "--files", backup.to_str().unwrap()]);
+    run(node, &["prefix", "delete", "late"]);
+    let (proxy, records) = recording_proxy(node);
+    run(&proxy, &["restore", "--no-data", backup.to_str().unwrap()]);
+    run(node, &["prefix", "delete", "late"]);
+
+    let start = b"POST /load/backup/add-prefix";
+    let call = records
+        .iter()
+        .find_map(|sent| Some(sent[sent.windows(start.len()).position(|it| it == start)?..].to_vec()));
+    let mut late = connect(node);
+    late.write_all(&call.unwrap()).unwrap();
+    assert_eq!(status_of(late), "200");
+    assert!(!run(node, &["prefix", "list"]).contains("urn:late:"));
+}
+
+#[test]
+fn an_order_without_an_answer_exits_with_3() {
+    let silent = web_server(drop);
+    for (args, code) in
+        [(&["tag", "delete", "a"][..], 3), (&["token", "revoke", "a"], 3), (&["tag", "list"], 1)]
+    {
+        let output = hexad().args(args).args(["--endpoint", &silent]).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+    }
+}
