@@ -57,7 +57,7 @@ fn a_source_without_statements_replaces_nothing_unless_that_is_allowed() {
     std::fs::write(folder.path().join("b.nt"), "").unwrap();
     assert!(replace(&[folder.path().to_str().unwrap()], b"", 1).contains("b.nt"));
     assert_eq!(size(&cluster), 10);
-    replace(&["--allow-empty"], b"", 0);
+    replace(&["--allow-empty", "--allow-shrink"], b"", 0);
     assert_eq!(size(&cluster), 0);
 }
 
@@ -122,7 +122,7 @@ fn under_nohup_a_stream_is_whole_only_if_it_has_outlived_the_hangup() {
     assert!(finish(hang_up_on(&cluster, &["update"], "DROP ALL ;"), b"", 1).contains("SIGHUP"));
     assert_eq!(size(&cluster), 100);
 
-    let load = hang_up_on(&cluster, &REPLACE, &triples(10));
+    let load = hang_up_on(&cluster, &[&REPLACE[..], &["--allow-shrink"]].concat(), &triples(10));
     std::thread::sleep(Duration::from_millis(2_100));
     finish(load, "# padding\n".repeat(200_000).as_bytes(), 0);
     assert_eq!(size(&cluster), 10);
@@ -495,7 +495,10 @@ fn a_release_of_under_nine_tenths_replaces_nothing_unless_that_is_allowed() {
     replace(&["--allow-shrink"], &triples(1001), 0);
     replace(&[], &triples(1), 1);
     replace(&[], &triples(1000), 0);
-    replace(&[], &triples(1), 0);
+    replace(&[], &triples(899), 1);
+    replace(&["--allow-shrink"], &triples(2), 0);
+    replace(&[], &triples(1), 1);
+    replace(&["--allow-shrink"], &triples(1), 0);
     assert_eq!(size(&cluster), 3000 + 1);
 }
 
@@ -541,11 +544,11 @@ fn a_graph_that_grows_between_its_count_and_the_commit_is_counted_again() {
     // Each path of the stump meets each path of the load that overtakes it.
     for (stump, growth) in [(10, 400), (10, 2000), (600, 400), (600, 2000)] {
         cluster.update(1, "DROP ALL").ok();
-        run(&cluster, &REPLACE, triples(900).replace("urn:p", "urn:q"), 0);
+        run(&cluster, &REPLACE, triples(stump).replace("urn:p", "urn:q"), 0);
         let grow = move |node: &str| _ = finish(start(node, &REPLACE[..2]), triples(growth).as_bytes(), 0);
         let said = finish(replace_with_a_gap(&cluster, grow), triples(stump).as_bytes(), 1);
-        assert!(said.contains(&format!("of the {} in", 900 + growth)), "{said}");
-        assert_eq!(size(&cluster), 900 + growth);
+        assert!(said.contains(&format!("of the {} in", stump + growth)), "{said}");
+        assert_eq!(size(&cluster), stump + growth);
     }
 }
 

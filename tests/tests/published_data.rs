@@ -134,7 +134,11 @@ fn a_failed_download_does_not_replace_a_graph() {
     }
     assert_eq!(subjects(&cluster).len(), 1000);
 
-    load(&cluster, &["--lenient", &write(cluster.dir(), "dirty.nt", junk(20) + &triples(0..200))], 0);
+    load(
+        &cluster,
+        &["--lenient", "--allow-shrink", &write(cluster.dir(), "dirty.nt", junk(20) + &triples(0..200))],
+        0,
+    );
     assert_eq!(subjects(&cluster).len(), 200);
     let put_nothing =
         || cluster.request(1, "PUT", "/store?graph=urn:g").body("application/ld+json", "[]").send();

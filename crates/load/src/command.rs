@@ -51,7 +51,7 @@ pub struct LoadArgs {
     // Off by default. It lets a graph shrink, and saves counting its triples. It is off because a release that was cut
     // short between two statements looks the same, and would destroy the rest. Turn it on only for a release that is
     // known to be whole. See journal/bugs/m5-stump-replaces-a-graph.md.
-    /// With --replace, accept a release with under 90% of the graph's triples. A graph of up to 1,000 needs no flag
+    /// With --replace, accept a release with under 90% of the graph's triples
     #[arg(long, requires = "replace")]
     allow_shrink: bool,
     // Off by default. It loads published data that has a few invalid statements; no gain in speed was measured. It is

@@ -6,7 +6,7 @@
 
 use hexad_log::SizeBound;
 use hexad_model::{Error, Result};
-use hexad_node::load::{CountTriples, ReadCommit, UNGUARDED_TRIPLES_MAX};
+use hexad_node::load::{CountTriples, ReadCommit};
 
 use crate::cluster::Cluster;
 use crate::settings::Settings;
@@ -31,7 +31,7 @@ pub(crate) fn check(
              to be whole"
         ))
     })?;
-    let triples_max = UNGUARDED_TRIPLES_MAX.max(release_triples * 100 / KEPT_PERCENT_MIN);
+    let triples_max = release_triples * 100 / KEPT_PERCENT_MIN;
     if triples > triples_max {
         return Err(Error::Invalid(format!(
             "the release has {release_triples} distinct triples, which is under {KEPT_PERCENT_MIN}% of the \

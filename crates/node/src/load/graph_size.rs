@@ -19,9 +19,6 @@ use crate::{
     AnswerSink, Explain, Node, QueryRequest, ReadScope, SnapshotChoice, despite_overload, writer_name,
 };
 
-/// A graph of up to this many triples may shrink freely: an edit of a few lines is a large part of it.
-pub const UNGUARDED_TRIPLES_MAX: u64 = 1000;
-
 /// The exact number of triples in a named graph, with every write that was acknowledged before the call.
 #[derive(Serialize, Deserialize)]
 pub struct CountTriples {

@@ -44,7 +44,7 @@ pub use calls::{
 };
 pub(crate) use confined::answer_peers;
 pub use formats::{FORMATS_HEADER, check_formats, known_formats, wrong_version};
-pub use graph_size::{CountTriples, UNGUARDED_TRIPLES_MAX};
+pub use graph_size::CountTriples;
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
 pub use quotas::Grant;
 pub(crate) use quotas::Quotas;
