@@ -173,3 +173,26 @@ fn a_restore_does_not_commit_after_a_write_that_inserted() {
     assert!(matches!(restore_beside(1, "DROP ALL"), LoadOutcome::Committed(_)));
     assert!(matches!(restore_beside(2, "INSERT DATA { <urn:s> <urn:p> 1 }"), LoadOutcome::Refused(_)));
 }
+
+#[test]
+fn data_that_is_named_like_a_note_is_not_passed_over() {
+    let (cluster, triple) = (Cluster::start(1), "<urn:s> <urn:p> <urn:o> .\n");
+    let xml = "<rdf:RDF xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#'><rdf:Bag/></rdf:RDF>";
+    for (name, text, status) in [
+        ("genes.txt", triple, 1),
+        ("genes.txt", &triple.repeat(200_000), 1),
+        ("genes.txt", &format!("Exported on Monday\n{triple}"), 1),
+        ("genes.log", "@prefix : <urn:> . :s :p 1 .", 1),
+        ("release7", xml, 1),
+        ("changes.txt", r#"{"@id": "urn:s", "urn:p": 1}"#, 1),
+        ("README.md", &format!("An example:\n{triple}"), 0),
+        ("counts.txt", "450 genes\n", 0),
+        ("empty.txt", "", 0),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("papers.nt"), triple).unwrap();
+        std::fs::write(folder.path().join(name), text).unwrap();
+        let said = expect(load(&cluster, &["--graph=urn:g", "--replace"]).arg(folder.path()), status);
+        assert!(said.contains(name), "{said}");
+    }
+}

@@ -7,6 +7,7 @@ mod allowance;
 pub(crate) mod chunk;
 pub(crate) mod contexts;
 mod ill_typed;
+mod notes;
 pub(crate) mod source;
 pub(crate) mod unfinished;
 

@@ -13,6 +13,7 @@ use oxrdfio::{JsonLdProfileSet, RdfFormat};
 use walkdir::{DirEntry, WalkDir};
 
 use super::allowance::Allowance;
+use super::notes::may_hold_rdf;
 use crate::export::backup::is_part_of_backup;
 use crate::settings::Settings;
 use crate::signals::Stream;
@@ -82,14 +83,18 @@ impl Folder {
     }
 }
 
-/// Whether a file of this name plainly holds no data. `release.n3` and `genes.ttl.txt` may.
-fn is_note(name: &str) -> bool {
-    let name = name.to_ascii_lowercase();
-    let stem = NOTE_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix));
-    match stem {
+/// Whether a file plainly holds no data, by its name and by its text. `release.n3` and `genes.ttl.txt` may.
+fn is_note(entry: &DirEntry) -> bool {
+    let name = entry.file_name().to_string_lossy().to_ascii_lowercase();
+    // Such a one may quote a statement as an example.
+    let is_prose = NOTE_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+    let has_name_of_note = match NOTE_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix)) {
         Some(stem) => !name.ends_with(".txt") || format_of_name(stem).is_none(),
-        None => !name.contains('.') && NOTE_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
-    }
+        None => !name.contains('.') && is_prose,
+    };
+    has_name_of_note
+        && entry.file_type().is_file()
+        && !may_hold_rdf(entry.path(), !is_prose && !name.ends_with(".md")).unwrap_or(true)
 }
 
 /// Whether it has a name such as `.genes.nt.Xq3b7Z`, under which `rsync` hides a file of data until it is whole.
@@ -151,7 +156,7 @@ impl Source {
             }
             if is_file && folder.is_data(&name) {
                 sources.push(Self::from_path(entry.path(), format, base_iri)?);
-            } else if replaces_graph && !is_note(&entry.file_name().to_string_lossy()) {
+            } else if replaces_graph && !is_note(&entry) {
                 return Err(Error::Invalid(format!(
                     "{name} may be a part of the release, but its name gives no syntax. Rename it, move it out of \
                      the folder, or name the files to load"
