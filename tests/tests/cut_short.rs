@@ -84,7 +84,8 @@ fn a_load_that_meets_a_signal_and_the_end_of_its_input_at_once_commits_nothing()
 #[test]
 fn an_update_from_a_pipe_leaves_time_for_the_signal_that_may_have_ended_it() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut update = start(&format!("http://{}", listener.local_addr().unwrap()), &["update"]);
+    let mut update =
+        start(&format!("http://{}", listener.local_addr().unwrap()), &["update", "--allow-removal"]);
     let mut input = update.stdin.take().unwrap();
     // More than a pipe holds, so the command is reading by the time that it is written.
     input.write_all(("DROP ALL ".to_owned() + &"# padding\n".repeat(20_000)).as_bytes()).unwrap();
@@ -594,7 +595,30 @@ fn an_update_whose_producer_dies_after_the_removal_is_not_sent() {
         assert_eq!(size(&cluster), 3, "{half}");
     }
     for (whole, left) in [("DROP ALL ; INSERT DATA { <a> <b> 1 } ;", 1), ("DROP ALL # not cut;", 0)] {
-        run(&cluster, &["update"], whole, 0);
+        run(&cluster, &["update", "--allow-removal"], whole, 0);
         assert_eq!(size(&cluster), left, "{whole}");
     }
+}
+
+#[test]
+fn a_piped_update_removes_nothing_without_the_users_word() {
+    let cluster = Cluster::start(1);
+    run(&cluster, &REPLACE, triples(3), 0);
+    for start in [
+        "DROP GRAPH <urn:g>",
+        "CLEAR ALL ; INSERT DATA { <a> rdf:value 1 }",
+        "DELETE WHERE { GRAPH <urn:g> { ?s ?p ?o } }",
+        "DELETE DATA { <a> <b> 1 }",
+        "INSERT DATA { <a> <b> 1 } ; MOVE DEFAULT TO <urn:g>",
+    ] {
+        assert!(run(&cluster, &["update"], start, 1).contains("--allow-removal"), "{start}");
+        run(&cluster, &["update"], format!("\u{feff}{start}"), 1);
+        assert_eq!(size(&cluster), 3, "{start}");
+    }
+    let file = cluster.dir().join("drop.ru");
+    std::fs::write(&file, "DROP ALL").unwrap();
+    let mut update = hexad();
+    update.args(["update", "--endpoint", cluster.url(1)]).stdin(std::fs::File::open(file).unwrap());
+    assert!(update.status().unwrap().success());
+    assert_eq!(size(&cluster), 0);
 }

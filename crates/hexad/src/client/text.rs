@@ -1,7 +1,7 @@
 //! The text of a query or an update: where it comes from, and showing a place in it.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 
@@ -28,6 +28,8 @@ pub struct Text {
 pub enum Origin {
     Argument,
     File,
+    /// Standard input, if that is a terminal or a file.
+    Input,
     /// Such as a pipe.
     Stream,
 }
@@ -43,8 +45,10 @@ impl Text {
         }
         match self.text.as_deref() {
             None | Some("-") => {
-                let stdin = io::stdin().as_fd().try_clone_to_owned().map(File::from);
-                Ok((stdin.and_then(read_whole).context("cannot read standard input")?, Origin::Stream))
+                let stdin = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+                let has_producer = !stdin.is_terminal() && !stdin.metadata()?.is_file();
+                let text = read_whole(stdin).context("cannot read standard input")?;
+                Ok((text, if has_producer { Origin::Stream } else { Origin::Input }))
             }
             Some(word) if !word.contains([' ', '\n', '\t', '{', '<']) => bail!("there is no file {word}"),
             Some(text) => Ok((text.into(), Origin::Argument)),

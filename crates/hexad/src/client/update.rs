@@ -16,6 +16,11 @@ use super::{Endpoint, checked, cut_off};
 pub struct Args {
     #[command(flatten)]
     text: Text,
+    // Off by default, since a pipe that is cut between two operations looks whole. Turn it on if the producer cannot fail
+    // halfway. See journal/bugs/J13-cut-pipe-commits-its-drop.md.
+    /// Send an update that can remove triples although it comes through a pipe, whose producer may have died halfway
+    #[arg(long)]
+    allow_removal: bool,
     /// Sent again with the same key within ten minutes, the update is applied once [default: a random one]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
@@ -53,6 +58,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     // The shell goes on after `"DROP GRAPH <g> ; $(cat missing.ru)"`, even with `set -e`.
     if origin != Origin::File {
         cut_off::check(&text)?;
+    }
+    if origin == Origin::Stream && !args.allow_removal {
+        cut_off::refuse_removal(&text)?;
     }
     let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
     write(&args.endpoint, request, &text, args.text.timeout, args.idempotency_key).await

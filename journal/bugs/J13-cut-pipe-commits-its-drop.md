@@ -1,0 +1,8 @@
+# J13: a cut pipe committed its `DROP`
+
+- **Found by** reading the journal, and reproduced by the test of known faults.
+- **Showed** as an empty or partial graph, with exit 0, when the producer of `DROP; INSERT; INSERT` was killed between two operations.
+- **Cause.** The guard looked only for a last `;`. Any other cut between operations leaves a valid update.
+- **Fix.** An update from a pipe that can remove any triple needs `--allow-removal`. A file or a terminal on standard input does not. An argument that a failed `$(…)` has cut before its `;` cannot be told from one that was typed.
+- **Test.** `a_piped_update_removes_nothing_without_the_users_word`. The whole updates of `an_update_whose_producer_dies_after_the_removal_is_not_sent` and `an_update_from_a_pipe_leaves_time_for_the_signal_that_may_have_ended_it` now pass the flag, and so must the control of the script that showed the bug.
+- **Cost.** Scripts that pipe removals must change. With the flag, a cut goes unseen as before.
