@@ -315,6 +315,31 @@ fn the_demo_shows_two_answers_and_stops_every_node_on_ctrl_c() {
 }
 
 #[test]
+fn the_demo_keeps_a_write_from_before_its_own_load() {
+    use std::io::BufRead;
+
+    for waits_for_load in [true, false] {
+        let (port, temporary) = (Port::reserve(), tempfile::tempdir().unwrap());
+        let mut demo = hexad();
+        demo.args(["demo", "--nodes=3", "--port", &port.number.to_string()]).env("TMPDIR", temporary.path());
+        let mut demo = demo.stdout(std::process::Stdio::piped()).spawn().unwrap();
+        let mut lines = std::io::BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let endpoint = format!("--endpoint=http://127.0.0.1:{}", port.number);
+        let update = ["update", "INSERT DATA { <urn:mine> <urn:p> 1 }", &endpoint];
+        hexad_tests::wait_until("the demo takes a write", || {
+            hexad().args(update).output().unwrap().status.success()
+        });
+        assert!(!waits_for_load || lines.any(|line| line.contains("Ctrl-C")));
+        let pid = rustix::process::Pid::from_child(&demo);
+        rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
+        assert!(demo.wait().unwrap().success());
+        assert!(
+            temporary.path().read_dir().unwrap().any(|it| it.unwrap().path().join("cluster.toml").exists())
+        );
+    }
+}
+
+#[test]
 fn the_demo_keeps_its_folder_only_if_its_user_has_written() {
     use std::io::BufRead;
 

@@ -35,11 +35,11 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let scratch = tempfile::Builder::new().prefix("hexad-demo-").tempdir()?.keep();
-    let mut loaded_at = None;
+    let mut own_through = 0;
     let [mut interrupt, mut terminate, mut hang_up] =
         [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?];
     let outcome = tokio::select! {
-        outcome = show(&args, &scratch, &mut loaded_at) => outcome,
+        outcome = show(&args, &scratch, &mut own_through) => outcome,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
         _ = hang_up.recv() => Ok(()),
@@ -49,9 +49,9 @@ pub async fn run(args: Args) -> Result<()> {
         cluster::down(&folder).await?;
     }
     // The demo has the default endpoint, so `hexad load` goes into it. In doubt, the folder stays.
-    if loaded_at.is_some_and(|commit| has_write_after(&folder, commit).unwrap_or(true)) {
+    if folder.has_cluster() && has_write_after(&folder, own_through).unwrap_or(true) {
         let dir = scratch.display();
-        println!("What you wrote is kept in {dir}, a temporary folder that the system may clear.");
+        println!("Whatever you wrote is kept in {dir}, a temporary folder that the system may clear.");
         println!("To go on with it: mv {dir} my-cluster && hexad cluster up --dir my-cluster");
     } else {
         std::fs::remove_dir_all(scratch)?;
@@ -63,8 +63,9 @@ fn has_write_after(folder: &Folder, commit: CommitNumber) -> Result<bool> {
     for node in folder.config()?.entries() {
         let disk = Disk::new(folder.data_dir(node.member.id))?;
         let layout = hexad_log::saved_layout(&disk)?;
-        let is_later =
-            |write: LastWrite| layout.is_none_or(|it| it.timeline.number_of(write.commit) > commit);
+        let is_later = |write: LastWrite| {
+            write.commit > 0 && layout.is_none_or(|it| it.timeline.number_of(write.commit) > commit)
+        };
         if LastWrite::read(&disk)?.is_some_and(is_later) {
             return Ok(true);
         }
@@ -72,8 +73,8 @@ fn has_write_after(folder: &Folder, commit: CommitNumber) -> Result<bool> {
     Ok(false)
 }
 
-/// Returns only if something fails. `loaded_at` gets a commit that holds the demo's own graph.
-async fn show(args: &Args, dir: &Path, loaded_at: &mut Option<CommitNumber>) -> Result<()> {
+/// Returns only if something fails. `own_through` gets a commit up to which the demo's own load is the only write.
+async fn show(args: &Args, dir: &Path, own_through: &mut CommitNumber) -> Result<()> {
     let graph = Graph::new(args.triples, SEED)?;
     up::run(up::Args {
         dir: dir.into(),
@@ -100,7 +101,11 @@ async fn show(args: &Args, dir: &Path, loaded_at: &mut Option<CommitNumber>) -> 
     anyhow::ensure!(loaded.success(), "the graph was not loaded");
 
     let endpoint = Endpoint { endpoint: url.clone(), token: None, ca: None };
-    *loaded_at = Some(client::query::latest_commit(&endpoint).await?);
+    let loaded_at = client::query::latest_commit(&endpoint).await?;
+    let log: serde_json::Value = endpoint.call(reqwest::Method::GET, "/log?limit=2").await?.json().await?;
+    if log["commits"].as_array().is_some_and(|commits| commits.len() == 1) {
+        *own_through = loaded_at;
+    }
     let examples = [
         ("A star: one compound, and the proteins that it targets", Class::CompoundStar),
         (
