@@ -318,3 +318,21 @@ fn an_empty_file_replaces_nothing() {
     assert_eq!(cluster.update(1, &format!("CLEAR ALL ; LOAD <{place}/comment.nt>")).status, 400);
     assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["1"]]);
 }
+
+#[test]
+fn the_sender_of_json_ld_learns_which_keys_were_dropped() {
+    let folder = tempfile::tempdir().unwrap();
+    let json = r#"{"@id": "urn:s", "urn:p": 1, "consent": "withdrawn", "é,\n": 2}"#;
+    std::fs::write(folder.path().join("donor.jsonld"), json).unwrap();
+    let place = format!("file://{}", folder.path().display());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{place}']")).start();
+    let send = |method, json: &str| {
+        cluster.request(1, method, "/store?graph=urn:g").body("application/ld+json", json).send()
+    };
+    let load = format!("LOAD <{place}/donor.jsonld>");
+    for reply in [send("PUT", json), send("POST", json), cluster.update(1, &load)] {
+        assert_eq!(reply.ok().header("Hexad-Unmapped-Keys"), Some("consent, %C3%A9%2C%0A"));
+    }
+    assert!(String::from_utf8(cluster.hexad(&["update", &load]).stderr).unwrap().contains("consent"));
+    assert_eq!(send("PUT", r#"{"urn:p": 1}"#).ok().header("Hexad-Unmapped-Keys"), None);
+}

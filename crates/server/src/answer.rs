@@ -290,7 +290,8 @@ impl IntoResponse for Written {
     fn into_response(self) -> Response {
         let status = if self.was_graph_absent { StatusCode::CREATED } else { StatusCode::NO_CONTENT };
         let counts = self.counts.map(|counts| [(DELETES, counts.deletes), (INSERTS, counts.inserts)]);
-        (status, [(COMMIT, self.commit)], counts, ()).into_response()
+        (status, [(COMMIT, self.commit)], counts, crate::unmapped_keys::Header(self.unmapped_keys), ())
+            .into_response()
     }
 }
 

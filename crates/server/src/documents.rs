@@ -7,7 +7,7 @@ use std::io::Read;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
-use hexad_formats::{BlankNodes, Document, RemoteContext, Sink};
+use hexad_formats::{BlankNodes, Document, RemoteContext, Sink, UnmappedKeys};
 use hexad_model::{Error, TermParts};
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
@@ -146,6 +146,7 @@ pub struct Parsed {
     pub room: Room,
     /// Why a document would have been refused if it replaced a graph.
     pub doubt: Option<&'static str>,
+    pub unmapped_keys: UnmappedKeys,
 }
 
 /// The triples of `documents`, put in `graph`.
@@ -176,6 +177,7 @@ pub async fn parse(
         graph,
         replaces_graph,
         doubt: Cell::new(None),
+        unmapped_keys: UnmappedKeys::default(),
         room,
         held_bytes,
         reader_bytes: 0,
@@ -199,6 +201,7 @@ pub async fn parse(
                     size_bytes: collector.held_bytes,
                     room: collector.room,
                     doubt: collector.doubt.get(),
+                    unmapped_keys: collector.unmapped_keys,
                 });
             };
             let places = &server.settings.load_from;
@@ -224,6 +227,7 @@ struct Collector {
     graph: GraphName,
     replaces_graph: bool,
     doubt: Cell<Option<&'static str>>,
+    unmapped_keys: UnmappedKeys,
     room: Room,
     /// The documents, their contexts, and the quads so far.
     held_bytes: usize,
@@ -325,6 +329,10 @@ impl Sink for Collector {
         // The reader asks only about such XML.
         self.doubt.set(Some(MAY_BE_ERROR_PAGE));
         self.replaces_graph
+    }
+
+    fn note_unmapped_key(&mut self, key: &str) {
+        self.unmapped_keys.note(key);
     }
 
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext, Error> {

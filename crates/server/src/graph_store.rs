@@ -295,9 +295,7 @@ impl Operation<'_> {
         match self.server.node.update_graph(UpdateRequest { precondition, ..request }, existence).await {
             Err(Error::PreconditionFailed) if may_refuse_early => Err(self.not_found()),
             Err(error) => Err(error.into()),
-            Ok(Updated { commit, was_graph_empty, .. }) => {
-                Ok(Written { commit, was_graph_absent: was_graph_empty, counts: None })
-            }
+            Ok(Updated { commit, was_graph_empty, .. }) => Ok(Written::new(commit, was_graph_empty)),
         }
     }
 
@@ -318,7 +316,7 @@ impl Operation<'_> {
         });
         let is_put = self.head.method == Method::PUT;
         let replaces_graph = is_put && is_doubtful && (!self.is_readable() || self.has_triples().await?);
-        let Parsed { quads: data, room, doubt, .. } =
+        let Parsed { quads: data, room, doubt, unmapped_keys, .. } =
             documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
         if is_put && data.is_empty() {
             self.rights()
@@ -326,7 +324,8 @@ impl Operation<'_> {
         }
         // The commit checks this, since another write may fill the graph until then.
         let doubt = data.is_empty().then_some(HAS_NO_TRIPLE).or(doubt).filter(|_| is_put);
-        self.insert(Triples::Parsed(data, room), precondition, doubt, key, is_minted).await
+        let written = self.insert(Triples::Parsed(data, room), precondition, doubt, key, is_minted).await?;
+        Ok(Written { unmapped_keys, ..written })
     }
 
     async fn put_or_post_long(
@@ -387,7 +386,7 @@ impl Operation<'_> {
             }
             Triples::Staged(staged) => node.put_document(request(None, &[]), existence, staged).await?,
         };
-        Ok(Written { commit, was_graph_absent: is_minted || may_be_new && was_graph_empty, counts })
+        Ok(Written { counts, ..Written::new(commit, is_minted || may_be_new && was_graph_empty) })
     }
 
     fn drop_graph(&self) -> hexad_sparql::Operation {

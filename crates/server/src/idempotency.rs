@@ -33,13 +33,21 @@ const KEY_BYTES_MAX: usize = 255;
 const ABSENT_BIT: u64 = 1;
 
 /// What a write did, as far as its answer tells.
-#[derive(Clone, Copy)]
 pub struct Written {
     pub commit: Commit,
     /// Whether its graph did not exist just before the commit. A `PUT` or `POST` then gets 201, and a `DELETE` 404.
     pub was_graph_absent: bool,
     /// The log does not keep them for a repeat.
     pub counts: Option<ChangeCounts>,
+    /// Nor these.
+    pub unmapped_keys: hexad_formats::UnmappedKeys,
+}
+
+impl Written {
+    /// One of which no more is known.
+    pub fn new(commit: Commit, was_graph_absent: bool) -> Self {
+        Self { commit, was_graph_absent, counts: None, unmapped_keys: Default::default() }
+    }
 }
 
 /// The key of a request that has yet to be read, if it has one.
@@ -216,7 +224,7 @@ impl RequestKey {
         match state {
             KeyState::Unused { .. } | KeyState::Refused { .. } => Ok(None),
             KeyState::Used { commit, fingerprint } if fingerprint & !ABSENT_BIT == self.fingerprint => {
-                Ok(Some(Written { commit, was_graph_absent: fingerprint & ABSENT_BIT != 0, counts: None }))
+                Ok(Some(Written::new(commit, fingerprint & ABSENT_BIT != 0)))
             }
             KeyState::Used { commit, .. } => Err(Error::KeyReused { commit: server.node.number_of(commit) }),
         }

@@ -46,6 +46,7 @@ mod running;
 mod settings;
 mod sink;
 mod spool;
+mod unmapped_keys;
 mod unparsed;
 mod unsupported;
 mod waiting;
@@ -68,6 +69,7 @@ pub use probes::Readiness;
 pub(crate) use problem::Problem;
 pub use resident::resident_bytes;
 pub use settings::Settings;
+pub use unmapped_keys::UNMAPPED_KEYS_HEADER;
 pub use waiting::start_node;
 
 pub struct Server {

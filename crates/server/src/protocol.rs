@@ -86,14 +86,14 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     }
                     // The node checks again, but only after the documents have been fetched.
                     check_rights(&update, &client.graphs)?;
-                    let loaded =
+                    let (loaded, unmapped_keys) =
                         outbound::load_documents(&server, &client.name, &mut update, deadline).await?;
                     let key = key.as_ref().map(|key| key.for_log(false));
                     let rooms = [room, loaded];
                     let request = answer::update_request(&job, &client, update, &rooms, key);
                     let request = UpdateRequest { union_default_graph: is_union, ..request };
                     let Updated { commit, counts, .. } = server.node.update_graph(request, None).await?;
-                    Ok(Written { commit, was_graph_absent: false, counts })
+                    Ok(Written { commit, was_graph_absent: false, counts, unmapped_keys })
                 };
                 Ok(write_once(&server, key.as_ref(), deadline, write).await?.into_response())
             };

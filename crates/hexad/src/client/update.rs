@@ -136,6 +136,9 @@ async fn send(request: RequestBuilder, text: &str) -> Result<Outcome> {
         Err(error) if is_refusal => return Ok(Outcome::TurnedAway(error)),
         other => other?,
     };
+    if let Some(keys) = response.headers().get(hexad_server::UNMAPPED_KEYS_HEADER) {
+        eprintln!("warning: no @context maps the keys {keys:?}, so their values are not loaded.");
+    }
     let commit = response.headers().get("hexad-commit").and_then(|value| value.to_str().ok());
     let commit = commit.context("the endpoint accepted the update but named no commit; is it hexad?")?;
     Ok(Outcome::Committed(commit.into()))

@@ -11,7 +11,6 @@ mod notes;
 pub(crate) mod source;
 pub(crate) mod unfinished;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -38,8 +37,6 @@ const BLOCK_BYTES: usize = 512 << 10;
 const LEFT_OUT_PERCENT_MAX: u64 = 10;
 /// A short source may lose this many statements all the same, if that is at most half of them.
 const LEFT_OUT_FEW: u64 = 10;
-/// A document may have millions of different keys, and these are enough to see what is wrong.
-const UNMAPPED_KEYS_MAX: usize = 20;
 
 /// A document's position among the inputs, and the lines before a block of it.
 type Place = (usize, u64);
@@ -77,7 +74,7 @@ struct Input<'a> {
     /// at the end of the input, so that it can say so.
     too_long: Mutex<Option<(Error, u64)>>,
     /// The keys of JSON-LD that a warning has named.
-    unmapped_keys: Mutex<BTreeSet<String>>,
+    unmapped_keys: Mutex<hexad_formats::UnmappedKeys>,
 }
 
 /// How many statements a source has given, and how many of its statements `--lenient` has left out.
@@ -270,13 +267,9 @@ impl Sink for ChunkSink<'_, '_, '_> {
 
     fn note_unmapped_key(&mut self, key: &str) {
         let mut named = self.input.unmapped_keys.lock();
-        if named.len() == UNMAPPED_KEYS_MAX {
-            return;
-        }
-        let (name, key) = (&self.source.name, format!("{key:.200}"));
-        if named.insert(key.clone()) {
-            let more =
-                if named.len() == UNMAPPED_KEYS_MAX { " Further such keys are not named." } else { "" };
+        if named.note(key) {
+            let (name, key) = (&self.source.name, format!("{key:.200}"));
+            let more = if named.is_full() { " Further such keys are not named." } else { "" };
             self.input.progress.suspend(|| {
                 eprintln!(
                     "warning: {name}: no @context maps the key {key:?}, so its values are not loaded.{more}"

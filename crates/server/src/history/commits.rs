@@ -102,9 +102,7 @@ pub async fn revert(
             client: client.name.to_string(),
             deadline,
         };
-        let write = async {
-            Ok(Written { commit: shared.node.revert(&request).await?, was_graph_absent: false, counts: None })
-        };
+        let write = async { Ok(Written::new(shared.node.revert(&request).await?, false)) };
         Ok(write_once(&shared, key.as_ref(), deadline, write).await?.into_response())
     };
     Ok(answer::write(&server, &job, work).await)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use axum::http::{StatusCode, Version, header};
-use hexad_formats::{CONTEXT_MEDIA_TYPES, FileVersion, RemoteContext, alternate_context};
+use hexad_formats::{CONTEXT_MEDIA_TYPES, FileVersion, RemoteContext, UnmappedKeys, alternate_context};
 use hexad_model::{Error, iri_of_url};
 use hexad_sparql::{Operation, Update};
 use oxrdfio::RdfFormat;
@@ -30,13 +30,14 @@ const READ_BYTES: usize = 64 << 10;
 const ACCEPT: &str =
     "application/n-triples, text/turtle, application/rdf+xml;q=0.8, application/ld+json;q=0.7";
 
-/// Gives the memory that holds the documents' triples.
+/// Gives the memory that holds the documents' triples, and the keys that they lost.
 pub async fn load_documents(
     server: &Server,
     client: &str,
     update: &mut Update,
     deadline: Instant,
-) -> Result<Room, Problem> {
+) -> Result<(Room, UnmappedKeys), Problem> {
+    let mut all_unmapped = UnmappedKeys::default();
     // One room for them all. Each room may grow a little without asking, so one for each would have no bound.
     let (mut loaded_room, mut loaded_bytes) = (server.rooms.empty(client, deadline), 0);
     // As in `CLEAR GRAPH <g>; LOAD <release> INTO GRAPH <g>`.
@@ -56,7 +57,8 @@ pub async fn load_documents(
             Err(_) => Err(cannot_load(source, "it came too slowly")),
         };
         let data = match loaded {
-            Ok(Parsed { quads, size_bytes, room, .. }) => {
+            Ok(Parsed { quads, size_bytes, room, unmapped_keys, .. }) => {
+                unmapped_keys.iter().for_each(|key| _ = all_unmapped.note(key));
                 drop(room);
                 loaded_bytes += size_bytes;
                 loaded_room.cover(loaded_bytes)?;
@@ -73,7 +75,7 @@ pub async fn load_documents(
         };
         *operation = Operation::InsertData { data };
     }
-    Ok(loaded_room)
+    Ok((loaded_room, all_unmapped))
 }
 
 async fn quads_of(
