@@ -19,7 +19,7 @@ use crate::{Listener, Problem, Settings, body};
 pub struct Hosts {
     allowed: Vec<String>,
     /// Whether only this machine can connect.
-    is_loopback: bool,
+    pub is_loopback: bool,
     asks_for_tokens: bool,
 }
 

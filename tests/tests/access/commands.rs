@@ -97,3 +97,26 @@ fn undoing_a_recovery_revives_no_token_unasked() {
     );
     assert!(recover(&["--undo", "--roll-back"], 0).contains("the token leaver"));
 }
+
+#[test]
+fn a_restore_asks_every_node_whether_it_listens_beyond_loopback() {
+    let (builder, admin) = locked();
+    let source = builder.nodes(1).start();
+    let place = source.dir().join("backup").display().to_string();
+    said(source.hexad(&["update", INSERT, "--token", &admin]), 0);
+    said(source.hexad(&["backup", &place, "--token", &admin]), 0);
+
+    let (target, port) = (Cluster::start(3), hexad_tests::Port::reserve());
+    target.down();
+    let path = target.dir().join("cluster.toml");
+    let file = std::fs::read_to_string(&path).unwrap().replace("insecure = false", "insecure = true");
+    let others = &file[..file.rfind("[[machines]]").unwrap()];
+    // The reservation itself listens on its number, so only its port for peers is free on every address.
+    let (peer_port, port) = (port.number, port.number + 1000);
+    let last = format!(
+        "zone = 'c'\nhost = '127.0.0.3'\nhttp_host = '0.0.0.0'\nport = {port}\npeer_port = {peer_port}"
+    );
+    std::fs::write(path, format!("{others}[[machines]]\n{last}\n")).unwrap();
+    target.up();
+    assert!(said(target.hexad(&["restore", &place]), 1).contains("anybody who reaches"));
+}

@@ -18,10 +18,10 @@ use hexad_node::backup::{
 };
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter, GetHistory,
-    GetIntroducer, GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit,
-    SENT_AFTER_HEADER, SetBands, TermsOf, Upload, WriteLoad, WriteQuads, addressee, append_for_admin,
-    check_formats, knows_introducer, wrong_version,
+    ADDRESSEE_HEADER, Audience, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter,
+    GetHistory, GetIntroducer, GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter,
+    ReadCommit, SENT_AFTER_HEADER, SetBands, TermsOf, Upload, WriteLoad, WriteQuads, addressee,
+    append_for_admin, check_formats, knows_introducer, wrong_version,
 };
 use hexad_runtime::{Pool, Reservation};
 use http_body::Body as _;
@@ -48,7 +48,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(LoadRecord::PATH, post(append))
         .route(GetHistory::PATH, post(answer::<GetHistory>))
         .route(GetIntroducer::PATH, post(answer::<GetIntroducer>))
-        .route(GetAudience::PATH, post(answer::<GetAudience>))
+        .route(GetAudience::PATH, post(audience))
         .route(GetDeadAfter::PATH, post(answer::<GetDeadAfter>))
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
@@ -171,6 +171,20 @@ async fn answer_confined<C: Call>(
         call.answer(&server.node)
     })
     .await
+}
+
+/// The layout has the members' addresses, but a node may listen on others.
+async fn audience(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let audience = async |call: GetAudience| match call.answer(&server.node).await? {
+        Audience::ThisMachine if !server.hosts.is_loopback => Ok(Audience::Anybody),
+        audience => Ok(audience),
+    };
+    answer_with(&server, &connection, None, &headers, body, audience).await
 }
 
 async fn append(

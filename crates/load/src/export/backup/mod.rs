@@ -236,7 +236,7 @@ async fn read_extras(args: &RestoreArgs) -> Result<Extras> {
 /// Fails unless the cluster may take the backup. Returns a commit at which it was empty.
 fn check_target(cluster: &Cluster, args: &RestoreArgs, needs_token: bool) -> Result<Commit> {
     let empty_at = check_empty(cluster)?;
-    if needs_token && !args.allow_public && cluster.ask_anyone(&GetAudience)? == Audience::Anybody {
+    if needs_token && !args.allow_public && is_public(cluster)? {
         return Err(Error::Invalid(
             "this data needed a token, and anybody who reaches this cluster may read it without one. Turn \
              tokens on, without http.anonymous_role, or add --allow-public"
@@ -244,6 +244,28 @@ fn check_target(cluster: &Cluster, args: &RestoreArgs, needs_token: bool) -> Res
         ));
     }
     Ok(empty_at)
+}
+
+fn is_public(cluster: &Cluster) -> Result<bool> {
+    match cluster.ask_anyone(&GetAudience)? {
+        Audience::TokenHolders => return Ok(false),
+        Audience::Anybody => return Ok(true),
+        Audience::ThisMachine => {}
+    }
+    // Each node knows only where it listens itself.
+    for member in cluster.layout().placement.members() {
+        let audience = cluster.runtime.block_on(cluster.ask(member.id, &GetAudience)).map_err(|error| {
+            Error::Unavailable(format!(
+                "this data needed a token, and node {} does not say whether it is open to the network ({error}). \
+                 Try again when it is up, or add --allow-public",
+                member.id
+            ))
+        })?;
+        if audience == Audience::Anybody {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn read_manifest(place: &Place) -> Result<Manifest> {
