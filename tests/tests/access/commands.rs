@@ -120,3 +120,35 @@ fn a_restore_asks_every_node_whether_it_listens_beyond_loopback() {
     target.up();
     assert!(said(target.hexad(&["restore", &place]), 1).contains("anybody who reaches"));
 }
+
+#[test]
+fn a_dump_or_backup_is_private_although_its_place_was_open() {
+    let cluster = Cluster::start(1);
+    let cases = [
+        (&["dump"][..], 0o644, 0o600),
+        (&["backup"], 0o755, 0o700),
+        (&["backup", "--files"], 0o775, 0o700),
+        (&["backup", "--files"], 0o2775, 0o2770),
+    ];
+    for (command, before, after) in cases {
+        let path = cluster.dir().join(format!("{before:o}"));
+        if command == ["dump"] { std::fs::write(&path, "") } else { std::fs::create_dir(&path) }.unwrap();
+        std::fs::set_permissions(&path, std::fs::Permissions::from_mode(before)).unwrap();
+        said(cluster.hexad(&[command, &[path.to_str().unwrap()]].concat()), 0);
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o7777, after, "{command:?}");
+    }
+}
+
+#[test]
+fn a_backup_that_does_not_say_counts_as_protected() {
+    let (source, (builder, admin)) = (Cluster::start(1), locked());
+    let public = builder.nodes(1).set("http.anonymous_role", "'read'").start();
+    let place = source.dir().join("backup").display().to_string();
+    said(source.hexad(&["backup", &place]), 0);
+    said(public.hexad(&["restore", &place, "--token", &admin]), 0);
+
+    let manifest = format!("{place}/manifest.json");
+    let json = std::fs::read_to_string(&manifest).unwrap();
+    std::fs::write(manifest, json.replace("needs_token", "needs_tokeo")).unwrap();
+    assert!(said(public.hexad(&["restore", &place, "--token", &admin]), 1).contains("--allow-public"));
+}

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use hexad_formats::{DUMP_BEGINS, decompress, dump_ends, format_of_name};
@@ -99,9 +99,8 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
         _ => |text: &str| Ok(text.as_bytes().to_vec()),
     };
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    // Nobody may read the new dump who could not read the one that it replaces, or else the nodes' folders.
-    let mode = replaced.map_or(0o600, |metadata| metadata.permissions().mode() & 0o777);
-    let create = |path: &Path| File::options().write(true).create_new(true).mode(mode).open(path);
+    // As private as the nodes' own folders.
+    let create = |path: &Path| File::options().write(true).create_new(true).mode(0o600).open(path);
     let file =
         Mutex::new(tempfile::Builder::new().suffix(".partial").make_in(folder, create).map_err(failed)?);
     let append = |text: &str| {

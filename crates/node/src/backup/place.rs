@@ -152,6 +152,11 @@ impl Place {
         }
     }
 
+    /// Its path, unless it is in a bucket.
+    pub fn folder(&self) -> Option<&std::path::Path> {
+        self.folder.as_deref()
+    }
+
     /// `None` if there is no such file.
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         let path = &Path::from(name);

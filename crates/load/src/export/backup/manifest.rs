@@ -20,9 +20,8 @@ pub(super) struct Manifest {
     pub parts: Vec<Part>,
     /// The checksum of the three fields above.
     xxh3: Option<String>,
-    /// Whether it took a token to read the cluster. Earlier versions did not say.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub needs_token: bool,
+    /// Whether it took a token to read the cluster. Earlier versions did not always say.
+    pub needs_token: Option<bool>,
     /// The cluster's. The parts do not depend on them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bands: Vec<Band>,
@@ -57,7 +56,7 @@ impl Manifest {
             quads,
             parts,
             xxh3: None,
-            needs_token: false,
+            needs_token: None,
             bands: Vec::new(),
             prefixes: None,
         };

@@ -12,6 +12,7 @@ mod claim;
 mod extras;
 mod files;
 mod manifest;
+mod private;
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
@@ -94,6 +95,7 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
             return files::save(cluster, &place, args.options.quiet);
         }
         let claim = cluster.runtime.block_on(Claim::take(&place))?;
+        private::make_private(&place)?;
         let Manifest { quads, commit, parts, .. } =
             write_backup(cluster, &args.options, claim).inspect_err(|_| {
                 eprintln!("warning: this backup is unfinished. Run the same command to take it up again.")
@@ -135,7 +137,7 @@ fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) ->
     last.extend(compress(&dump_ends(quads))?);
     put_part(last)?;
     let mut manifest = Manifest::new(commit, quads, parts.lock().clone());
-    manifest.needs_token = needs_token;
+    manifest.needs_token = Some(needs_token);
     let layout = cluster.fetch_layout(commit)?;
     manifest.bands = layout.bands.list().to_vec();
     manifest.set_prefixes(own_prefixes(&layout));
@@ -219,7 +221,7 @@ fn restore_quads(
             place.name
         ))));
     }
-    let empty_at = Some(check_target(cluster, args, needs_token).map_err(refused)?);
+    let empty_at = Some(check_target(cluster, args, needs_token.unwrap_or(true)).map_err(refused)?);
     crate::bands::restore(cluster, &bands).map_err(refused)?;
     let sources = parts.into_iter().map(|part| source(cluster, place.clone(), part)).collect();
     load(cluster, &Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at }, settings)
@@ -238,8 +240,8 @@ fn check_target(cluster: &Cluster, args: &RestoreArgs, needs_token: bool) -> Res
     let empty_at = check_empty(cluster)?;
     if needs_token && !args.allow_public && is_public(cluster)? {
         return Err(Error::Invalid(
-            "this data needed a token, and anybody who reaches this cluster may read it without one. Turn \
-             tokens on, without http.anonymous_role, or add --allow-public"
+            "this data needed a token, or its backup does not say, and anybody who reaches this cluster may read \
+             it without one. Turn tokens on, without http.anonymous_role, or add --allow-public"
                 .into(),
         ));
     }

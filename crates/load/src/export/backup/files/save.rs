@@ -13,6 +13,7 @@ use indicatif::ProgressBar;
 use super::{Catalog, FilesManifest, is_final, run_job};
 use crate::cluster::{Cluster, RETRY_PAUSE};
 use crate::export::backup::extras::{own_prefixes, revoked_in};
+use crate::export::backup::private::make_private;
 use crate::patience::{Hindrance, Patience};
 use crate::progress::{Amount, progress_bar};
 use crate::session::{Session, unexpected, until_allowed};
@@ -20,6 +21,7 @@ use crate::session::{Session, unexpected, until_allowed};
 pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     cluster.layout().format.require(SINCE, "a backup by files")?;
     let catalog = cluster.runtime.block_on(Catalog::find_or_begin(place))?;
+    make_private(place)?;
     // One that is damaged must not keep a new backup of data from being made.
     let latest = cluster.runtime.block_on(catalog.read(None)).ok();
     let may_hold_data = latest.as_ref().map_or(!catalog.is_empty(), |it| it.quads() > 0);
