@@ -427,3 +427,31 @@ fn joined_parts_of_two_backups_are_refused() {
         assert_eq!(dump(&target), dump(&source));
     }
 }
+
+#[test]
+fn a_dump_takes_no_name_under_which_it_would_not_load() {
+    let cluster = Cluster::start(1);
+    let dump_to = |name, status| {
+        let path = cluster.dir().join(name);
+        run(&cluster, &["dump", path.to_str().unwrap()], status);
+        assert_eq!(path.exists(), status == 0, "{name}");
+        run(&cluster, &["load", path.to_str().unwrap()], status);
+    };
+    cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    for (name, status) in [("a.ttl", 0), ("a.rdf", 1), ("a.jsonld", 1), ("a.nq.xz", 1)] {
+        dump_to(name, status);
+    }
+    cluster.update(1, "COPY DEFAULT TO <urn:g>").ok();
+    for (name, status) in [("b.nq", 0), ("b.ttl", 1), ("b.trig", 1), ("b.nt.gz", 1)] {
+        dump_to(name, status);
+    }
+}
+
+#[test]
+fn a_restore_without_data_refuses_a_wrong_commit() {
+    let cluster = Cluster::start(1);
+    let place = cluster.dir().join("backup").display().to_string();
+    run(&cluster, &["backup", &place], 0);
+    run(&cluster, &["restore", "--no-data", "--at=5", &place], 1);
+    run(&cluster, &["restore", "--no-data", &place], 0);
+}

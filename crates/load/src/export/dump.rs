@@ -42,7 +42,7 @@ pub async fn dump(connection: Result<Connection>, args: DumpArgs) -> Result<()> 
         mark_incomplete();
     }
     interruptibly(connected?, move |cluster| {
-        let Exported { commit, quads } = match file {
+        let Exported { commit, quads, .. } = match file {
             Some(path) => dump_to_file(cluster, &args.options, &path)?,
             None => dump_to_standard_output(cluster, &args.options).inspect_err(|_| mark_incomplete())?,
         };
@@ -92,10 +92,22 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
             "{name} holds other data than a dump, and is left as it is. Delete it, or choose another name"
         )));
     }
+    let misnamed = || {
+        Error::Invalid(format!(
+            "this dump would not load under the name {name}; end it in .nq, .nq.gz or .nq.zst"
+        ))
+    };
+    let takes_named_graphs = match format_of_name(&name) {
+        None | Some(RdfFormat::NQuads) => true,
+        // The lines of the default graph are valid in these.
+        Some(RdfFormat::NTriples | RdfFormat::Turtle | RdfFormat::TriG) => false,
+        Some(_) => return Err(misnamed()),
+    };
     let extension = path.extension().map(|extension| extension.to_string_lossy().to_ascii_lowercase());
     let encode = match extension.as_deref() {
         Some("zst" | "zstd") => compress,
         Some("gz") => gzip,
+        Some("xz" | "bz2") => return Err(misnamed()),
         _ => |text: &str| Ok(text.as_bytes().to_vec()),
     };
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
@@ -109,6 +121,9 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     };
     append(DUMP_BEGINS)?;
     let exported = export(cluster, options, append)?;
+    if exported.has_named_graphs && !takes_named_graphs {
+        return Err(misnamed());
+    }
     append(&dump_ends(exported.quads))?;
     let file = file.into_inner();
     file.as_file().sync_all().map_err(failed)?;

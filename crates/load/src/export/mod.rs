@@ -10,7 +10,7 @@ pub(crate) mod backup;
 pub(crate) mod dump;
 
 use std::fmt::Write;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use hexad_model::{Commit, Error, Id, Inline, Placement, Quad, Result, ShardId, TermList, TermRef};
 use hexad_node::load::QuadsAfter;
@@ -69,6 +69,7 @@ pub(crate) struct ExportOptions {
 pub(crate) struct Exported {
     pub commit: Commit,
     pub quads: u64,
+    pub has_named_graphs: bool,
 }
 
 /// Gives `sink` whole lines, from several threads and in no order.
@@ -95,12 +96,14 @@ fn export_at(
 ) -> Result<Exported> {
     let placement = cluster.fetch_layout(at)?.placement.clone();
     let (sender, pages) = crossbeam_channel::bounded::<Vec<Quad>>(threads);
+    let has_named_graphs = &AtomicBool::new(false);
     let read_shard = move |shard: ShardId| {
         let (mut after, mut quads) = (None, 0);
         loop {
             let page = cluster.ask_shard(shard, &QuadsAfter { shard, at, after })?;
             let Some(&last) = page.last() else { return Ok(quads) };
             (after, quads) = (Some(last), quads + page.len() as u64);
+            has_named_graphs.fetch_or(page.iter().any(|quad| quad.graph != Id::DEFAULT_GRAPH), Relaxed);
             sender.send(page).map_err(|_| Error::Internal("the export's writers have stopped".into()))?;
         }
     };
@@ -119,7 +122,11 @@ fn export_at(
         parallel::map(placement.shards().iter().map(|shard| shard.id), threads, read_shard)
     });
     cluster.stop.check()?;
-    Ok(Exported { commit: cluster.layout().timeline.number_of(at), quads: counts?.into_iter().sum() })
+    Ok(Exported {
+        commit: cluster.layout().timeline.number_of(at),
+        quads: counts?.into_iter().sum(),
+        has_named_graphs: has_named_graphs.load(Relaxed),
+    })
 }
 
 fn write_page(

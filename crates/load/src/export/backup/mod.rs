@@ -124,7 +124,7 @@ fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) ->
         cluster.runtime.block_on(claim.put(&part.name, bytes.into()))
     };
     let filling = Mutex::new(Vec::new());
-    let Exported { commit, quads } = export(cluster, options, |text| {
+    let Exported { commit, quads, .. } = export(cluster, options, |text| {
         let frame = compress(text)?;
         let full = {
             let mut part = filling.lock();
@@ -212,15 +212,9 @@ fn restore_quads(
         }
         return restored;
     }
-    let manifest = runtime.block_on(read_manifest(place)).map_err(refused)?;
+    let manifest = runtime.block_on(read_manifest(place, args.at)).map_err(refused)?;
     extras.get_or_init(|| manifest.extras());
-    let Manifest { commit, quads, parts, needs_token, bands, .. } = manifest;
-    if args.at.is_some_and(|at| at != commit) {
-        return Err(refused(Error::Invalid(format!(
-            "{} holds only commit {commit}; leave --at out",
-            place.name
-        ))));
-    }
+    let Manifest { quads, parts, needs_token, bands, .. } = manifest;
     let empty_at = Some(check_target(cluster, args, needs_token.unwrap_or(true)).map_err(refused)?);
     crate::bands::restore(cluster, &bands).map_err(refused)?;
     let sources = parts.into_iter().map(|part| source(cluster, place.clone(), part)).collect();
@@ -231,7 +225,7 @@ async fn read_extras(args: &RestoreArgs) -> Result<Extras> {
     let place = Place::find(&args.place).await?;
     Ok(match Catalog::find(&place).await? {
         Some(catalog) => catalog.extras(&catalog.read(args.at).await?).await?,
-        None => read_manifest(&place).await?.extras(),
+        None => read_manifest(&place, args.at).await?.extras(),
     })
 }
 
@@ -270,7 +264,7 @@ fn is_public(cluster: &Cluster) -> Result<bool> {
     Ok(false)
 }
 
-async fn read_manifest(place: &Place) -> Result<Manifest> {
+async fn read_manifest(place: &Place, at: Option<Commit>) -> Result<Manifest> {
     let invalid = |problem| Error::Invalid(format!("{} is not a whole backup: {problem}", place.name));
     let files = place.files().await?;
     let mut tags = Vec::from_iter(files.iter().filter_map(|(name, _)| tag_of_manifest(name)));
@@ -294,7 +288,12 @@ async fn read_manifest(place: &Place) -> Result<Manifest> {
         let name = &place.name;
         return Err(Error::Invalid(format!("{name} holds several backups; leave only the manifest of one")));
     }
-    whole.pop().ok_or_else(|| invalid(problems.join("; ")))
+    let manifest = whole.pop().ok_or_else(|| invalid(problems.join("; ")))?;
+    if at.is_some_and(|at| at != manifest.commit) {
+        let (name, commit) = (&place.name, manifest.commit);
+        return Err(Error::Invalid(format!("{name} holds only commit {commit}; leave --at out")));
+    }
+    Ok(manifest)
 }
 
 /// Restoring on top of data would give neither the backup's graph nor the old one. Returns the commit that
