@@ -1,6 +1,7 @@
 //! Dumps, backups and restores of real clusters.
 
 mod files;
+mod hung_share;
 mod s3_faults;
 
 use std::collections::{BTreeMap, BTreeSet};

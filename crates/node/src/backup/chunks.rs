@@ -148,8 +148,7 @@ async fn download_chunks(
 
 /// Opens, on a node, the place that a client has named.
 pub(super) async fn open_shared(address: &PlaceAddress, env: &Env) -> Result<Place> {
-    let own_address = address.clone();
-    let place = env.tasks.blocking(move || own_address.open()).await;
+    let place = address.clone().open(&env.tasks).await;
     let place = place.map_err(|error| not_shared(env.node, &address.name, error))?;
     match place.get(MARKER).await {
         Ok(Some(_)) => Ok(place),

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! place    a shared folder or an S3 prefix
+//! share    the threads that call a shared folder
 //! chunks   how a shard's files lie there
 //! jobs     work that outlasts the call that asks for it
 //! save     a replica writes its files
@@ -17,6 +18,7 @@ mod jobs;
 mod place;
 mod renumber;
 mod save;
+mod share;
 mod stage;
 
 pub use chunks::{MARKER, ShardBackup};

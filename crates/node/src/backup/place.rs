@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use hexad_model::{Error, Result};
+use hexad_runtime::Tasks;
 use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
@@ -21,6 +22,8 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+
+use super::share;
 
 /// How long one request is repeated, from its first failure.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(120);
@@ -55,14 +58,20 @@ impl PlaceAddress {
     }
 
     /// The node's own variables do not count. Nor do those that name a file or a service on the client's machine.
-    pub(super) fn open(mut self) -> Result<Place> {
+    pub(super) async fn open(mut self, tasks: &Tasks) -> Result<Place> {
         if let Some(store) = IN_MEMORY.with_borrow(Clone::clone) {
             return Ok(Place::in_store(&self.name, Box::new(store)));
         }
         self.variables.retain(|(name, _)| {
             !["FILE", "CONTAINER", "METADATA"].iter().any(|it| name.to_uppercase().contains(it))
         });
-        Place::open_with(&self.name, self.variables, |prefix| Path::parse(prefix))
+        let is_bucket = self.name.contains("://");
+        let open = move || Place::open_with(&self.name, self.variables, |prefix| Path::parse(prefix));
+        if is_bucket {
+            return tasks.blocking(open).await;
+        }
+        let place = share::blocking(open).await.map_err(|error| Error::Invalid(error.to_string()))??;
+        Ok(Place { is_share: true, ..place })
     }
 }
 
@@ -78,6 +87,8 @@ pub struct Place {
     store: Box<dyn ObjectStore>,
     /// Its path, unless it is in a bucket.
     folder: Option<PathBuf>,
+    /// Whether it is a folder that a node has opened.
+    is_share: bool,
     has_connected: AtomicBool,
     /// They are struck from errors, since S3 quotes a request whose signature it refuses.
     secrets: Vec<String>,
@@ -147,6 +158,7 @@ impl Place {
             name: name.trim_end_matches('/').to_owned(),
             store,
             folder: None,
+            is_share: false,
             has_connected: false.into(),
             secrets: Vec::new(),
         }
@@ -218,7 +230,7 @@ impl Place {
     {
         let (mut first_failure, mut pause) = (None, PAUSE_FIRST);
         loop {
-            let outcome = request().await;
+            let outcome = if self.is_share { share::call(request()).await } else { request().await };
             let broken = outcome.as_ref().err().and_then(cause::<HttpError>);
             if broken.is_none_or(|error| error.kind() != HttpErrorKind::Connect) {
                 self.has_connected.store(true, Relaxed);
