@@ -28,7 +28,7 @@ use crate::entry::Key;
 use crate::run::{IndexRun, Run, Runs};
 use crate::snapshot::View;
 use crate::store::Layers;
-use crate::{Matches, Snapshot};
+use crate::{Matches, Scan, Snapshot};
 
 /// About how many entries one step scans, unless its caller says otherwise.
 pub const TALLY_STEP_ENTRIES: u64 = 32 << 10;
@@ -103,6 +103,15 @@ struct Work {
     pending: Mutex<Vec<Range<Key>>>,
 }
 
+/// A scan whose rows are being added up. No part is smaller than a triple, which may be in millions of graphs.
+struct Reading {
+    scan: Scan,
+    /// Those that it looks up, unless it reads a range.
+    triples: Option<Arc<Vec<[Id; 3]>>>,
+    sign: i64,
+    previous: Option<Key>,
+}
+
 /// A count in progress. After an error it must not be used again.
 pub struct Tally {
     work: Arc<Work>,
@@ -110,6 +119,7 @@ pub struct Tally {
     sums: FxHashMap<Id, i64>,
     /// False once some of the sums have been taken out.
     is_whole: bool,
+    readings: Vec<Reading>,
     matches: Matches,
 }
 
@@ -129,7 +139,13 @@ impl Snapshot {
 
 impl Tally {
     fn of(work: Arc<Work>) -> Self {
-        Self { work, sums: FxHashMap::default(), is_whole: true, matches: Matches::default() }
+        Self {
+            work,
+            sums: FxHashMap::default(),
+            is_whole: true,
+            readings: Vec::new(),
+            matches: Matches::default(),
+        }
     }
 
     /// Another that takes its steps from the same work. It must be [absorbed](Self::absorb) afterwards.
@@ -139,6 +155,7 @@ impl Tally {
     }
 
     pub fn absorb(&mut self, helper: Self) {
+        self.readings.extend(helper.readings);
         helper.sums.into_iter().for_each(|(group, sum)| *self.sums.entry(group).or_default() += sum);
     }
 
@@ -154,6 +171,9 @@ impl Tally {
     /// that is still at work may yet leave some.
     pub fn step(&mut self) -> Result<Option<u64>> {
         let work = self.work.clone();
+        if !self.readings.is_empty() {
+            return self.read(work.step_entries).map(Some);
+        }
         let Some(keys) = work.pending.lock().pop() else { return Ok(None) };
         let commits = work.earlier.as_ref().map(|earlier| commits_between(&earlier.view, &work.view));
         let mut parts = Part::all(&work.view, work.question.order, &keys, commits.as_ref())?;
@@ -174,7 +194,9 @@ impl Tally {
             && let Some((run, graph)) = largest.as_plain(&work.view, &work.question)
         {
             *self.sums.entry(work.question.group_of(&middle, graph)).or_default() += largest.len() as i64;
-            return Ok(Some(cost + self.correct(&alone(&work.view, run), &others, &keys, None)?));
+            let cost = cost + self.correct(&alone(&work.view, run), &others, &keys, None)?;
+            // These rows are few, and the sums may be taken out only with them.
+            return self.read(u64::MAX).map(|_| Some(cost));
         }
         cuts.extend(Some(middle).filter(|middle| cuts.is_empty() && is_within(middle)));
         if entries > work.step_entries && !cuts.is_empty() {
@@ -182,28 +204,55 @@ impl Tally {
             work.pending.lock().extend(bounds.windows(2).rev().map(|pair| pair[0]..pair[1]));
             return Ok(Some(cost));
         }
-        let Some(earlier) = &work.earlier else { return self.scan(keys).map(|()| Some(cost + entries)) };
-        let parts = Vec::from_iter(others.into_iter().chain([largest]));
-        Ok(Some(cost + entries + self.correct(&earlier.view, &parts, &keys, commits.as_ref())?))
+        let look_ups = match &work.earlier {
+            Some(earlier) => {
+                let parts = Vec::from_iter(others.into_iter().chain([largest]));
+                self.correct(&earlier.view, &parts, &keys, commits.as_ref())?
+            }
+            None => {
+                self.begin_scan(keys);
+                0
+            }
+        };
+        self.read(work.step_entries)?;
+        Ok(Some(cost + entries.min(work.step_entries) + look_ups))
     }
 
-    fn scan(&mut self, keys: Range<Key>) -> Result<()> {
+    fn begin_scan(&mut self, keys: Range<Key>) {
         let Work { question, view, .. } = &*self.work;
         let mut scan = Snapshot(view.clone()).scan_between(question.order, 0, keys);
         if !question.merged {
             scan.sum_after(question.columns());
         }
-        let mut previous = None;
-        while scan.next(&mut self.matches, BATCH_ROWS)? {
-            let [first, second, third, _] = &self.matches.columns;
-            let key_of = |row: usize| [first[row].0, second[row].0, third[row].0];
-            add_rows(question, &self.matches, key_of, 1, &mut previous, &mut self.sums);
-        }
-        Ok(())
+        self.readings.push(Reading { scan, triples: None, sign: 1, previous: None });
     }
 
-    /// The sums have what `counted` holds of the triples that `parts` mention, or that they do in one of `commits`. This puts
-    /// what the snapshot holds of them in its place. Returns the cost.
+    /// Goes on with the readings until they have ended or given over `rows_max` rows. Returns how many they gave.
+    fn read(&mut self, rows_max: u64) -> Result<u64> {
+        let mut rows = 0;
+        while rows <= rows_max
+            && let Some(Reading { scan, triples, sign, previous }) = self.readings.last_mut()
+        {
+            if !scan.next(&mut self.matches, BATCH_ROWS)? {
+                self.readings.pop();
+                continue;
+            }
+            let (question, matches) = (&self.work.question, &self.matches);
+            if let Some(triples) = triples {
+                let key_of = |row: usize| triples[matches.key[row] as usize].map(|id| id.0);
+                add_rows(question, matches, key_of, *sign, previous, &mut self.sums);
+            } else {
+                let [first, second, third, _] = &matches.columns;
+                let key_of = |row: usize| [first[row].0, second[row].0, third[row].0];
+                add_rows(question, matches, key_of, *sign, previous, &mut self.sums);
+            }
+            rows += matches.len() as u64;
+        }
+        Ok(rows)
+    }
+
+    /// The sums have what `counted` holds of the triples that `parts` mention, or that they do in one of `commits`. This begins
+    /// the readings that put what the snapshot holds of them in its place. Returns the cost.
     fn correct(
         &mut self,
         counted: &Arc<View>,
@@ -228,12 +277,8 @@ impl Tally {
         triples.dedup();
         let triples = Arc::new(triples);
         for (view, sign) in [(counted, -1), (view, 1)].into_iter().filter(|_| !triples.is_empty()) {
-            let (mut scan, mut previous) =
-                (Snapshot(view.clone()).scan(question.order, 3, triples.clone()), None);
-            while scan.next(&mut self.matches, BATCH_ROWS)? {
-                let key_of = |row: usize| triples[self.matches.key[row] as usize].map(|id| id.0);
-                add_rows(question, &self.matches, key_of, sign, &mut previous, &mut self.sums);
-            }
+            let scan = Snapshot(view.clone()).scan(question.order, 3, triples.clone());
+            self.readings.push(Reading { scan, triples: Some(triples.clone()), sign, previous: None });
         }
         Ok(triples.len() as u64 * ENTRIES_PER_LOOK_UP)
     }
@@ -249,7 +294,10 @@ impl Tally {
     /// The groups that are not empty, in order, with their counts. The store keeps them for the next who asks.
     pub fn finish(self) -> Vec<(Id, u64)> {
         let Work { question, view, earlier, pending, .. } = &*self.work;
-        assert!(pending.lock().is_empty() && Arc::strong_count(&self.work) == 1, "a count is not complete");
+        assert!(
+            pending.lock().is_empty() && self.readings.is_empty() && Arc::strong_count(&self.work) == 1,
+            "a count is not complete"
+        );
         let groups = listed(self.sums, earlier.as_ref().map_or(&[], |it| &it.counts.groups));
         // Keeping a part of a kept count would only look the same changes up twice.
         if self.is_whole && !earlier.as_ref().is_some_and(|it| it.counts.is_part()) {
