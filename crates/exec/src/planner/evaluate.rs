@@ -259,20 +259,37 @@ impl Planner<'_> {
         inner: &Plan,
         required: &RequiredProperties,
     ) -> Result<Fragment> {
-        let (mut graphs, mut grant) = (self.list_graphs(name).await?, self.context.grant());
-        // Each `GRAPH` that is nested in this one holds a list too.
-        grant.reserve_required(graphs.capacity() * size_of::<Id>(), "visiting each named graph")?;
-        if let Slot::Const(constant) = name {
-            graphs.retain(|graph| *graph == self.constants[constant]);
+        if let (Slot::Var(var), None) = (name, &self.program.dataset.named)
+            && let Kind::Group(group) = &inner.kind
+            && group.triples.is_empty()
+            && group.members.is_empty()
+            && group.filters.is_empty()
+        {
+            let graphs = self.stored_graphs(var);
+            if graphs.is_empty() {
+                return Ok(graphs);
+            }
+            let graphs = self.distinct(graphs, &VarSet::of(var)).await?;
+            // The join must know how many they are.
+            let graphs = self.run(graphs, Route::Stay).await?;
+            return self.join_fragments(input, graphs, required).await;
         }
         let inner_want = required.and(&name.var().into_iter().collect());
         let input = self.share(input, &inner_want.and(&inner.mentions)).await?;
         // Each graph costs stages of its own, so those that no row names are left out.
-        if let Some(var) = name.var().filter(|&var| input.certain.contains(var)) {
-            let mut named = self.distinct_values(input.clone(), var).await?;
-            named.sort_unstable();
-            graphs.retain(|graph| named.binary_search(graph).is_ok());
-        }
+        let mut named = match name {
+            Slot::Const(constant) => Some(vec![self.constants[constant]]),
+            Slot::Var(var) if input.certain.contains(var) => {
+                Some(self.distinct_values(input.clone(), var).await?)
+            }
+            Slot::Var(_) => None,
+        };
+        named.iter_mut().for_each(|named| named.sort_unstable());
+        let is_named =
+            move |graph: &Id| named.as_ref().is_none_or(|named| named.binary_search(graph).is_ok());
+        let (graphs, mut grant) = (self.list_graphs(name, is_named).await?, self.context.grant());
+        // Each `GRAPH` that is nested in this one holds a list too.
+        grant.reserve_required(graphs.capacity() * size_of::<Id>(), "visiting each named graph")?;
         let (enclosing, mut all) = (self.current_graph, Merger::new());
         for graph in graphs {
             self.current_graph = graph;
@@ -289,13 +306,25 @@ impl Planner<'_> {
 
     /// Brings each different graph or endpoint that the rows have for `var` to the coordinator.
     pub(super) async fn distinct_values(&mut self, rows: Fragment, var: Var) -> Result<Vec<Id>> {
+        self.wanted_values(rows, var, |_| true).await
+    }
+
+    /// Those of the [`Self::distinct_values`] that are wanted.
+    pub(super) async fn wanted_values(
+        &mut self,
+        rows: Fragment,
+        var: Var,
+        is_wanted: impl Fn(&Id) -> bool + Send,
+    ) -> Result<Vec<Id>> {
         let listed = self.distinct(rows, &VarSet::of(var)).await?;
         let (buffer, mut grant, mut graphs) = (self.collect(listed).await?, self.context.grant(), Vec::new());
-        grant
-            .reserve_required(buffer.rows * size_of::<Fragment>(), "visiting each named graph or endpoint")?;
         let mut batches = operator::paced(&self.context, operator::read(&self.context, buffer));
         while let Some(batch) = batches.try_next().await? {
-            graphs.extend_from_slice(&batch.column(var));
+            graphs.extend(batch.column(var).iter().copied().filter(&is_wanted));
+            grant.reserve_required(
+                graphs.len() * size_of::<Fragment>(),
+                "visiting each named graph or endpoint",
+            )?;
         }
         Ok(graphs)
     }

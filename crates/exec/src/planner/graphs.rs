@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use hexad_model::{Id, Result, Side};
-use hexad_plan::{Graph, Slot, Triple, VarSet};
+use hexad_plan::{Graph, Slot, Triple, Var, VarSet};
 use hexad_runtime::Message;
 
 use super::Planner;
@@ -53,10 +53,14 @@ impl Planner<'_> {
     }
 
     /// A graph of `FROM NAMED` is listed whether or not it exists, and so also if it is hidden. If the `name` is a
-    /// constant, others may be left out.
-    pub(super) async fn list_graphs(&mut self, name: Slot) -> Result<Vec<Id>> {
+    /// constant, only that one is looked for. Those that are not wanted take no memory.
+    pub(super) async fn list_graphs(
+        &mut self,
+        name: Slot,
+        is_wanted: impl Fn(&Id) -> bool + Send,
+    ) -> Result<Vec<Id>> {
         if let Some(listed) = &self.program.dataset.named {
-            return Ok(self.sorted_ids(listed.iter()));
+            return Ok(self.sorted_ids(listed.iter()).into_iter().filter(is_wanted).collect());
         }
         if let Slot::Const(constant) = name {
             let [subject, predicate, object] = [(); 3].map(|()| Slot::Var(self.fresh_var()));
@@ -69,14 +73,18 @@ impl Planner<'_> {
             return Ok(Vec::from_iter((found.rows > 0).then_some(self.constants[constant])));
         }
         let var = self.fresh_var();
+        self.wanted_values(self.stored_graphs(var), var, is_wanted).await
+    }
+
+    /// Binds `var` to each named graph that may be read, once or more. The query must have no `FROM NAMED`.
+    pub(super) fn stored_graphs(&self, var: Var) -> Fragment {
         let source = match &self.named_graphs {
             Graphs::Named => Source::Graphs(var),
             Graphs::Allowed(allowed) => Source::AllowedGraphs(var, allowed.clone()),
-            _ => return Ok(Vec::new()),
+            _ => return Fragment::empty(),
         };
         let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, source.clone())).collect();
-        let fragment = Fragment::new(Start::Given(sources), VarSet::of(var), Location::Scattered, 1.0);
-        self.distinct_values(fragment, var).await
+        Fragment::new(Start::Given(sources), VarSet::of(var), Location::Scattered, 1.0)
     }
 
     /// Whether the near shard finds that a pattern in `graph` reads one named graph, which has few subjects.
