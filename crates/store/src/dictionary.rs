@@ -156,6 +156,9 @@ pub(crate) fn read_heads(
 
 /// One of `ids` that has no term, if any has none. It decodes no text.
 pub(crate) fn id_without_term(view: &View, ids: &[Id]) -> Result<Option<Id>> {
+    if let Some(&id) = ids.iter().find(|id| view.layers.hides(**id)) {
+        return Ok(Some(id));
+    }
     let (mut missing, mut is_found) = (sorted_term_keys(ids), vec![false; ids.len()]);
     for run in &view.runs().dictionaries {
         for (piece, wanted) in run.deal(&missing, |(key, _)| bucket_of_term_key(*key)) {
@@ -184,7 +187,7 @@ pub(crate) fn ids_of(
     let mut ids = vec![None; terms.len()];
     for run in &view.runs().dictionaries {
         for (piece, wanted) in run.deal(&missing, |(key, _)| bucket_of_hash_key(*key)) {
-            PieceLookup::new(piece, terms, wanted, &mut ids).search()?;
+            PieceLookup::new(piece, terms, wanted, &mut ids).search(view)?;
         }
         missing.retain(|(_, position)| ids[*position].is_none());
     }
@@ -219,7 +222,7 @@ impl<'a> PieceLookup<'a> {
         Self { piece, terms, groups, missing_counts, candidates: Vec::new(), ids }
     }
 
-    fn search(mut self) -> Result<()> {
+    fn search(mut self, view: &View) -> Result<()> {
         let keys: Vec<[Id; 3]> = self.groups.iter().map(|group| key_of(&group[0]).map(Id)).collect();
         let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
         while sweep.next_group(&self.piece.hashes, &keys, entry::key_of, Some(1), &mut visits)? {
@@ -233,7 +236,8 @@ impl<'a> PieceLookup<'a> {
                 if self.missing_counts[group] > 0 {
                     let id_at =
                         |entry| id_of_hash_entry(&[keys[group][0].0, 0, visits[index].block.third(entry)]);
-                    self.candidates.extend(entries.map(|entry| (id_at(entry), group)));
+                    let ids = entries.map(id_at).filter(|id| !view.layers.hides(*id));
+                    self.candidates.extend(ids.map(|id| (id, group)));
                 }
                 // Usually there is one candidate for each hash, and all are compared in one pass at the end.
                 if self.candidates.len() > keys.len() + SPARE_CANDIDATES {

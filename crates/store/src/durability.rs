@@ -58,6 +58,11 @@ struct Change {
     clears: Vec<GraphTarget>,
 }
 
+/// The free disk that is asked for before so many bytes are written.
+pub(crate) fn room_to_write(bytes: u64) -> u64 {
+    bytes + bytes / 4
+}
+
 impl ShardStore {
     pub(crate) fn run_path(&self, number: u64) -> String {
         format!("{}/{}", self.dir, piece_name(number))
@@ -93,7 +98,7 @@ impl ShardStore {
     /// A merge that filled the disk would stop flushes and the commit log too.
     pub(crate) fn check_room_to_write(&self, bytes: u64) -> Result<()> {
         let free_bytes = self.disk.free_bytes()?;
-        if free_bytes < bytes + bytes / 4 {
+        if free_bytes < room_to_write(bytes) {
             return Err(Error::Disk(format!(
                 "no room to merge {bytes} bytes of runs: {free_bytes} are free"
             )));
@@ -104,6 +109,7 @@ impl ShardStore {
     /// Writes the memtables as runs, and raises [`Self::durable`] to the commit that was applied at the start.
     pub fn flush(&self) -> Result<()> {
         let _flushing = self.flushing.lock();
+        let purge = self.remove_hidden_terms()?;
         let (memtables, unlisted, commit) = {
             let _arranging = self.arranging.lock();
             let mut state = self.state.lock();
@@ -136,7 +142,7 @@ impl ShardStore {
             durable: commit,
             retained: Retained::default(),
             merge: None,
-            purge: None,
+            purge,
             listed,
             added,
             adopted_at: 0,
@@ -196,7 +202,8 @@ impl ShardStore {
     pub(crate) fn write_through(&self, commit: Commit, changes: &ShardChanges) -> Result<()> {
         // Everything older must be in the folder before these runs are.
         let layers = self.layers();
-        let has_older = !layers.memtables.is_empty() || !layers.unlisted.is_empty();
+        let has_older =
+            !layers.memtables.is_empty() || !layers.unlisted.is_empty() || layers.hidden.is_some();
         drop(layers);
         if has_older {
             self.flush()?;
@@ -284,15 +291,9 @@ impl ShardStore {
         })
     }
 
-    /// `durable` is the commit of an erasure, or zero.
-    pub(crate) fn publish_purge(
-        &self,
-        durable: Commit,
-        added: Vec<NewPiece>,
-        purge: PurgeChange,
-    ) -> Result<()> {
+    pub(crate) fn publish_purge(&self, added: Vec<NewPiece>, purge: PurgeChange) -> Result<()> {
         self.publish(Change {
-            durable,
+            durable: 0,
             retained: Retained::default(),
             merge: None,
             purge: Some(purge),
@@ -339,8 +340,8 @@ impl ShardStore {
         let mut on_disk = self.on_disk.lock();
         let runs = Arc::new(match (&change.merge, &change.purge) {
             (Some(progress), _) => progress.apply(&on_disk.runs, &pieces),
-            (None, Some(purge)) => purge.apply(&on_disk.runs, &pieces),
-            (None, None) => on_disk.runs.iter().chain(new_runs).collect(),
+            (None, Some(purge)) if !purge.replaced.is_empty() => purge.apply(&on_disk.runs, &pieces),
+            (None, _) => on_disk.runs.iter().chain(new_runs).collect(),
         });
         let durable = on_disk.manifest.durable.max(change.durable);
         let mut clears = self.layers().clears.clone();
@@ -381,8 +382,8 @@ impl ShardStore {
             (layers.clears, state.durable_clears) = (clears, manifest.clears.len());
             layers.memtables.retain(|memtable| memtable.first_commit > durable);
             if let Some(purge) = change.purge {
-                (layers.purged, state.horizon) =
-                    (Arc::new(manifest.purged.clone()), state.horizon.max(purge.horizon));
+                layers.note_purged(&manifest.purged, durable);
+                state.horizon = state.horizon.max(purge.horizon);
             }
             layers.runs = runs.clone();
             layers.unlisted.drain(..change.listed.len());

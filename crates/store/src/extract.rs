@@ -106,6 +106,12 @@ impl Extraction {
 
     /// A load that lost a race has left a second id for a term. A merge keeps the first one first.
     fn write_terms(&self, mut buckets: ShardId, files: &mut impl ExtractedFiles) -> Result<Vec<Id>> {
+        if self.source.0.layers.hidden.is_some() {
+            return Err(hexad_model::Error::Unavailable(format!(
+                "shard {} has yet to erase its terms",
+                self.shard
+            )));
+        }
         let (runs, mut highest_ids) = (&self.source.0.runs().dictionaries, Vec::new());
         while has_terms(runs, buckets)? {
             let writer = DictionaryWriter::new(files.create(None)?).in_format(self.format);

@@ -15,7 +15,7 @@ use crate::gauge::Share;
 use crate::manifest::{Lineage, MANIFEST_FILE, Manifest};
 use crate::memtable::Memtable;
 use crate::piece::RUN_EXTENSION;
-use crate::purge::Purged;
+use crate::purge::{Hidden, Purged};
 use crate::run::Runs;
 use crate::snapshot::View;
 use crate::tally::KeptCounts;
@@ -46,6 +46,7 @@ pub(crate) struct Layers {
     /// Only those that may still hide something.
     pub clears: ClearLog,
     pub purged: Arc<Purged>,
+    pub hidden: Option<Arc<Hidden>>,
 }
 
 impl Layers {
@@ -160,6 +161,7 @@ impl ShardStore {
                 memtables: Vec::new(),
                 clears: manifest.clears.clone(),
                 purged: Arc::new(manifest.purged.clone()),
+                hidden: None,
             }),
             applied: manifest.durable,
             durable: manifest.durable,
@@ -390,7 +392,7 @@ impl ShardStore {
             let state = self.state.lock();
             (state.layers.clone(), state.durable_clears, state.flushing)
         };
-        if !layers.unlisted.is_empty() {
+        if !layers.unlisted.is_empty() || layers.hidden.is_some() {
             return true;
         }
         // A flush writes all the clears that it keeps, so it waits until they have doubled.
@@ -425,6 +427,18 @@ impl ShardStore {
     /// The memory that clears take. They stay until the horizon has passed them and their entries are merged away.
     pub fn clears_bytes(&self) -> usize {
         self.layers().clears.size_bytes()
+    }
+
+    /// What is charged for the clears that stay for as long as the snapshots at `tags` do.
+    pub fn tagged_clears_bytes(&self, tags: impl Iterator<Item = Commit>) -> usize {
+        let (layers, retained) = (self.layers(), Retained::new(self.applied(), tags, 0));
+        let tagged = layers.clears.filtered(|commit, target| {
+            let mut runs = layers.runs.indexes.iter().flatten();
+            runs.any(|run| {
+                retained.has_tag_within(run.summary.first_commit..commit) && run.is_touched_by(commit, target)
+            })
+        });
+        tagged.without_repeats(&retained).charged_bytes()
     }
 
     pub fn stats(&self) -> Stats {

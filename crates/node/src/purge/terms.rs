@@ -97,7 +97,6 @@ impl<'a> Search<'a> {
             node.purging.scans.fetch_add(1, Relaxed);
         }
 
-        // They are neighbours, so few pieces are written again.
         let ids = Vec::from_iter(self.batch.iter().take(self.batch_words));
         let erased = IdSet::from_iter(ids.iter().copied());
         if !ids.is_empty() && self.append(PurgeStep::Erase { began_at, ids, unused_through, base }).await? {
@@ -106,12 +105,14 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    /// The lowest base of the members that answer. It fails while they are sweeping, which would hold up their erasures.
+    /// The lowest base of the members that answer. It fails while one is sweeping, or has no room to erase.
     async fn base_once_swept(&self) -> Result<Commit> {
         let answers = self.node.ask_for_remains(&self.node.log().layout()).await;
         let remains = || answers.iter().flat_map(|(_, remains)| remains);
-        if remains().any(|it| it.has_unswept_store) {
-            return Err(Error::Unavailable("it waits for the replicas to be merged".into()));
+        if remains().any(|it| it.cannot_erase) {
+            return Err(Error::Unavailable(
+                "it waits for the replicas to be merged, and to have room".into(),
+            ));
         }
         Ok(remains().map(|it| it.base).min().unwrap_or(0))
     }

@@ -2,9 +2,10 @@
 
 use hexad_log::ClearRoom;
 use hexad_model::{Commit, Layout, NodeId, Placement};
-use hexad_runtime::{Memory, Pool};
+use hexad_runtime::Pool;
 use hexad_store::CLEAR_BYTES_MAX;
 
+use super::Shared;
 use crate::{Node, ReplicaState, ReplicaStatus};
 
 /// Clears may take one part in this many of the memory for memtables.
@@ -12,9 +13,23 @@ const MEMORY_PARTS: usize = 2;
 /// A split makes three replicas of one, each with all its clears.
 const COPIES_MAX: usize = 3;
 
-/// More memory than the clears that the leader lets in can take on a node that keeps up.
-pub(super) fn replay_bytes_max(memory: &Memory) -> usize {
-    memory.limit(Pool::Memtable) / MEMORY_PARTS * COPIES_MAX
+/// Whether clears take more memory than those that the leader lets in can on a node that keeps up. Those that tags hold do
+/// not count, since no wait would free them.
+pub(super) async fn has_too_many_to_forget(shared: &Shared) -> bool {
+    let memory = &shared.env.memory;
+    let bytes_max = memory.limit(Pool::Memtable) / MEMORY_PARTS * COPIES_MAX;
+    let excess_bytes = memory.overhead_bytes(Pool::Memtable).saturating_sub(bytes_max);
+    if excess_bytes == 0 {
+        return false;
+    }
+    let tags = Vec::from_iter(shared.log.layout().timeline.tags().values().copied());
+    if tags.is_empty() {
+        return true;
+    }
+    let stores = Vec::from_iter(shared.held.read().values().filter_map(|held| held.replica.store()));
+    let tagged_bytes =
+        move || stores.iter().map(|it| it.tagged_clears_bytes(tags.iter().copied())).sum::<usize>();
+    excess_bytes > shared.env.tasks.blocking(tagged_bytes).await
 }
 
 /// The room of a member that does not answer. When it returns, it replays or copies the `kept` clears of the others.

@@ -101,12 +101,12 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
 
 /// Whether the tick has to wait until the node has forgotten some clears. The leader limits those of one
 /// `query_time_max`, but a node that was away meets those of its whole absence at once.
-fn must_forget_clears(shared: &Shared, replica: &Replica, tick: &Tick) -> bool {
+async fn must_forget_clears(shared: &Shared, replica: &Replica, tick: &Tick) -> bool {
     let has_clears = |event: &ShardEvent| matches!(event, ShardEvent::Changes(it) if !it.clears.is_empty());
     // A retired replica forgets nothing, so it would wait for ever.
-    shared.env.memory.overhead_bytes(Pool::Memtable) > clear_room::replay_bytes_max(&shared.env.memory)
-        && !matches!(replica.role(), Role::Retired { .. })
+    !matches!(replica.role(), Role::Retired { .. })
         && tick.events.iter().any(|(_, event)| has_clears(event))
+        && clear_room::has_too_many_to_forget(shared).await
 }
 
 /// False if the tick, or the rest of it, has to wait. With a full disk and no memory left for memtables, a replica falls
@@ -118,7 +118,7 @@ async fn try_apply(
     tick: &Arc<Tick>,
 ) -> Applied<bool> {
     if !tick.events.is_empty()
-        && (store.flush_backlog() > BACKLOG_RUNS_MAX || must_forget_clears(shared, replica, tick))
+        && (store.flush_backlog() > BACKLOG_RUNS_MAX || must_forget_clears(shared, replica, tick).await)
     {
         replica.hurry_merges();
         return Ok(false);

@@ -94,13 +94,22 @@ impl Replicas {
     pub(crate) fn find_remains(&self, purge: Purge, remains: &mut Remains) -> Result<()> {
         let disk = &self.0.env.disk;
         let stores = Vec::from_iter(self.0.held.read().values().filter_map(|held| held.replica.store()));
+        // All of a node's replicas apply an erasure at once.
+        let needed_bytes: u64 = stores.iter().map(|store| store.bytes_to_erase()).sum();
+        if purge.is_erasing() && disk.free_bytes()? < needed_bytes {
+            remains.cannot_erase = true;
+            remains
+                .old
+                .push(format!("it needs {} MiB of free disk to erase terms", needed_bytes.div_ceil(1 << 20)));
+        }
         for path in disk.list(FOLDER)?.into_iter().map(|name| format!("{FOLDER}/{name}")) {
             let manifest_path = format!("{path}/{MANIFEST_FILE}");
             if let Some(store) = stores.iter().find(|store| store.manifest_path() == manifest_path) {
                 if store.swept_through() < purge.through {
-                    remains.has_unswept_store = true;
+                    remains.cannot_erase = true;
                     remains.old.push(format!("{path} has yet to be merged"));
-                } else if store.applied() < purge.erased_at {
+                } else if store.applied() < purge.erased_at || store.has_hidden_terms() {
+                    remains.cannot_erase |= store.has_hidden_terms();
                     remains.old.push(format!("{path} has yet to erase its terms"));
                 } else if let Some(file) = store.unpurged_files()?.first() {
                     remains.old.push(format!("{file} has yet to be removed; restart the node if that lasts"));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Commit, ShardId};
+use hexad_model::{Commit, Error, ShardId};
 use hexad_store::{Scrub, ShardStore};
 use tokio::time::{Instant, sleep};
 
@@ -37,10 +37,12 @@ pub(super) async fn flush(shared: &Shared, replica: &Replica, store: &Arc<ShardS
     let flushed = if store.applied() == store.durable() {
         Ok(())
     } else {
-        let store = store.clone();
+        let (store, has_hidden_terms) = (store.clone(), store.has_hidden_terms());
         let flushed = shared.env.tasks.blocking(move || store.flush()).await;
         match &flushed {
             Ok(()) => *replica.failing_since.lock() = None,
+            // An erasure has it read the dictionary.
+            Err(error @ Error::Corrupt(_)) if has_hidden_terms => replica.quarantine(error),
             Err(error) => shared.note_failed_write(replica, error),
         }
         flushed

@@ -288,7 +288,7 @@ impl ShardStore {
     }
 
     /// Runs `work` while nothing merges the dictionary. A merge that was under way loses the piece that it was writing, and is
-    /// found again by its floor. The caller holds `applying`, so there is one at a time.
+    /// found again by its floor. The caller holds `flushing`, so there is one at a time.
     pub(crate) fn without_dictionary_merges<T>(&self, work: impl FnOnce() -> T) -> T {
         self.merges.lock().is_dictionary_taken = true;
         while self.merges.lock().stepping.iter().any(|(order, _)| order.is_none()) {

@@ -1,23 +1,50 @@
 //! A store's part in a [purge](hexad_model::Purge): finding the terms that nothing uses (`unused`), and erasing them.
 //!
-//! An erasure is a commit like any other, so all replicas lose the same terms at the same point of the log. Each piece that
-//! has one of them is written again, and one manifest lists the new pieces and makes the commit durable. They are ordinary
-//! pieces, so no reader, merge or repair needs to know that a term was ever there.
+//! An erasure is a commit like any other, so all replicas lose the same terms at the same point of the log. Applying it takes
+//! no disk: the terms are [hidden](Hidden). The next flush writes each piece that has one of them again, one at a time, before
+//! it makes the commit durable. They are ordinary pieces, so no merge, copy or repair needs to know that a term was ever there.
 
 mod unused;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::{Commit, Erasure, Result};
+use hexad_model::{Commit, Erasure, Id, Result};
+use hexad_runtime::Pool;
 use serde::{Deserialize, Serialize};
 
 use crate::ShardStore;
 use crate::compaction::DictionaryMerge;
 use crate::dictionary::{sorted_term_keys, visit_terms};
-use crate::durability::NewPiece;
+use crate::durability::{NewPiece, room_to_write};
+use crate::file::term_key;
 use crate::piece::{DictionaryPiece, Piece};
 use crate::run::{Run, RunFilter, Runs};
+use crate::store::Layers;
+
+/// Hidden terms may pile up until their ids have one part in this many of the memory for memtables.
+const HIDDEN_PARTS: usize = 8;
+
+/// The erasures that are applied and not yet durable. Only listed pieces have their terms.
+pub(crate) struct Hidden {
+    /// Sorted.
+    ids: Vec<Id>,
+    change: PurgeChange,
+}
+
+impl Layers {
+    #[inline]
+    pub fn hides(&self, id: Id) -> bool {
+        self.hidden.as_ref().is_some_and(|hidden| hidden.ids.binary_search(&id).is_ok())
+    }
+
+    /// Takes what a new manifest says, which may not have come as far as the memory.
+    pub fn note_purged(&mut self, purged: &Purged, durable: Commit) {
+        self.hidden.take_if(|hidden| hidden.change.purged.erased_at <= durable);
+        self.purged =
+            Arc::new(self.hidden.as_ref().map_or_else(|| purged.clone(), |it| it.change.added_to(purged)));
+    }
+}
 
 /// What purges have done to a store.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,12 +72,13 @@ impl Purged {
 }
 
 /// What a sweep or an erasure changes in the manifest.
+#[derive(Clone)]
 pub(crate) struct PurgeChange {
     /// The fields of the other are zero.
     purged: Purged,
     pub horizon: Commit,
     /// For each new piece, the number of the one whose place it takes.
-    replaced: Vec<u64>,
+    pub replaced: Vec<u64>,
 }
 
 impl PurgeChange {
@@ -83,45 +111,95 @@ impl ShardStore {
     pub(crate) fn note_swept(&self, swept_through: Commit) -> Result<()> {
         let first_clean_number = self.next_run_number.load(Relaxed);
         let purged = Purged { swept_through, first_clean_number, ..Purged::default() };
-        self.publish_purge(
-            0,
-            Vec::new(),
-            PurgeChange { purged, horizon: swept_through, replaced: Vec::new() },
-        )
+        self.publish_purge(Vec::new(), PurgeChange { purged, horizon: swept_through, replaced: Vec::new() })
     }
 
-    /// Applies a commit that removes terms, durably. Does nothing if it is applied already. After an error nothing has
-    /// changed, and the call can be repeated.
+    /// Applies a commit that removes terms, durably if the disk allows. Does nothing if it is applied already. After an
+    /// error it is not applied, and the call can be repeated.
     pub fn erase(&self, commit: Commit, erasure: &Erasure) -> Result<()> {
         let _applying = self.applying.lock();
         if commit <= self.applied() {
             return Ok(());
         }
-        self.flush()?;
-        self.without_dictionary_merges(|| self.replace_pieces(commit, erasure))
+        self.advance(commit - 1);
+        self.flush().or_else(|error| if self.can_hide(&erasure.ids)? { Ok(()) } else { Err(error) })?;
+        self.hide(commit, erasure);
+        if let Err(error) = self.flush() {
+            tracing::warn!(shard = %self.shard(), %error, "erased terms stay on disk until a flush succeeds");
+        }
+        Ok(())
     }
 
-    fn replace_pieces(&self, commit: Commit, erasure: &Erasure) -> Result<()> {
-        let (_flushing, _charge) = (self.flushing.lock(), self.charge_merge());
-        let (wanted, layers) = (sorted_term_keys(&erasure.ids), self.layers());
-        let (mut added, mut replaced) = (Vec::<NewPiece>::new(), Vec::new());
-        for piece in layers.runs.dictionary_pieces() {
-            let written = self.write_without(piece, &wanted);
-            if let Some(number) =
-                written.inspect_err(|_| self.remove_runs(added.iter().map(|it| it.number)))?
+    /// It is true of a store that has been swept and hides nothing, for which the log's leader waits.
+    fn can_hide(&self, ids: &[Id]) -> Result<bool> {
+        let (layers, wanted) = (self.layers(), sorted_term_keys(ids));
+        for unlisted in &layers.unlisted {
+            if let Piece::Dictionary(piece) = &unlisted.piece
+                && !visit_terms(piece, &wanted, |_, _, hits| Ok(hits.is_empty()))?
             {
-                added.push(NewPiece { number, filter: None, buckets: piece.file.name.buckets });
-                replaced.push(piece.file.name.number);
+                return Ok(false);
             }
         }
-        let purged = Purged {
-            swept_through: 0,
-            erased_at: commit,
-            floor: erasure.floor,
-            tagged: erasure.tagged.clone(),
-            first_clean_number: self.next_run_number.load(Relaxed),
-        };
-        self.publish_purge(commit, added, PurgeChange { purged, horizon: erasure.horizon, replaced })
+        let is_in_memtable =
+            |id: &Id| layers.memtables.iter().any(|it| it.terms.term(term_key(*id)).is_some());
+        let hidden_bytes = layers.hidden.as_ref().map_or(0, |hidden| size_of_val(&*hidden.ids));
+        Ok(hidden_bytes <= self.memory.limit(Pool::Memtable) / HIDDEN_PARTS
+            && !ids.iter().any(is_in_memtable))
+    }
+
+    fn hide(&self, commit: Commit, erasure: &Erasure) {
+        let _flushing = self.flushing.lock();
+        let Erasure { mut ids, floor, tagged, horizon } = erasure.clone();
+        ids.extend(self.layers().hidden.iter().flat_map(|earlier| &earlier.ids));
+        ids.sort_unstable();
+        ids.dedup();
+        let purged = Purged { erased_at: commit, floor, tagged, ..Purged::default() };
+        let change = PurgeChange { purged, horizon, replaced: Vec::new() };
+        self.change_layers(|layers, state| {
+            layers.purged = Arc::new(change.added_to(&layers.purged));
+            layers.hidden = Some(Arc::new(Hidden { ids, change }));
+            (state.applied, state.horizon) = (state.applied.max(commit), state.horizon.max(horizon));
+        });
+    }
+
+    /// Whether its files may have terms that it has erased.
+    pub fn has_hidden_terms(&self) -> bool {
+        self.layers().hidden.is_some()
+    }
+
+    /// The free disk with which any erasure can be made durable.
+    pub fn bytes_to_erase(&self) -> u64 {
+        room_to_write(self.layers().runs.dictionary_pieces().map(|piece| piece.file.bytes).max().unwrap_or(0))
+    }
+
+    /// Takes the hidden terms out of the files, and returns what the manifest that makes their erasures durable must say. The
+    /// caller holds `flushing`.
+    pub(crate) fn remove_hidden_terms(&self) -> Result<Option<PurgeChange>> {
+        let Some(hidden) = self.layers().hidden.clone() else { return Ok(None) };
+        self.without_dictionary_merges(|| self.replace_pieces(&hidden))?;
+        let mut change = hidden.change.clone();
+        change.purged.first_clean_number = self.next_run_number.load(Relaxed);
+        Ok(Some(change))
+    }
+
+    /// Each piece is closed and removed before the next is written. A crash between two leaves a store like one that has
+    /// been cut back to before the erasure.
+    fn replace_pieces(&self, hidden: &Hidden) -> Result<()> {
+        let (wanted, durable, _charge) = (sorted_term_keys(&hidden.ids), self.durable(), self.charge_merge());
+        let pieces = Vec::from_iter(self.on_disk.lock().runs.dictionary_pieces().cloned());
+        for piece in pieces {
+            let Some(number) = self.write_without(&piece, &wanted)? else { continue };
+            let change = PurgeChange {
+                purged: hidden.change.purged.derived_at(durable),
+                horizon: hidden.change.horizon.min(durable),
+                replaced: vec![piece.file.name.number],
+            };
+            self.publish_purge(
+                vec![NewPiece { number, filter: None, buckets: piece.file.name.buckets }],
+                change,
+            )?;
+        }
+        Ok(())
     }
 
     /// The number of a new piece with the other terms of `piece`. `None` if that has none of the `erased` keys.
