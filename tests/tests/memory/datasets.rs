@@ -28,3 +28,22 @@ fn the_graphs_of_a_query_are_not_copied_for_every_pattern() {
     }
     assert_within_budget(&cluster, 1);
 }
+
+#[test]
+fn a_query_holds_only_the_graphs_that_it_visits() {
+    let cluster = small_node();
+    let file = cluster.dir().join("input.nq");
+    std::fs::write(&file, pieces(300_000, |n| format!("<urn:s{n}> <urn:p> <urn:o{n}> <urn:g{n}> .\n")))
+        .unwrap();
+    assert!(cluster.hexad(&["load", file.to_str().unwrap()]).status.success());
+    cluster.update(1, "INSERT DATA { <urn:study> <urn:graph> <urn:g7>, <urn:none> }").ok();
+    for (pattern, count) in [
+        (":study :graph ?g GRAPH ?g { :s7 :p+ ?o }", 1),
+        (":study :graph ?g GRAPH ?g { }", 1),
+        ("VALUES ?g { :g7 :g8 } GRAPH ?g { SELECT ?o { :s7 :p ?o } LIMIT 1 }", 1),
+        ("GRAPH ?g { }", 300_000),
+    ] {
+        let query = format!("PREFIX : <urn:> SELECT (STR(COUNT(*)) AS ?n) {{ {pattern} }}");
+        assert_eq!(cluster.select(1, &query), [[format!("\"{count}\"")]], "{pattern}");
+    }
+}

@@ -16,7 +16,8 @@ use crate::loads::{LoadRecord, LoadStep};
 use crate::record::Record;
 use crate::state::Key;
 
-/// How many clears a new leader lets in before the members have reported.
+/// How many clears a new leader lets in before the members have reported. With tags it lets in none: they might never
+/// be forgotten, and each election would add more.
 const UNREPORTED_CLEARS_MAX: usize = 256;
 /// One part in this many of the room is kept for writes with few clears, such as a `PUT`.
 const KEPT_PARTS: usize = 4;
@@ -60,9 +61,9 @@ impl RecentClears {
         self.total += count;
     }
 
-    fn check_room(&mut self, count: usize, room: Option<ClearRoom>) -> Result<()> {
+    fn check_room(&mut self, count: usize, room: Option<ClearRoom>, has_tags: bool) -> Result<()> {
         let Some(ClearRoom { capacity, free, counted_through }) = room else {
-            if self.total + count > UNREPORTED_CLEARS_MAX {
+            if has_tags || self.total + count > UNREPORTED_CLEARS_MAX {
                 return Err(Error::Overloaded(
                     "the nodes have yet to say how many graphs may be cleared".into(),
                 ));
@@ -112,7 +113,7 @@ impl Sequencer {
         let copied_bytes = clears * (placement.shards().len() - 1) * size_of::<GraphTarget>();
         let advice = "clear or drop fewer graphs at a time";
         self.limits.check_commit(placement, record.size_bytes() + copied_bytes, advice)?;
-        self.clears.check_room(clears, room)?;
+        self.clears.check_room(clears, room, !self.state.layout.timeline.tags().is_empty())?;
         let decision = self.decide(request, record, provenance, time_ms)?;
         if let Decision::Propose(proposal, _) = &decision {
             self.clears.add(proposal.commit, clears);

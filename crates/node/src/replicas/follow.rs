@@ -102,11 +102,25 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
 /// Whether the tick has to wait until the node has forgotten some clears. The leader limits those of one
 /// `query_time_max`, but a node that was away meets those of its whole absence at once.
 async fn must_forget_clears(shared: &Shared, replica: &Replica, tick: &Tick) -> bool {
-    let has_clears = |event: &ShardEvent| matches!(event, ShardEvent::Changes(it) if !it.clears.is_empty());
     // A retired replica forgets nothing, so it would wait for ever.
     !matches!(replica.role(), Role::Retired { .. })
-        && tick.events.iter().any(|(_, event)| has_clears(event))
+        && tick.events.iter().any(|(_, event)| keeps_memory(event))
         && clear_room::has_too_many_to_forget(shared).await
+}
+
+/// Whether the event takes memory that no flush frees.
+///
+/// A shard's replicas are alike, so what one waits for stops them all, and every later read. An event may thus wait only
+/// for what comes by itself, and must be applied without free disk. `tests/replicas/full_disks.rs` tries each kind.
+fn keeps_memory(event: &ShardEvent) -> bool {
+    match event {
+        ShardEvent::Changes(changes) => !changes.clears.is_empty(),
+        // Its files were staged before it committed, and are read in place until there is room. Loads are too slow for their
+        // clears to pile up.
+        ShardEvent::Adopt { load: _, files: _, clears: _ } => false,
+        // Its terms are hidden until a flush has room to remove them, and the leader waits for that before the next.
+        ShardEvent::Erase(_) => false,
+    }
 }
 
 /// False if the tick, or the rest of it, has to wait. With a full disk and no memory left for memtables, a replica falls

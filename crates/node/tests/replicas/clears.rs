@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use hexad_log::{Record, TimelineChange};
 use hexad_model::{GraphTarget, Term, TermList};
 use hexad_node::WriteRequest;
-use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_runtime::Pool;
 use tokio::time::{Instant, sleep};
 
 use crate::for_each_seed;
+use crate::purge::{deadline, update};
 
 #[test]
 fn a_node_that_returns_does_not_hold_the_clears_of_its_whole_absence_at_once() {
@@ -44,5 +46,38 @@ fn a_node_that_returns_does_not_hold_the_clears_of_its_whole_absence_at_once() {
         };
         cluster.wait_until("the node has caught up", has_caught_up).await;
         assert!(peak_bytes < 28 << 20, "{} MiB", peak_bytes >> 20);
+    });
+}
+
+/// The node was away, and comes back with less memory than the leader has reckoned with.
+#[test]
+fn no_replica_waits_to_forget_the_clears_that_a_tag_holds() {
+    hexad_runtime::sim::run(0, async |world| {
+        let mut config = TestConfig { shards: Some(16), memory_bytes: 2 << 30, ..TestConfig::new(3) };
+        config.settings.query_time_max = Duration::from_secs(60);
+        let cluster = TestCluster::start_with(&world, config.clone()).await;
+        let for_each_graph = async |operation: fn(usize) -> String| {
+            for first in (0..80_000).step_by(1_000) {
+                let operations = Vec::from_iter((first..first + 1_000).map(operation));
+                update(&cluster.node(1), &operations.join(";")).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        for_each_graph(|it| format!("INSERT DATA {{ GRAPH <g{it}> {{ <s{it}> <p> <o{it}> }} }}")).await;
+        let commit = cluster.node(1).log().read_commit().await.unwrap().commit;
+        let tag = Record::Timeline(TimelineChange::AddTag { name: "release".into(), commit });
+        cluster.node(1).log().append(tag, deadline()).await.unwrap();
+        for_each_graph(|it| format!("DROP SILENT GRAPH <g{it}>")).await;
+        sleep(Duration::from_secs(120)).await;
+        world.kill(3);
+        let last = update(&cluster.node(1), "DROP SILENT GRAPH <g0>").await.unwrap();
+        let smaller = TestCluster::stopped(&world, TestConfig { memory_bytes: 128 << 20, ..config });
+        let node = smaller.restart(3).await.unwrap();
+        let has_caught_up = || {
+            let replicas = node.status().replicas;
+            replicas.len() == 16 && replicas.iter().all(|replica| replica.applied >= last)
+        };
+        cluster.wait_until("the node has caught up", has_caught_up).await;
+        assert_eq!(count_rows(&node, "GRAPH <g0> { ?s ?p ?o }").await, 0);
     });
 }

@@ -14,6 +14,7 @@ mod confined;
 mod damage;
 mod failover;
 mod fetch_faults;
+mod full_disks;
 mod histories;
 mod lagging_zone;
 mod last_commit;

@@ -17,11 +17,11 @@ use tokio::time::{Instant, sleep};
 
 const GHOSTS: &str = "<ghost> <haunts> 'ghost' . GRAPH <crypt> { <a> <b> <c>, <d> }";
 
-fn deadline() -> Instant {
+pub fn deadline() -> Instant {
     Instant::now() + Duration::from_secs(50)
 }
 
-async fn update(node: &Arc<Node>, text: &str) -> Result<Commit> {
+pub async fn update(node: &Arc<Node>, text: &str) -> Result<Commit> {
     let update = hexad_sparql::parse_update(text, Some("x:/")).unwrap();
     let (rights, client) = (GraphRights::all(), "test".into());
     let request = UpdateRequest {

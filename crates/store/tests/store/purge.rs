@@ -63,3 +63,56 @@ fn erasures_amid_merges_and_power_cuts_leave_exactly_the_other_terms_in_the_file
         }
     });
 }
+
+#[test]
+fn an_erasure_needs_no_room_and_survives_a_power_cut_after_any_write() {
+    for writes in 0.. {
+        let has_ended = sim::run(writes, async |world| {
+            let open = || {
+                let env = world.start(1);
+                env.disk.format().raise(Format::NEWEST);
+                ShardStore::open(&env, "shard", WHOLE, &tiny_pieces(&env)).unwrap()
+            };
+            let (store, mut all) = (open(), BTreeMap::<Id, Term>::new());
+            for commit in 1..=7 {
+                let changes = texts(commit);
+                store.apply(commit, &changes).unwrap();
+                all.extend(
+                    changes.term_ids.iter().copied().zip(changes.terms.iter().map(|it| it.to_owned())),
+                );
+                // The last one is lost by the power cut, and applied again.
+                if commit < 7 {
+                    store.flush().unwrap();
+                    while store.compact_step().unwrap() {}
+                }
+            }
+            let is_erased = |id: &Id| id.counter() % 40 == 1 && id.counter() < 7_000;
+            let ids = all.keys().copied().filter(is_erased).collect();
+            let erasure = Erasure { ids, floor: 6, tagged: Vec::new(), horizon: 6 };
+            let check = |store: &ShardStore| {
+                let terms = TermList::from_iter(all.values().map(Term::as_ref));
+                let found = store.snapshot(8).unwrap().ids_of(&terms, &Bands::NONE).unwrap();
+                assert!(found.into_iter().eq(all.keys().map(|id| Some(*id).filter(|id| !is_erased(id)))));
+            };
+            world.disk(1).set_capacity(Some(0));
+            store.erase(8, &erasure).unwrap();
+            check(&store);
+            assert_eq!(store.durable(), 6);
+
+            world.disk(1).set_capacity(None);
+            world.disk(1).stop_process_after(writes);
+            let has_ended = store.flush().is_ok();
+            world.crash(1);
+            let store = open();
+            store.apply(7, &texts(7)).unwrap();
+            store.erase(8, &erasure).unwrap();
+            world.crash(1);
+            check(&open());
+            has_ended
+        });
+        if has_ended {
+            assert!(writes > 20, "{writes}");
+            break;
+        }
+    }
+}

@@ -154,3 +154,24 @@ fn a_subject_is_sought_only_in_its_own_load_and_shared_objects_are_estimated_onc
         assert_eq!(snapshot.estimate(Order::Pso, &[TYPE]).unwrap().distinct_next / 1_000, LOADS);
     });
 }
+
+#[test]
+fn a_step_of_a_count_ends_within_a_triple_that_many_graphs_share() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let store = ShardStore::open(&env, "shard", WHOLE, &Cache::new(&env.memory)).unwrap();
+        let quad = |graph| Quad { subject: iri(1), predicate: TYPE, object: iri(2), graph: iri(graph) };
+        let inserts = on_both_sides((0..100_000).map(quad));
+        store.apply(1, &ShardChanges { inserts, ..ShardChanges::default() }).unwrap();
+        store.flush().unwrap();
+        let (graphs, by) = (GraphTarget::Named, Groups::Graph);
+        let question = Question { order: Order::Spo, prefix: Vec::new(), graphs, merged: false, by };
+        let (mut tally, mut total) = (store.snapshot(1).unwrap().tally(question, 1_000).unwrap(), 0);
+        while tally.step().unwrap().is_some() {
+            let groups = tally.take_counts().unwrap().len();
+            assert!(groups < 10_000, "one step has made {groups} groups");
+            total += groups;
+        }
+        assert_eq!(total + tally.finish().len(), 100_000);
+    });
+}

@@ -1,0 +1,85 @@
+//! Whatever the log commits, replicas on full disks apply it and go on serving reads. `sick_disks` has the case of a load.
+
+use std::time::Duration;
+
+use hexad_log::{Outcome, PurgeStep, Record};
+use hexad_model::{NodeId, Term};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_runtime::sim::World;
+use tokio::time::sleep;
+
+use crate::for_each_seed;
+use crate::purge::{deadline, update};
+
+const FREE_BYTES: u64 = 2 << 20;
+const TEXTS: usize = 400;
+const NODES: [NodeId; 3] = [1, 2, 3];
+
+/// Its disks take writes, but have no room to write the dictionary again.
+async fn purging_without_room(world: &World) -> TestCluster {
+    let cluster = TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(3) }).await;
+    let text = || String::from_iter((0..1_000).map(|_| format!("{:016x}", world.random().below(u64::MAX))));
+    let node = cluster.node(1);
+    update(&node, "INSERT DATA { <s0> <text> 'ghost' }").await.unwrap();
+    for number in 0..TEXTS {
+        update(&node, &format!("INSERT DATA {{ <s{number}> <text> '{}' }}", text())).await.unwrap();
+    }
+    update(&node, "DELETE DATA { <s0> <text> 'ghost' }").await.unwrap();
+    sleep(Duration::from_secs(120)).await;
+    node.begin_purge(deadline()).await.unwrap();
+    // What the purge frees is taken by others.
+    for _ in 0..3_000 {
+        for disk in NODES.map(|node| world.disk(node)) {
+            disk.set_capacity(Some(disk.held_bytes() + FREE_BYTES));
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    cluster
+}
+
+async fn assert_ends_with_room(world: &World, cluster: &TestCluster) {
+    NODES.into_iter().for_each(|node| world.disk(node).set_capacity(None));
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(cluster.node(1).purge_waits(deadline()).await, Ok(Vec::new()));
+    update(&cluster.node(1), "INSERT DATA { <s0> <text> 'ghost' }").await.unwrap();
+    assert_eq!(count_rows(&cluster.node(2), "?s <text> 'ghost'").await, 1);
+}
+
+#[test]
+fn a_purge_waits_for_room_and_says_so_while_writes_and_clears_go_on() {
+    for_each_seed(async |world| {
+        let cluster = purging_without_room(world).await;
+        let node = cluster.node(1);
+        for (text, rows) in [("INSERT DATA { GRAPH <g> { <a> <b> <c> } }", 1), ("DROP GRAPH <g>", 0)] {
+            update(&node, text).await.unwrap();
+            assert_eq!(count_rows(&node, "GRAPH <g> { ?s ?p ?o }").await, rows);
+        }
+        let waits = node.purge_waits(deadline()).await.unwrap();
+        assert!(waits.iter().any(|line| line.contains("MiB of free disk")), "{waits:?}");
+        assert_ends_with_room(world, &cluster).await;
+    });
+}
+
+/// As when the disks fill up just after the leader has asked for their room.
+#[test]
+fn an_erasure_that_commits_without_room_stops_no_read_even_after_a_crash() {
+    for_each_seed(async |world| {
+        let cluster = purging_without_room(world).await;
+        let node = cluster.node(1);
+        let base = node.log().read_commit().await.unwrap().commit;
+        let ghost = [Term::string("ghost").as_ref()].into_iter().collect();
+        let ids = vec![node.look_up(&ghost, base, deadline()).await.unwrap()[0].unwrap()];
+        let began_at = cluster.layout().purge.began_at;
+        let erase = Record::Purge(PurgeStep::Erase { began_at, ids, unused_through: base, base });
+        let outcome = node.log().append(erase, deadline()).await;
+        assert!(matches!(outcome, Ok(Outcome::Committed { .. })), "{outcome:?}");
+        for id in NODES {
+            assert_eq!(count_rows(&cluster.node(id), "?s <text> []").await, TEXTS);
+            world.crash(id);
+            cluster.restart(id).await.unwrap();
+            sleep(Duration::from_secs(10)).await;
+        }
+        assert_eq!(count_rows(&cluster.node(1), "?s <text> []").await, TEXTS);
+        assert_ends_with_room(world, &cluster).await;
+    });
+}
