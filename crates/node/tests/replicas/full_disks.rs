@@ -11,20 +11,24 @@ use tokio::time::sleep;
 use crate::for_each_seed;
 use crate::purge::{deadline, update};
 
-const FREE_BYTES: u64 = 2 << 20;
+const FREE_BYTES: u64 = 256 << 10;
 const TEXTS: usize = 400;
-const NODES: [NodeId; 3] = [1, 2, 3];
+/// They hold one of the two shards, and no log, which would ask for more room.
+const NODES: [NodeId; 3] = [4, 5, 6];
+const GHOSTS: &str = "<s0> <haunts> <g0>, <g1>, <g2>, <g3>, <g4>, <g5>, <g6>, <g7>";
 
 /// Its disks take writes, but have no room to write the dictionary again.
 async fn purging_without_room(world: &World) -> TestCluster {
-    let cluster = TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(3) }).await;
+    let cluster =
+        TestCluster::start_with(world, TestConfig { shards: Some(2), ..TestConfig::with_three_voters(6) })
+            .await;
     let text = || String::from_iter((0..1_000).map(|_| format!("{:016x}", world.random().below(u64::MAX))));
     let node = cluster.node(1);
-    update(&node, "INSERT DATA { <s0> <text> 'ghost' }").await.unwrap();
+    update(&node, &format!("INSERT DATA {{ {GHOSTS} }}")).await.unwrap();
     for number in 0..TEXTS {
         update(&node, &format!("INSERT DATA {{ <s{number}> <text> '{}' }}", text())).await.unwrap();
     }
-    update(&node, "DELETE DATA { <s0> <text> 'ghost' }").await.unwrap();
+    update(&node, &format!("DELETE DATA {{ {GHOSTS} }}")).await.unwrap();
     sleep(Duration::from_secs(120)).await;
     node.begin_purge(deadline()).await.unwrap();
     // What the purge frees is taken by others.
@@ -41,8 +45,8 @@ async fn assert_ends_with_room(world: &World, cluster: &TestCluster) {
     NODES.into_iter().for_each(|node| world.disk(node).set_capacity(None));
     sleep(Duration::from_secs(120)).await;
     assert_eq!(cluster.node(1).purge_waits(deadline()).await, Ok(Vec::new()));
-    update(&cluster.node(1), "INSERT DATA { <s0> <text> 'ghost' }").await.unwrap();
-    assert_eq!(count_rows(&cluster.node(2), "?s <text> 'ghost'").await, 1);
+    update(&cluster.node(1), &format!("INSERT DATA {{ {GHOSTS} }}")).await.unwrap();
+    assert_eq!(count_rows(&cluster.node(2), GHOSTS).await, 1);
 }
 
 #[test]
@@ -67,8 +71,9 @@ fn an_erasure_that_commits_without_room_stops_no_read_even_after_a_crash() {
         let cluster = purging_without_room(world).await;
         let node = cluster.node(1);
         let base = node.log().read_commit().await.unwrap().commit;
-        let ghost = [Term::string("ghost").as_ref()].into_iter().collect();
-        let ids = vec![node.look_up(&ghost, base, deadline()).await.unwrap()[0].unwrap()];
+        let ghosts = Vec::from_iter((0..8).map(|number| Term::iri(&format!("x:/g{number}"))));
+        let ids = node.look_up(&ghosts.iter().map(Term::as_ref).collect(), base, deadline()).await.unwrap();
+        let ids = ids.into_iter().map(Option::unwrap).collect();
         let began_at = cluster.layout().purge.began_at;
         let erase = Record::Purge(PurgeStep::Erase { began_at, ids, unused_through: base, base });
         let outcome = node.log().append(erase, deadline()).await;
