@@ -3,15 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hexad_model::Result;
-use hexad_plan::Program;
+use hexad_model::{Error, Result};
+use hexad_plan::{Program, RowOrder};
 use hexad_runtime::Tasks;
 use spargebra::Query;
+
+use crate::QueryRequest;
 
 /// A query, as far as its sender has taken it.
 #[derive(Clone)]
 pub enum Statement {
     Parsed(Arc<Query>),
+    /// One whose rows reach no client, so that any of them will do.
+    Probe(Arc<Query>),
+    /// Only for a client that may read all graphs.
     Lowered(Arc<Program>),
 }
 
@@ -22,17 +27,20 @@ impl From<Query> for Statement {
 }
 
 /// A long query is lowered on a blocking thread. Dropping the future stops that thread too.
-pub(crate) async fn lower(tasks: &Tasks, statement: &Statement) -> Result<Arc<Program>> {
-    let query = match statement {
-        Statement::Parsed(query) => query,
-        Statement::Lowered(program) => return Ok(program.clone()),
+pub(crate) async fn lower(tasks: &Tasks, request: &QueryRequest) -> Result<Arc<Program>> {
+    let order = if request.scope.graphs.is_all() { RowOrder::Any } else { RowOrder::ByTerms };
+    let (query, order) = match &request.query {
+        Statement::Parsed(query) => (query, order),
+        Statement::Probe(query) => (query, RowOrder::Any),
+        Statement::Lowered(program) if order == RowOrder::Any => return Ok(program.clone()),
+        Statement::Lowered(_) => return Err(Error::Internal("the plan was made for other rights".into())),
     };
-    if let Some(outcome) = hexad_plan::lower_if_short(query) {
+    if let Some(outcome) = hexad_plan::lower_if_short(query, order) {
         return outcome.map(Arc::new);
     }
     let cancel = CancelOnDrop::default();
     let (query, is_cancelled) = (query.clone(), cancel.flag());
-    tasks.blocking(move || hexad_plan::lower(&query, is_cancelled)).await.map(Arc::new)
+    tasks.blocking(move || hexad_plan::lower(&query, order, is_cancelled)).await.map(Arc::new)
 }
 
 /// Sets a flag when it is dropped, to tell a blocking thread that nobody waits for its result any more.

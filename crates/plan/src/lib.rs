@@ -19,7 +19,7 @@ mod vars;
 
 pub use cycle::cyclic_core;
 pub use lower::{Keyed, equals_only_itself, lower, lower_if_short};
-pub use paging::TieBreakers;
+pub use paging::{RowOrder, TieBreakers};
 pub use prepared::Prepared;
 pub use tree::{
     Aggregate, Closure, ConcatOrder, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote,

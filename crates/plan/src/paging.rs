@@ -11,6 +11,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Aggregate, Kind, Plan, Var, VarSet};
 
+/// What may decide all that SPARQL leaves open: the order of rows, those that a slice takes, `SAMPLE` and `GROUP_CONCAT`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum RowOrder {
+    /// Whatever is quickest, as long as pages fit together.
+    #[default]
+    Any,
+    /// Only the terms of the solutions. Ids, hubs and the ends of batches depend on all that is stored, and so would tell a
+    /// client of graphs that it may not read.
+    ByTerms,
+}
+
 /// The variables that order the rows whose sort keys are equal.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct TieBreakers {
@@ -35,6 +46,7 @@ impl TieBreakers {
 /// Where a plan's variables get their values, other than from the indexes.
 #[derive(Default)]
 pub(crate) struct Origins {
+    order: RowOrder,
     bound: VarSet,
     computed: VarSet,
     /// Those of the computed ones that may have another value in the next run.
@@ -42,8 +54,8 @@ pub(crate) struct Origins {
 }
 
 impl Origins {
-    pub fn of(plan: &Plan) -> Self {
-        let mut origins = Self { bound: plan.vars.clone(), ..Self::default() };
+    pub fn of(plan: &Plan, order: RowOrder) -> Self {
+        let mut origins = Self { order, bound: plan.vars.clone(), ..Self::default() };
         origins.visit(plan);
         origins
     }
@@ -51,7 +63,7 @@ impl Origins {
     /// Orders the rows that differ in `columns`.
     pub fn tie_breakers(&self, columns: &[Var]) -> TieBreakers {
         let bound = columns.iter().filter(|&&var| self.bound.contains(var));
-        let (computed, by_id): (Vec<Var>, _) = bound.partition(|&&var| self.computed.contains(var));
+        let (computed, by_id): (Vec<Var>, _) = bound.partition(|&&var| self.is_computed(&Expr::Column(var)));
         let (by_volatile_term, by_term) = computed.iter().partition(|&&var| self.volatile.contains(var));
         TieBreakers { by_id, by_term, by_volatile_term }
     }
@@ -85,7 +97,7 @@ impl Origins {
     }
 
     fn is_computed(&self, expr: &Expr) -> bool {
-        !matches!(expr, Expr::Column(var) if !self.computed.contains(*var))
+        self.order == RowOrder::ByTerms || !matches!(expr, Expr::Column(var) if !self.computed.contains(*var))
     }
 
     fn is_volatile(&self, expr: &Expr) -> bool {

@@ -8,7 +8,7 @@ use hexad_sparql::placeholder;
 use rustc_hash::FxHashMap;
 use spargebra::Query;
 
-use crate::{Program, lower_if_short};
+use crate::{Program, RowOrder, lower_if_short};
 
 #[derive(Debug)]
 pub struct Prepared {
@@ -20,7 +20,7 @@ pub struct Prepared {
 impl Prepared {
     /// Lowers what [`hexad_sparql::parse_parameterised`] gave, unless that is long or fails.
     pub fn new(query: &Query, parameter_count: usize) -> Option<Self> {
-        let program = lower_if_short(query)?.ok()?;
+        let program = lower_if_short(query, RowOrder::Any)?.ok()?;
         let constant_of = |number| program.constant_numbers.get(&placeholder(number)).copied();
         let parameters = (0..parameter_count).map(constant_of).collect::<Option<_>>()?;
         Some(Self { program, parameters })

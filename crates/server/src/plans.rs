@@ -119,7 +119,7 @@ impl Plans {
     ) -> Result<Parsed> {
         match self.look_up(text, base, dataset.as_ref()) {
             Some((parsed, bytes)) => reserve(bytes).map(|()| parsed),
-            None => Ok(with_dataset(parse_query_within(text, Some(base), reserve)?, dataset).into()),
+            None => parse_afresh(text, base, dataset, reserve),
         }
     }
 
@@ -140,6 +140,16 @@ impl Plans {
         let statement = Statement::Lowered(Arc::new(prepared.bind(arguments)?));
         Some((Parsed { statement, shape: shape.clone() }, entry.bytes + argument_bytes))
     }
+}
+
+/// As [`Plans::parse`], for a query that cannot use the plans of others.
+pub fn parse_afresh(
+    text: &str,
+    base: &str,
+    dataset: Option<QueryDataset>,
+    reserve: Reserve<'_>,
+) -> Result<Parsed> {
+    Ok(with_dataset(parse_query_within(text, Some(base), reserve)?, dataset).into())
 }
 
 fn prepare(key: &Key, parameter_count: usize) -> Option<Entry> {

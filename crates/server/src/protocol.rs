@@ -43,9 +43,13 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
             server.node.check_door(&client.name, None)?;
             let job = job(Kind::Query, &text);
             let dataset = take_dataset(&mut parameters, "default-graph-uri", "named-graph-uri")?;
-            let shared = server.clone();
+            let (shared, reads_all) = (server.clone(), client.graphs.read.is_all());
             let (query, room) = prefixes::parse(server, client, (text, room), move |text, reserve| {
-                shared.plans.parse(text, &shared.sparql_iri, dataset.clone(), reserve)
+                if reads_all {
+                    shared.plans.parse(text, &shared.sparql_iri, dataset.clone(), reserve)
+                } else {
+                    crate::plans::parse_afresh(text, &shared.sparql_iri, dataset.clone(), reserve)
+                }
             })
             .await?;
             server.node.check_door(&client.name, Some(&query.statement))?;

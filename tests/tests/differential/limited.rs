@@ -1,6 +1,6 @@
 //! With a token that is limited to graphs, each request must do what it would in a store that held only those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use hexad_tests::answers::{Answer, Endpoint};
@@ -23,6 +23,17 @@ const ADMIN: &str = "first";
 const RULES: [&str; 7] = ["default", "default", "g", "g*", "h", "n*", "n1"];
 const QUERIES_PER_TOKEN: usize = 25;
 const UPDATES_PER_TOKEN: usize = 8;
+const VARYING_HEADERS: [&str; 5] = ["date", "etag", "hexad-commit", "hexad-query-id", "server-timing"];
+const GROWTH: &str = "INSERT { GRAPH <urn:hidden> { [] ?p ?o . ?s ?p [] } } \
+    WHERE { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } VALUES ?n { 1 2 3 } FILTER(MD5(STR(?p)) < '8') }";
+/// Each leaves something open, which a plan or an id could decide.
+const REVEALING: [&str; 5] = [
+    "SELECT * { ?a ?p ?b . ?b ?q ?c }",
+    "SELECT * { ?s ?p ?o } LIMIT 3",
+    "SELECT ?p (GROUP_CONCAT(STR(?o)) AS ?all) (SAMPLE(?s) AS ?one) { ?s ?p ?o } GROUP BY ?p",
+    "CONSTRUCT WHERE { ?s ?p ?o }",
+    "DESCRIBE ?s { ?s ?p ?o }",
+];
 
 #[test]
 fn three_nodes() -> Result<()> {
@@ -107,11 +118,15 @@ impl Trial<'_> {
 
     fn run(&mut self, random: &mut StdRng) -> Result<()> {
         self.admin.replace_contents(&self.store)?;
+        let mut compared = Vec::from(REVEALING.map(|text| (self.world.prologue.clone() + text, true)));
         for _ in 0..QUERIES_PER_TOKEN {
             let text = self.world.prologue.clone() + &Generator::new(&self.world, random.random()).query();
             let is_union = text.ends_with(UNION_MARK) || random.random();
-            self.check_query(&text, is_union).with_context(|| format!("union: {is_union}, {text}"))?;
+            if self.check_query(&text, is_union).with_context(|| format!("union: {is_union}, {text}"))? {
+                compared.push((text, is_union));
+            }
         }
+        self.check_replies_ignore_hidden_graphs(&compared)?;
         for index in 0..UPDATES_PER_TOKEN {
             // Most updates would be refused, so most of those are passed over.
             let (text, update) = loop {
@@ -130,14 +145,46 @@ impl Trial<'_> {
         Ok(())
     }
 
-    fn check_query(&mut self, text: &str, is_union: bool) -> Result<()> {
+    /// The hidden graphs grow, and then go. No byte of a reply may change, but for commit numbers and new blank nodes.
+    fn check_replies_ignore_hidden_graphs(&self, queries: &[(String, bool)]) -> Result<()> {
+        let reply_to = |(text, is_union): &(String, bool)| {
+            let parameters = if *is_union { "union-default-graph=true" } else { "" };
+            let endpoint = Endpoint { parameters, ..self.bearer.clone() };
+            let accept = "text/tab-separated-values, application/n-triples";
+            let mut reply = endpoint.post("application/sparql-query", accept, text);
+            VARYING_HEADERS.into_iter().for_each(|name| drop(reply.headers.remove(name)));
+            (reply.status, reply.text(), reply.headers)
+        };
+        let everything = ("SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { } } }".to_owned(), true);
+        let (stored, before) = (reply_to(&everything).1, Vec::from_iter(queries.iter().map(reply_to)));
+        let has_new_blanks =
+            |body: &str| body.split_whitespace().any(|it| it.starts_with("_:") && !stored.contains(it));
+        let hidden = self.read.split(&self.store).1;
+        let drops = hidden.iter().map(|quad| match quad.graph_name {
+            GraphNameRef::NamedNode(name) => format!("DROP SILENT GRAPH {name} ; "),
+            GraphNameRef::DefaultGraph => "DROP DEFAULT ; ".into(),
+            GraphNameRef::BlankNode(_) => String::new(),
+        });
+        let removal = String::from_iter(BTreeSet::from_iter(drops)) + "DROP SILENT GRAPH <urn:hidden>";
+        for update in [GROWTH, &removal] {
+            self.admin.update(update)?;
+            for (query, before) in queries.iter().zip(&before).filter(|(_, it)| !has_new_blanks(&it.1)) {
+                let after = reply_to(query);
+                ensure!(*before == after, "{update} turns {before:?} into {after:?}: {query:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// False if the query is passed over.
+    fn check_query(&mut self, text: &str, is_union: bool) -> Result<bool> {
         let (query, mut visible) = (SparqlParser::new().parse_query(text)?, self.read.split(&self.store).0);
         if is_union {
             let in_default = |quad| QuadRef { graph_name: GraphNameRef::DefaultGraph, ..quad };
             visible.extend(self.store.iter().filter(|quad| self.read.allow(quad.graph_name)).map(in_default));
         }
         let Some(expected) = Expected::of(&query, &visible).ok().filter(|_| !text.contains(SELF)) else {
-            return Ok(());
+            return Ok(false);
         };
         let parameters = if is_union { "union-default-graph=true" } else { "" };
         let check =
@@ -148,7 +195,7 @@ impl Trial<'_> {
             self.count("queries that the hidden graphs would change");
         }
         self.count("queries");
-        Ok(())
+        Ok(true)
     }
 
     /// `None` if that depends on more than the graphs that it names.

@@ -23,6 +23,7 @@ mod explain;
 mod fragment;
 mod graphs;
 mod group;
+mod guesses;
 mod late_page;
 mod moves;
 mod progress;
@@ -172,6 +173,7 @@ impl<'a> Planner<'a> {
         statistics::Statistics {
             context,
             cache: &caches.statistics,
+            must_guess: self.must_guess(),
             census: self.census(),
             hubs: &layout.hubs,
             constants,

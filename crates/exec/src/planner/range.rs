@@ -65,6 +65,9 @@ impl Planner<'_> {
 
     /// About how many entries the `predicate` has for some ranges of `objects`, judging by one shard.
     pub(super) async fn count_objects(&self, predicate: Id, objects: Vec<Range<Id>>) -> Result<f64> {
+        if self.must_guess() {
+            return Ok(super::guesses::ENTRIES_IN_RANGE);
+        }
         let (shard, share) = match self.census() {
             None => (self.near_shard, self.context.header.routes[usize::from(self.near_shard)].0.share()),
             // Common values are hubs, whose entries are only in the band of their subjects.

@@ -64,11 +64,7 @@ impl Planner<'_> {
                 .map(|(words, scan_cost)| (triple, atom, var, words, scan_cost))
         });
         for (triple, atom, var, words, scan_cost) in searched.take(ESTIMATES_MAX).collect::<Vec<_>>() {
-            let request =
-                EstimateSearch { target: self.context.target(self.near_shard), words: words.clone() };
-            let sample = self.context.call_alone(self.near_shard, request).await?;
-            let share = self.context.header.routes[usize::from(self.near_shard)].0.share();
-            let [candidates, scanned] = [sample.candidates, sample.scanned_terms].map(|it| it as f64 / share);
+            let [candidates, scanned] = self.estimate_search(&words).await?;
             if self.tuned(candidates * CANDIDATE_COST + scanned * SCANNED_TERM_COST) <= scan_cost {
                 // Every shard is asked, so a search is never as good a start as a constant.
                 atom.rows = atom.rows.min(candidates + self.shards() as f64);
@@ -80,6 +76,17 @@ impl Planner<'_> {
             }
         }
         Ok(searches)
+    }
+
+    /// About how many candidates the `words` have, and how many terms must be read to find them.
+    async fn estimate_search(&self, words: &[Word]) -> Result<[f64; 2]> {
+        if self.must_guess() {
+            return Ok([super::guesses::SEARCH_CANDIDATES, 0.0]);
+        }
+        let request = EstimateSearch { target: self.context.target(self.near_shard), words: words.to_vec() };
+        let sample = self.context.call_alone(self.near_shard, request).await?;
+        let share = self.context.header.routes[usize::from(self.near_shard)].0.share();
+        Ok([sample.candidates, sample.scanned_terms].map(|it| it as f64 / share))
     }
 
     /// The candidates for the object of `triple`, each once, if it is among the `searches`.

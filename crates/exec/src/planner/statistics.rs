@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::census::{Census, Question};
+use super::guesses;
 use super::star::centres_of_union;
 use crate::dispatch::Anchor;
 use crate::physical::ShardIndex;
@@ -37,13 +38,13 @@ const WEIGHED_HUBS_MAX: usize = 32;
 const CLOSURE_REACH: f64 = 10.0;
 
 /// An ordering, and a prefix in it that is padded with [`Id::UNBOUND`].
-type Range = (Order, [Id; 3]);
+pub(super) type Range = (Order, [Id; 3]);
 
 #[derive(Debug, Clone, Copy)]
-struct Count {
-    entries: f64,
+pub(super) struct Count {
+    pub entries: f64,
     /// Of the column after the prefix.
-    distinct: f64,
+    pub distinct: f64,
 }
 
 #[derive(Default)]
@@ -61,6 +62,8 @@ struct Ranges {
 pub(super) struct Statistics<'a> {
     pub context: &'a Context,
     pub cache: &'a Cache,
+    /// Whether it answers with [`guesses`].
+    pub must_guess: bool,
     pub census: Option<&'a Census>,
     pub hubs: &'a Hubs,
     /// The ids of the query's constants.
@@ -72,7 +75,7 @@ pub(super) struct Statistics<'a> {
 
 impl Statistics<'_> {
     fn is_hub(&self, id: Id) -> bool {
-        self.hubs.state(id, self.context.header.commit) != HubState::Plain
+        !self.must_guess && self.hubs.state(id, self.context.header.commit) != HubState::Plain
     }
 
     fn ranges(&self, triple: &Triple) -> Ranges {
@@ -203,6 +206,9 @@ impl Statistics<'_> {
 
     /// Each range is counted on the given shard or, without one, sampled.
     async fn counts(&self, mut wanted: Vec<(Range, Option<ShardIndex>)>) -> Result<FxHashMap<Range, Count>> {
+        if self.must_guess {
+            return Ok(wanted.into_iter().map(|(range, _)| (range, guesses::count(range))).collect());
+        }
         let (cache, now) = (&self.cache.0, Instant::now());
         let (mut counts, mut asked) =
             (FxHashMap::default(), BTreeMap::<ShardIndex, Vec<(Range, f64)>>::new());

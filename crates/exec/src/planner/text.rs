@@ -102,7 +102,7 @@ impl Planner<'_> {
 
     /// False if a sample shows that most values of `var` are numbers or dates, which their ids hold.
     pub(super) async fn has_text(&self, triples: &[Triple], var: Var) -> Result<bool> {
-        let binding = triples.iter().find(|triple| triple.object == Slot::Var(var));
+        let binding = triples.iter().find(|triple| triple.object == Slot::Var(var) && !self.must_guess());
         let Some(&Triple { predicate: Slot::Const(predicate), .. }) = binding else { return Ok(true) };
         if let Some(census) = self.census() {
             let [all, stored] =

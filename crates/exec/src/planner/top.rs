@@ -105,7 +105,7 @@ impl Planner<'_> {
         let (Some(census), [Op::Match(scan), ..]) = (self.census(), &rows.branches[0].ops[..]) else {
             return Ok(tasks);
         };
-        if !scan.may_be_long {
+        if !scan.may_be_long || self.must_guess() {
             return Ok(tasks);
         }
         let constants = scan.constant_prefix();

@@ -370,7 +370,7 @@ mod tests {
                     held_bytes: 0,
                     held_up: Duration::ZERO,
                 };
-                let program = &crate::lowering::lower(&node.env().tasks, &request.query).await?;
+                let program = &crate::lowering::lower(&node.env().tasks, &request).await?;
                 let (point, layout) = (node.log().read_commit().await?, cluster.layout());
                 let router = Router::new(node.peers(), 1, &node.config().me.zone, Class::default(), 0);
                 let first = Plan { replicas: router.choose(&layout.placement)?.replicas, point, layout };

@@ -214,7 +214,7 @@ impl Node {
     /// Fails if the `query` of `client` would be refused anyway, or without one, if any would.
     pub fn check_door(&self, client: &str, query: Option<&Statement>) -> Result<()> {
         let program = match query {
-            Some(Statement::Parsed(_)) => return Ok(()),
+            Some(Statement::Parsed(_) | Statement::Probe(_)) => return Ok(()),
             Some(Statement::Lowered(program)) => Some(program),
             None => None,
         };
@@ -231,7 +231,7 @@ impl Node {
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
         let Queries { scheduler, admission, .. } = &self.queries;
-        let program = &crate::lowering::lower(&self.env().tasks, &request.query).await?;
+        let program = &crate::lowering::lower(&self.env().tasks, request).await?;
         let (shape, known_layout) = (program.shape(), self.log().layout());
         let shards = known_layout.placement.shards().len();
         let client = ClientKey::of(&request.client);

@@ -52,7 +52,7 @@ impl Existence {
         changes: &mut Changes,
     ) -> Result<SeenGraph> {
         let at = node.read_commit(request.deadline).await?;
-        let view = View::unchanged(node, request, at);
+        let view = View::unchanged(node, request, at).probing();
         let (pattern, variables) = (any_triple_of(&self.graph), triple_variables());
         let effort = &EFFORTS[conflicts.min(EFFORTS.len() - 1)];
         let select = || view.select(&pattern, &variables[..effort.parts], false, Some(1));

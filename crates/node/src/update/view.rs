@@ -17,7 +17,7 @@ use spargebra::term::Variable;
 use super::changes::{Allowance, Changes};
 use super::reads::{Domain, End, Read};
 use super::{UpdateRequest, rights};
-use crate::{AnswerSink, Explain, Node, Placeholders, QueryRequest, ReadScope, SnapshotChoice};
+use crate::{AnswerSink, Explain, Node, Placeholders, QueryRequest, ReadScope, SnapshotChoice, Statement};
 
 /// With more reads than this, all changes go into the overlay without being tested against each.
 const FILTERED_READS_MAX: usize = 32;
@@ -38,6 +38,7 @@ pub(super) struct View<'a> {
     base_iri: Option<&'a Iri<String>>,
     at: ReadPoint,
     overlay: Option<Arc<SharedOverlay>>,
+    statement: fn(Arc<Query>) -> Statement,
 }
 
 impl<'a> View<'a> {
@@ -59,12 +60,17 @@ impl<'a> View<'a> {
         {
             return Err(hexad_model::Error::Conflict("a purge may have erased the overlay's terms".into()));
         }
-        Ok(Self { node, request, dataset, base_iri: None, at, overlay })
+        Ok(Self { node, request, dataset, base_iri: None, at, overlay, statement: Statement::Parsed })
     }
 
     /// The snapshot `at`, with nothing laid over it.
     pub fn unchanged(node: &'a Arc<Node>, request: &'a UpdateRequest, at: ReadPoint) -> Self {
-        Self { node, request, dataset: None, base_iri: None, at, overlay: None }
+        Self { node, request, dataset: None, base_iri: None, at, overlay: None, statement: Statement::Parsed }
+    }
+
+    /// For [queries whose rows reach no client](Statement::Probe).
+    pub fn probing(&self) -> Self {
+        Self { overlay: self.overlay.clone(), statement: Statement::Probe, ..*self }
     }
 
     /// Sets the base against which `IRI()` resolves.
@@ -110,7 +116,7 @@ impl<'a> View<'a> {
         let (dataset, base_iri) = (self.dataset.cloned(), self.base_iri.cloned());
         let request = QueryRequest {
             id: self.request.id,
-            query: Query::Select { dataset, pattern, base_iri }.into(),
+            query: (self.statement)(Arc::new(Query::Select { dataset, pattern, base_iri })),
             union_default_graph: false,
             deadline: self.request.deadline,
             explain: Explain::No,
@@ -205,11 +211,14 @@ impl<'a> View<'a> {
             }
             Domain::Matched { .. } => {
                 let (pattern, variable) = domain.pattern();
-                let solutions =
-                    match self.select(&pattern, &[variable], true, Some(DOMAIN_VALUES_MAX + 1)).await {
-                        Err(Error::OverBudget(_)) => return Ok(None),
-                        solutions => solutions?,
-                    };
+                let solutions = match self
+                    .probing()
+                    .select(&pattern, &[variable], true, Some(DOMAIN_VALUES_MAX + 1))
+                    .await
+                {
+                    Err(Error::OverBudget(_)) => return Ok(None),
+                    solutions => solutions?,
+                };
                 for batch in solutions.batches() {
                     (0..batch.rows)
                         .flat_map(|row| batch.row(row))

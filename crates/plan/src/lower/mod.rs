@@ -22,7 +22,7 @@ use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 pub use self::equality::{Keyed, equals_only_itself};
-use crate::paging::Origins;
+use crate::paging::{Origins, RowOrder};
 use crate::{
     Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, TieBreakers, Triple, Var,
     rank_order,
@@ -43,17 +43,22 @@ const FIRST_PAGE_ROWS_MAX: u64 = 100_000;
 const SHORT_TEXT_BYTES: usize = 16 << 10;
 
 /// Lowers a query of any size. That can take long, so it gives up soon after `is_cancelled` is set.
-pub fn lower(query: &Query, is_cancelled: Arc<AtomicBool>) -> Result<Program> {
-    lower_measured(query, size::query_bytes(query), is_cancelled)
+pub fn lower(query: &Query, row_order: RowOrder, is_cancelled: Arc<AtomicBool>) -> Result<Program> {
+    lower_measured(query, row_order, size::query_bytes(query), is_cancelled)
 }
 
 /// As [`lower`], for a thread that must not block. Returns `None` at once if the query is too long for that.
-pub fn lower_if_short(query: &Query) -> Option<Result<Program>> {
+pub fn lower_if_short(query: &Query, row_order: RowOrder) -> Option<Result<Program>> {
     let text_bytes = size::query_bytes(query);
-    (text_bytes <= SHORT_TEXT_BYTES).then(|| lower_measured(query, text_bytes, Arc::default()))
+    (text_bytes <= SHORT_TEXT_BYTES).then(|| lower_measured(query, row_order, text_bytes, Arc::default()))
 }
 
-fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool>) -> Result<Program> {
+fn lower_measured(
+    query: &Query,
+    row_order: RowOrder,
+    text_bytes: usize,
+    is_cancelled: Arc<AtomicBool>,
+) -> Result<Program> {
     let mut lowering = Lowering {
         is_cancelled,
         scope: FxHashMap::default(),
@@ -64,7 +69,11 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         graph: Graph::Default,
         tested_row: None,
         ranks: None,
-        slicing: Slicing::Whole,
+        row_order,
+        slicing: match row_order {
+            RowOrder::Any => Slicing::Whole,
+            RowOrder::ByTerms => Slicing::Paged,
+        },
         has_search: false,
         has_service: false,
     };
@@ -82,6 +91,9 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         Query::Ask { .. } => select = Select { limit: Some(1), ..plain_select(subquery(select), Vec::new()) },
         Query::Construct { template, .. } => select = lowering.construct(subquery(select), template)?,
         Query::Describe { .. } => select = lowering.describe(select)?,
+    }
+    if row_order == RowOrder::ByTerms && !select.is_sliced() {
+        lowering.break_ties(&mut select);
     }
     let dataset = dataset.as_ref().map_or_else(Dataset::default, |dataset| {
         let mut numbers =
@@ -116,6 +128,7 @@ struct Lowering {
     tested_row: Option<TestedRow>,
     /// Set below a `GROUP_CONCAT`: the [`Select::rank`]s of the ordered subqueries so far.
     ranks: Option<Vec<Var>>,
+    row_order: RowOrder,
     /// The strictest among the queries around the pattern that is being lowered.
     slicing: Slicing,
     has_search: bool,
@@ -314,9 +327,10 @@ impl Lowering {
 
     /// Gives the solutions [one order](crate::paging) in every run.
     fn break_ties(&self, select: &mut Select) {
-        let takes_any_rows = select.order.is_empty() && self.slicing == Slicing::Limited;
+        let are_alike = self.row_order == RowOrder::ByTerms && select.columns.is_empty();
+        let takes_any_rows = select.order.is_empty() && (self.slicing == Slicing::Limited || are_alike);
         select.stops_early = (takes_any_rows && !select.input.is_blocking()) || select.limit == Some(0);
-        let origins = Origins::of(&select.input);
+        let origins = Origins::of(&select.input, self.row_order);
         if !select.stops_early {
             select.tie_breakers = origins.tie_breakers(&origins.identifying(&select.columns));
         } else if select.limit <= Some(FIRST_PAGE_ROWS_MAX) {

@@ -193,7 +193,9 @@ impl Lowering {
         keys.dedup();
         let tie_breakers = match self.slicing {
             Slicing::Whole => TieBreakers::default(),
-            Slicing::Limited | Slicing::Paged => Origins::of(&input).make_repeatable(&mut aggregates),
+            Slicing::Limited | Slicing::Paged => {
+                Origins::of(&input, self.row_order).make_repeatable(&mut aggregates)
+            }
         };
         let order = ConcatOrder { ranks, tie_breakers };
         Ok(Plan::new(Kind::Aggregate { input: Box::new(input), keys, aggregates, order }))

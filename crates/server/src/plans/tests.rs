@@ -64,7 +64,9 @@ fn query(template: &str, first: &str, second: &str) -> String {
 fn printed(parsed: Result<Parsed>) -> String {
     let parts = parsed.and_then(|Parsed { statement, shape }| {
         let program = match statement {
-            Statement::Parsed(query) => Arc::new(hexad_plan::lower(&query, Arc::default())?),
+            Statement::Parsed(query) | Statement::Probe(query) => {
+                Arc::new(hexad_plan::lower(&query, hexad_plan::RowOrder::Any, Arc::default())?)
+            }
             Statement::Lowered(program) => program,
         };
         let hexad_plan::Program {

@@ -57,7 +57,8 @@ impl Planner<'_> {
         expected_rows: f64,
         others: impl Iterator<Item = (usize, &'t Triple)>,
     ) -> Vec<(usize, &'t Triple)> {
-        let Some(lead) = Lead::of(triple, rows) else { return Vec::new() };
+        // Degrees count the edges of all graphs.
+        let Some(lead) = Lead::of(triple, rows).filter(|_| !self.must_guess()) else { return Vec::new() };
         let is_rival = |(_, other): &(usize, &Triple)| {
             Lead::of(other, rows)
                 .is_some_and(|other| other.wanted == lead.wanted && other.known != lead.known)

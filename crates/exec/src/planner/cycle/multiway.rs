@@ -103,7 +103,7 @@ impl Planner<'_> {
         else {
             return Ok(None);
         };
-        if !cycles.edges.contains(&first.fragment) || !cycles.edges.contains(&atom) {
+        if self.must_guess() || !cycles.edges.contains(&first.fragment) || !cycles.edges.contains(&atom) {
             return Ok(None);
         }
         let joined_rows = self.sample_join(&triples[first.fragment], first.rows, &triples[atom]).await?;
