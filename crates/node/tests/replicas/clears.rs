@@ -53,11 +53,11 @@ fn a_node_that_returns_does_not_hold_the_clears_of_its_whole_absence_at_once() {
 #[test]
 fn no_replica_waits_to_forget_the_clears_that_a_tag_holds() {
     hexad_runtime::sim::run(0, async |world| {
-        let mut config = TestConfig { shards: Some(32), memory_bytes: 16 << 30, ..TestConfig::new(3) };
+        let mut config = TestConfig { shards: Some(32), memory_bytes: 4 << 30, ..TestConfig::new(3) };
         config.settings.query_time_max = Duration::from_secs(60);
         let cluster = TestCluster::start_with(&world, config.clone()).await;
         let for_each_graph = async |operation: fn(usize) -> String| {
-            for first in (0..64_000).step_by(1_000) {
+            for first in (0..32_000).step_by(1_000) {
                 let operations = Vec::from_iter((first..first + 1_000).map(operation));
                 update(&cluster.node(1), &operations.join(";")).await.unwrap();
                 sleep(Duration::from_secs(1)).await;
@@ -75,7 +75,7 @@ fn no_replica_waits_to_forget_the_clears_that_a_tag_holds() {
         let node = smaller.restart(3).await.unwrap();
         let has_caught_up = || {
             let replicas = node.status().replicas;
-            replicas.len() == 16 && replicas.iter().all(|replica| replica.applied >= last)
+            replicas.len() == 32 && replicas.iter().all(|replica| replica.applied >= last)
         };
         cluster.wait_until("the node has caught up", has_caught_up).await;
         assert_eq!(count_rows(&node, "GRAPH <g0> { ?s ?p ?o }").await, 0);
