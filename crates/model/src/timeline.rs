@@ -98,6 +98,12 @@ struct Jump {
 }
 
 impl Timeline {
+    /// With only what gives commits their numbers.
+    #[must_use]
+    pub fn numbering(&self) -> Self {
+        Self { jumps: self.jumps.clone(), ..Self::default() }
+    }
+
     /// The first format that keeps past snapshots.
     pub const SINCE: Format = Format::V14;
 

@@ -2,6 +2,9 @@
 
 use std::process::Output;
 
+use hexad_log::SizeBound;
+use hexad_model::Term;
+use hexad_node::load::WriteLoad;
 use hexad_tests::{Builder, Cluster, Reply, Request, wait_until};
 
 use crate::{locked, with};
@@ -329,4 +332,77 @@ fn a_search_neither_finds_nor_is_ranked_by_hidden_graphs() {
         }
     }
     assert_eq!(site.select(&site.admin, 1, &queries[0]), "<urn:c> 1.000000");
+}
+
+#[test]
+fn the_calls_of_a_small_load_tell_nothing_of_hidden_graphs() {
+    let (builder, admin) = locked();
+    let site = Site { cluster: builder.flag("--shards=4").start(), admin };
+    let file = site.cluster.dir().join("hidden.nq");
+    let quad = |n| format!("<http://secret/{}/{n}> <urn:p> <urn:o> <urn:donors:{}> .\n", n % 3, n % 2);
+    std::fs::write(&file, String::from_iter((0..60_000).map(quad))).unwrap();
+    let with_file = |command| {
+        let output = site.hexad(&site.admin, &format!("{command} {}", file.display()));
+        assert!(output.status.success(), "{output:?}");
+    };
+    with_file("cluster bands");
+    site.insert(OWN);
+    let curator = site.token("curator", CURATOR);
+    let call = |path: &str, body: Vec<u8>| {
+        let request = with(&curator, site.cluster.request(1, "POST", &format!("/confined/load/{path}")));
+        request.header("Hexad-Graph", "urn:lab:1").body("application/octet-stream", body).send()
+    };
+    let snapshot = site
+        .update(&curator, "INSERT DATA { GRAPH <urn:lab:1> { <urn:a> <urn:p> 2 } }")
+        .ok()
+        .headers["hexad-commit"]
+        .to_str()
+        .unwrap()
+        .parse()
+        .unwrap();
+    with_file("load");
+    let replace = |triples_max: u64| {
+        let load = WriteLoad {
+            key: triples_max.into(),
+            replaced_graph: Some(Term::iri("urn:lab:1")),
+            bound: Some(SizeBound { snapshot, triples: 2, triples_max }),
+            terms: vec![Term::iri("urn:lab:1")],
+            quads: vec![([0; 3], Some(0))],
+        };
+        call("write-load", postcard::to_stdvec(&load).unwrap()).status
+    };
+    let has_bands = String::from_utf8_lossy(&call("named-layout", vec![0]).ok().body).contains("secret");
+    assert_eq!((has_bands, replace(1), replace(2)), (false, 409, 200));
+}
+
+#[test]
+fn writes_to_a_hidden_graph_do_not_conflict_with_a_read_of_it() {
+    let site = Site::start(|builder| builder);
+    let curator = site.token("curator", CURATOR);
+    let numbers = String::from_iter((0..400).map(|n| format!("{n} ")));
+    let slow = format!(
+        "VALUES ?a {{ {numbers} }} VALUES ?b {{ {numbers} }} FILTER(MD5(CONCAT(STR(?a), STR(?b))) = '')"
+    );
+    let probe = format!(
+        "INSERT {{ GRAPH <urn:lab:1> {{ {TRIPLE} }} }} WHERE {{ {{ {slow} }} UNION {{ {HIDDEN} }} }}"
+    );
+    std::thread::scope(|scope| {
+        let probing = scope.spawn(|| site.update(&curator, &probe).status);
+        while !probing.is_finished() {
+            site.insert(HIDDEN);
+        }
+        assert_eq!(probing.join().unwrap(), 204);
+    });
+}
+
+#[test]
+fn the_log_lists_a_drop_whether_or_not_a_hidden_graph_has_used_the_name() {
+    let site = Site::start(|builder| builder);
+    site.insert("GRAPH <urn:donors> { <urn:lab:ann> a <urn:Withdrawn> }");
+    let curator = site.token("curator", CURATOR);
+    for graph in ["urn:lab:ann", "urn:lab:bob"] {
+        site.update(&curator, &format!("DROP SILENT GRAPH <{graph}>")).ok();
+        let log = String::from_utf8(site.hexad(&curator, "log --json").stdout).unwrap();
+        assert!(log.contains(graph), "{log}");
+    }
 }

@@ -84,7 +84,8 @@ impl Sequencer {
         draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
         draft.effect.inserts_quads = !inserts.is_empty();
         draft.note_graphs(deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)));
-        draft.note_graphs(clears.iter().copied());
+        // Those of new graphs too, or the list of commits would tell which names other graphs have used.
+        draft.note_graphs(write.clears.iter().map(|target| target.map_ids(resolve)));
         self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })

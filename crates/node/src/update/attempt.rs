@@ -70,7 +70,8 @@ pub(super) async fn run(
         let view = View::open(node, request, None, &reads, &mut changes).await?;
         let limit = (!precondition.needs_digest()).then_some(1);
         let new_digest = || Ok(GraphDigest::default());
-        let digest = view.select_into(&pattern, &triple_variables(), false, limit, new_digest).await?;
+        let digest =
+            view.probing().select_into(&pattern, &triple_variables(), false, limit, new_digest).await?;
         if !precondition.holds(&digest) {
             return Err(Error::PreconditionFailed);
         }

@@ -15,7 +15,7 @@ use spargebra::algebra::{GraphPattern, QueryDataset};
 use spargebra::term::Variable;
 
 use super::changes::{Allowance, Changes};
-use super::reads::{Domain, End, Read};
+use super::reads::{Domain, End, Graphs, Read};
 use super::{UpdateRequest, rights};
 use crate::{AnswerSink, Explain, Node, Placeholders, QueryRequest, ReadScope, SnapshotChoice, Statement};
 
@@ -155,7 +155,7 @@ impl<'a> View<'a> {
         let mut narrowed_count = 0;
         let narrowed_bytes_max = self.narrowed_bytes_max();
         let bytes_of = |terms: &TermList| terms.size_bytes() + terms.len() * size_of::<ReadPattern>();
-        for read in reads {
+        for read in reads.iter().filter(|read| self.may_find_any(read)) {
             let wide = changes.pattern(read);
             let narrowing = read.narrowed.as_ref().filter(|_| narrowed_count < NARROWED_READS_MAX);
             let narrowing = narrowing.and_then(|(end, domain)| {
@@ -179,6 +179,16 @@ impl<'a> View<'a> {
         Ok(patterns)
     }
 
+    /// A read of a hidden graph finds nothing, whatever is written. A conflict would tell the client what is.
+    fn may_find_any(&self, read: &Read) -> bool {
+        let readable = &self.request.rights.read;
+        match &read.graphs {
+            Graphs::Default => readable.allows_default(),
+            Graphs::One(name) => readable.allows(name.as_ref()),
+            Graphs::AnyNamed => true,
+        }
+    }
+
     /// Narrows reads of any named graph to those that the client may read, if its rights list them. Writes that it cannot
     /// see then do not conflict with it.
     fn in_readable_graphs(&self, mut patterns: Vec<ReadPattern>, changes: &mut Changes) -> Vec<ReadPattern> {
@@ -186,9 +196,16 @@ impl<'a> View<'a> {
         let is_wide = |pattern: &ReadPattern| pattern.graph == GraphTarget::Named;
         let bytes = patterns.iter().filter(|it| is_wide(it)).count() * names.len() * size_of::<ReadPattern>();
         if changes.narrowed_bytes + bytes > self.narrowed_bytes_max() {
-            return patterns;
+            patterns.retain(|it| !is_wide(it));
+            patterns.push(ReadPattern {
+                subject: None,
+                predicate: None,
+                object: None,
+                graph: GraphTarget::Named,
+            });
+        } else {
+            changes.narrowed_bytes += bytes;
         }
-        changes.narrowed_bytes += bytes;
         for wide in Vec::from_iter(patterns.extract_if(.., |it| is_wide(it))) {
             let graphs = names.iter().map(|&name| GraphTarget::One(changes.id(name)));
             patterns.extend(graphs.map(|graph| ReadPattern { graph, ..wide }));

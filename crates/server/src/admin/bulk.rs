@@ -11,7 +11,7 @@ use axum::response::Response;
 use axum::routing::{post, put};
 use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
-use hexad_model::{Bucket, Commit, Error, ShardId};
+use hexad_model::{Bucket, Commit, Error, Layout, Placement, ShardId};
 use hexad_node::backup::{
     AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetRevoked, GetTokens, Order, Renumber, SaveShard,
     StageBackup,
@@ -137,7 +137,7 @@ async fn require_readable_graph(
     Ok(next.run(request).await)
 }
 
-/// How many hubs and loads there are says something of other graphs, and a small load needs neither.
+/// Hubs, bands and loads tell of other graphs. So a client that may not read those gets only what a small load needs.
 async fn layout_for_confined(
     State(server): State<Arc<Server>>,
     Extension(connection): Extension<Connection>,
@@ -148,7 +148,12 @@ async fn layout_for_confined(
     let layout = async |call: GetLayout| {
         let mut layout = call.answer(&server.node).await?;
         if !client.graphs.read.is_all() {
-            (layout.0.hubs, layout.0.loads) = Default::default();
+            let whole = layout.0;
+            layout.0 = Layout {
+                format: whole.format,
+                timeline: Arc::new(whole.timeline.numbering()),
+                ..Layout::new(whole.version, Placement::clone(&whole.placement))
+            };
         }
         Ok(layout)
     };
@@ -245,11 +250,16 @@ async fn write_confined<C: Call<Reply = Commit> + Into<WriteLoad>>(
     let (confined, graph) = (confine(&client, &headers)?, graph_in(&headers)?);
     let write = async |load: C| {
         let load = load.into();
+        let sent_after = first_sent_after(arrival, &headers);
         // Whether a bound holds says how large the graph is.
         if load.bound.is_some() {
             client.graphs.require_read(graph, "counting")?;
         }
-        confined.write(&server.node, load, first_sent_after(arrival, &headers)).await
+        if client.graphs.read.is_all() {
+            confined.write(&server.node, load, sent_after).await
+        } else {
+            confined.count_and_write(&server.node, load, sent_after).await
+        }
     };
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, write).await
 }

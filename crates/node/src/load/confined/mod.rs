@@ -21,8 +21,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use hexad_log::{Additions, Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
-use hexad_model::{Commit, Error, Id, Result, ShardId, TERM_BYTES_MAX, Term};
+use hexad_log::{
+    Additions, Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, SizeBound, Staged,
+};
+use hexad_model::{Commit, Error, Id, Result, ShardId, TERM_BYTES_MAX, Term, TermParts};
 use hexad_runtime::Pool;
 use tokio::time::Instant;
 
@@ -75,6 +77,29 @@ impl ConfinedClient {
             return Err(Error::Invalid("this load may change only the graph that it named".into()));
         }
         write.commit(node, &self.author, sent_after).await
+    }
+
+    /// As [`Self::write`], for a client that may not read all graphs.
+    ///
+    /// The log counts a load of several graphs towards every bound, so a refusal would tell of its size. Here a bound is
+    /// refused only if a count of the graph itself is beyond it.
+    pub async fn count_and_write(&self, node: &Node, load: WriteLoad, sent_after: Commit) -> Result<Commit> {
+        let Some(SizeBound { triples_max, .. }) = load.bound else {
+            return self.write(node, load, sent_after).await;
+        };
+        let TermParts::Iri(iri) = self.graph.as_ref().parts() else { unreachable!("it was made of an IRI") };
+        let deadline = Instant::now() + WriteLoad::TIMEOUT;
+        while Instant::now() < deadline {
+            let snapshot = node.read_commit(deadline).await?.commit;
+            let triples = CountTriples { graph_iri: iri.into() }.answer(node).await?;
+            let bound = Some(SizeBound { snapshot, triples, triples_max });
+            // It is sent even so, since it may be a repeat of one that has committed.
+            match self.write(node, WriteLoad { bound, ..load.clone() }, sent_after).await {
+                Err(Error::Conflict(_)) if triples <= triples_max => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::Timeout(WriteLoad::PATH.into()))
     }
 
     /// Counts the triples of the client's own graph.
