@@ -29,8 +29,7 @@ pub(crate) struct Remains {
     /// The paths of what may be a write's only copy.
     pub set_aside: Vec<String>,
     /// Whether a store has yet to be swept, or could not make an erasure durable.
-    #[serde(rename = "has_unswept_store")]
-    pub cannot_erase: bool,
+    pub has_unswept_store: bool,
     /// That of the node's zone.
     pub base: Commit,
     has_old_entries: bool,
@@ -124,7 +123,7 @@ impl Node {
         let (disk, purge, mut remains) = (&self.env().disk, layout.purge, Remains::default());
         remains.base = self.log().standing().base;
         self.replicas().find_remains(purge, &mut remains)?;
-        if remains.cannot_erase && remains.base < purge.began_at {
+        if remains.has_unswept_store && remains.base < purge.began_at {
             remains.old.push("it waits for every replica of its zone to catch up".into());
         }
         remains.unfinished.extend(self.purging.obstacle.lock().clone());

@@ -109,7 +109,7 @@ impl<'a> Search<'a> {
     async fn base_once_swept(&self) -> Result<Commit> {
         let answers = self.node.ask_for_remains(&self.node.log().layout()).await;
         let remains = || answers.iter().flat_map(|(_, remains)| remains);
-        if remains().any(|it| it.cannot_erase) {
+        if remains().any(|it| it.has_unswept_store) {
             return Err(Error::Unavailable(
                 "it waits for the replicas to be merged, and to have room".into(),
             ));

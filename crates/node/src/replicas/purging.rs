@@ -97,7 +97,7 @@ impl Replicas {
         // All of a node's replicas apply an erasure at once.
         let needed_bytes: u64 = stores.iter().map(|store| store.bytes_to_erase()).sum();
         if purge.is_erasing() && disk.free_bytes()? < needed_bytes {
-            remains.cannot_erase = true;
+            remains.has_unswept_store = true;
             remains
                 .old
                 .push(format!("it needs {} MiB of free disk to erase terms", needed_bytes.div_ceil(1 << 20)));
@@ -106,10 +106,10 @@ impl Replicas {
             let manifest_path = format!("{path}/{MANIFEST_FILE}");
             if let Some(store) = stores.iter().find(|store| store.manifest_path() == manifest_path) {
                 if store.swept_through() < purge.through {
-                    remains.cannot_erase = true;
+                    remains.has_unswept_store = true;
                     remains.old.push(format!("{path} has yet to be merged"));
                 } else if store.applied() < purge.erased_at || store.has_hidden_terms() {
-                    remains.cannot_erase |= store.has_hidden_terms();
+                    remains.has_unswept_store |= store.has_hidden_terms();
                     remains.old.push(format!("{path} has yet to erase its terms"));
                 } else if let Some(file) = store.unpurged_files()?.first() {
                     remains.old.push(format!("{file} has yet to be removed; restart the node if that lasts"));
