@@ -16,6 +16,31 @@ const TRIPLES_PER_SECOND: u32 = 50_000;
 const SLOW: &str = "{ SELECT (SUM(?x * ?y) AS ?sum) { <urn:other> <urn:is> ?x, ?y } }";
 
 #[test]
+fn long_documents_that_have_waited_for_a_hub_outlast_their_conflicts() {
+    let cluster = Cluster::builder().nodes(6).memory("128MiB").start();
+    let put = |node, graph: &str, text: &str| {
+        let request = cluster.request(node, "PUT", &format!("/store?graph=urn:{graph}&timeout=300"));
+        request.body("application/n-triples", text).send().ok();
+    };
+    let notes = String::from_iter(
+        (0..60_000).map(|n| format!("<http://e/sample{n}> <http://e/note> \"note {n}\" .\n")),
+    );
+    put(
+        1,
+        "types",
+        &String::from_iter((0..400_000).map(|n| format!("<http://e/sample{n}> <urn:type> <urn:Sample> .\n"))),
+    );
+    // The nodes look for hubs every two seconds.
+    std::thread::sleep(Duration::from_millis(2500));
+    std::thread::scope(|scope| {
+        for node in 1..=3 {
+            let (put, notes) = (&put, &notes);
+            scope.spawn(move || put(node, &format!("notes{node}"), notes));
+        }
+    });
+}
+
+#[test]
 fn a_document_that_is_too_long_for_memory_is_put_once_or_not_at_all() {
     const TRIPLES: usize = 300_000;
     let cluster = Cluster::builder().nodes(3).memory("128MiB").start();

@@ -605,6 +605,15 @@ pub enum Outcome {
     },
     /// The name has been [withdrawn](Record::Withdraw), and nothing is taken under it any more.
     Withdrawn,
+    /// As [`Outcome::Repeated`], if it was committed by another record with the same key.
+    KeyRepeated {
+        commit: Commit,
+    },
+}
+
+impl Outcome {
+    /// Earlier formats have [`Outcome::Repeated`] in place of [`Outcome::KeyRepeated`].
+    pub const KEY_REPEATED_SINCE: Format = Format::V16;
 }
 
 /// A snapshot that holds every write acknowledged before it was asked for, and the layout that goes with it.

@@ -283,6 +283,7 @@ impl Operation<'_> {
             refusal_if_empty: may_refuse_early.then_some(Error::PreconditionFailed),
             refusal_unless_empty: None,
             key_if_empty: key.map(|key| key.for_log(true)),
+            is_void_if_empty: true,
         });
         let update = Update { operations: vec![self.drop_graph()] };
         let request = answer::update_request(
@@ -364,6 +365,7 @@ impl Operation<'_> {
             refusal_if_empty: None,
             refusal_unless_empty: doubt.map(|reason| Error::Invalid(reason.into())),
             key_if_empty: key.map(|key| key.for_log(may_be_new)),
+            is_void_if_empty: false,
         });
         let request = |insertion, rooms: &[Room]| {
             let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());

@@ -24,7 +24,7 @@ pub struct Change {
     pub quad: Quad,
     /// Whether that is the later one.
     pub is_insert: bool,
-    /// A still later commit that has removed or restored it, or has cleared its graph.
+    /// A still later commit that has inserted or deleted it, even to no effect, or has cleared its graph.
     pub overwritten_by: Option<Commit>,
 }
 
@@ -40,8 +40,8 @@ pub struct DiffPage {
 struct Candidate {
     columns: [u64; 4],
     may_differ: bool,
-    /// After the two snapshots: a commit that has deleted it, and one that has inserted it.
-    written_by: [Option<Commit>; 2],
+    /// The first commit after the two snapshots that has inserted or deleted it.
+    written_by: Option<Commit>,
 }
 
 /// The quads with their subjects here that differ between `old` and `new`, from `start` on, and at most `max_changes`.
@@ -63,8 +63,7 @@ pub fn diff(
         if was_there != is_there {
             let quad = ORDER.quad(candidate.columns.map(Id));
             let cleared_by = Some(latest.0.clears.cleared_at(quad.graph)).filter(|&commit| commit > new.at());
-            // To insert a quad that is there changes nothing, and that is how a hub's entries move.
-            let overwritten_by = candidate.written_by[usize::from(was_there)].or(cleared_by);
+            let overwritten_by = candidate.written_by.or(cleared_by);
             changes.push(Change { quad, is_insert: is_there, overwritten_by });
         }
     }
@@ -105,17 +104,13 @@ fn find_candidates(
                 if candidates.len() >= max_candidates || seen >= PAGE_ENTRIES_MAX {
                     return Ok((candidates, Some(entry.columns)));
                 }
-                candidates.push(Candidate {
-                    columns: entry.columns,
-                    may_differ: false,
-                    written_by: [None; 2],
-                });
+                candidates.push(Candidate { columns: entry.columns, may_differ: false, written_by: None });
             }
             let (candidate, commit) =
                 (candidates.last_mut().expect("there is one for each quad"), entry.commit());
             candidate.may_differ |= between.contains(&commit) || clears.hide(entry, &mut last_graph);
             if commit > new.at() && commit <= view.at {
-                candidate.written_by[usize::from(entry.is_insert())] = Some(commit);
+                candidate.written_by = Some(candidate.written_by.map_or(commit, |it| it.min(commit)));
             }
             seen += 1;
         }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod decoded;
+mod later_writes;
 mod limited;
 mod purge;
 mod snapshots;

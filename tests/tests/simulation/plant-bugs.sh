@@ -23,6 +23,11 @@ acknowledge_before_sync() {
     replace crates/log/src/storage/writer.rs $'file.append(&bytes)?;\n        file.sync()?;' 'file.append(&bytes)?;'
 }
 
+# A record is sent again while the leader could still take the copy that went astray.
+leave_a_stray_copy() {
+    replace crates/log/src/client/append.rs 'let has_rival = ' 'let has_rival = false && '
+}
+
 # All attempts of a query share one id, and the batches of one that was given up are still taken.
 no_attempt_check() {
     replace crates/node/src/query/attempts.rs 'let now_unix_ms = ' 'let now_unix_ms = self.node.env().random.below(1 << 40) as i64; let _ = '
@@ -194,9 +199,10 @@ declare -A tests=(
     [recall_erased_terms]=purges_under
     [keep_a_replaced_graph]=an_operator_loses_only
     [relay_the_last_round]=relayed_snapshots
+    [leave_a_stray_copy]=no_short_cut
 )
 # Its suite, unless that is the whole cluster's.
-declare -A suites=([relay_the_last_round]=simulated)
+declare -A suites=([relay_the_last_round]=simulated [leave_a_stray_copy]=simulated)
 
 only_patterns=false
 [[ ${1:-} != --patterns ]] || { only_patterns=true; shift; }

@@ -44,6 +44,32 @@ fn a_refusal_holds_for_an_earlier_sending_of_its_key_and_not_for_a_later_one() {
     assert_eq!(values(&cluster), ["\"2\""]);
 }
 
+#[test]
+fn a_sending_that_another_has_overtaken_does_not_report_its_own_counts() {
+    // With the setting, every update goes around the log.
+    for builder in [Cluster::builder(), Cluster::builder().set("logged_quads_max", "1")] {
+        let cluster = builder.nodes(1).start();
+        cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1, 2 }").ok();
+        let text = "INSERT { ?s <urn:p> [] } WHERE { ?s <urn:p> ?o }";
+        let mut slow = connect(cluster.url(1));
+        let head = "POST /sparql HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nIdempotency-Key: once";
+        write!(
+            slow,
+            "{head}\r\nContent-Type: application/sparql-update\r\nContent-Length: {}\r\n\r\n",
+            text.len()
+        )
+        .unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let quick = cluster.update_request(1, text).header("Idempotency-Key", "once").send().ok();
+        assert_eq!(quick.header("hexad-inserts"), Some("2"));
+
+        slow.write_all(text.as_bytes()).unwrap();
+        let answer = std::io::read_to_string(slow).unwrap().to_lowercase();
+        assert!(answer.contains(&format!("hexad-commit: {}", quick.commit())), "{answer}");
+        assert!(!answer.contains("hexad-inserts:"), "{answer}");
+    }
+}
+
 /// A proxy for the node at `url`, and all that each of its connections sent.
 fn recording_proxy(url: &str) -> (String, mpsc::Receiver<Vec<u8>>) {
     let (listener, url) = (TcpListener::bind("127.0.0.1:0").unwrap(), url.to_owned());

@@ -19,6 +19,7 @@ use hexad_runtime::RpcError::{Failed, NotSent};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Shared, detour};
+use crate::loads::LoadOutcome::{MayHaveGrown, OfferAgain, TooFewZones, Wait};
 use crate::record::{KeyState, Outcome, Record};
 use crate::sequencer::is_idempotent;
 use crate::state::Key;
@@ -138,6 +139,7 @@ impl Delivery<'_> {
                             | Outcome::Refused(_)
                             | Outcome::StaleLookup { .. }
                             | Outcome::Erased { .. }
+                            | Outcome::Load(Wait(_) | OfferAgain(_) | TooFewZones(_) | MayHaveGrown)
                                 if has_rival =>
                             {
                                 return Err(unknown());

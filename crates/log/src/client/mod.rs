@@ -289,11 +289,6 @@ impl Log {
         *self.0.clear_room.lock() = Some((term, room));
     }
 
-    /// Whether some member had used half of its memory for clears, when this node last led the log.
-    pub fn are_clears_crowded(&self) -> bool {
-        self.0.clear_room.lock().is_some_and(|(_, room)| room.free < room.capacity / 2)
-    }
-
     /// Supplies how long reads have lately waited for cores. While they do, a leader commits in fewer and larger
     /// rounds. `delay` runs on a control thread, and must be quick. Only the first call counts.
     pub fn give_way_to_reads(&self, delay: impl Fn() -> Duration + Send + Sync + 'static) {

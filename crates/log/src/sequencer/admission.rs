@@ -83,7 +83,7 @@ impl RecentClears {
         if self.total + count > free.saturating_sub(kept) {
             return Err(Error::Exhausted(
                 "the nodes remember as many cleared, dropped and replaced graphs as their memory allows; each is \
-                 forgotten after `query_time_max`, unless a tag is older than it"
+                 forgotten after `history` or `query_time_max`, whichever is longer, unless a tag is older than it"
                     .into(),
             ));
         }

@@ -159,7 +159,13 @@ impl Sequencer {
         if matches!(record, Record::LookUpKey { .. } | Record::WithdrawSendings(_)) {
             Some((commit, Outcome::Key(KeyState::Used { commit, fingerprint })))
         } else if fingerprint == key.fingerprint {
-            Some((commit, Outcome::Repeated { commit }))
+            // A large write leaves no name behind, but its load does.
+            let is_own =
+                matches!(record, Record::LargeWrite(_, it) if self.state.loads.has_committed(it.load));
+            match is_own || self.state.layout.format < Outcome::KEY_REPEATED_SINCE {
+                true => Some((commit, Outcome::Repeated { commit })),
+                false => Some((commit, Outcome::KeyRepeated { commit })),
+            }
         } else {
             Some((commit, Outcome::KeyReused { commit }))
         }

@@ -1,6 +1,8 @@
 //! Records that change quads: numbering their terms, checking their reads, and cutting them by shard.
 
-use hexad_model::{Commit, Error, GraphTarget, HubState, Id, Inline, Quad, Result, ShardChanges};
+use hexad_model::{
+    Commit, Error, Format, GraphTarget, HubState, Id, Inline, Quad, Result, ShardChanges, Side,
+};
 
 use super::{Draft, Sequencer, Verdict};
 use crate::record::{Outcome, ShardEvent, SizeBound, Write};
@@ -109,7 +111,12 @@ impl Sequencer {
         if self.window.may_have_been_removed(read_at, quads) {
             return Err(Outcome::Conflict);
         }
-        self.deliver(ShardChanges::split(&layout.placement, &layout.hubs, draft.commit, &[], quads), draft);
+        let mut slices = ShardChanges::split(&layout.placement, &layout.hubs, draft.commit, &[], quads);
+        if layout.format >= Format::V16 {
+            // A revert takes a new entry on the subject's side for somebody's write.
+            slices.iter_mut().for_each(|slice| slice.inserts.retain(|&(side, _)| side == Side::Object));
+        }
+        self.deliver(slices, draft);
         Ok(draft.committed())
     }
 

@@ -99,11 +99,7 @@ pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
     let mut completed = 0;
     loop {
         sleep(settings.review_interval).await;
-        // Every shard remembers the clears above the floor, and once those fill their memory, writes are refused.
-        let kept = match log.are_clears_crowded() {
-            true => settings.history.min(settings.query_time_max),
-            false => settings.history,
-        };
+        let kept = settings.history;
         if asked_at.elapsed() >= kept / FLOOR_STEPS
             && log.status().is_leader
             && log.layout().format >= Timeline::SINCE

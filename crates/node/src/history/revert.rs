@@ -144,7 +144,7 @@ impl Node {
         let outcome = if let Some((mut spool, mut step)) = spooled {
             step.push(part).await?;
             spool.add(step).await?;
-            spool.stage().await?.commit(&write(wide_patterns(kinds))).await
+            spool.stage().await?.commit(&write(wide_patterns(kinds))).await.map(|(commit, _)| commit)
         } else {
             let patterns = part.deletes.iter().chain(&part.inserts).map(exact_pattern).collect();
             self.write(WriteRequest { deletes: part.deletes, inserts: part.inserts, ..write(patterns) }).await

@@ -96,7 +96,7 @@ pub(super) async fn run(
     }
 
     let Changes { terms, clears, deletes, inserts, allowance, spooled, .. } = changes;
-    let write = WriteRequest {
+    let mut write = WriteRequest {
         reverts: None,
         key,
         terms,
@@ -110,11 +110,15 @@ pub(super) async fn run(
         deadline: request.deadline,
     };
     let was_graph_empty = seen_graph.is_some_and(|graph| graph.witness.is_none());
+    if was_graph_empty && existence.is_some_and(|it| it.is_void_if_empty) {
+        // A clear would keep the graph's real deletion from being reverted, and a refusal is not listed as a write.
+        (write.clears, write.author) = (Vec::new(), None);
+    }
     let (commit, counts) = match document {
-        Some(staged) => (Box::pin(staged.commit(&write)).await?, staged.counts),
+        Some(staged) => Box::pin(staged.commit(&write)).await?,
         None => spooled::commit(node, write, spooled, allowance).await?,
     };
-    Ok(Updated { commit, was_graph_empty, counts: Some(counts) })
+    Ok(Updated { commit, was_graph_empty, counts })
 }
 
 /// Adds the operation at `index` to the `changes`, and returns the index of the next one to run.

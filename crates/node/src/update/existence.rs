@@ -40,6 +40,8 @@ pub struct Existence {
     pub refusal_unless_empty: Option<Error>,
     /// Takes the place of the request's key if the graph is empty, so that the log remembers that with it.
     pub key_if_empty: Option<IdempotencyKey>,
+    /// Whether that key is all that is committed then.
+    pub is_void_if_empty: bool,
 }
 
 impl Existence {

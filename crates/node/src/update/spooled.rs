@@ -65,7 +65,7 @@ pub(super) async fn commit(
     write: WriteRequest,
     spooled: Spooled,
     mut allowance: Allowance,
-) -> Result<(Commit, ChangeCounts)> {
+) -> Result<(Commit, Option<ChangeCounts>)> {
     let counts = ChangeCounts { deletes: write.deletes.len() as u64, inserts: write.inserts.len() as u64 };
     let spool = match spooled.spool {
         Some(spool) => spool,
@@ -82,7 +82,7 @@ pub(super) async fn commit(
                 allowance.release_copies();
                 Box::pin(Spool::open_beside(node, allowance.request_bytes(), write.deadline)).await?
             }
-            outcome => return outcome.map(|(commit, _)| (commit, counts)),
+            outcome => return outcome.map(|(commit, ids)| (commit, ids.and(Some(counts)))),
         },
     };
     // Boxed, or every small update's future would be as large.
@@ -93,10 +93,10 @@ async fn commit_as_load(
     mut spool: Spool,
     clears: &[GraphTarget],
     mut write: WriteRequest,
-) -> Result<(Commit, ChangeCounts)> {
+) -> Result<(Commit, Option<ChangeCounts>)> {
     let (deletes, inserts) = (std::mem::take(&mut write.deletes), std::mem::take(&mut write.inserts));
     spool.add_changes(write.terms.terms(), clears, &deletes, &inserts).await?;
     drop((deletes, inserts));
     let staged = spool.stage().await?;
-    Ok((staged.commit(&write.without_unused_terms()).await?, staged.counts))
+    staged.commit(&write.without_unused_terms()).await
 }

@@ -49,15 +49,16 @@ impl Node {
         let mut request =
             WriteRequest { terms: Placeholders::with_room_for(terms), ..WriteRequest::new(deadline) };
         let placeholders: Vec<Id> = terms.iter().map(|term| request.terms.id(term)).collect();
-        let (_, ids) = self.commit(&request).await?;
+        let ids = self.commit(&request).await?.1.unwrap_or_default();
         if ids.len() != request.terms.terms().len() {
             return Err(Error::Internal("the log did not say how it numbered the terms".into()));
         }
         Ok(placeholders.into_iter().map(|id| resolve(id, &ids)).collect())
     }
 
-    /// The commit, and the ids of the request's terms unless it had been committed before.
-    pub(crate) async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Vec<Id>)> {
+    /// The commit, and the ids of the request's terms. They are empty if an earlier copy of its record made it, and `None`
+    /// if another sending of its key may have, which may have changed other quads.
+    pub(crate) async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Option<Vec<Id>>)> {
         let terms = request.terms.terms();
         self.check_look_up_fits(terms)?;
         let (mut at_least, mut stale_look_ups) = (0, 0);
@@ -83,9 +84,12 @@ impl Node {
             self.write_steps.note("log", began);
             match outcome {
                 Outcome::Committed { commit, ids: numbered } => {
-                    return Ok((commit, self.dictionary.remember(request, found, numbered, erased_at)));
+                    return Ok((commit, Some(self.dictionary.remember(request, found, numbered, erased_at))));
                 }
-                Outcome::Repeated { commit } => return Ok((commit, Vec::new())),
+                Outcome::Repeated { commit } if self.is_own_repeat(request) => {
+                    return Ok((commit, Some(Vec::new())));
+                }
+                Outcome::Repeated { commit } | Outcome::KeyRepeated { commit } => return Ok((commit, None)),
                 Outcome::KeyReused { commit } => return Err(Error::KeyReused { commit }),
                 Outcome::StaleLookup { at_least: commit } => {
                     (at_least, stale_look_ups) = (commit, stale_look_ups + 1)
@@ -96,6 +100,11 @@ impl Node {
                 other => return Err(Error::Internal(format!("the log answered a write with {other:?}"))),
             }
         }
+    }
+
+    /// Whether [`Outcome::Repeated`] can only mean that this very `request` was committed.
+    fn is_own_repeat(&self, request: &WriteRequest) -> bool {
+        request.key.is_none() || self.log().layout().format >= Outcome::KEY_REPEATED_SINCE
     }
 
     /// The terms go to the shards whether or not they are new, so the smallest node must be able to hold them.

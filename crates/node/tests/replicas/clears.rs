@@ -17,6 +17,7 @@ fn a_node_that_returns_does_not_hold_the_clears_of_its_whole_absence_at_once() {
     for_each_seed(async |world| {
         let mut config = TestConfig { shards: Some(16), memory_bytes: 128 << 20, ..TestConfig::new(3) };
         config.settings.query_time_max = Duration::from_secs(2);
+        config.settings.history = config.settings.query_time_max;
         config.settings.log_retained_bytes = 1 << 30;
         let cluster = TestCluster::start_with(world, config).await;
         let soon = || Instant::now() + Duration::from_secs(30);

@@ -196,12 +196,15 @@ impl Fetching {
 impl StagedWrite {
     /// Commits the quads after the clears of `request`, which has no quads of its own. It may be called again after an
     /// [`Error::Conflict`]. Only after [`Error::Timeout`] may a failed write have taken effect.
-    pub async fn commit(&self, request: &WriteRequest) -> Result<Commit> {
+    ///
+    /// There are no counts if another sending of the request's key may have made the commit.
+    pub async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Option<ChangeCounts>)> {
         assert!(request.deletes.is_empty() && request.inserts.is_empty() && request.size_bound.is_none());
-        let mut is_in_doubt = false;
-        match self.try_commit(request, &mut is_in_doubt).await {
+        match self.try_commit(request).await {
             // A record may still be on its way. The log puts it and the abort in order, and tells us who won.
-            Err(error) if is_in_doubt => self.session.0.abort().await?.ok_or(error),
+            Err(error @ Error::Timeout(_)) => {
+                Ok((self.session.0.abort().await?.ok_or(error)?, Some(self.counts)))
+            }
             outcome => outcome,
         }
     }
@@ -220,7 +223,7 @@ impl StagedWrite {
         Ok(is_same)
     }
 
-    async fn try_commit(&self, request: &WriteRequest, is_in_doubt: &mut bool) -> Result<Commit> {
+    async fn try_commit(&self, request: &WriteRequest) -> Result<(Commit, Option<ChangeCounts>)> {
         let session = &*self.session.0;
         let (node, deadline) = (&session.node, session.deadline);
         // Nothing is erased while the load is open, but what was read before that may have brought ids along.
@@ -251,15 +254,17 @@ impl StagedWrite {
                 StagedChanges { load: session.load, staged, additions, graphs: self.graphs.clone() };
             let graphs = Some(self.graphs.clone()).filter(|it| !it.is_empty() || self.files.is_empty());
             let record = node.write_by(Record::LargeWrite(write.clone(), changes), request, graphs);
-            let outcome = node.log().append(record, deadline).await;
-            // A copy that went astray can be taken later, although another was turned away.
-            *is_in_doubt |= !matches!(outcome, Ok(Outcome::Conflict));
-            let reason = match outcome {
+            let reason = match node.log().append(record, deadline).await {
                 Ok(Outcome::Load(LoadOutcome::Committed(commit))) => {
                     turn.into_iter().for_each(|mut turn| *turn = Some((commit, tokio::time::Instant::now())));
-                    return Ok(commit);
+                    return Ok((commit, Some(self.counts)));
                 }
-                Ok(Outcome::Repeated { commit }) => return Ok(commit),
+                Ok(Outcome::Repeated { commit }) if node.is_own_repeat(request) => {
+                    return Ok((commit, Some(self.counts)));
+                }
+                Ok(Outcome::Repeated { commit } | Outcome::KeyRepeated { commit }) => {
+                    return Ok((commit, None));
+                }
                 Ok(Outcome::KeyReused { commit }) => return Err(Error::KeyReused { commit }),
                 Ok(Outcome::Conflict) => {
                     drop(turn);
