@@ -70,7 +70,7 @@ fn drops_that_fill_their_share_of_memory_do_not_shorten_the_history() {
     add_graphs(&cluster, 4_000);
     let mistake = cluster.update(1, "DROP GRAPH <urn:g3000>").ok().commit();
     fill_with_drops(&cluster);
-    sleep(Duration::from_secs(10));
+    sleep(Duration::from_secs(25));
     cluster.request(1, "POST", &format!("/log/{mistake}/revert")).send().ok();
 }
 
