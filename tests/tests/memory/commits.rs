@@ -69,8 +69,10 @@ fn drops_that_fill_their_share_of_memory_do_not_shorten_the_history() {
     let cluster = builder.set("query_time_max", "5s").set("review_interval", "200ms").start();
     add_graphs(&cluster, 4_000);
     let mistake = cluster.update(1, "DROP GRAPH <urn:g3000>").ok().commit();
-    fill_with_drops(&cluster);
-    sleep(Duration::from_secs(25));
+    let inserts = pieces(500, |n| format!("GRAPH <urn:g{n}> {{ <urn:s> <urn:p> [] }}"));
+    let replacement = format!("{} INSERT DATA {{ {inserts} }}", drops(500));
+    wait_until("the room is used up", || cluster.update(1, &replacement).text().contains("as many cleared"));
+    sleep(Duration::from_secs(20));
     cluster.request(1, "POST", &format!("/log/{mistake}/revert")).send().ok();
 }
 
