@@ -35,6 +35,7 @@ mod sequencer;
 mod state;
 mod storage;
 mod voter;
+mod warrant;
 
 pub use client::standing::{Standing, StoreProgress};
 pub use client::{CallName, Guess, Log, LogStatus, learn_from_entries, saved_history, saved_layout};
@@ -53,3 +54,4 @@ pub use sequencer::{ClearRoom, PatternIndex};
 pub use state::{CommitNote, GraphsPage, Notes, StoreId};
 pub use storage::{LogFiles, is_log_gone};
 pub use voter::refuse_oversized_entries;
+pub use warrant::Warrant;

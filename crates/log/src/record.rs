@@ -9,6 +9,7 @@ use hexad_model::{
 use hexad_stored::named;
 use serde::{Deserialize, Serialize};
 
+use crate::Warrant;
 use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
 use crate::state::Key;
 
@@ -96,6 +97,8 @@ pub enum Record {
     Withdraw,
     /// Unless the key is used, no write with it is taken that looked it up before this commit. It is answered with [`Outcome::Key`].
     WithdrawSendings(IdempotencyKey),
+    /// A client's record, which is refused once its rights have ended. It is always the outermost.
+    Warranted(Warrant, Box<Record>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -177,10 +180,14 @@ impl Record {
 
     /// The record itself, and the last erasure that its sender knew of.
     pub(crate) fn unwrapped(&self) -> (&Self, Commit) {
-        match self.without_author() {
+        match self.without_warrant().without_author() {
             Self::FoundSince(erased_at, record) => (record, *erased_at),
             record => (record, 0),
         }
+    }
+
+    pub(crate) fn without_warrant(&self) -> &Self {
+        if let Self::Warranted(_, record) = self { record } else { self }
     }
 
     fn without_author(&self) -> &Self {
@@ -192,7 +199,10 @@ impl Record {
     fn since(&self) -> Format {
         // Rust 1.95 optimises the recursive form wrongly (journal/bugs/optimised-build-refuses-format-13.md).
         let layers = std::iter::successors(Some(self), |layer| match layer {
-            Self::Authored(_, inner) | Self::Revert(.., inner) | Self::FoundSince(_, inner) => Some(inner),
+            Self::Authored(_, inner)
+            | Self::Revert(.., inner)
+            | Self::FoundSince(_, inner)
+            | Self::Warranted(_, inner) => Some(inner),
             _ => None,
         });
         layers.map(Self::outermost_since).fold(Format::FIRST, Format::max)
@@ -206,6 +216,7 @@ impl Record {
             Self::Revert(..) | Self::ListGraphs { .. } => Format::V15,
             Self::Withdraw | Self::WithdrawSendings(_) => Self::WITHDRAW_SINCE,
             Self::SetPrefix { .. } => Format::V14,
+            Self::Warranted(..) => Warrant::SINCE,
             Self::Revoke(_) => Revoked::SINCE,
             Self::Timeline(_) | Self::ReadNotes | Self::Authored(..) => hexad_model::Timeline::SINCE,
             Self::SetAccess(policy) if policy.oidc.is_some() => Format::V14,
@@ -258,16 +269,20 @@ impl Record {
         match self {
             Self::Write(write) | Self::BoundedWrite(write, _) | Self::LargeWrite(write, _) => write.key,
             Self::LookUpKey { key, .. } | Self::WithdrawSendings(key) => Some(*key),
-            Self::Authored(_, record) | Self::Revert(.., record) | Self::FoundSince(_, record) => {
-                record.key()
-            }
+            Self::Authored(_, record)
+            | Self::Revert(.., record)
+            | Self::FoundSince(_, record)
+            | Self::Warranted(_, record) => record.key(),
             _ => None,
         }
     }
 
     /// Whether it changes nothing, whenever it arrives.
     pub(crate) fn is_question(&self) -> bool {
-        matches!(self, Self::LookUpKey { .. } | Self::ReadNotes | Self::Load(LoadRecord::Describe(..)))
+        matches!(
+            self.without_warrant(),
+            Self::LookUpKey { .. } | Self::ReadNotes | Self::Load(LoadRecord::Describe(..))
+        )
     }
 
     /// The token, prefix or tag that it changes, if it is an administrator's order. Those name no version of it.
@@ -325,9 +340,10 @@ impl Record {
                 Self::SetBands(bands) => named::size_bytes(bands),
                 Self::SetPrefix { name, iri } => name.len() + iri.as_ref().map_or(0, String::len),
                 // The limits on a record's size do not depend on who sends it.
-                Self::Authored(_, record) | Self::Revert(.., record) | Self::FoundSince(_, record) => {
-                    record.size_bytes() - FIXED_BYTES
-                }
+                Self::Authored(_, record)
+                | Self::Revert(.., record)
+                | Self::FoundSince(_, record)
+                | Self::Warranted(_, record) => record.size_bytes() - FIXED_BYTES,
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
                 Self::ListGraphs { graphs, .. } => size_of_val(&**graphs),
                 Self::Purge(_) => 0,

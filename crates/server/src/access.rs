@@ -9,12 +9,12 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hexad_log::ReadPoint;
+use hexad_log::{ReadPoint, Warrant};
 use hexad_model::{Error, Format, GraphRights, Layout, Role, Token};
 use hexad_node::despite_overload;
 use hexad_node::load::{Call, GetHistory, GetLayout, confined};
@@ -49,6 +49,9 @@ pub struct Client {
     /// Whether it has no token, and reached us by a name that [may be a stranger's](hosts).
     may_be_rebound: bool,
     confirmation: Option<Confirmation>,
+    pub warrant: Warrant,
+    /// When its stored token expires. A JWT's end is only that of a session, and binds no token that it makes.
+    pub tokens_expire_by: Option<SystemTime>,
 }
 
 /// Whom a token or a JWT stands for.
@@ -102,6 +105,8 @@ impl Client {
                 is_foreign_page,
                 may_be_rebound,
                 confirmation: None,
+                warrant: Warrant::new(&layout, policy, None, None),
+                tokens_expire_by: None,
             })
         };
         let Some(admin_hash) = &policy.admin_token_sha256 else {
@@ -117,9 +122,7 @@ impl Client {
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
         let hash = tokens::token_hash(&token);
-        let (Subject { name, token: Token { sha256, role, graphs, expires_at } }, confirmation) = match hash
-            == *admin_hash
-        {
+        let (Subject { name, token: found }, confirmation) = match hash == *admin_hash {
             true => (
                 Subject { name: tokens::FIRST_ADMIN.into(), token: Token::unlimited(hash, Role::Admin) },
                 None,
@@ -131,9 +134,16 @@ impl Client {
             }
         };
         // Read after the wait for the log, which may have been long.
-        if expires_at.is_some_and(|end| end <= server.node.env().clock.now()) {
-            return Err(Problem::new(StatusCode::UNAUTHORIZED, "this token has expired; get a new one"));
-        }
+        let expired = || Problem::new(StatusCode::UNAUTHORIZED, "this token has expired; get a new one");
+        let expires = match found.expires_at {
+            Some(end) => {
+                let left = Box::pin(server.clocks.left_until(&server.node, end)).await.ok_or_else(expired)?;
+                Instant::now().checked_add(left)
+            }
+            None => None,
+        };
+        let stored_token = (confirmation.is_some() && !oidc::is_jwt(&token)).then(|| found.id());
+        let Token { sha256, role, graphs, expires_at } = found;
         Ok(Self {
             name: name.into(),
             arrived,
@@ -145,6 +155,8 @@ impl Client {
             may_be_rebound: false,
             is_foreign_page: false,
             confirmation,
+            warrant: Warrant::new(&layout, policy, stored_token, expires),
+            tokens_expire_by: stored_token.and(expires_at),
         })
     }
 
@@ -163,6 +175,14 @@ impl Client {
         let late = |_| server.node.out_of_time("the commit log did not answer in time; nothing was changed");
         let layout = timeout_at(deadline, server.confirmed_layout()).await.map_err(late)?;
         server.node.unless_log_is_late(layout, deadline).await
+    }
+
+    /// Fails if this client may not add `token`, by which it could go on after its own has expired.
+    pub fn require_outliving(&self, token: &Token) -> Result<(), Error> {
+        if self.tokens_expire_by.is_some_and(|own| token.expires_at.is_none_or(|end| end > own)) {
+            return Err(Error::Forbidden("a token cannot outlive the one that adds it".into()));
+        }
+        Ok(())
     }
 
     /// For a request whose answer depends on all graphs. `reason` says why, or what to do instead.

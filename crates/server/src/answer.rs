@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
+use hexad_log::Warrant;
 use hexad_log::{IdempotencyKey, ReadPoint};
 use hexad_model::{AnswerRows, CommitNumber, Error, SnapshotName};
 use hexad_node::{
@@ -195,7 +196,12 @@ impl Question {
         }
 
         let (sender, mut receiver) = mpsc::channel(STREAM_CHUNKS_AHEAD);
-        let task = server.node.env().tasks.spawn(self.stream_to(server.clone(), sender));
+        self.job.check_may_begin(server)?;
+        let task = server
+            .node
+            .env()
+            .tasks
+            .spawn(Warrant::scope(Warrant::current(), self.stream_to(server.clone(), sender)));
         let first = match receiver.recv().await {
             Some(Streamed::Failed(problem)) => return Err(problem),
             first => first.ok_or_else(Problem::panicked)?,

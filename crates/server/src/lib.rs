@@ -11,6 +11,7 @@ mod admin;
 mod answer;
 mod arrival;
 mod body;
+mod clocks;
 mod conditions;
 mod connections;
 mod description;
@@ -82,6 +83,7 @@ pub struct Server {
     hosts: Arc<hosts::Hosts>,
     connections: Arc<connections::Connections>,
     known_commits: arrival::KnownCommits,
+    clocks: clocks::Clocks,
     jwts: Arc<oidc::Verifier>,
     rooms: room::Rooms,
     plans: plans::Plans,
@@ -129,6 +131,7 @@ impl Server {
             connections: connections::Connections::new(capacity, &env.memory),
             // A start that was paused may have left old requests in the listener's backlog.
             known_commits: arrival::KnownCommits::new(listener.is_new()),
+            clocks: clocks::Clocks::new(env),
             jwts: oidc::Verifier::new(env, settings.oidc_key_age_max),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             plans: plans::Plans::new(&env.memory),

@@ -15,9 +15,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use hexad_log::Warrant;
 use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
+use crate::access::Client;
 use crate::{
     Problem, Role, Server, admin, description, graph_store, guard, history, metrics, prefixes, probes,
     protocol, workbench,
@@ -72,16 +74,21 @@ async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Re
         Ok(under_way) => under_way,
         Err(problem) => return problem.into_response(),
     };
+    let warrant = Some(Client::of(&head).warrant);
     // Every connection keeps room for this future, so all but a query's is boxed.
     match (endpoint, &head.method) {
         (Endpoint::Sparql, &(Method::GET | Method::HEAD | Method::POST)) => {
-            protocol::handle(server, &head, body).await
+            Warrant::scope(warrant, protocol::handle(server, &head, body)).await
         }
         (Endpoint::Sparql, method) => {
             return ([(header::ALLOW, "GET,HEAD,POST")], method_not_allowed(method)).into_response();
         }
-        (Endpoint::GraphStore, _) => Box::pin(graph_store::handle(server, head, body)).await,
-        (Endpoint::Void, &(Method::GET | Method::HEAD)) => Box::pin(description::void(server, &head)).await,
+        (Endpoint::GraphStore, _) => {
+            Warrant::scope(warrant, Box::pin(graph_store::handle(server, head, body))).await
+        }
+        (Endpoint::Void, &(Method::GET | Method::HEAD)) => {
+            Warrant::scope(warrant, Box::pin(description::void(server, &head))).await
+        }
         (Endpoint::Void, method) => {
             return ([(header::ALLOW, "GET,HEAD")], method_not_allowed(method)).into_response();
         }
@@ -97,7 +104,8 @@ pub fn router(server: &Arc<Server>) -> Router {
     ) -> Result<Response, Problem> {
         let (mut head, body) = request.into_parts();
         let _under_way = guard::admit(&server, role, &mut head).await?;
-        Ok(next.run(Request::from_parts(head, body)).await)
+        let warrant = Some(Client::of(&head).warrant);
+        Ok(Warrant::scope(warrant, next.run(Request::from_parts(head, body))).await)
     }
     let needing = |role, routes: Router<Arc<Server>>| {
         routes.route_layer(from_fn_with_state((server.clone(), role), guarded))

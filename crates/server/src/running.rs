@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use hexad_log::Warrant;
 use hexad_model::Error;
 use hexad_runtime::Task;
 use parking_lot::Mutex;
@@ -81,7 +82,10 @@ impl Job {
             Kind::Update => tracing::info_span!("request", query_id = self.id_text()),
         };
         // Not in an `async fn`, whose future would keep room for `work`.
-        self.watch(server, server.node.env().tasks.spawn(work.instrument(span)))
+        self.watch(
+            server,
+            server.node.env().tasks.spawn(Warrant::scope(Warrant::current(), work.instrument(span))),
+        )
     }
 
     async fn watch<T: Send + 'static>(
@@ -89,6 +93,7 @@ impl Job {
         server: &Server,
         work: Task<Result<T, Problem>>,
     ) -> Result<T, Problem> {
+        self.check_may_begin(server)?;
         server.running.jobs.lock().insert(self.id, self.clone());
         let mut listed = Listed { server, job: self, status: None };
         let unless_cancelled = async {
@@ -99,7 +104,7 @@ impl Job {
             }
         };
         let outcome = match timeout_at(self.deadline + DEADLINE_GRACE, unless_cancelled).await {
-            Ok(Some(outcome)) => outcome,
+            Ok(Some(outcome)) => self.check_rights(server).map_err(Problem::from).and(outcome),
             Ok(None) if self.kind == Kind::Query => {
                 Err(Problem::new(StatusCode::FORBIDDEN, "an administrator cancelled this query"))
             }
@@ -108,6 +113,21 @@ impl Job {
         };
         listed.status = Some(outcome.as_ref().map_or_else(|problem| problem.status, |_| StatusCode::OK));
         outcome
+    }
+
+    /// A query may have waited long for its text or its turn.
+    pub fn check_may_begin(&self, server: &Server) -> Result<(), Error> {
+        self.warrant_of_query().iter().try_for_each(Warrant::check_expiry)?;
+        self.check_rights(server)
+    }
+
+    fn check_rights(&self, server: &Server) -> Result<(), Error> {
+        self.warrant_of_query().iter().try_for_each(|it| it.check(&server.node.log().layout()))
+    }
+
+    /// An update's is checked as it commits.
+    fn warrant_of_query(&self) -> Option<Warrant> {
+        Warrant::current().filter(|_| self.kind == Kind::Query)
     }
 
     fn timed_out(&self, reason: &str) -> Problem {

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::sync::Arc;
 
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep};
 use hexad_tests::{Cluster, Reply, Request, wait_until, web_server};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
@@ -188,4 +189,21 @@ fn keys_rotate_and_a_provider_that_is_down_lets_nobody_in() {
     wait_until("the last keys are too old", || status(&new) == 503);
     provider.list(&[&new]);
     assert_eq!(status(&new), 200);
+}
+
+#[test]
+fn a_narrower_jwt_cannot_go_on_with_a_load_of_its_subject() {
+    let (provider, key) = (Provider::start(), Key::new("1", Algorithm::ES256));
+    provider.list(&[&key]);
+    let (cluster, _) = provider.trusting_cluster("10m");
+    let append = |graph: &str, record: LoadRecord| {
+        let jwt =
+            provider.jwt(&key, json!({ "hexad_read_graphs": ["*", "default"], "hexad_write_graphs": graph }));
+        let request = cluster.request(1, "POST", "/confined/load/log").header("Hexad-Graph", graph);
+        with(&jwt, request.bare_body(postcard::to_stdvec(&record).unwrap())).send()
+    };
+    let opened = append("urn:donors", LoadRecord::Open { token: 1 }).ok();
+    let LoadOutcome::Done(load) = postcard::from_bytes(&opened.body).unwrap() else { panic!() };
+    let step = |graph| append(graph, LoadRecord::Step(load, LoadStep::PinHubs(Vec::new()))).status;
+    assert_eq!(["urn:notes", "urn:donors"].map(step), [403, 200]);
 }

@@ -10,6 +10,7 @@ mod peers;
 mod policy;
 mod revocations;
 mod stalled_loads;
+mod under_way;
 
 use std::io::Write;
 use std::net::TcpStream;

@@ -200,11 +200,13 @@ impl Log {
     /// Commits `record` at most once. After [`Error::Timeout`] the outcome is unknown; after any other error,
     /// nothing has changed. Unless the outcome is unknown, no copy of the record takes effect later.
     pub async fn append(&self, record: Record, deadline: Instant) -> Result<Outcome> {
+        let (record, deadline) = crate::Warrant::cover(record, deadline, &self.layout())?;
         append::append(&self.0, record, None, deadline).await
     }
 
     /// Commits `record` unless another try of the `call` has. A refusal is final only after [`Log::withdraw`].
     pub async fn append_as(&self, call: CallName, record: Record, deadline: Instant) -> Result<Outcome> {
+        let (record, deadline) = crate::Warrant::cover(record, deadline, &self.layout())?;
         append::append(&self.0, record, Some(call), deadline).await
     }
 

@@ -218,7 +218,11 @@ impl Sequencer {
             Record::StartHubs { objects } => self.start_hubs(objects, &mut draft),
             Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
-            Record::Authored(..) | Record::Revert(..) | Record::FoundSince(..) | Record::ReadNotes => {
+            Record::Authored(..)
+            | Record::Revert(..)
+            | Record::FoundSince(..)
+            | Record::Warranted(..)
+            | Record::ReadNotes => {
                 return Err(Error::Internal("this record has no entry of its own".into()));
             }
             Record::ListGraphs { commit, graphs, next, is_first } => {

@@ -20,7 +20,7 @@ pub(crate) struct Provenance {
 impl Provenance {
     /// `None` unless it has an author. The sequencer adds the graphs that it sees.
     pub fn of(record: &Record, now: SystemTime) -> Option<Self> {
-        let (Authorship { name, loaded_graphs }, reverts) = match record {
+        let (Authorship { name, loaded_graphs }, reverts) = match record.without_warrant() {
             Record::Authored(authorship, _) => (authorship, None),
             Record::Revert(authorship, commit, _) => (authorship, Some(*commit)),
             _ => return None,

@@ -247,6 +247,9 @@ impl Voter {
         if sequencer.is_overtaken(record, *sent_after) {
             return Ok(Answer::Now(AppendReply::Overtaken { unused_through: self.applied }));
         }
+        if let Record::Warranted(warrant, _) = &**authored {
+            warrant.check(&sequencer.state().layout)?;
+        }
         let erased_at = sequencer.state().layout.purge.erased_at;
         if found_since < erased_at && matches!(record, Record::Write(_) | Record::BoundedWrite(..)) {
             // Only once that is committed, since the writer waits for the shards to apply it.

@@ -17,6 +17,10 @@ pub const CALL_NAME_HEADER: &str = "hexad-call-name";
 pub trait Order: Call<Reply = Result<(), String>> {
     /// The reply says why it cannot be carried out, if it cannot.
     fn carry_out(self, node: &Node, call: CallName) -> impl Future<Output = Result<Self::Reply>> + Send;
+
+    fn added_token(&self) -> Option<&Token> {
+        None
+    }
 }
 
 /// For a client that gives none.
@@ -100,6 +104,10 @@ impl Call for AddToken {
 }
 
 impl Order for AddToken {
+    fn added_token(&self) -> Option<&Token> {
+        Some(&self.token.0)
+    }
+
     async fn carry_out(self, node: &Node, call: CallName) -> Result<Self::Reply> {
         let (Self { name, token: Named(token) }, layout) = (self, node.log().layout());
         layout.format.require(super::SINCE, "restoring tokens")?;

@@ -302,6 +302,7 @@ async fn answer<C: Call>(
 
 async fn carry_out<C: Order>(
     State(server): State<Arc<Server>>,
+    Extension(client): Extension<Client>,
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
@@ -310,9 +311,13 @@ async fn carry_out<C: Order>(
         let (random, sent_after) = text.split_once(' ')?;
         Some(hexad_log::CallName { random: random.parse().ok()?, sent_after: sent_after.parse().ok()? })
     });
-    let carry_out = async |order: C| match name {
-        Some(name) => order.carry_out(&server.node, name).await,
-        None => order.answer(&server.node).await,
+    let carry_out = async |order: C| match (
+        order.added_token().map_or(Ok(()), |it| client.require_outliving(it)),
+        name,
+    ) {
+        (Err(refusal), _) => Ok(Err(refusal.to_string())),
+        (Ok(()), Some(name)) => order.carry_out(&server.node, name).await,
+        (Ok(()), None) => order.answer(&server.node).await,
     };
     answer_with(&server, &connection, None, &headers, body, carry_out).await
 }

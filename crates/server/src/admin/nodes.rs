@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
+use crate::access::Client;
 use crate::connections::Connection;
 use crate::running::JobSummary;
 use crate::{Problem, Server, reports, resident_bytes};
@@ -26,6 +27,7 @@ use crate::{Problem, Server, reports, resident_bytes};
 pub const ORDER_STUCK: &str = "hexad-order-stuck";
 
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(1500);
+const LAYOUT_TIME_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 struct AskReport;
@@ -105,16 +107,34 @@ async fn upgrade(State(server): State<Arc<Server>>) -> Result<axum::Json<hexad_n
 async fn cluster(
     State(server): State<Arc<Server>>,
     Extension(connection): Extension<Connection>,
-) -> Response {
+    Extension(client): Extension<Client>,
+) -> Result<Response, Problem> {
     let gather = async { reports::json_bytes(&describe_cluster(&server).await) };
-    reports::respond(&connection, reports::JSON, server.cluster_report.fresh(gather).await)
+    let report = server.cluster_report.fresh(gather).await;
+    client.warrant.check(&server.node.log().layout())?;
+    Ok(reports::respond(&connection, reports::JSON, report))
+}
+
+/// A member's report, once this node has a layout as new as that member's. A cut may only just have healed, and the client
+/// have been let in by a policy that was replaced meanwhile.
+async fn report_of(server: &Server, member: NodeId) -> Option<Report> {
+    let (log, call) = (server.node.log(), server.node.env().net.call(member, AskReport));
+    let mut report = timeout(ANSWER_TIME_MAX, call).await.ok()?.ok()?;
+    let version = report.status.layout_version;
+    if version > log.layout().version {
+        log.hear_of_layout(version, member);
+        if !matches!(timeout(LAYOUT_TIME_MAX, log.layout_at_least(version)).await, Ok(Ok(_))) {
+            report.requests.clear();
+        }
+    }
+    Some(report)
 }
 
 /// A node that does not answer has a `report` of null.
 async fn describe_cluster(server: &Server) -> Value {
     let (net, layout) = (&server.node.env().net, server.node.log().layout());
     let ask = async |member: &Member| {
-        let report = timeout(ANSWER_TIME_MAX, net.call(member.id, AskReport)).await.ok().and_then(Result::ok);
+        let report = report_of(server, member.id).await;
         let Member { id, zone, http, voter, .. } = member;
         let retiring = layout.placement.draining.contains(id);
         let copy = layout.placement.copies.number_of(*id) + 1;
@@ -195,10 +215,14 @@ async fn retire(
 /// Declares the disks of `nodes=2,5` lost, and begins to [`retire`] them. It also works while a cold start waits for them.
 async fn retire_lost(
     State(server): State<Arc<Server>>,
+    Extension(client): Extension<Client>,
     RawQuery(query): RawQuery,
 ) -> Result<StatusCode, Problem> {
     let nodes = query.as_deref().and_then(|query| query.strip_prefix("nodes="));
     let nodes = node_ids(nodes.ok_or_else(|| Problem::bad_request("name the nodes, as in ?nodes=7,8"))?)?;
+    // The declaration takes no commit, so the voters are first asked for what they know of the policy.
+    join_all(server.node.log().layout().placement.voters().map(|voter| report_of(&server, voter.id))).await;
+    client.warrant.check(&server.node.log().layout())?;
     server.node.retire_lost(&nodes, server.deadline(Instant::now(), None)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -16,7 +16,7 @@ use humantime_serde::re::humantime;
 use ring::rand::{SecureRandom, SystemRandom};
 use serde_json::{Value, json};
 
-use crate::access::Subject;
+use crate::access::{Client, Subject};
 use crate::parameters::Parameters;
 use crate::{Problem, Server};
 
@@ -103,8 +103,10 @@ async fn create(
     }
     check_token_name(&name)?;
     let secret = new_token();
-    let token =
-        described_token(token_hash(&secret), Parameters::of_url(&head)?, server.node.env().clock.now())?;
+    let (maker, now) = (Client::of(&head), server.clocks.agreed(&server.node).await);
+    let mut token = described_token(token_hash(&secret), Parameters::of_url(&head)?, now)?;
+    token.expires_at = token.expires_at.or(maker.tokens_expire_by);
+    maker.require_outliving(&token)?;
     // The leader checks this too, but one of an earlier version could not even read the record.
     if token.has_limits() {
         server.confirmed_layout().await?.format.require(Format::V14, "a token with limits")?;
@@ -137,7 +139,7 @@ pub fn parse_token_lifetime(text: &str) -> Result<Duration> {
     })
 }
 
-/// Once it returns, no node accepts the token for a new request.
+/// Once it returns, no node accepts the token for a new request, and none under way commits.
 async fn revoke(State(server): State<Arc<Server>>, Path(name): Path<String>) -> Result<StatusCode, Problem> {
     server.commit(Record::SetToken { name, token: None }).await?;
     Ok(StatusCode::NO_CONTENT)

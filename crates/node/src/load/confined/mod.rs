@@ -133,7 +133,7 @@ impl ConfinedClient {
                     // The step is not passed on, since somebody else might yet open a load of this number.
                     ended => return Ok(ended),
                 };
-                let graph = self.confinement_of_own(&description)?.graph;
+                let graph = self.confinement_of_own(node, load, &description).await?.graph;
                 self.pass_on(node, LoadRecord::Step(load, harmless_step(node, load, graph, step).await?))
                     .await
             }
@@ -153,7 +153,7 @@ impl ConfinedClient {
         // This comes first, since it also finds the latest leader, whose description is complete.
         let layout = node.log().layout_at_least(node.log().read_commit().await?.layout_version).await?;
         let description = self.describe(node, load, None).await?;
-        let &Confinement { graph, hash_key, .. } = self.confinement_of_own(&description)?;
+        let &Confinement { graph, hash_key, .. } = self.confinement_of_own(node, load, &description).await?;
         if layout.placement.shard(shard).is_none() {
             return Err(Error::Unavailable(format!("there is no shard {shard}, or load {load} has ended")));
         }
@@ -202,12 +202,22 @@ impl ConfinedClient {
         super::calls::answer_record(node, record, Some(&self.author)).await
     }
 
-    /// What the load was opened for, if this client opened it.
-    fn confinement_of_own<'a>(&self, load: &'a LoadDescription) -> Result<&'a Confinement> {
-        match &load.confinement {
-            Some(confinement) if confinement.owner == self.owner => Ok(confinement),
-            _ => Err(Error::Invalid("this load belongs to another client".into())),
+    /// What the load was opened for, if this client opened it for the graph that it may write now.
+    async fn confinement_of_own<'a>(
+        &self,
+        node: &Node,
+        load: LoadId,
+        description: &'a LoadDescription,
+    ) -> Result<&'a Confinement> {
+        let own = description.confinement.as_ref().filter(|it| it.owner == self.owner);
+        let own = own.ok_or_else(|| Error::Invalid("this load belongs to another client".into()))?;
+        let mut request = crate::WriteRequest::new(Instant::now() + LoadRecord::TIMEOUT);
+        request.terms.id(self.graph.as_ref());
+        let found = node.dictionary.look_up(&request, load, node.log().layout().purge.erased_at).await?;
+        if found.ids != [Some(own.graph)] {
+            return Err(Error::Forbidden("this load was opened for another graph".into()));
         }
+        Ok(own)
     }
 }
 
