@@ -144,12 +144,18 @@ impl Client {
         };
         let stored_token = (confirmation.is_some() && !oidc::is_jwt(&token)).then(|| found.id());
         let Token { sha256, role, graphs, expires_at } = found;
+        // A token takes nothing away, and adds nothing, to what this very request might do without one. But the routes
+        // of a higher role might not keep to its graphs.
+        let may_anyway = |higher: &Role| {
+            Some(*higher) <= policy.anonymous_role
+                && anonymous(policy.anonymous_role).is_ok_and(|client| client.require(*higher).is_ok())
+        };
+        let mut higher = [Role::Admin, Role::Write].into_iter().filter(|&it| it > role && graphs.is_all());
         Ok(Self {
             name: name.into(),
             arrived,
             held_up: arrived.elapsed(),
-            // The routes of a higher role might not keep to its graphs.
-            role: Some(role).max(policy.anonymous_role.filter(|_| graphs.is_all())),
+            role: higher.find(may_anyway).or(Some(role)),
             graphs,
             token_sha256: Some(sha256),
             may_be_rebound: false,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
@@ -16,6 +17,7 @@ use axum::routing::get;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use hexad_log::Warrant;
+use hexad_node::load::confined;
 use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
@@ -104,6 +106,7 @@ pub fn router(server: &Arc<Server>) -> Router {
     ) -> Result<Response, Problem> {
         let (mut head, body) = request.into_parts();
         let _under_way = guard::admit(&server, role, &mut head).await?;
+        let body = if takes_body(head.uri.path()) { body } else { refuse_body(body).await? };
         let warrant = Some(Client::of(&head).warrant);
         Ok(Warrant::scope(warrant, next.run(Request::from_parts(head, body))).await)
     }
@@ -125,6 +128,17 @@ pub fn router(server: &Arc<Server>) -> Router {
         })
         .method_not_allowed_fallback(async |method: Method| method_not_allowed(&method))
         .with_state(server.clone())
+}
+
+/// Of the router's paths, only the loader's do.
+fn takes_body(path: &str) -> bool {
+    path.strip_prefix(confined::PATH_PREFIX).unwrap_or(path).starts_with("/load/")
+}
+
+/// Parameters that were posted as a form must not be left out without a word.
+async fn refuse_body(body: Body) -> Result<Body, Problem> {
+    let refusal = |_| Problem::bad_request("this request takes no body; put its parameters in the URL");
+    axum::body::to_bytes(body, 0).await.map(Body::from).map_err(refusal)
 }
 
 /// Where there are tokens any page may send one, and a preflight does not show whether it will. The guard refuses the rest.

@@ -37,7 +37,14 @@ fn a_token_is_not_sent_in_clear_to_a_port_that_does_not_answer_so() {
     // As the proxy, this stands for the network. Like a port with TLS, it hangs up.
     let (seen, heads) = channel();
     let network = web_server(move |visit| seen.send(visit.head.concat()).unwrap());
-    for args in [&["update", INSERT][..], &["query", ANYTHING], &["dump"], &["load"], &["token", "list"]] {
+    for args in [
+        &["update", INSERT][..],
+        &["query", ANYTHING],
+        &["dump"],
+        &["load"],
+        &["token", "list"],
+        &["bench", "--triples=100000"],
+    ] {
         let mut command = hexad();
         command.envs([("HTTP_PROXY", &*network), ("NO_PROXY", ""), ("HEXAD_TOKEN", "secret")]);
         let output = command.env("HEXAD_ENDPOINT", "http://elsewhere.invalid").args(args).output().unwrap();
@@ -151,4 +158,40 @@ fn a_backup_that_does_not_say_counts_as_protected() {
     let json = std::fs::read_to_string(&manifest).unwrap();
     std::fs::write(manifest, json.replace("needs_token", "needs_tokeo")).unwrap();
     assert!(said(public.hexad(&["restore", &place, "--token", &admin]), 1).contains("--allow-public"));
+}
+
+#[test]
+fn limits_in_a_form_are_not_dropped() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).start();
+    for (path, form) in [("/admin/limited-tokens/lab?role=write", "expires=1h"), ("/tags/release", "at=1")] {
+        let post = |form| {
+            let request = cluster.request(1, "POST", path).body("application/x-www-form-urlencoded", form);
+            with(&admin, request).send()
+        };
+        assert_eq!(post(form).status, 400);
+        post("").ok();
+    }
+}
+
+#[test]
+fn a_token_is_not_sent_to_a_port_that_refuses_plain_http() {
+    for (status, may_be_sent) in
+        [("400 Bad Request", false), ("301 Moved", false), ("401 Unauthorized", true)]
+    {
+        let (seen, heads) = channel();
+        let port = web_server(move |mut visit| {
+            let _ = seen.send(visit.head.concat());
+            let _ = write!(visit.socket, "HTTP/1.1 {status}\r\nConnection: close\r\n\r\n");
+        });
+        // This reaches the same port, but is not known as loopback.
+        let endpoint = port.replace("127.0.0.1", "0.0.0.0");
+        for args in [&["query", ANYTHING][..], &["bench", "--triples=100000"]] {
+            let output =
+                hexad().args(args).args(["--token=secret", "--endpoint", &endpoint]).output().unwrap();
+            let heads = Vec::from_iter(heads.try_iter());
+            assert!(!heads.is_empty(), "{output:?}");
+            assert_eq!(heads.concat().contains("secret"), may_be_sent, "{status}, {args:?}");
+        }
+    }
 }

@@ -89,3 +89,13 @@ fn with_tokens_a_page_needs_one_unless_the_endpoint_is_public() {
         get(&cluster, ASK, headers).ok();
     }
 }
+
+#[test]
+fn a_read_token_does_not_give_a_page_the_anonymous_role() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).set("http.anonymous_role", "'admin'").start();
+    let reader = crate::create(&cluster, &admin, "reader", "read");
+    let drop_all = || with(&reader, cluster.update_request(1, "DROP ALL"));
+    assert_eq!(drop_all().header("Origin", STRANGER).send().status, 403);
+    assert_eq!(drop_all().send().status, 204);
+}

@@ -28,6 +28,7 @@ const ERROR_CHARACTERS: usize = 300;
 pub struct ClientArgs {
     /// A SPARQL endpoint, or a base URL, to which /sparql is added. Several are used in turn.
     #[arg(long, value_name = "URL", value_delimiter = ',', default_value = "http://127.0.0.1:7878")]
+    #[arg(env = "HEXAD_ENDPOINT")]
     pub endpoint: Vec<Uri>,
     /// Where updates go, if not to the same endpoints.
     #[arg(long, value_name = "URL", value_delimiter = ',')]

@@ -2,7 +2,7 @@
 //! never stands in front of a small one.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,14 +12,14 @@ use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::{HOST, HeaderValue};
+use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
 use hyper::{HeaderMap, Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
@@ -43,6 +43,8 @@ pub struct Connections {
     /// By the address that they were opened from, where one was chosen.
     idle: Mutex<FxHashMap<Option<Ipv4Addr>, Vec<Sender>>>,
     permits: Semaphore,
+    /// Set once a token may be sent.
+    checked_scheme: OnceCell<()>,
 }
 
 impl Connections {
@@ -60,11 +62,37 @@ impl Connections {
             tls,
             idle: Mutex::default(),
             permits: Semaphore::new(limit),
+            checked_scheme: OnceCell::new(),
         })
     }
 
     /// Returns once the last byte has come. Dropping the future hangs up. The request must be safe to repeat.
     pub async fn send(
+        &self,
+        from: Option<Ipv4Addr>,
+        request: Request<Full<Bytes>>,
+        keep_body: bool,
+    ) -> Result<Reply> {
+        if request.headers().contains_key(AUTHORIZATION) {
+            self.checked_scheme.get_or_try_init(|| Box::pin(self.check_scheme(request.uri().path()))).await?;
+        }
+        self.exchange(from, request, keep_body).await
+    }
+
+    async fn check_scheme(&self, path: &str) -> Result<()> {
+        if self.tls.is_some()
+            || self.host == "localhost"
+            || self.host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+        {
+            return Ok(());
+        }
+        let probe = |path| async move {
+            Ok(self.exchange(None, Request::get(path).body(Full::default())?, false).await?.status)
+        };
+        crate::check_plain_http(&self.host, path, probe).await
+    }
+
+    async fn exchange(
         &self,
         from: Option<Ipv4Addr>,
         mut request: Request<Full<Bytes>>,

@@ -121,13 +121,11 @@ impl Endpoint {
             return Ok(());
         }
         let without_token = builder(&self.endpoint, None)?.redirect(Policy::none()).build()?;
-        let probe = without_token.get(format!("{}/health", self.base_url()));
-        probe.timeout(PING_TIMEOUT * PINGS_MISSED_MAX).send().await.with_context(|| {
-            format!(
-                "{url} does not answer, so the token was not sent. If it has certificates, write https://"
-            )
-        })?;
-        Ok(())
+        let probe = async |path| {
+            let request = without_token.get(format!("{}{path}", self.base_url()));
+            Ok(request.timeout(PING_TIMEOUT * PINGS_MISSED_MAX).send().await?.status())
+        };
+        hexad_bench::check_plain_http(url.as_str(), "/sparql", probe).await
     }
 
     /// Awaits `work`, unless the node stops answering pings first. Only the node knows its default timeout.
