@@ -24,6 +24,12 @@ install_packages() {
   DEBIAN_FRONTEND=noninteractive "${apt[@]}" install --no-install-recommends "${missing[@]}" >/dev/null
 }
 
+build_release() { # COMMIT NAME
+  needs history
+  spare_cores
+  git archive "$1" | tests/upgrade/build.sh "$2"
+}
+
 suite() { cargo test --quiet --workspace --test "$@"; }
 
 # One test at a time, since each has several threads.
@@ -49,6 +55,11 @@ checker() {
 step_build_tools() {
   install_packages ca-certificates curl gcc git libc6-dev make patch
   cargo fetch --quiet --locked --target host-tuple
+}
+
+step_history() {
+  needs build-tools
+  [[ $(git rev-parse --is-shallow-repository) == false ]] || git fetch --quiet --unshallow
 }
 
 step_packages() {
@@ -83,12 +94,8 @@ step_release_build() {
 }
 
 # The last commit with format 12.
-step_format_12_build() {
-  needs build-tools
-  spare_cores
-  [[ $(git rev-parse --is-shallow-repository) == false ]] || git fetch --quiet --unshallow
-  git archive bca937f0 | tests/upgrade/build.sh format-12
-}
+step_format_12_build() { build_release bca937f0 format-12; }
+step_format_15_build() { build_release 1e4bca27 format-15; }
 
 # These sources, with a later format.
 step_next_format_build() {
@@ -195,6 +202,12 @@ step_checker_tokens() {
 step_rolling_upgrade() {
   needs next-format-build
   checker --seed 1 --faults upgrade --next-binary target/next-format/debug/hexad \
+    --triples 100000 --rate 20 --write-rate 1000 --seconds 150 --writers 1 --readers 1 --rest-ms 150
+}
+
+step_upgrade_from_15() {
+  needs format-15-build
+  HEXAD_BINARY=$PWD/target/format-15/debug/hexad checker --seed 1 --faults upgrade --next-binary target/quick/hexad \
     --triples 100000 --rate 20 --write-rate 1000 --seconds 150 --writers 1 --readers 1 --rest-ms 150
 }
 

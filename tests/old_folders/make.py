@@ -8,6 +8,7 @@ Each case becomes VERSION/CASE.tar.zst beside this file. One that exists is neve
     cluster/ or backup/   as that version left it
     expected.nq           its quads, worked out from the requests that were sent
     undone.nq             after a recovery: the quads once that is undone
+    tagged.nq             the quads of the tag `release`
     facts.json            the port, the last commit, the tokens, and writes that had an idempotency key
 
 An archive is kept only if the binary that wrote it then finds exactly the expected quads in it.
@@ -385,10 +386,42 @@ def splitting(cluster: Cluster) -> None:
     cluster.interrupt(cluster.spawn("cluster", "split", cluster.run("cluster", "shards").split()[0]), "splitting")
 
 
+def tags_bands_purge(cluster: Cluster) -> None:
+    """Has bands, a purge behind it, a tag, a prefix and a token for one graph. A backup by files lies beside it."""
+    cluster.found_with_tokens(3, "shards=4", "flush_interval=1s")
+    genes = [(f"<https://example.org/gene/{index}>", iri("number"), f'"{index}"', "") for index in range(6000)]
+    cluster.run("cluster", "bands", cluster.file_of(genes + samples("first-loaded", 1500)))
+    cluster.load(genes[:2000])
+    cluster.write_in_every_way("first")
+    cluster.run("purge")
+    cluster.run("prefix", "set", "old", "urn:old:")
+    secret = cluster.run("token", "create", "limited", "--role=read", "--read-graph=urn:old:first-graph").strip()
+    cluster.tokens.append({"name": "limited", "role": "read", "secret": secret, "is_revoked": False})
+    cluster.run("tag", "create", "release")
+    (cluster.packed / "tagged.nq").write_text(as_nquads(cluster.quads))
+    cluster.delete(genes[:2000:9])
+    cluster.trim_log()
+    cluster.write_in_every_way("second")
+    cluster.run("backup", "--files", cluster.packed / "backup")
+    cluster.manage("down")
+
+
 # A case's position gives its port, so new ones go at the end.
 CASES = {
     case.__name__: case
-    for case in [stopped, killed, open_load, split, hubs_tokens_keys, recovered, backup, one_node, moving, splitting]
+    for case in [
+        stopped,
+        killed,
+        open_load,
+        split,
+        hubs_tokens_keys,
+        recovered,
+        backup,
+        one_node,
+        moving,
+        splitting,
+        tags_bands_purge,
+    ]
 }
 
 

@@ -7,6 +7,7 @@ mod access;
 mod archive;
 mod contents;
 mod first_start;
+mod layout;
 mod old_binary;
 mod shapes;
 
@@ -54,6 +55,11 @@ folders! {
     killed_14: "format-14/killed",
     open_load_14: "format-14/open_load",
     recovered_14: "format-14/recovered",
+    killed_15: "format-15/killed",
+    open_load_15: "format-15/open_load",
+    hubs_tokens_keys_15: "format-15/hubs_tokens_keys",
+    recovered_15: "format-15/recovered",
+    tags_bands_purge_15: "format-15/tags_bands_purge",
 }
 
 #[test]
@@ -170,7 +176,7 @@ fn undo_recovery(mut old: OldFolder) {
 
 #[test]
 fn old_backups_are_restored() {
-    for version in ["04a5ad8", "3cbfda1", "bca937f", "format-13", "format-14"] {
+    for version in ["04a5ad8", "3cbfda1", "bca937f", "format-13", "format-14", "format-15"] {
         let (unpacked, cluster) =
             (unpack(&format!("{version}/backup")), Cluster::builder().set("shards", "3").start());
         run(&cluster, &["restore", unpacked.path().join("backup").to_str().unwrap()]);
