@@ -302,7 +302,17 @@ fn every_spelling_works_and_a_malformed_one_is_refused() {
         (":a :kind ?kind . ?s text:query 'henrik'", "c"),
         ("?s :label ?label FILTER NOT EXISTS { ?s text:query 'sjogren' }", "ddd"),
         ("?s :kind ?kind OPTIONAL { (?s ?score) text:query 'syndrome' } FILTER(?score = 0.5)", "a"),
-        ("{ ?s text:query 'henrik' } UNION { ?s text:query 'syndrome' }", "ca"),
+        ("{ ?s text:query 'henrik' } UNION { ?s text:query 'syndrome' }", "ac"),
+        ("{ ?s text:query 'syndrome' } UNION { ?s text:query 'sjogren'@de }", "ba"),
+        (
+            "{ ?s text:query ('syndrome' 1) } UNION { ?s :kind 0 } UNION { (?s ?n) text:query 'sjogren'@de }",
+            "ba",
+        ),
+        ("?s text:query ('sjogren' 'lang:none')", "c"),
+        ("?s text:query ('sjogren'@en 'lang:de')", "refused"),
+        ("?s text:query ('sjogren' 'lang:en,de')", "refused"),
+        ("?s text:query '(sjogren)AND(henrik)'", "c"),
+        ("?s text:query 'sjogren -(henrik)'", "refused"),
         ("?s text:query '7'", ""),
         ("?s text:query ''", "refused"),
         ("?s text:query ()", "refused"),
@@ -339,6 +349,9 @@ fn every_spelling_works_and_a_malformed_one_is_refused() {
         }
     }
     assert_eq!(select(&cluster, "SELECT * { ?s text:query 'sjogren' } LIMIT 1"), ["<urn:x:b>"]);
+    update(&cluster, "INSERT DATA { :b :label 'Sjogren'@sv }");
+    assert_eq!(select(&cluster, "SELECT (COUNT(DISTINCT *) AS ?n) { ?s text:query 'sjogren' }"), ["3"]);
+    assert_eq!(select(&cluster, "SELECT (COUNT(DISTINCT *) AS ?n) { :b text:query 'sjogren' }"), ["1"]);
     // An update finds what its earlier operations wrote.
     update(
         &cluster,

@@ -4,9 +4,12 @@
 //! `clue` is for filters such as `CONTAINS`, which know nothing of words.
 
 mod clue;
+mod lucene;
 mod search;
+mod unspaced;
 mod words;
 
 pub use clue::{Clue, Seeker, Stride};
+pub use lucene::plain_words;
 pub use search::{SCORE_DIGITS, Search, SearchError, Word, words_within};
 pub use words::{WORDS_VERSION, Words};

@@ -7,12 +7,13 @@ use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 
 use crate::Words;
+use crate::unspaced::Runs;
 
 /// A score is a whole number of units with this many decimal places.
 pub const SCORE_DIGITS: u8 = 6;
 /// Each has a bit in a `u64`.
 const WORDS_MAX: usize = 64;
-const TEXT_BYTES_MAX: usize = 4 << 10;
+pub(crate) const TEXT_BYTES_MAX: usize = 4 << 10;
 /// It cannot have more than [`WORDS_MAX`].
 const PART_BYTES_MAX: usize = 2 * WORDS_MAX;
 
@@ -55,12 +56,15 @@ pub enum SearchError {
     #[error("`*` can stand only at the end of a word")]
     Wildcard,
     /// Lucene would take it for an operator, and so find something else.
-    #[error("`{0}` is not supported: a search finds all its words in any order, and `word*` finds a prefix")]
+    #[error(
+        "`{0}` is not supported: a search finds all its words in any order, and `word*` finds a prefix. If the sign is part of a name, put a space in its place"
+    )]
     Operator(&'static str),
 }
 
 pub struct Search {
     words: Vec<Word>,
+    runs: Runs,
     /// Finds the longest word.
     longest: Finder<'static>,
     cutter: Words,
@@ -74,9 +78,6 @@ impl Search {
         }
         let (mut words, mut cutter) = (Vec::new(), Words::default());
         for piece in text.split_whitespace().filter(|piece| *piece != "AND") {
-            if let Some(operator) = operator_in(piece) {
-                return Err(SearchError::Operator(operator));
-            }
             let mut parts = piece.split('*').peekable();
             while let Some(part) = parts.next() {
                 let before = words.len();
@@ -90,7 +91,7 @@ impl Search {
                 }
             }
         }
-        Self::of(words)
+        Ok(Self { runs: Runs::of(text), ..Self::of(words)? })
     }
 
     pub fn of(mut words: Vec<Word>) -> Result<Self, SearchError> {
@@ -101,7 +102,7 @@ impl Search {
             return Err(SearchError::TooLong);
         }
         let longest = Finder::new(&words.first().ok_or(SearchError::Empty)?.text).into_owned();
-        Ok(Self { words, longest, cutter: Words::default(), lowered: Vec::new() })
+        Ok(Self { words, runs: Runs::default(), longest, cutter: Words::default(), lowered: Vec::new() })
     }
 
     pub fn words(&self) -> &[Word] {
@@ -136,7 +137,7 @@ impl Search {
             }
             (all_halves, matched_halves) = (all_halves + 2 * letters(word), matched_halves + best);
         });
-        let has_all = found.count_ones() as usize == self.words.len();
+        let has_all = found.count_ones() as usize == self.words.len() && self.runs.are_in(text);
         has_all.then(|| (matched_halves * 10u64.pow(SCORE_DIGITS.into())).div_ceil(all_halves))
     }
 }
@@ -144,14 +145,6 @@ impl Search {
 #[inline]
 fn letters(word: &[u8]) -> u64 {
     word.iter().filter(|byte| **byte & 0xC0 != 0x80).count() as u64
-}
-
-fn operator_in(piece: &str) -> Option<&'static str> {
-    let is_negated = piece.strip_prefix('-').is_some_and(|rest| rest.starts_with(char::is_alphabetic));
-    let whole = ["OR", "NOT", "||"].into_iter().find(|operator| piece == *operator);
-    whole
-        .or(["\"", "~"].into_iter().find(|operator| piece.contains(operator)))
-        .or(is_negated.then_some("-word"))
 }
 
 #[cfg(test)]
@@ -176,15 +169,24 @@ mod tests {
     }
 
     #[test]
-    fn what_lucene_would_read_differently_is_refused() {
+    fn a_search_needs_some_words_and_has_stars_only_behind_them() {
         let many = Vec::from_iter((0..65).map(|number| number.to_string())).join(" ");
-        for search in
-            ["", " - ", "*", "*itis", "a*b", "a**", "a OR b", "NOT a", "a -b", "\"a b\"", "a~2", &many]
-        {
+        for search in ["", " - ", "*", "*itis", "a*b", "a**", &many] {
             assert!(Search::parse(search).is_err(), "{search}");
         }
-        for search in ["HIV-1 (type A)", "+a +b", "(sjo*)", "or not", "-5", "MONDO:0010030"] {
-            assert!(Search::parse(search).is_ok(), "{search}");
+    }
+
+    #[test]
+    fn a_run_of_thai_or_kana_is_found_only_in_one_piece() {
+        for (search, text) in
+            [("ยา", "กินยา"), ("がん", "肺か\u{3099}んの"), ("ガン", "ｶﾞﾝ"), ("がん 肺", "肺がん")]
+        {
+            assert!(score(search, text).is_some(), "{search} in {text}");
+        }
+        for (search, text) in
+            [("ยา", "ชาย"), ("ปู", "ปู่"), ("がん", "まんが"), ("ガン", "カン"), ("かん", "がん")]
+        {
+            assert_eq!(score(search, text), None, "{search} in {text}");
         }
     }
 

@@ -18,7 +18,7 @@ pub const WORDS_VERSION: u64 = 14_618_073_156_317_051_393;
 /// Folding can make a text many times as long, so a run of letters is cut once it has this much.
 const FOLDED_BYTES_MAX: usize = 4 << 10;
 const ZERO_WIDTH_SPACE: char = '\u{200B}';
-const WORD_CATEGORIES: GeneralCategoryGroup =
+pub(crate) const WORD_CATEGORIES: GeneralCategoryGroup =
     GeneralCategoryGroup::Letter.union(GeneralCategoryGroup::Number).union(GeneralCategoryGroup::Mark);
 
 /// Cuts texts into words, with one buffer for all.
@@ -97,7 +97,7 @@ impl Words {
     }
 }
 
-fn category(character: char) -> GeneralCategory {
+pub(crate) fn category(character: char) -> GeneralCategory {
     CodePointMapData::<GeneralCategory>::new().get(character)
 }
 

@@ -141,7 +141,7 @@ impl Parser<'_, '_> {
     pub(super) fn chain<T>(
         &mut self,
         operator: &str,
-        operand: impl Fn(&mut Self) -> Result<T>,
+        mut operand: impl FnMut(&mut Self) -> Result<T>,
         join: fn(Box<T>, Box<T>) -> T,
     ) -> Result<T> {
         self.subtree(|parser| {
@@ -152,7 +152,7 @@ impl Parser<'_, '_> {
             let mut operands = vec![first];
             while parser.tokens.take(operator)? {
                 parser.limits.count_operators(1)?;
-                operands.push(parser.subtree(&operand)?);
+                operands.push(parser.subtree(&mut operand)?);
             }
             parser.limits.balance(operands, join)
         })

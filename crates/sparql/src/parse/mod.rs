@@ -160,3 +160,8 @@ impl<'a, 'r> Parser<'a, 'r> {
         Variable::new_unchecked(format!("{purpose}-{}", self.hidden_variables))
     }
 }
+
+/// Whether the parser made this variable up, so that `*` does not stand for it.
+pub fn is_hidden(variable: &Variable) -> bool {
+    variable.as_str().contains('-')
+}

@@ -177,7 +177,7 @@ impl<'a> Parser<'a, '_> {
             return Ok(());
         }
         let element = if token.is("{") {
-            self.chain("UNION", Self::group, |left, right| GraphPattern::Union { left, right })?
+            self.union()?
         } else if self.tokens.take("GRAPH")? {
             self.subtree(Self::graph)?
         } else if self.tokens.take("SERVICE")? {

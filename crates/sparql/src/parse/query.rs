@@ -31,7 +31,7 @@ pub(super) struct Level<'a> {
     /// The variables that have been read where an aggregate could have stood.
     pub unaggregated: Vec<Token<'a>>,
     /// The scores of its searches, which order its solutions if nothing else does.
-    pub scores: Vec<OrderExpression>,
+    pub scores: Vec<Expression>,
 }
 
 /// What a query form takes from its solutions.
@@ -326,7 +326,7 @@ impl<'a> Parser<'a, '_> {
     ) -> Result<GraphPattern> {
         let is_grouped = !clauses.keys.is_empty() || !self.level.aggregates.is_empty();
         if !is_grouped && clauses.order.is_empty() {
-            clauses.order = take(&mut self.level.scores);
+            clauses.order = self.level.scores.drain(..).map(OrderExpression::Desc).collect();
         }
         if is_grouped {
             if let Some(star) = selection.star {

@@ -11,7 +11,7 @@
 //! an index can find the literals is a matter for the planner.
 
 use hexad_model::Result;
-use hexad_text::Search;
+use hexad_text::{Search, plain_words};
 use oxrdf::vocab::{rdf, xsd};
 use oxrdf::{Literal, NamedNode, Variable};
 use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
@@ -28,6 +28,9 @@ pub(super) const TEXT_QUERY: &str = "http://jena.apache.org/text#query";
 const OPERATORS: usize = 6;
 /// The filter, the score, and the order of the query around it.
 const COPIES_OF_WORDS: usize = 3;
+
+/// As in `"lang:none"`.
+const NO_LANGUAGE: &str = "none";
 
 /// What follows `text:query`.
 struct Arguments {
@@ -96,6 +99,26 @@ impl Parser<'_, '_> {
         Ok(())
     }
 
+    /// Reads groups with `UNION` between them. A row comes from one arm, so the arms' searches share their sort keys.
+    pub(super) fn union(&mut self) -> Result<GraphPattern> {
+        let mut keys: Vec<Vec<Expression>> = Vec::new();
+        let arm = |parser: &mut Self| {
+            let earlier = parser.level.scores.len();
+            let group = parser.group()?;
+            keys.resize(keys.len().max(parser.level.scores.len() - earlier), Vec::new());
+            keys.iter_mut()
+                .zip(parser.level.scores.drain(earlier..))
+                .for_each(|(key, score)| key.push(score));
+            Ok(group)
+        };
+        let pattern = self.chain("UNION", arm, |left, right| GraphPattern::Union { left, right })?;
+        self.level.scores.extend(keys.into_iter().map(|mut scores| {
+            scores.dedup();
+            if scores.len() == 1 { scores.remove(0) } else { Expression::Coalesce(scores) }
+        }));
+        Ok(pattern)
+    }
+
     fn search_items(&mut self) -> Result<Vec<oxrdf::Term>> {
         if !self.tokens.take("(")? {
             return Ok(vec![self.search_item()?]);
@@ -130,10 +153,12 @@ impl Parser<'_, '_> {
         let mut require = |test| expr = Expression::And(Box::new(expr.clone()), Box::new(test));
         if let Some(language) = language {
             let tag = Expression::FunctionCall(Function::Lang, vec![literal.clone().into()]);
-            require(Expression::FunctionCall(
-                Function::LangMatches,
-                vec![tag, Literal::from(language).into()],
-            ));
+            require(match language.eq_ignore_ascii_case(NO_LANGUAGE) {
+                true => Expression::Equal(Box::new(tag), Box::new(Literal::from("").into())),
+                false => {
+                    Expression::FunctionCall(Function::LangMatches, vec![tag, Literal::from(language).into()])
+                }
+            });
         }
         let predicate: NamedNodePattern = if predicates.len() == 1 {
             predicates.remove(0).into()
@@ -154,7 +179,7 @@ impl Parser<'_, '_> {
             let expression = std::mem::replace(&mut score, variable.clone().into());
             pattern = GraphPattern::Extend { inner: Box::new(pattern), variable, expression };
         }
-        self.level.scores.push(OrderExpression::Desc(score.clone()));
+        self.level.scores.push(score.clone());
         if limit.is_none() {
             return pattern;
         }
@@ -212,7 +237,8 @@ impl Arguments {
         let mut literals = literals.into_iter().peekable();
         let is_string = |literal: &Literal| literal.language().is_some() || literal.datatype() == xsd::STRING;
         let words = literals.next_if(is_string).ok_or(USAGE)?;
-        Search::parse(words.value()).map_err(|error| error.to_string())?;
+        let plain = plain_words(words.value()).map_err(|error| error.to_string())?;
+        Search::parse(&plain).map_err(|error| error.to_string())?;
         let limit = literals.next_if(|literal| literal.datatype() == xsd::INTEGER).map(|literal| {
             let is_whole = |digits: &&str| !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit());
             let digits =
@@ -222,13 +248,27 @@ impl Arguments {
         });
         let option = literals.next();
         let language = match &option {
-            Some(option) => Some(option.value().strip_prefix("lang:").ok_or(USAGE)?),
+            Some(option) => {
+                Some(language_option(option.value().strip_prefix("lang:").ok_or(USAGE)?, &words)?)
+            }
             None => words.language(),
         };
         if literals.next().is_some() {
             return Err(USAGE.into());
         }
         let (language, limit) = (language.map(str::to_owned), limit.transpose()?);
-        Ok(Self { predicates, words: words.value().to_owned(), language, limit })
+        Ok(Self { predicates, words: plain, language, limit })
+    }
+}
+
+/// Checks what follows `lang:`.
+fn language_option<'a>(range: &'a str, words: &Literal) -> Result<&'a str, String> {
+    let is_subtag = |it: &str| (1..=8).contains(&it.len()) && it.bytes().all(|it| it.is_ascii_alphanumeric());
+    if range != "*" && !range.split('-').all(is_subtag) {
+        return Err("`lang:` takes one language, `*` or `none`".into());
+    }
+    match words.language() {
+        Some(tag) if !tag.eq_ignore_ascii_case(range) => Err("its words' tag and its `lang:` differ".into()),
+        _ => Ok(range),
     }
 }
