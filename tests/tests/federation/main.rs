@@ -2,6 +2,7 @@
 
 mod invalid_terms;
 mod kept_connections;
+mod respelled_terms;
 
 use std::collections::HashSet;
 use std::io::Write;

@@ -470,12 +470,16 @@ impl Cells {
         let sent = term.filter(|term| match term.parts() {
             // Some engines match numbers by value, and this one equals none.
             TermParts::Blank(_) | TermParts::Typed { value: "NaN", .. } => false,
+            // We know `en-gb` only in lower case, and some engines do not take that for their `en-GB`.
+            TermParts::Tagged { language, .. } if language.contains('-') => false,
             TermParts::Simple(_) => self.strings.len() < ROW_STRINGS_MAX,
-            // Another endpoint may have given an invalid term, for which this one would refuse the whole request.
-            parts => parts.check().is_ok(),
+            // Another endpoint may have given an invalid term, which would fail the request, or of which we have only a stand-in.
+            parts => parts.check_remote().is_ok(),
         });
         // The standard has `\u` expanded before a query is parsed, and some engines do so even after a backslash.
         let text = sent.map(|term| term.to_rdf().to_string()).filter(|text| !has_code_point_escape(text));
+        // The endpoint has other bytes where we have put this.
+        let text = text.filter(|text| !text.contains(char::REPLACEMENT_CHARACTER));
         if let Some(term) = sent.filter(|_| text.is_some()) {
             self.strings.extend(matches!(term.parts(), TermParts::Simple(_)).then_some(self.texts.len()));
             self.is_apart |= needs_own_block(term);

@@ -1,0 +1,41 @@
+//! A term that an endpoint may spell otherwise than we do is compared here, and not sent to it.
+
+use std::io::Write;
+
+use hexad_tests::{Cluster, Visit, web_server};
+
+#[test]
+fn a_join_keeps_the_rows_of_terms_that_we_have_respelled() {
+    for term in
+        [r#"{"type":"literal","value":"tumour","xml:lang":"en-GB"}"#, r#"{"type":"uri","value":"urn:a b"}"#]
+    {
+        // As an engine that matches terms letter by letter, this one finds nothing for our spelling.
+        let web = web_server(move |Visit { body, mut socket, .. }| {
+            let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap().replace('+', " ");
+            let row = match query.split_once("VALUES (?") {
+                None => format!(r#"{{"o":{term}}}"#),
+                Some((_, values)) if values.contains("(0 UNDEF)") => {
+                    let number = values.split(' ').next().unwrap();
+                    let zero = r#"{"type":"literal","value":"0","datatype":"http://www.w3.org/2001/XMLSchema#integer"}"#;
+                    format!(r#"{{"o":{term},"{number}":{zero}}}"#)
+                }
+                Some(_) => String::new(),
+            };
+            let row: Vec<serde_json::Map<_, _>> = serde_json::from_str(&format!("[{row}]")).unwrap();
+            let vars = Vec::from_iter(row.iter().flat_map(|row| row.keys()));
+            let answer = serde_json::json!({"head": {"vars": vars}, "results": {"bindings": row}});
+            write!(
+                socket,
+                "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n{answer}"
+            )
+            .unwrap();
+        });
+        let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+        let call = |predicate| format!("SERVICE <{web}/> {{ <urn:s> <urn:{predicate}> ?o }}");
+        assert_eq!(
+            cluster.select(1, &format!("SELECT * {{ {} {} }}", call("p"), call("q"))).len(),
+            1,
+            "{term}"
+        );
+    }
+}
