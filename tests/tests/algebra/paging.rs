@@ -98,6 +98,18 @@ fn pages_make_the_answer_under_any_plan() {
 }
 
 #[test]
+fn an_ordered_or_grouped_first_page_sees_the_same_rows_of_a_limited_subquery() {
+    let cluster = start(Cluster::builder().set("batch_rows_max", "16"), 6000);
+    let some = "{ SELECT ?s ?t { ?s <next> ?t . ?t <kind> ?k } LIMIT 500 }";
+    for query in [
+        format!("SELECT ?s {{ {some} }} ORDER BY ?s"),
+        format!("SELECT ?t (COUNT(*) AS ?n) {{ {some} }} GROUP BY ?t"),
+    ] {
+        assert!(pages(&cluster, &query, 500, "") == pages(&cluster, &query, 500, "OFFSET 0"), "{query}");
+    }
+}
+
+#[test]
 fn a_short_answers_first_page_needs_no_offset() {
     let cluster = start(Cluster::builder(), 60);
     for query in

@@ -4,6 +4,7 @@
 //! property paths, and `rewrite` the rules that move joins and filters to where they are cheapest.
 
 mod equality;
+mod language_tags;
 mod path;
 mod pattern;
 mod rewrite;
@@ -22,6 +23,7 @@ use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 pub use self::equality::{Keyed, equals_only_itself};
+use self::language_tags::LanguageTags;
 use crate::paging::{Origins, RowOrder};
 use crate::{
     Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, TieBreakers, Triple, Var,
@@ -74,6 +76,7 @@ fn lower_measured(
             RowOrder::Any => Slicing::Whole,
             RowOrder::ByTerms => Slicing::Paged,
         },
+        tags: LanguageTags::default(),
         has_search: false,
         has_service: false,
     };
@@ -131,6 +134,7 @@ struct Lowering {
     row_order: RowOrder,
     /// The strictest among the queries around the pattern that is being lowered.
     slicing: Slicing,
+    tags: LanguageTags,
     has_search: bool,
     has_service: bool,
 }
@@ -234,7 +238,7 @@ impl Lowering {
         match term {
             TermPattern::NamedNode(iri) => Slot::Const(self.constant(iri)),
             TermPattern::Literal(literal) => Slot::Const(self.constant(literal)),
-            TermPattern::Variable(variable) => Slot::Var(self.variable(variable)),
+            TermPattern::Variable(variable) => Slot::Var(self.bound_variable(variable)),
             TermPattern::BlankNode(blank) => {
                 let var = self.blanks.get(blank).copied().unwrap_or_else(|| self.fresh());
                 self.blanks.insert(blank.clone(), var);
@@ -243,10 +247,17 @@ impl Lowering {
         }
     }
 
+    /// A variable that is bound here to any term.
+    fn bound_variable(&mut self, variable: &Variable) -> Var {
+        let var = self.variable(variable);
+        self.tags.bind_to_other(var);
+        var
+    }
+
     fn name_slot(&mut self, name: &NamedNodePattern) -> Slot {
         match name {
             NamedNodePattern::NamedNode(iri) => Slot::Const(self.constant(iri)),
-            NamedNodePattern::Variable(variable) => Slot::Var(self.variable(variable)),
+            NamedNodePattern::Variable(variable) => Slot::Var(self.bound_variable(variable)),
         }
     }
 
@@ -259,6 +270,7 @@ impl Lowering {
         let mut scope = FormulaScope { lowering: self, tests: Vec::new(), row_tag: None };
         let expr = Expr::compile(expression, &mut scope)?;
         let mut formula = Formula { expr, tests: scope.tests, row_tag: scope.row_tag, outer_tag: None };
+        self.tags.ignore_case(&mut formula.expr);
         self.has_search |= formula.expr.as_search().is_some();
         if formula.is_volatile()
             && let Some(TestedRow { tag }) = self.tested_row
@@ -298,19 +310,23 @@ impl Lowering {
         let mut order = Vec::new();
         if let GraphPattern::OrderBy { inner, expression } = pattern {
             pattern = inner;
+            // What its variables hold is known only after the pattern.
+            let tags = std::mem::take(&mut self.tags);
             for key in expression {
                 let (OrderExpression::Asc(expression) | OrderExpression::Desc(expression)) = key;
                 let descending = matches!(key, OrderExpression::Desc(_));
                 order.push(SortKey { formula: self.formula(expression)?, descending });
             }
+            self.tags = tags;
         }
         let earlier_ranks = self.ranks.as_mut().map(std::mem::take);
         // A slice of a slice keeps that one's order, which costs nothing, rather than sorting it by ids.
         if slicing != Slicing::Whole && order.is_empty() && matches!(pattern, GraphPattern::Slice { .. }) {
             self.ranks = Some(Vec::new());
         }
-        let input = self.pattern(pattern)?;
+        let input = if order.is_empty() { self.pattern(pattern)? } else { self.input_of_pages(pattern)? };
         self.scope = outer;
+        order.iter_mut().for_each(|key| self.tags.ignore_case(&mut key.formula.expr));
         // The order of its own subqueries breaks ties, and is the whole order if it has no `ORDER BY`.
         let inner_ranks = std::mem::replace(&mut self.ranks, earlier_ranks).unwrap_or_default();
         let by_rank = |(expr, descending)| SortKey { formula: Formula::of(expr), descending };
@@ -323,6 +339,18 @@ impl Lowering {
         }
         self.slicing = enclosing_slicing;
         Ok(select)
+    }
+
+    /// The pattern under an `ORDER BY` or a `GROUP BY`. There a `LIMIT` alone is a first page, so the pattern's own
+    /// slices must take the rows that they take for the later pages.
+    fn input_of_pages(&mut self, pattern: &GraphPattern) -> Result<Plan> {
+        let slicing = self.slicing;
+        if slicing == Slicing::Limited {
+            self.slicing = Slicing::Paged;
+        }
+        let input = self.pattern(pattern);
+        self.slicing = slicing;
+        input
     }
 
     /// Gives the solutions [one order](crate::paging) in every run.

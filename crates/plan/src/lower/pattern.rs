@@ -31,7 +31,16 @@ impl Lowering {
                 let (subject, object) = (self.slot(subject), self.slot(object));
                 self.path(subject, path, object)?
             }
-            GraphPattern::Join { left, right } => rewrite::join(self.pattern(left)?, self.pattern(right)?),
+            GraphPattern::Join { left, right } => {
+                let left = self.pattern(left)?;
+                let right = match &**right {
+                    GraphPattern::Values { variables, bindings } => {
+                        self.values(variables, bindings, &left.vars)
+                    }
+                    right => self.pattern(right)?,
+                };
+                rewrite::join(left, right)
+            }
             GraphPattern::Union { left, right } => rewrite::union(self.pattern(left)?, self.pattern(right)?),
             GraphPattern::LeftJoin { left, right, expression } => Plan::new(Kind::Optional {
                 left: Box::new(self.pattern(left)?),
@@ -47,10 +56,9 @@ impl Lowering {
                 self.filter(input, expr)?
             }
             GraphPattern::Extend { .. } => self.binds(pattern)?,
-            GraphPattern::Values { variables, bindings } => Plan::new(Kind::Values {
-                vars: variables.iter().map(|variable| self.variable(variable)).collect(),
-                rows: bindings.iter().map(|row| row.iter().map(|term| self.ground(term)).collect()).collect(),
-            }),
+            GraphPattern::Values { variables, bindings } => {
+                self.values(variables, bindings, &VarSet::default())
+            }
             GraphPattern::Graph { name, inner } => self.graph(name, inner)?,
             GraphPattern::Group { inner, variables, aggregates } => {
                 self.aggregate(inner, variables, aggregates)?
@@ -78,6 +86,7 @@ impl Lowering {
         let mut solution = None;
         for (variable, expression) in binds.into_iter().rev() {
             let (var, mut formula) = (self.variable(variable), self.formula(expression)?);
+            self.tags.bind(var, &formula.expr);
             let had_solution = solution.is_some();
             formula.expr.edit(|expr| {
                 if let Expr::Call(Function::BNode, arguments) = expr
@@ -95,8 +104,26 @@ impl Lowering {
         Ok(plan)
     }
 
-    fn ground(&mut self, term: &Option<GroundTerm>) -> Option<usize> {
+    /// `joined` are the variables of the pattern that it is joined to.
+    fn values(&mut self, variables: &[Variable], rows: &[Vec<Option<GroundTerm>>], joined: &VarSet) -> Plan {
+        let vars: Vec<Var> = variables.iter().map(|variable| self.variable(variable)).collect();
+        let are_tags =
+            Vec::from_iter(vars.iter().map(|&var| joined.contains(var) && self.tags.holds_only_tags(var)));
+        vars.iter()
+            .zip(&are_tags)
+            .filter(|(_, is_tag)| !**is_tag)
+            .for_each(|(&var, _)| self.tags.bind_to_other(var));
+        let ground = |row: &Vec<_>| {
+            row.iter().zip(&are_tags).map(|(term, &is_tag)| self.ground(term, is_tag)).collect()
+        };
+        Plan::new(Kind::Values { vars, rows: rows.iter().map(ground).collect() })
+    }
+
+    fn ground(&mut self, term: &Option<GroundTerm>, is_tag: bool) -> Option<usize> {
         Some(match term.as_ref()? {
+            GroundTerm::Literal(tag) if is_tag && tag.datatype() == oxrdf::vocab::xsd::STRING => {
+                self.constant(&oxrdf::Literal::from(tag.value().to_ascii_lowercase()))
+            }
             GroundTerm::NamedNode(iri) => self.constant(iri),
             GroundTerm::Literal(literal) => self.constant(literal),
         })
@@ -163,7 +190,7 @@ impl Lowering {
             )
         });
         let outer_ranks = replace(&mut self.ranks, concatenates.then(Vec::new));
-        let mut input = self.pattern(inner)?;
+        let mut input = if keys.is_empty() { self.pattern(inner)? } else { self.input_of_pages(inner)? };
         let ranks = replace(&mut self.ranks, outer_ranks).unwrap_or_default();
 
         let mut aggregates = Vec::new();
@@ -171,8 +198,13 @@ impl Lowering {
             self.check_size()?;
             aggregates.push(match function {
                 AggregateExpression::CountSolutions { distinct } => {
-                    let all =
-                        distinct.then(|| in_scope(inner).iter().map(|name| self.variable(name)).collect());
+                    let all = distinct.then(|| {
+                        in_scope(inner)
+                            .iter()
+                            .filter(|name| !hexad_sparql::is_hidden(name))
+                            .map(|name| self.variable(name))
+                            .collect()
+                    });
                     Aggregate { var, kind: AggregateKind::Count, argument: None, distinct: all }
                 }
                 AggregateExpression::FunctionCall { name, expr, distinct } => {

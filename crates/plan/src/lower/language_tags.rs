@@ -1,0 +1,119 @@
+//! Comparing language tags whatever their case.
+//!
+//! `en-GB` and `en-gb` are one tag, which is stored in lower case. So whatever a tag is compared with is lowered too.
+
+use hexad_model::{Term, TermParts};
+use hexad_sparql::{Comparison, Expr, Function};
+use oxrdf::Literal;
+
+use crate::{Var, VarSet};
+
+/// What the patterns so far bind their variables to.
+#[derive(Default)]
+pub(super) struct LanguageTags {
+    tags: VarSet,
+    others: VarSet,
+}
+
+impl LanguageTags {
+    pub fn bind(&mut self, var: Var, expr: &Expr) {
+        if self.is_tag(expr) {
+            self.tags.insert(var);
+        } else {
+            self.bind_to_other(var);
+        }
+    }
+
+    pub fn bind_to_other(&mut self, var: Var) {
+        self.others.insert(var);
+    }
+
+    pub fn holds_only_tags(&self, var: Var) -> bool {
+        self.tags.contains(var) && !self.others.contains(var)
+    }
+
+    /// Whether its value is a tag, or a part of one.
+    fn is_tag(&self, expr: &Expr) -> bool {
+        use Function::{Cast, Lang, Str, StrAfter, StrBefore, SubStr};
+        let is_one_of = |choices: &[Expr]| {
+            let mut computed = choices.iter().filter(|it| text_of(it).is_none_or(has_capitals)).peekable();
+            computed.peek().is_some() && computed.all(|it| self.is_tag(it))
+        };
+        match expr {
+            Expr::Call(Lang, _) => true,
+            Expr::Column(var) => self.holds_only_tags(*var),
+            Expr::Call(Str | StrAfter | StrBefore | SubStr, arguments) => self.is_tag(&arguments[0]),
+            Expr::Call(Cast(datatype), arguments) => datatype == "string" && self.is_tag(&arguments[0]),
+            Expr::Coalesce(choices) => is_one_of(choices),
+            Expr::If(operands) => is_one_of(&operands[1..]),
+            _ => false,
+        }
+    }
+
+    pub fn ignore_case(&self, expr: &mut Expr) {
+        use Function::{Contains, Regex, Replace, StrAfter, StrBefore, StrEnds, StrStarts};
+        expr.edit(|expr| match expr {
+            Expr::Compare(Comparison::Equal, pair) | Expr::SameTerm(pair) => {
+                self.lower_beside_tag(&mut pair[..])
+            }
+            Expr::Call(Contains | StrStarts | StrEnds, pair) => self.lower_beside_tag(pair),
+            Expr::Call(StrAfter | StrBefore, pair) if self.is_tag(&pair[0]) => self.lower_beside_tag(pair),
+            Expr::Call(Regex, arguments) if self.is_tag(&arguments[0]) => add_flag_i(arguments, 2),
+            Expr::Call(Replace, arguments) if self.is_tag(&arguments[0]) => add_flag_i(arguments, 3),
+            Expr::In(needle, list) if self.is_tag(needle) => list.iter_mut().for_each(lower),
+            Expr::In(needle, list) if !list.is_empty() && list.iter().all(|it| self.is_tag(it)) => {
+                lower(needle)
+            }
+            _ => {}
+        });
+    }
+
+    fn lower_beside_tag(&self, pair: &mut [Expr]) {
+        match [self.is_tag(&pair[0]), self.is_tag(&pair[1])] {
+            [true, false] => lower(&mut pair[1]),
+            [false, true] => lower(&mut pair[0]),
+            _ => {}
+        }
+    }
+}
+
+fn has_capitals(text: &str) -> bool {
+    text.contains(|it: char| it.is_ascii_uppercase())
+}
+
+fn text_of(expr: &Expr) -> Option<&str> {
+    let Expr::Constant(term) = expr else { return None };
+    let TermParts::Simple(text) = term.as_ref().parts() else { return None };
+    Some(text)
+}
+
+fn constant(text: String) -> Expr {
+    Expr::Constant(Term::from_rdf(&Literal::from(text)))
+}
+
+fn lower(expr: &mut Expr) {
+    use Function::{Concat, LCase, Replace, Str, StrAfter, StrBefore, SubStr};
+    let lowered = |expr: Expr| Expr::Call(LCase, vec![expr]);
+    match expr {
+        // What is no string stays as it is, since it differs from a tag without being an error.
+        Expr::Column(_) => *expr = Expr::Coalesce(vec![lowered(expr.clone()), expr.clone()]),
+        Expr::Call(Concat | Replace | Str | StrAfter | StrBefore | SubStr, _) => {
+            *expr = lowered(std::mem::replace(expr, Expr::Error));
+        }
+        Expr::Coalesce(choices) => choices.iter_mut().for_each(lower),
+        Expr::If(operands) => operands[1..].iter_mut().for_each(lower),
+        _ => {
+            if let Some(text) = text_of(expr) {
+                *expr = constant(text.to_ascii_lowercase());
+            }
+        }
+    }
+}
+
+fn add_flag_i(arguments: &mut Vec<Expr>, position: usize) {
+    let flags = arguments.drain(position..).next().unwrap_or_else(|| constant(String::new()));
+    arguments.push(match text_of(&flags) {
+        Some(flags) => constant(format!("{flags}i")),
+        None => Expr::Call(Function::Concat, vec![flags, constant("i".into())]),
+    });
+}

@@ -1,0 +1,43 @@
+//! A language tag is found by any spelling of it, as the data had it or in lower case.
+
+use hexad_tests::Cluster;
+
+#[test]
+fn a_tag_is_compared_whatever_its_case() {
+    let cluster = Cluster::start(1);
+    let data = "<urn:a> <urn:label> 'tumour'@en-GB, 'Geschwulst'@de; <urn:wants> 'en-GB', <urn:any>";
+    cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    let labels =
+        |rest: &str| cluster.select(1, &format!("SELECT ?l {{ ?s <urn:label> ?l {rest} }}")).concat();
+    let british = ["\"tumour\"@en-gb"];
+    for rest in [
+        "FILTER(LANG(?l) = 'en-GB')",
+        "FILTER('en-gb' = LANG(?l))",
+        "FILTER(sameTerm(STR(LANG(?l)), 'en-GB'))",
+        "FILTER(LANG(?l) IN ('fr', 'en-GB'))",
+        "FILTER(LANG(?l) NOT IN ('DE'))",
+        "FILTER(STRENDS(LANG(?l), '-GB'))",
+        "FILTER(STRAFTER(LANG(?l), '-') = 'GB')",
+        "FILTER(REGEX(LANG(?l), '^en-(GB|US)$'))",
+        "FILTER(UCASE(LANG(?l)) = 'EN-GB')",
+        "FILTER(COALESCE(LANG(?l), '') = CONCAT('en-', 'GB'))",
+        "BIND(LANG(?l) AS ?tag) FILTER(?tag = 'en-GB')",
+        "BIND(LANG(?l) AS ?tag) VALUES ?tag { 'en-GB' }",
+        "VALUES ?tag { 'en-GB' } FILTER(LANG(?l) = ?tag)",
+        "; <urn:wants> ?tag FILTER(LANG(?l) = ?tag)",
+        "; <urn:wants> ?tag FILTER(isIRI(?tag) && LANG(?l) != ?tag && LANG(?l) != 'de')",
+    ] {
+        assert_eq!(labels(rest), british, "{rest}");
+    }
+    let preferred =
+        "SELECT ?l { ?s <urn:label> ?l BIND(LANG(?l) AS ?t) } ORDER BY DESC(?t = 'en-GB') ?t LIMIT 1";
+    assert_eq!(cluster.select(1, preferred).concat(), british);
+    // Other strings keep their case, even in a variable that holds tags too.
+    let mixed = "{ ?s <urn:label> ?l BIND(LANG(?l) AS ?t) } UNION { BIND('Bob' AS ?t) }";
+    assert_eq!(cluster.select(1, &format!("SELECT ?t {{ {mixed} FILTER(?t = 'Bob') }}")).len(), 1);
+
+    cluster
+        .update(1, "DELETE { ?s <urn:label> ?l } WHERE { ?s <urn:label> ?l FILTER(LANG(?l) != 'en-GB') }")
+        .ok();
+    assert_eq!(labels(""), british);
+}
