@@ -42,7 +42,7 @@ pub(crate) struct Effect {
     pub key: Option<IdempotencyKey>,
     /// An idempotency key whose sendings so far are not to be taken.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub refused_key: Option<Key>,
+    pub refused_key: Option<IdempotencyKey>,
     /// Ids that were given to new terms.
     #[serde(default, skip_serializing_if = "is_default")]
     pub new_ids: Vec<Id>,

@@ -448,7 +448,8 @@ pub enum KeyState {
     /// The request with this fingerprint made this commit.
     Used { commit: Commit, fingerprint: u64 },
     /// It is unused up to this commit, which has [withdrawn](Record::WithdrawSendings) all earlier sendings.
-    Refused { commit: Commit },
+    /// `verdict` is the fingerprint in that record.
+    Refused { commit: Commit, verdict: u64 },
 }
 
 impl KeyState {

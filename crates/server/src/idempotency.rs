@@ -10,6 +10,7 @@
 //!
 //! A refusal leaves the key free, but it must hold for an earlier sending too, which may still be in a node that is cut off.
 //! So the log first withdraws all sendings so far. Only one whose node knew of that when it arrived is taken afterwards.
+//! If the data was the reason, the log also keeps the status, and the same request gets it again.
 
 use std::io::Read;
 
@@ -31,6 +32,9 @@ const HASHED_BYTES_AT_ONCE: usize = 64 << 10;
 const KEY_BYTES_MAX: usize = 255;
 /// This bit of a fingerprint is no part of the hash. It keeps [`Written::was_graph_absent`] for a repeat.
 const ABSENT_BIT: u64 = 1;
+/// The refusals that a repeat gets again. After any other, such as a 409 for contention, it is a new try.
+const LASTING_REFUSALS: [StatusCode; 2] = [StatusCode::BAD_REQUEST, StatusCode::PRECONDITION_FAILED];
+const NO_VERDICT: u64 = 0;
 
 /// What a write did, as far as its answer tells.
 pub struct Written {
@@ -78,7 +82,9 @@ impl ClientKey {
                 };
                 node.write_steps.note("key", began);
                 match state? {
-                    KeyState::Refused { commit } if commit > arrived_after => {
+                    KeyState::Refused { commit, verdict }
+                        if commit > arrived_after && verdict == NO_VERDICT =>
+                    {
                         Err(Error::Unavailable(KeyState::WITHDRAWN.into()))
                     }
                     state => Ok(state),
@@ -133,7 +139,7 @@ impl ClientKey {
         };
         let state = match state.await {
             Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) if !asks_for_repeat(&problem) => {
-                settle(&log, &name, &problem, deadline).await
+                settle(&log, &name, NO_VERDICT, &problem, deadline).await
             }
             other => other,
         };
@@ -155,12 +161,13 @@ impl ClientKey {
 async fn settle(
     log: &hexad_log::Log,
     name: &str,
+    verdict: u64,
     refusal: &Problem,
     deadline: Instant,
 ) -> Result<KeyState, Error> {
     match asks_for_repeat(refusal) {
         true => log.look_up_new_key(name, log.known_commit(), deadline).await,
-        false => log.withdraw_sendings(name, deadline).await,
+        false => log.withdraw_sendings(name, verdict, deadline).await,
     }
 }
 
@@ -212,11 +219,29 @@ impl RequestKey {
         let key =
             IdempotencyKey::new(&self.name, self.fingerprint | if is_graph_absent { ABSENT_BIT } else { 0 });
         match self.state {
-            KeyState::Unused { through } | KeyState::Refused { commit: through } => {
+            KeyState::Unused { through } | KeyState::Refused { commit: through, .. } => {
                 key.unused_through(through)
             }
             KeyState::Used { .. } => key,
         }
+    }
+
+    /// What the log keeps of this request's refusal.
+    fn verdict(&self, status: StatusCode) -> u64 {
+        if LASTING_REFUSALS.contains(&status) {
+            self.fingerprint ^ u64::from(status.as_u16())
+        } else {
+            NO_VERDICT
+        }
+    }
+
+    fn earlier_refusal(&self) -> Option<Problem> {
+        let KeyState::Refused { verdict, .. } = self.state else { return None };
+        let status = LASTING_REFUSALS.into_iter().find(|&status| self.verdict(status) == verdict)?;
+        Some(Problem::new(
+            status,
+            "this request was refused when it was first sent; to try it anew, use another Idempotency-Key",
+        ))
     }
 
     /// What an earlier sending did, if `state` shows one. It is an error if another request has used the key.
@@ -255,10 +280,16 @@ async fn unless_committed(
     if let Some(written) = key.earlier(server, key.state)? {
         return Ok(written);
     }
+    if let Some(refusal) = key.earlier_refusal() {
+        return Err(refusal);
+    }
     match write.await {
         // Another sending may have committed meanwhile, and may even be why this one fails.
         Err(problem) if problem.status.is_client_error() => key
-            .earlier(server, settle(server.node.log(), &key.name, &problem, deadline).await?)?
+            .earlier(
+                server,
+                settle(server.node.log(), &key.name, key.verdict(problem.status), &problem, deadline).await?,
+            )?
             .ok_or(problem),
         outcome => outcome,
     }

@@ -19,7 +19,7 @@ fn status_of(mut socket: TcpStream) -> String {
 }
 
 #[test]
-fn a_refusal_holds_for_an_earlier_sending_of_its_key_and_not_for_a_later_one() {
+fn a_refusal_holds_for_every_sending_of_its_request() {
     let cluster = Cluster::start(3);
     put(&cluster, 1, 1).send().ok();
     let body = "<urn:s> <urn:p> 2 .";
@@ -37,11 +37,9 @@ fn a_refusal_holds_for_an_earlier_sending_of_its_key_and_not_for_a_later_one() {
     first.write_all(body.as_bytes()).unwrap();
     assert_eq!((status_of(first).as_str(), values(&cluster)), ("503", vec![]));
 
-    // A node that has just stood still cannot tell a new sending from one that waited in its socket.
-    hexad_tests::wait_until("the key is taken", || {
-        raw_status(&cluster, &format!("{head}{body}"), false) != Some(503)
-    });
-    assert_eq!(values(&cluster), ["\"2\""]);
+    assert_eq!(raw_status(&cluster, &format!("{head}{body}"), false), Some(412));
+    assert!(values(&cluster).is_empty());
+    put(&cluster, 3, 3).header("Idempotency-Key", "once").send().ok();
 }
 
 #[test]

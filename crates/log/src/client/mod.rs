@@ -217,11 +217,12 @@ impl Log {
     }
 
     /// As [`Log::look_up_new_key`], before a request is refused: no sending of it that is under way commits afterwards.
-    pub async fn withdraw_sendings(&self, name: &str, deadline: Instant) -> Result<KeyState> {
+    pub async fn withdraw_sendings(&self, name: &str, verdict: u64, deadline: Instant) -> Result<KeyState> {
         if !self.has_withdrawals() {
             return self.look_up_new_key(name, self.known_commit(), deadline).await;
         }
-        append::ask_for_key(&self.0, Record::WithdrawSendings(IdempotencyKey::new(name, 0)), deadline).await
+        append::ask_for_key(&self.0, Record::WithdrawSendings(IdempotencyKey::new(name, verdict)), deadline)
+            .await
     }
 
     fn has_withdrawals(&self) -> bool {

@@ -249,13 +249,18 @@ impl Sequencer {
                 // No further than `sent_after`, since the latest proposals may never be committed.
                 let unused = KeyState::Unused { through: self.last.min(*sent_after) };
                 let refusal = self.state.refused_keys.get(key.name);
-                Err(Outcome::Key(refusal.map_or(unused, |it| KeyState::Refused { commit: it.commit })))
+                Err(Outcome::Key(
+                    refusal.map_or(unused, |it| KeyState::Refused {
+                        commit: it.commit,
+                        verdict: it.fingerprint,
+                    }),
+                ))
             }
             Record::LookUpKey { .. } => Err(Outcome::KeyTooOld),
             Record::Load(record) => self.load(record, &mut draft),
             Record::WithdrawSendings(key) => {
-                (draft.effect.key, draft.effect.refused_key) = (None, Some(key.name));
-                Ok(Outcome::Key(KeyState::Refused { commit: draft.commit }))
+                (draft.effect.key, draft.effect.refused_key) = (None, Some(*key));
+                Ok(Outcome::Key(KeyState::Refused { commit: draft.commit, verdict: key.fingerprint }))
             }
             Record::Withdraw => {
                 draft.effect.withdrawn = draft.effect.request.take();

@@ -137,7 +137,7 @@ impl State {
             self.requests.keep(REQUEST_GENERATIONS, 0);
         }
         if let Some(key) = effect.refused_key {
-            self.refused_keys.insert(key, KeyUse { commit, fingerprint: WITHDRAWN }, self.time_ms);
+            self.refused_keys.insert(key.name, KeyUse { commit, fingerprint: key.fingerprint }, self.time_ms);
             self.refused_keys.keep(REFUSAL_GENERATIONS, 0);
         }
         self.keys.apply(effect.key, commit, self.time_ms)

@@ -282,7 +282,7 @@ impl Voter {
         let provenance = Provenance::of(authored, self.shared.env.clock.now());
         Ok(
             match leader.sequencer.decide_if_it_fits(*request, record, provenance, leader.time_ms(), room)? {
-                Decision::Answer(outcome @ Outcome::Key(KeyState::Refused { commit })) => {
+                Decision::Answer(outcome @ Outcome::Key(KeyState::Refused { commit, .. })) => {
                     Answer::After(commit, outcome)
                 }
                 Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),

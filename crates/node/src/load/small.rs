@@ -96,7 +96,7 @@ impl WriteLoad {
         // A loader's calls name its epoch, so none is taken after a recovery.
         let key = match node.log().look_up_new_key(&name, sent_after, deadline()).await? {
             KeyState::Used { commit, .. } => return Ok(commit),
-            KeyState::Unused { through } | KeyState::Refused { commit: through } => {
+            KeyState::Unused { through } | KeyState::Refused { commit: through, .. } => {
                 Some(IdempotencyKey::new(name, 0).unused_through(through))
             }
         };
