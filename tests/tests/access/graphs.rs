@@ -352,14 +352,10 @@ fn the_calls_of_a_small_load_tell_nothing_of_hidden_graphs() {
         let request = with(&curator, site.cluster.request(1, "POST", &format!("/confined/load/{path}")));
         request.header("Hexad-Graph", "urn:lab:1").body("application/octet-stream", body).send()
     };
-    let snapshot = site
-        .update(&curator, "INSERT DATA { GRAPH <urn:lab:1> { <urn:a> <urn:p> 2 } }")
-        .ok()
-        .headers["hexad-commit"]
-        .to_str()
-        .unwrap()
-        .parse()
-        .unwrap();
+    site.insert("GRAPH <urn:lab:1> { <urn:a> <urn:p> 2 }");
+    // A bound names a position in the log, which is not a commit's number.
+    let ready = site.cluster.request(2, "GET", "/ready").send().ok().text();
+    let snapshot = serde_json::from_str::<serde_json::Value>(&ready).unwrap()["commit"].as_u64().unwrap();
     with_file("load");
     let replace = |triples_max: u64| {
         let load = WriteLoad {
