@@ -46,7 +46,10 @@ with_jena() {
   (cd "$cluster" && jar --extract --file /usr/share/java/jena-core.jar org/apache/jena/ext/xerces) &&
     java --class-path "$cluster/org/apache/jena/ext:$(jena_class_path)" Jena.java "$HEXAD_ENDPOINT"
 }
-with_a_browser() { node workbench.cjs "$HEXAD_ENDPOINT" "$screenshots" && node browsing.cjs "$HEXAD_ENDPOINT"; }
+with_a_browser() {
+  node workbench.cjs "$HEXAD_ENDPOINT" "$screenshots" && node browsing.cjs "$HEXAD_ENDPOINT" &&
+    node workbench_answers.cjs "$hexad" "$HEXAD_ENDPOINT"
+}
 with_a_foreign_page() { node foreign_page.cjs "$HEXAD_ENDPOINT"; }
 with_promtool() {
   curl --silent --fail "$HEXAD_ENDPOINT/metrics" | tee "$cluster/metrics" | promtool check metrics &&

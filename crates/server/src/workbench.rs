@@ -12,7 +12,7 @@ use crate::Server;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const STYLE: &str = "text/css; charset=utf-8";
-const FILES: [(&str, &str, &str); 21] = [
+const FILES: [(&str, &str, &str); 26] = [
     ("/", "text/html; charset=utf-8", include_str!("../workbench/index.html")),
     ("/workbench/style.css", STYLE, include_str!("../workbench/style.css")),
     ("/workbench/main.js", SCRIPT, include_str!("../workbench/main.js")),
@@ -31,6 +31,11 @@ const FILES: [(&str, &str, &str); 21] = [
     ("/workbench/drafts.js", SCRIPT, include_str!("../workbench/drafts.js")),
     ("/workbench/labels.js", SCRIPT, include_str!("../workbench/labels.js")),
     ("/workbench/reading.js", SCRIPT, include_str!("../workbench/reading.js")),
+    ("/workbench/all-graphs.js", SCRIPT, include_str!("../workbench/all-graphs.js")),
+    ("/workbench/names.js", SCRIPT, include_str!("../workbench/names.js")),
+    ("/workbench/order.js", SCRIPT, include_str!("../workbench/order.js")),
+    ("/workbench/sharing.js", SCRIPT, include_str!("../workbench/sharing.js")),
+    ("/workbench/table.js", SCRIPT, include_str!("../workbench/table.js")),
     ("/workbench/yasgui.min.js", SCRIPT, include_str!(concat!(env!("YASGUI_DIR"), "/yasgui.min.js"))),
     ("/workbench/yasgui.min.css", STYLE, include_str!(concat!(env!("YASGUI_DIR"), "/yasgui.min.css"))),
     (

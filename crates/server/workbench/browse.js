@@ -4,12 +4,18 @@
 import { cell, link } from "./cells.js";
 import { LABELS } from "./labels.js";
 import { count, element, several, span, table } from "./page.js";
-import { isIri, quoted, select, sizes } from "./reading.js";
-import { declared } from "./vocabulary.js";
+import { ALL_GRAPHS, isIri, quoted, select, sizes } from "./reading.js";
+import { declared, terms, vocabularyLearnt } from "./vocabulary.js";
 
 /** @typedef {import("./reading.js").Row} Row */
 
-const SYNONYMS = ["http://www.w3.org/2004/02/skos/core#altLabel", "http://www.geneontology.org/formats/oboInOwl#hasExactSynonym"];
+const SYNONYMS = [
+  "http://www.w3.org/2004/02/skos/core#altLabel",
+  ...["Exact", "Related", "Broad", "Narrow"].map((kind) => `http://www.geneontology.org/formats/oboInOwl#has${kind}Synonym`),
+];
+/** Of the store's predicates that are called so. */
+const OWN_SYNONYMS_MAX = 8;
+const COUNTING_SECONDS = 10;
 /** A hierarchy comes first on a resource's page, and OWL's blank nodes for lists and annotations last. @type {Record<string, number>} */
 const PLACES = {
   "http://www.w3.org/2000/01/rdf-schema#subClassOf": -1,
@@ -50,27 +56,36 @@ const total = async (pattern, signal) =>
 
 /** @param {AbortSignal} signal */
 export function drawData(signal) {
-  /** @type {(pattern: string, headings: string[], first?: Promise<unknown[]>) => Promise<unknown>} */
-  const listing = async (pattern, headings, first) => {
-    const [found, firstRow] = await Promise.all([sizes(pattern, LISTED_MAX, signal), first]);
-    const rows = found.slice(0, LISTED_MAX).map(([iri, size]) => [link(iri), count(size)]);
-    const rest = found.length >= LISTED_MAX ? remark(`These are the largest ${count(LISTED_MAX)}.`) : null;
+  /** @type {(counted: Promise<Row[]>, headings: string[], first?: Promise<unknown[]>) => Promise<unknown>} */
+  const listing = async (counted, headings, first) => {
+    const [found, firstRow] = await Promise.all([counted, first]);
+    const rows = found.slice(0, LISTED_MAX).map(({ term, n }) => [cell(term), count(Number(n.value))]);
+    const rest = found.length > LISTED_MAX ? remark(`These are the largest ${count(LISTED_MAX)}.`) : null;
     return [table("sizes", headings, firstRow ? [firstRow, ...rows] : rows), rest];
   };
+  const byGraph = (/** @type {string} */ pattern) => sizes(pattern, LISTED_MAX + 1, signal);
+  const members = select(`SELECT ?term (COUNT(*) AS ?n) { ?s a ?term } GROUP BY ?term ORDER BY DESC(?n) LIMIT ${LISTED_MAX + 1}`,
+    signal, `${ALL_GRAPHS}&timeout=${COUNTING_SECONDS}`);
+  const classes = listing(members, ["Class", "Members"]).catch(async () =>
+    [remark("A member counts here once for each graph that has it."), await listing(byGraph("?s a ?term"), ["Class", "Triples"])]);
   const defaultGraph = total("?s ?p ?o", signal).then((size) => ["The default graph", count(size)]);
   return element("div", { className: "columns" },
-    section("Graphs", listing("GRAPH ?term { ?s ?p ?o }", ["Graph", "Triples"], defaultGraph)),
-    section("Classes", listing("?s a ?term", ["Class", "Members"])),
-    section("Predicates", listing("?s ?term ?o", ["Predicate", "Triples"])));
+    section("Graphs", listing(byGraph("GRAPH ?term { ?s ?p ?o }"), ["Graph", "Triples"], defaultGraph)),
+    section("Classes", classes),
+    section("Predicates", listing(byGraph("?s ?term ?o"), ["Predicate", "Triples"])));
 }
 
 /** @type {(text: string, signal: AbortSignal) => HTMLElement} */
-export const drawSearch = (text, signal) => {
+export const drawSearch = (text, signal) =>
+  element("div", {},
+    later(vocabularyLearnt.then(() => named(text))),
+    section(`Labels with “${text}”`, vocabularyLearnt.then(() => hits(text, signal))));
+
+/** @param {string} text */
+const named = (text) => {
   const [, prefix, local] = text.match(/^([\w-]*):(\S*)$/) ?? [];
   const iri = Object.hasOwn(declared(), prefix) ? declared()[prefix] + local : text.replace(/^<(.*)>$/, "$1");
-  return element("div", {},
-    isIri(iri) ? element("p", { id: "named" }, "Open ", link(iri)) : null,
-    section(`Labels with “${text}”`, hits(text, signal)));
+  return isIri(iri) ? element("p", { id: "named" }, "Open ", link(iri)) : null;
 };
 
 /** @type {(text: string, signal: AbortSignal) => Promise<unknown>} */
@@ -78,8 +93,9 @@ const hits = async (text, signal) => {
   // Only letters and digits reach the query, and in lower case, so that OR and NOT are words like any other.
   const words = text.toLowerCase().match(/[\p{L}\p{N}][\p{L}\p{N}\p{M}]*/gu);
   if (!words) return remark("Type a word, or its beginning.");
+  const own = terms.map(({ iri }) => iri).filter((iri) => /synonyms?$/i.test(iri) && !SYNONYMS.includes(iri)).slice(0, OWN_SYNONYMS_MAX);
   const rows = await select(`SELECT * { (?s ?score ?label) <http://jena.apache.org/text#query>
-    (${[...LABELS, ...SYNONYMS].map(quoted).join(" ")} "${words.join(" ")}*" ${HITS_MAX}) }`, signal);
+    (${[...LABELS, ...SYNONYMS, ...own].map(quoted).join(" ")} "${words.join(" ")}*" ${HITS_MAX}) }`, signal);
   const best = rows.filter(({ s }, index) => rows.findIndex((row) => row.s.value === s.value) === index);
   if (!best.length) return remark("No label has all of these words.");
   return [
@@ -132,14 +148,16 @@ const statements = async (pattern, signal) => {
     // A blank node has no page, since no query can name it. So its own values are shown in its place.
     const rows = await select(`SELECT * { { SELECT ?value { ${where} } LIMIT ${VALUES_MAX} }
       OPTIONAL { ?value ?p ?o FILTER isBlank(?value) } } ORDER BY ?value ?p`, signal);
-    const groups = new Map();
-    for (const row of rows) {
-      const key = JSON.stringify(row.value);
-      if (!groups.has(key)) groups.set(key, element("div", { className: row.p ? "blank" : "" }, row.p ? null : cell(row.value)));
-      if (row.p) groups.get(key).append(element("div", {}, cell(row.p), " → ", cell(row.o)));
-    }
+    /** @type {Map<string, Row[]>} */
+    const groups = new Map(rows.map((row) => [JSON.stringify(row.value), []]));
+    for (const row of rows) groups.get(JSON.stringify(row.value))?.push(row);
+    /** @param {Row[]} own */
+    const blank = (own) => element("div", { className: "blank" },
+      own.slice(0, VALUES_MAX).map((row) => element("div", {}, cell(row.p), " → ", cell(row.o))),
+      own.length > VALUES_MAX ? queryLink(`All ${count(own.length)}, as a query`, inAnyGraph("?value ?p ?o", `${where} . ?value ?p ?o`)) : null);
+    const shown = [...groups.values()].map((own) => (own[0].p ? blank(own) : element("div", {}, cell(own[0].value))));
     const size = Number(n.value);
-    return [[...groups.values()], size > VALUES_MAX ? queryLink(`All ${count(size)}, as a query`, inAnyGraph("?value", where)) : null];
+    return [shown, size > VALUES_MAX ? queryLink(`All ${count(size)}, as a query`, inAnyGraph("?value", where)) : null];
   };
   return [
     table("statements", [], predicates.map((row) => [link(row.p.value), later(values(row))])),

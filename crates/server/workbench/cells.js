@@ -1,8 +1,11 @@
 // How a term is shown. YASGUI's table pastes values from the store into HTML, and its sanitiser keeps styles and images, so
 // a writer could cover the page with a link. These cells are built from text nodes, and only then written as HTML.
 
+import { prefixed } from "./names.js";
 import { element, span } from "./page.js";
 import { declared } from "./vocabulary.js";
+
+const UNCUT_LENGTH_MAX = 64;
 
 export function drawCellsAsText({ prototype: table }) {
   const columnsOf = table.getColumns;
@@ -12,7 +15,7 @@ export function drawCellsAsText({ prototype: table }) {
       if (term === "") return term;
       // An unbound ?constructor arrives as the function of that name.
       if (typeof term === "function") term = { type: "literal", value: "" };
-      // The search box and the sorting take what they are given for HTML too. They ask for every row.
+      // The search box takes what it is given for HTML too. It asks for every row.
       if (purpose !== "display") return term.value.replaceAll("&", "&amp;").replaceAll("<", "&lt;").replaceAll(">", "&gt;");
       return element("div", {}, cell(term, prefixes, this.persistentConfig.compact)).outerHTML;
     };
@@ -24,15 +27,15 @@ export function drawCellsAsText({ prototype: table }) {
 export function cell({ type, value, datatype = "", "xml:lang": language = "" }, prefixes = declared(), isCompact = false) {
   if (type === "uri") return element("span", {}, link(value, prefixes));
   if (type === "bnode") return span("nonIri", `_:${value}`);
-  if (isCompact || !(language || datatype)) return span("nonIri", value);
+  // A number or a date that is cut off reads as another one.
+  const className = datatype && value.length <= UNCUT_LENGTH_MAX ? "nonIri uncut" : "nonIri";
+  if (isCompact || !(language || datatype)) return span(className, value);
   const suffix = language ? `@${language}` : ["^^", link(datatype, prefixes, "iri")];
-  return span("nonIri", [`"${value}"`, element("sup", {}, suffix)]);
+  return span(className, [`"${value}"`, element("sup", {}, suffix)]);
 }
 
 /** It opens the resource's page. `labels.js` gives an unlabelled one its label. */
 export function link(iri, prefixes = declared(), className = "iri unlabelled") {
-  const fitting = Object.entries(prefixes).filter(([, namespace]) => iri.startsWith(namespace));
-  const [name, namespace] = fitting.sort((a, b) => b[1].length - a[1].length)[0] ?? [];
   const href = `#${new URLSearchParams({ resource: iri })}`;
-  return element("a", { className, href, title: iri }, namespace ? `${name}:${iri.slice(namespace.length)}` : iri);
+  return element("a", { className, href, title: iri }, prefixed(iri, prefixes));
 }

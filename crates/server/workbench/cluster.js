@@ -10,14 +10,24 @@ const TROUBLED_CARDS_MAX = 4;
 const SLOTS = 4096;
 
 let chosenNode, answeredAt, outageSeenAt;
+/** Ends what was asked with an earlier token. */
+let asking = new AbortController();
+
+export function forgetCluster() {
+  asking.abort();
+  asking = new AbortController();
+  answeredAt = undefined;
+  for (const id of ["cluster-problems", "cluster-summary", "zones", "requests"]) byId(id).replaceChildren();
+}
 
 export async function drawCluster() {
   const warn = (lines) => byId("cluster-problems").replaceChildren(...lines.map((it) => element("p", { className: "warning" }, it)));
-  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const forgotten = asking.signal;
+  const signal = AbortSignal.any([forgotten, AbortSignal.timeout(PATIENCE_MS)]);
+  // A node that is not ready says why in its refusal. That needs no token, and so comes even if none can be checked.
+  const readiness = ask("ready", { signal }).catch((refusal) => refusal);
   try {
-    // A node that is not ready says why in its refusal.
-    const asked = [ask("admin/cluster", { signal }), ask("ready", { signal }).catch((refusal) => refusal)];
-    const [response, { outage, missing_commits, detail }] = await Promise.all(asked);
+    const [response, { outage, missing_commits, detail }] = await Promise.all([ask("admin/cluster", { signal }), readiness]);
     const cluster = await response.json();
     answeredAt = new Date();
     const reasons = whyItCannotServe(cluster.nodes, outage ?? missing_commits);
@@ -27,6 +37,12 @@ export async function drawCluster() {
     draw(cluster);
     byId("cluster").classList.remove("stale");
   } catch (error) {
+    if (forgotten.aborted) return;
+    const { outage } = await readiness;
+    if (outage) {
+      forgetCluster();
+      return warn([`This node is up, but cannot list the others. The commit log is down: ${outage}`]);
+    }
     const age = answeredAt ? ` What follows is from ${answeredAt.toLocaleTimeString()}.` : "";
     warn([`${error.status ? error.message : "The node that serves this page has stopped answering. Try another's address."}${age}`]);
     byId("cluster").classList.add("stale");
@@ -47,12 +63,15 @@ function whyItCannotServe(nodes, outage) {
 
 const stateOf = ({ retiring, report }) => (report ? (retiring ? "retiring" : report.status.state) : "unreachable");
 
+/** A node that has lost touch with the log calls itself unreachable too. */
+const stateText = (node) => (node.report && stateOf(node) === "unreachable" ? "up, without a log" : stateOf(node));
+
 function drawTiles(nodes, commit) {
   const hasProblem = (node) => node.report?.status.replicas.some((it) => it.problem);
   const tile = (node) => {
     const className = `tile ${hasProblem(node) ? "catching-up" : stateOf(node)}`;
     const onclick = () => ((chosenNode = node.id), drawCluster());
-    return element("button", { className, title: `Node ${node.id}: ${stateOf(node)}`, onclick }, node.id);
+    return element("button", { className, title: `Node ${node.id}: ${stateText(node)}`, onclick }, node.id);
   };
   const troubled = nodes.filter((node) => stateOf(node) !== "ready" || hasProblem(node));
   const carded = new Set([...nodes.filter((node) => node.id === chosenNode), ...troubled.slice(0, TROUBLED_CARDS_MAX)]);
@@ -81,7 +100,7 @@ function drawNode({ id, voter, retiring, report }, commit) {
   const line = (...parts) => element("div", {}, parts);
   const part = report?.status.leader ? " leader" : voter ? " voter" : "";
   const state = stateOf({ retiring, report });
-  const title = line(element("span", {}, element("b", {}, `Node ${id}`), span("faint", part)), span(`state ${state}`, state));
+  const title = line(element("span", {}, element("b", {}, `Node ${id}`), span("faint", part)), span(`state ${state}`, stateText({ retiring, report })));
   if (!report) return element("div", { className: "node" }, title);
   const { replicas } = report.status;
   const lag = Math.max(0, ...replicas.map((replica) => commit - replica.applied));
@@ -100,7 +119,9 @@ function drawRequests(nodes) {
   if (!requests.length) return element("p", { className: "faint" }, "Nothing.");
   const row = ({ id, node, client, seconds, text }) => {
     // It fails if the request has ended meanwhile, which is as good.
-    const onclick = () => ask(`admin/nodes/${node}/requests/${id}`, { method: "DELETE" }).then(drawCluster, drawCluster);
+    const cancel = () => ask(`admin/nodes/${node}/requests/${id}`, { method: "DELETE" }).then(drawCluster, drawCluster);
+    // By the second click of a double click, another request has moved under the pointer.
+    const onclick = (event) => event.detail > 1 || cancel();
     return [`${seconds.toFixed(1)} s`, node, client, element("code", { title: id }, text), element("button", { onclick }, "Cancel")];
   };
   const oldest = requests.sort((a, b) => b.seconds - a.seconds).slice(0, REQUESTS_SHOWN_MAX);

@@ -16,6 +16,9 @@ export const LABELS = [
 const IRIS_PER_QUERY = 500;
 const GATHERING_MS = 30;
 
+/** By IRI, those that have been asked for. @type {Map<string, string>} */
+export const labels = new Map();
+
 export function labelLinks() {
   let isDue = false;
   new MutationObserver(() => {
@@ -25,8 +28,7 @@ export function labelLinks() {
       isDue = false;
       const links = [...document.querySelectorAll("a.unlabelled")];
       links.forEach((link) => link.classList.remove("unlabelled"));
-      // A link without its label still shows its IRI.
-      while (links.length) label(links.splice(0, IRIS_PER_QUERY)).catch(() => {});
+      label(links);
     }, GATHERING_MS);
   }).observe(document.body, { childList: true, subtree: true });
 }
@@ -34,16 +36,29 @@ export function labelLinks() {
 /** @param {Element[]} links */
 async function label(links) {
   const iriOf = (/** @type {Element} */ link) => link.getAttribute("title") ?? "";
-  const iris = [...new Set(links.map(iriOf))].filter(isIri);
+  await learnLabels(links.map(iriOf));
+  for (const link of links) {
+    const text = labels.get(iriOf(link));
+    if (text) link.replaceChildren(span("name", text), " ", span("faint", link.textContent));
+  }
+}
+
+/** It never fails, since a link without its label still shows its IRI. @param {string[]} iris */
+export async function learnLabels(iris) {
+  const rest = [...new Set(iris)].filter(isIri);
+  const asked = [];
+  while (rest.length) asked.push(askForLabels(rest.splice(0, IRIS_PER_QUERY)));
+  await Promise.allSettled(asked);
+}
+
+/** @param {string[]} iris */
+async function askForLabels(iris) {
   const rows = await select(`SELECT ?s ?p ?label {
     VALUES ?s { ${iris.map(quoted).join(" ")} } VALUES ?p { ${LABELS.map(quoted).join(" ")} }
     ?s ?p ?label FILTER isLiteral(?label) }`);
   rows.sort((a, b) => rank(b) - rank(a) || b.label.value.localeCompare(a.label.value));
-  const best = new Map(rows.map((row) => [row.s.value, row.label.value]));
-  for (const link of links) {
-    const text = best.get(iriOf(link));
-    if (text) link.replaceChildren(span("name", text), " ", span("faint", link.textContent));
-  }
+  for (const iri of iris) labels.delete(iri);
+  for (const row of rows) labels.set(row.s.value, row.label.value);
 }
 
 /** Lower is better: the reader's language, English, none, any other; then the predicate. @param {import("./reading.js").Row} row */

@@ -1,6 +1,9 @@
 // A long answer, whose rows `rows-worker.js` holds. YASGUI's table asks it for one page at a time, as it would ask a server.
 
-/** @typedef {{ variables: string[], start: number, length: number, words: string, sortBy?: string, isDescending: boolean }} Page */
+import { labels } from "./labels.js";
+
+/** @typedef {import("./names.js").Names} Names */
+/** @typedef {{ variables: string[], start: number, length: number, words: string, names: Names, sortBy?: string, isDescending: boolean }} Page */
 
 /** A browser gives a page a few gigabytes, and a sort needs room beside the rows. Those beyond either limit are only counted. */
 const [ROWS_MAX, CHARACTERS_MAX] = [2_000_000, 600_000_000];
@@ -58,7 +61,6 @@ export const showLongAnswers = ({ prototype: yasr, plugins }, longAnswerOf) => {
     this.config = { ...defaults, tableConfig: { ...defaults.tableConfig, serverSide: true, ajax: pagesOf(long, this) } };
     draw.call(this, choices?.pageSize === -1 ? { ...choices, pageSize: PAGE_ROWS_MAX } : choices);
     this.tableSizeField.querySelector("[value='-1']").remove();
-    this.tableFilterField.addEventListener("input", () => this.dataTable.page(0));
   };
   table.getSizeFirstColumn = function () {
     return Math.max(getSizeFirstColumn.call(this), 8 * `${longAnswerOf(this.yasr)?.keptRows ?? ""}`.length);
@@ -87,7 +89,8 @@ const pagesOf = (long, table) => {
     tableEl.ariaBusy = "true";
     queue = queue.then(async () => {
       if (draw !== latest) return;
-      const { matches, rows } = await long.ask({ ...page, isDescending: by?.dir === "desc" });
+      const names = { prefixes: table.yasr.getPrefixes(), labels };
+      const { matches, rows } = await long.ask({ ...page, names, isDescending: by?.dir === "desc" });
       if (draw !== latest || tableEl !== table.tableEl) return;
       tableEl.ariaBusy = null;
       resultsEl.scrollTop = 0;

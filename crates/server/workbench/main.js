@@ -1,35 +1,26 @@
 // Joins the parts: the pages and their addresses, the examples, the switch for all graphs, and the token.
 
+import { guessSwitch, setSwitch, SWITCH } from "./all-graphs.js";
 import { drawData, drawResource, drawSearch } from "./browse.js";
-import { drawCluster } from "./cluster.js";
-import { labelLinks } from "./labels.js";
+import { drawCluster, forgetCluster } from "./cluster.js";
+import { labelLinks, labels } from "./labels.js";
 import { byId } from "./page.js";
-import { explain, openExample, openTab, refreshEditor } from "./query.js";
-import { select } from "./reading.js";
-import { examples, learnVocabulary } from "./vocabulary.js";
+import { checkEditors, explain, openExample, openTab, refreshEditor } from "./query.js";
+import { examples, learnVocabulary, vocabularyLearnt } from "./vocabulary.js";
 
 const REFRESH_MS = 2000;
 /** Ends the queries of the page that is left. */
 let leaving = new AbortController();
 
 /** Without a token, or on a busy store, there are only the general examples. */
-async function offerExamples() {
-  await learnVocabulary().catch(() => {});
+function offerExamples() {
   const menu = byId("examples");
   menu.replaceChildren(menu.options[0], ...examples().map(([title, query]) => new Option(title, query)));
 }
 
-/** Until the user has chosen, it is on if the store would otherwise look empty. */
-async function setSwitch() {
-  const chosen = () => localStorage.getItem("all-graphs");
-  const hasRows = async (pattern) => (await select(`SELECT * { ${pattern} } LIMIT 1`, undefined, "timeout=10")).length > 0;
-  const looksEmpty = async () => !(await hasRows("?s ?p ?o")) && hasRows("GRAPH ?g { ?s ?p ?o }");
-  const guess = chosen() === null && (await looksEmpty().catch(() => false));
-  byId("all-graphs").checked = chosen() === null ? guess : chosen() === "true";
-}
-
 function showPage() {
   const address = new URLSearchParams(location.hash.slice(1));
+  if (address.has(SWITCH)) setSwitch(address.get(SWITCH) === "true");
   if (address.get("query")) history.replaceState(null, "", "#query"); // Or a reload would open it again.
   const name = ["cluster", "data", "search", "resource"].find((it) => address.has(it)) ?? "query";
   const shown = ["query", "cluster"].includes(name) ? name : "browse";
@@ -52,9 +43,15 @@ async function keepFresh() {
 }
 
 async function meetStore() {
+  labels.clear();
+  forgetCluster();
+  learnVocabulary();
+  offerExamples();
   showPage();
-  setSwitch();
-  await offerExamples();
+  guessSwitch();
+  await vocabularyLearnt;
+  offerExamples();
+  checkEditors();
 }
 
 byId("plan").onclick = () => explain("plan");
@@ -63,7 +60,6 @@ byId("examples").onchange = ({ target }) => {
   openExample(target.selectedOptions[0].text, target.value);
   target.value = "";
 };
-byId("all-graphs").onchange = ({ target }) => localStorage.setItem("all-graphs", target.checked);
 byId("search").onsubmit = (event) => {
   event.preventDefault();
   history.pushState(null, "", `#${new URLSearchParams({ search: byId("words").value.trim() })}`);

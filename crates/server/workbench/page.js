@@ -31,16 +31,18 @@ export function bytes(number) {
   return `${(number / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
+export const currentToken = () => byId("token").value.trim();
+
 /** A refusal is thrown as an Error with the fields of its problem: `status`, `title`, `line` and `column`. */
 export async function ask(path, { headers, ...options } = {}) {
-  const token = byId("token").value.trim();
+  const token = currentToken();
   headers = { ...headers, ...(token && { Authorization: `Bearer ${token}` }) };
   // Without "omit", a 401 would make the browser ask for a password itself.
   // A redirect could turn a POST into a GET, whose answer is to another question.
   const response = await fetch(path, { ...options, headers, credentials: "omit", redirect: "error" });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
-  throw Object.assign(new Error(problem.detail), problem);
+  throw Object.assign(new Error(problem.detail), problem, { isRefused: response.headers.has("Hexad-Refused") });
 }
 
 export function sparql(text, { kind = "query", accept = "application/json", parameters = "", key, signal } = {}) {

@@ -1,22 +1,29 @@
 // YASGUI: its tabs, its editor (Yasqe) and its views of an answer (Yasr). We send the requests ourselves,
 // because its own client shows a problem as "[object Object]" and keeps whole answers in the browser's storage.
 
+import { settledParameter, shownParameter } from "./all-graphs.js";
 import { readAnswer, ROWS_IN_PAGE_MAX } from "./answer.js";
 import { drawCellsAsText } from "./cells.js";
 import { completeFromTheStore } from "./completion.js";
 import { keepDrafts } from "./drafts.js";
-import { LastUpdate } from "./keys.js";
+import { isInDoubt, SentUpdates } from "./keys.js";
 import { showLongAnswers } from "./long-answer.js";
-import { byId, count, element, sparql } from "./page.js";
+import { byId, count, currentToken, element, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
-import { ALL_GRAPHS } from "./reading.js";
-import { declared, examples } from "./vocabulary.js";
+import { curlCommand, shareableLink } from "./sharing.js";
+import { filterByNames, measureWhenShown, sortByValue } from "./table.js";
+import { declared, examples, storedPrefixes } from "./vocabulary.js";
 
 const { Yasqe, Yasr } = Yasgui;
 const IN_DOUBT =
-  "The update may or may not have been committed. Run it again unchanged, in this tab and within ten minutes, " +
+  "The update may or may not have been committed. Run it again unchanged, in this browser and within ten minutes, " +
   "and it is applied only once.";
-/** By YASGUI's tab: its latest `request`, and its `lastUpdate`. */
+const KEY_IS_VOID =
+  "The update was not sent. An earlier run may or may not have been committed, over ten minutes ago or with another token, " +
+  "so another could apply it twice. Query whether it is there, and run it again if it is not.";
+/** YASGUI's own test fails at the first thing that its grammar does not know. */
+const UPDATE = /^(?:\s|#.*$|(?:BASE|PREFIX(?:\s|#.*$)*[^\s#:]*:)(?:\s|#.*$)*<[^>]*>)*(?:INSERT|DELETE|WITH|LOAD|CLEAR|CREATE|DROP|COPY|MOVE|ADD)/imy;
+/** By YASGUI's tab: its latest `request`, and its `updates`. */
 const states = new WeakMap();
 /** By a tab's Yasr: the answer that it shows, if that is long. */
 const longAnswers = new WeakMap();
@@ -24,14 +31,25 @@ const longAnswers = new WeakMap();
 showLongAnswers(Yasr, (yasr) => longAnswers.get(yasr));
 completeFromTheStore(Yasqe);
 drawCellsAsText(Yasr.plugins.table);
+for (const mend of [sortByValue, filterByNames, measureWhenShown]) mend(Yasr.plugins.table.prototype);
 // The table's own CSV leaves out rows in which nothing is bound, and the "_:" of blank nodes.
 const downloadAsShown = Yasr.prototype.download;
 Yasr.prototype.download = function () {
   return this.drawnPlugin === "table" || longAnswers.has(this) ? downloadAnswer() : downloadAsShown.call(this);
 };
-Yasr.plugins.table.prototype.download = () => ({ title: "Run this query again and download its answer" });
+Yasr.plugins.table.prototype.download = () => ({ title: "Run this query again and download all its rows" });
 Yasr.registerPlugin("plan", PlanView);
 Yasqe.prototype.query = () => run("");
+Yasqe.prototype.getAsCurlString = curlCommand;
+Yasqe.prototype.getQueryMode = function () {
+  return this.getValue().search(UPDATE) === 0 ? "update" : "query";
+};
+// The editor stops checking at a prefix that it does not know.
+Yasqe.extendMode("sparql11", {
+  startState() {
+    return { ...this._startState(), prefixes: Object.create(storedPrefixes) };
+  },
+});
 
 const yasgui = new Yasgui(byId("yasgui"), {
   // YASGUI would run the text of a link at once, so any page could write to the store by linking to it.
@@ -43,9 +61,11 @@ const yasgui = new Yasgui(byId("yasgui"), {
   yasr: { prefixes: declared },
 });
 keepDrafts(yasgui, (isKept) => (byId("unsaved").hidden = isKept));
+Object.getPrototypeOf(yasgui.getTab()).getShareableLink = shareableLink;
+queueMicrotask(showDoubt);
 
 // YASGUI says so before it has made the tab the current one.
-yasgui.on("tabSelect", () => queueMicrotask(showCommit));
+yasgui.on("tabSelect", () => queueMicrotask(() => (showCommit(), showDoubt())));
 yasgui.on("tabClose", (_, tab) => {
   if (stateOf(tab).request?.kind === "query") tab.getYasqe().abortQuery();
   forgetAnswer(tab.getYasr());
@@ -66,6 +86,15 @@ export const explain = (how) => run(`explain=${how}`);
 /** An editor that was made while its page was hidden has measured nothing. */
 export const refreshEditor = () => yasgui.getTab()?.getYasqe().refresh();
 
+/** Has them read their text anew, with the stored prefixes that are now known. */
+export function checkEditors() {
+  for (const id of yasgui.persistentConfig.getTabs()) {
+    const editor = yasgui.getTab(id).getYasqe();
+    editor?.setOption("mode", "sparql11");
+    editor?.checkSyntax();
+  }
+}
+
 export function openTab(name, value) {
   const textOf = (tab) => tab.getYasqe()?.getValue() ?? tab.getPersistedJson().yasqe.value;
   const same = yasgui.persistentConfig.getTabs().find((id) => textOf(yasgui.getTab(id)) === value);
@@ -82,7 +111,7 @@ export function openExample(title, text) {
 }
 
 function stateOf(tab) {
-  if (!states.has(tab)) states.set(tab, { request: undefined, lastUpdate: new LastUpdate() });
+  if (!states.has(tab)) states.set(tab, { request: undefined, updates: new SentUpdates() });
   return states.get(tab);
 }
 
@@ -90,6 +119,14 @@ function forgetAnswer(yasr) {
   longAnswers.get(yasr)?.close();
   longAnswers.delete(yasr);
 }
+
+/** For an update that was sent before a reload, or from another window. */
+function showDoubt() {
+  const tab = yasgui.getTab();
+  if (tab && !stateOf(tab).request && isInDoubt(sentText(tab.getYasqe()))) tab.getYasr().setResponse(notice(IN_DOUBT));
+}
+
+const sentText = (yasqe) => yasqe.getValue().replace(/^\uFEFF/, "");
 
 function showCommit() {
   const commit = states.get(yasgui.getTab())?.request?.commit;
@@ -99,13 +136,13 @@ function showCommit() {
 /** A tab shows only what became of its latest request. Aborting one closes its connection, which cancels it on every node. */
 async function run(parameters) {
   const tab = yasgui.getTab();
+  if (!tab) return;
   const [yasqe, yasr, state] = [tab.getYasqe(), tab.getYasr(), stateOf(tab)];
   // A query can give way to the next. An update's outcome would be lost.
   if (state.request?.kind === "update" && state.request.isRunning) return;
   yasqe.abortQuery();
   const controller = new AbortController();
-  const request = { kind: yasqe.getQueryMode(), text: yasqe.getValue(), parameters, signal: controller.signal, isRunning: true };
-  request.graphs = byId("all-graphs").checked ? ALL_GRAPHS : "";
+  const request = { kind: yasqe.getQueryMode(), text: sentText(yasqe), parameters, signal: controller.signal, isRunning: true };
   state.request = request;
   forgetAnswer(yasr);
   yasr.rootEl.querySelectorAll(".warning").forEach((warning) => warning.remove());
@@ -114,7 +151,7 @@ async function run(parameters) {
   showCommit();
 
   const start = performance.now();
-  const sent = request.kind === "update" ? sendUpdate(request, state.lastUpdate) : sendQuery(request);
+  const sent = request.kind === "update" ? sendUpdate(request, state.updates) : sendQuery(request);
   const outcome = await sent.catch((problem) => failure(yasqe, problem));
   Object.assign(request, { isRunning: false, commit: outcome.commit });
   if (state.request !== request) return outcome.long?.close();
@@ -147,6 +184,10 @@ async function downloadAnswer() {
     const href = URL.createObjectURL(await response.blob());
     Object.assign(document.createElement("a"), { href, download }).click();
     URL.revokeObjectURL(href);
+    const { rootEl } = tab.getYasr();
+    if (rootEl.querySelector(".tableFilter")?.value && !rootEl.querySelector(".of-download")) {
+      rootEl.prepend(element("p", { className: "warning of-download" }, "The download has all rows, whatever the filter shows."));
+    }
   } catch (problem) {
     alert(`Nothing was downloaded: ${problem.message}`);
   } finally {
@@ -156,7 +197,10 @@ async function downloadAnswer() {
 
 const notice = (data) => ({ contentType: "text/plain", data });
 
-async function sendQuery({ text, parameters, graphs, signal }) {
+async function sendQuery(request) {
+  const { text, parameters, signal } = request;
+  const stopped = new Promise((resolve) => signal.addEventListener("abort", () => resolve("")));
+  const graphs = (request.graphs = await Promise.race([settledParameter(), stopped]));
   const accept = parameters ? "application/json" : "application/sparql-results+json, application/n-triples";
   try {
     const response = await sparql(text, { accept, parameters: [parameters, graphs].filter(Boolean).join("&"), signal });
@@ -169,20 +213,26 @@ async function sendQuery({ text, parameters, graphs, signal }) {
 }
 
 /** The browser may have sent the update twice, so only a refusal of the update itself shows that nothing changed. */
-async function sendUpdate({ text, parameters, graphs, signal }, lastUpdate) {
+async function sendUpdate({ text, parameters, signal }, updates) {
   if (parameters) return notice("Only a query can be planned or analyzed. The update was not sent.");
-  const isRepeat = lastUpdate.begin(text);
+  const token = currentToken();
+  if (updates.needsWarning(text, token)) return notice(KEY_IS_VOID);
+  const { key, isRepeat, wasInDoubt, settle } = updates.begin(text, token);
   try {
-    const commit = (await sparql(text, { kind: "update", key: lastUpdate.key, signal })).headers.get("Hexad-Commit");
+    const commit = (await sparql(text, { kind: "update", key, signal })).headers.get("Hexad-Commit");
     if (commit === null) throw new Error("The answer names no commit, so it is not from hexad.");
-    lastUpdate.isInDoubt = false;
-    const remark = isRepeat ? "\nThis run repeated the one before it, so the update was applied only once." : "";
-    const scope = graphs ? "\n“All graphs” is for queries: where an update names no graph, it means the default graph alone." : "";
+    settle();
+    const remark = isRepeat ? "\nThis run repeated an earlier one, so the update was applied only once. Another run would apply it again." : "";
+    const scope = shownParameter() ? "\n“All graphs” is for queries: where an update names no graph, it means the default graph alone." : "";
     return { commit, ...notice(`Committed.${remark}${scope}`) };
   } catch (problem) {
     if (signal.aborted) return notice(`Stopped.\n${IN_DOUBT}`);
-    lastUpdate.isInDoubt = !(problem.status < 500) || [401, 403, 429].includes(problem.status);
-    if (lastUpdate.isInDoubt) problem.message += `\n${IN_DOUBT}`;
+    const isRefusal = problem.status < 500 && problem.status !== 429;
+    // A refusal of the token, or a proxy's, says nothing of an earlier run.
+    const coversEarlierRuns = problem.isRefused && ![401, 403].includes(problem.status);
+    if (problem.status === 401 && !token) problem.message = "An update needs a token with the write role.";
+    if (isRefusal && (coversEarlierRuns || !wasInDoubt)) settle();
+    else problem.message += `\n${IN_DOUBT}`;
     throw problem;
   }
 }

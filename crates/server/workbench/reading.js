@@ -23,19 +23,13 @@ export const select = async (query, signal, parameters = ALL_GRAPHS) => {
 };
 
 /**
- * The matches of `pattern` for each IRI at `?term`, the most first. A triple counts once for each graph that has it:
+ * The number `?n` of matches of `pattern` for each `?term`, the most first. A triple counts once for each graph that has it:
  * the store keeps those counts, where the union's would take a scan.
- * @type {(pattern: string, most: number, signal?: AbortSignal, parameters?: string) => Promise<[string, number][]>}
+ * @type {(pattern: string, most: number, signal?: AbortSignal, parameters?: string) => Promise<Row[]>}
  */
-export const sizes = async (pattern, most, signal, parameters = "") => {
-  /** @param {string} where */
-  const counted = (where) =>
-    select(`SELECT ?term (COUNT(*) AS ?n) { ${where} } GROUP BY ?term ORDER BY DESC(?n) LIMIT ${most}`,
-      signal, `union-default-graph=false&${parameters}`);
+export const sizes = (pattern, most, signal, parameters = "") => {
   const places = pattern.startsWith("GRAPH") ? [pattern] : [pattern, `GRAPH ?g { ${pattern} }`];
-  const sums = new Map();
-  for (const { term, n } of (await Promise.all(places.map(counted))).flat()) {
-    if (term?.type === "uri") sums.set(term.value, (sums.get(term.value) ?? 0) + Number(n.value));
-  }
-  return [...sums].sort((a, b) => b[1] - a[1]);
+  const counts = places.map((where) => `{ SELECT ?term (COUNT(*) AS ?part) { ${where} } GROUP BY ?term }`).join(" UNION ");
+  return select(`SELECT ?term (SUM(?part) AS ?n) { ${counts} } GROUP BY ?term ORDER BY DESC(?n) LIMIT ${most}`,
+    signal, `union-default-graph=false&${parameters}`);
 };

@@ -1,13 +1,16 @@
 // Holds the rows of a long answer as the lines that the node wrote, which take far less memory than parsed ones.
 // It is sent more lines as one string, or is asked for a page of them, sorted and filtered.
 
+import { rowFilter } from "./names.js";
+import { sortKey } from "./order.js";
+
 /** @typedef {import("./reading.js").Term} Term */
 /** @typedef {import("./long-answer.js").Page} Page */
 
-const NUMBER = /^[-+]?(\d+(\.\d*)?|\.\d+)(e[-+]?\d+)?$/i;
-
 /** @type {string[]} */
 const lines = [];
+/** @type {import("./names.js").Names} */
+let names;
 const sorted = rememberingLast(sortedRows);
 const matching = rememberingLast(matchingRows);
 
@@ -18,7 +21,8 @@ addEventListener("message", ({ data }) => {
 });
 
 /** Each row begins with its number, and an unbound cell is "". @param {Page} request */
-function page({ variables, start, length, words, sortBy, isDescending }) {
+function page({ variables, start, length, words, names: latestNames, sortBy, isDescending }) {
+  names = latestNames;
   const [order, isMatch] = [sorted(sortBy ?? ""), matching(words.trim().toLowerCase())];
   const rows = order.filter((row) => isMatch[row]);
   if (isDescending) rows.reverse();
@@ -29,27 +33,18 @@ function page({ variables, start, length, words, sortBy, isDescending }) {
   return { matches: rows.length, rows: rows.slice(start, start + length).map(cells) };
 }
 
-/** Unbound cells, then numbers by value, then text whatever its case. @param {string} variable */
+/** @param {string} variable */
 function sortedRows(variable) {
   const rows = lines.map((_, row) => row);
   if (!variable) return rows;
-  const keys = lines.map((line) => {
-    const value = parse(line)[variable]?.value;
-    return NUMBER.test(value) ? Number(value) : value?.toLowerCase();
-  });
-  /** @type {(a: number, b: number) => number} */
-  const compare = (a, b) => (keys[a] < keys[b] ? -1 : keys[a] === keys[b] ? 0 : 1);
-  return ["undefined", "number", "string"].flatMap((kind) => rows.filter((row) => typeof keys[row] === kind).sort(compare));
+  const keys = lines.map((line) => sortKey(parse(line)[variable]));
+  return rows.sort((a, b) => (keys[a] < keys[b] ? -1 : keys[a] === keys[b] ? 0 : 1));
 }
 
-/** Whether each row has all the words, in any of its cells. @param {string} text */
+/** @param {string} text */
 function matchingRows(text) {
-  const words = text.split(/\s+/);
-  return lines.map((line) => {
-    if (!text) return true;
-    const values = Object.values(parse(line)).map((term) => term.value).join(" ").toLowerCase();
-    return words.every((word) => values.includes(word));
-  });
+  const isMatch = rowFilter(text, names);
+  return lines.map((line) => !text || isMatch(Object.values(parse(line))));
 }
 
 /** A row of SPARQL's JSON, or a triple of N-Triples. @param {string} line @returns {import("./reading.js").Row} */

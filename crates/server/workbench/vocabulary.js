@@ -9,8 +9,7 @@ const SAMPLE_TRIPLES = 200000;
 const TERMS_MAX = 5000;
 const RDF_TYPE = "http://www.w3.org/1999/02/22-rdf-syntax-ns#type";
 
-/** From namespace to prefix. It grows as the store's own namespaces are met. */
-export const prefixes = new Map([
+const WELL_KNOWN = [
   ["http://www.w3.org/1999/02/22-rdf-syntax-ns#", "rdf"],
   ["http://www.w3.org/2000/01/rdf-schema#", "rdfs"],
   ["http://www.w3.org/2001/XMLSchema#", "xsd"],
@@ -18,7 +17,17 @@ export const prefixes = new Map([
   ["http://www.w3.org/2004/02/skos/core#", "skos"],
   ["http://purl.org/dc/terms/", "dcterms"],
   ["http://xmlns.com/foaf/0.1/", "foaf"],
-]);
+];
+
+/** From namespace to prefix. It grows as the store's own namespaces are met. */
+export const prefixes = new Map(WELL_KNOWN);
+
+/** From prefix to namespace, those that a query need not declare. */
+export let storedPrefixes = {};
+
+/** It is fulfilled when all is known that can be learnt with this token. */
+export let vocabularyLearnt = Promise.resolve();
+let learning = new AbortController();
 
 /** From prefix to namespace. */
 export const declared = () => Object.fromEntries([...prefixes].map(([namespace, name]) => [name, namespace]));
@@ -44,15 +53,16 @@ function nameNamespace(iri) {
   prefixes.set(namespace, taken.has(word) ? `${word}${prefixes.size}` : word);
 }
 
-async function learnStoredPrefixes() {
-  const stored = await (await ask("prefixes")).json();
+async function learnStoredPrefixes(signal) {
+  const stored = await (await ask("prefixes", { signal })).json();
+  storedPrefixes = stored;
   for (const [namespace, name] of prefixes) if (Object.hasOwn(stored, name)) prefixes.delete(namespace);
   for (const [name, namespace] of Object.entries(stored)) prefixes.set(namespace, name);
 }
 
 function commonest(pattern, kind) {
   const counted = sizes(pattern, TERMS_MAX, undefined, `timeout=${COUNTING_SECONDS}`);
-  return counted.then((found) => found.map(([iri]) => ({ iri, kind })), () => sampled(pattern, kind));
+  return counted.then((found) => found.flatMap(({ term }) => (term?.type === "uri" ? { iri: term.value, kind } : [])), () => sampled(pattern, kind));
 }
 
 async function sampled(pattern, kind) {
@@ -63,9 +73,20 @@ async function sampled(pattern, kind) {
   return results.bindings.map(({ term }) => ({ iri: term.value, kind }));
 }
 
-export async function learnVocabulary() {
-  await learnStoredPrefixes();
+/** It first forgets what an earlier token was shown. */
+export function learnVocabulary() {
+  learning.abort();
+  learning = new AbortController();
+  [terms.length, storedPrefixes] = [0, {}];
+  prefixes.clear();
+  for (const [namespace, name] of WELL_KNOWN) prefixes.set(namespace, name);
+  vocabularyLearnt = learn(learning.signal).catch(() => {});
+}
+
+async function learn(signal) {
+  await learnStoredPrefixes(signal);
   const found = await Promise.all([commonest("?s ?term ?o", "predicate"), commonest("?s a ?term", "class")]);
+  signal.throwIfAborted();
   terms.splice(0, terms.length, ...found.flat());
   terms.forEach(({ iri }) => nameNamespace(iri));
 }

@@ -1,0 +1,266 @@
+// What the workbench shows and sends must agree with the node, whatever is slow, lost or reloaded. Each check has a
+// browser profile of its own. Further arguments name the checks to run.
+
+const assert = require("node:assert/strict");
+const { execFileSync, execSync } = require("node:child_process");
+const { launch } = require("./browser.cjs");
+
+const [hexad, url, ...chosen] = process.argv.slice(2);
+const TAB = ".tabPanel.active";
+const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+const write = (page, text) => page.locator(`${TAB} .yasqe .CodeMirror`).evaluate(({ CodeMirror }, it) => CodeMirror.setValue(it), text);
+const run = async (page, text) => (await write(page, text), page.click(`${TAB} .yasqe_queryButton`));
+const outcome = (page, text) => see(page, `${TAB} .yasr_results`, text);
+const numbers = (length) => `VALUES ?n { ${Array.from({ length }, (_, n) => n).join(" ")} }`;
+const column = (page, number) => page.locator(`${TAB} tbody td:nth-child(${number + 1})`).allTextContents();
+const delay = (page, address) => page.route(address, (route) => setTimeout(() => route.continue().catch(() => {}), 2000));
+const onceForUpdate = (page, handler) => page.route(/\/sparql\?$/, handler, { times: 1 });
+const loseAnswer = (page) => onceForUpdate(page, async (route) => (await route.fetch(), route.abort()));
+const insertTube = (name) => `INSERT DATA { GRAPH <urn:w:tubes> { <urn:w:${name}> <urn:w:tube> [] } }`;
+const tubes = async (name) => Number((await send({ query: `SELECT (COUNT(*) AS ?n) { GRAPH ?g { <urn:w:${name}> ?p ?o } }` })).split("\n")[1]);
+
+async function send(form) {
+  const response = await fetch(`${url}/sparql`, { method: "POST", headers: { Accept: "text/csv" }, body: new URLSearchParams(form) });
+  const text = await response.text();
+  assert(response.ok, text);
+  return text;
+}
+
+const checks = {
+  async anUpdateInDoubtOutlastsAReload(page) {
+    await loseAnswer(page);
+    await run(page, insertTube("reloaded"));
+    await outcome(page, "may or may not");
+    await page.reload();
+    await outcome(page, "may or may not");
+    await run(page, insertTube("reloaded"));
+    await outcome(page, /Committed/);
+    assert.equal(await tubes("reloaded"), 1);
+  },
+
+  async anUpdateInDoubtOutlastsAnother(page) {
+    await loseAnswer(page);
+    for (const [name, expected] of [["first", /may or may not/], ["second", /Committed/], ["first", /Committed/]]) {
+      await run(page, insertTube(name));
+      await outcome(page, expected);
+    }
+    assert.equal(await tubes("first"), 1);
+  },
+
+  async aRepeatThatComesTooLateIsHeldBack(page) {
+    await loseAnswer(page);
+    await run(page, insertTube("late"));
+    await outcome(page, "may or may not");
+    await page.clock.setSystemTime(Date.now() + 11 * 60_000);
+    await run(page, insertTube("late"));
+    await outcome(page, "was not sent");
+    await run(page, insertTube("late"));
+    await outcome(page, /Committed/);
+  },
+
+  async aRefusedTokenLeavesNoNewDoubt(page) {
+    const refuse = () => onceForUpdate(page, (route) => route.fulfill({ status: 403, json: { status: 403, detail: "Forbidden." } }));
+    await refuse();
+    await run(page, insertTube("refused"));
+    await see(page, `${TAB} .errorMessage`, /^Forbidden.$/);
+    await loseAnswer(page);
+    await run(page, insertTube("refused"));
+    await outcome(page, "may or may not");
+    await refuse();
+    await run(page, insertTube("refused"));
+    await outcome(page, /Forbidden.*may or may not/s);
+  },
+
+  async aColumnSortsAsOrderByDoes(page) {
+    const typed = (type, values) => values.split(" ").map((value) => `"${value}"^^xsd:${type}`).join(" ");
+    const values = `10 100 2.5 9 -2.5 -2.55 0 1e-9 -1e300 9007199254740993 9007199254740992 "NA" "a" "B" "B"@en "😀" "ﬁ" <urn:b> UNDEF
+      true false ${typed("double", "NaN INF -INF")} ${typed("integer", "x")} ${typed("date", "-0044-03-15 -0500-01-01 0001-01-01 2023-02-30")}
+      ${typed("dateTime", "2020-01-01T12:00:00+09:00 2020-01-01T05:00:00.5Z 2020-01-01T05:00:00Z 2020-01-01T04:45:00-00:30")}
+      ${typed("duration", "P1Y P2M -P1D PT9.5S PT10S")} ${typed("gYear", "999999 2000")} ${typed("time", "09:00:00+05:00 08:00:00Z")}`;
+    for (const padding of [1, 2001]) {
+      const query = `SELECT ?v { { VALUES ?v { ${values} } } UNION { ${numbers(padding)} BIND("z"^^<urn:z> AS ?v) } }`;
+      await run(page, `${query} ORDER BY ?v`);
+      await see(page, `${TAB} td`, "NaN");
+      const expected = await column(page, 1);
+      await run(page, query);
+      await page.locator(`${TAB} th`, { hasText: /^v$/ }).click();
+      await see(page, `${TAB} table:not([aria-busy]) tbody tr:nth-child(2)`, "urn:b");
+      assert.deepEqual(await column(page, 1), expected);
+    }
+  },
+
+  async whatIsSharedReadsTheSameGraphs(page, open) {
+    await page.check("#all-graphs");
+    await write(page, "SELECT (CONCAT('n=', STR(COUNT(*))) AS ?n) {\n ?s a <urn:w:Twin> }");
+    await page.click(`${TAB} .yasqe_share`);
+    const link = await page.inputValue(".yasqe_sharePopup input");
+    await page.click(".yasqe_sharePopup .curl");
+    assert.match(execSync(`${await page.inputValue(".yasqe_sharePopup input")} --silent`).toString(), /n=1/);
+    const other = await open(link);
+    await other.reload();
+    await other.click(`${TAB} .yasqe_queryButton`);
+    await outcome(other, "n=1");
+  },
+
+  async dataCountsAMemberOnceAndSaysWhereItStops(page) {
+    await page.click("#data-link");
+    await see(page, ".sizes tr", /Herd100$/);
+    await see(page, "#browse section:first-child", "the largest 1,000");
+    await see(page, "#browse section:first-child td", "_:");
+  },
+
+  async aSearchWaitsForThePrefixes(page) {
+    await delay(page, "**/prefixes");
+    await page.goto(`${url}/#search=lifegraph:Gene`);
+    await page.reload();
+    assert.equal(await page.getAttribute("#named a", "title"), "http://example.org/lifegraph/Gene");
+  },
+
+  async aQueryWaitsForTheSwitch(page) {
+    const empty = (route) => setTimeout(() => route.fulfill({ json: { results: { bindings: [] } } }).catch(() => {}), 3000);
+    await page.route(/sparql\?timeout=10$/, (route) => (route.request().postData().includes("GRAPH") ? route.continue() : empty(route)));
+    await page.reload();
+    await run(page, "SELECT ?s { ?s a <urn:w:Twin> }");
+    await outcome(page, "Castor");
+  },
+
+  async anAnswerThatCameUnseenIsShown(page) {
+    await delay(page, /\/sparql\?$/);
+    await run(page, "SELECT ('one' AS ?a) ('two' AS ?b) {}");
+    await page.click("#cluster-link");
+    await page.locator(`${TAB} td`).first().waitFor({ state: "attached" });
+    await page.click("#query-link");
+    await page.waitForFunction((cell) => document.querySelector(cell).clientWidth > 100, `${TAB} td:last-child`);
+  },
+
+  async aLongPageIsDrawnWithFewLayouts(page) {
+    await run(page, `SELECT * { ${numbers(200)} ${[..."abc"].map((name) => `BIND(SHA512(STR(?n)) AS ?${name})`).join(" ")} }`);
+    await see(page, `${TAB} td`, "1");
+    const session = await page.context().newCDPSession(page);
+    await session.send("Performance.enable");
+    await page.selectOption(`${TAB} .tableSizer`, "1000");
+    const { metrics } = await session.send("Performance.getMetrics");
+    assert(metrics.find(({ name }) => name === "LayoutCount").value < 100);
+    await page.locator(".expandable").last().click();
+    await see(page, ".expanded", "");
+  },
+
+  async theFilterFindsWhatIsShown(page) {
+    for (const rows of [60, 2001]) {
+      await run(page, `SELECT ?s { { VALUES ?s { <urn:w:one> owl:Thing } } UNION { ${numbers(rows)} BIND(?n AS ?s) } } ORDER BY ?s`);
+      await outcome(page, "Castor");
+      for (const text of ["Castor", "owl:Thing"]) {
+        await page.fill(`${TAB} .tableFilter`, "");
+        await page.locator(`${TAB} .tableFilter`).pressSequentially(text);
+        await see(page, `${TAB} tbody tr:only-child`, text);
+      }
+    }
+    await page.click(`${TAB} .yasr_downloadIcon`);
+    await see(page, `${TAB} .warning`, "has all rows");
+  },
+
+  async aNumberIsNeverCutOff(page) {
+    await run(page, `SELECT ${[..."abcdef"].map((name) => `(1.2345678901234e-200 AS ?${name})`).join(" ")} {}`);
+    await outcome(page, /e-200/i);
+    assert(await page.locator(`${TAB} td div:has(.nonIri)`).evaluateAll((all) => all.every((it) => it.scrollWidth <= it.clientWidth)));
+  },
+
+  async everyUpdateIsSentAsOne(page) {
+    for (const start of ["WITH rdfs:g", "\uFEFF", "# SELECT\nPREFIX a: <urn:a#> BASE <urn:b> with a:g"]) {
+      await run(page, `${start} DELETE { <urn:w:none> <urn:p> 1 } WHERE {}`);
+      await outcome(page, /Committed/);
+    }
+    await run(page, "# DROP ALL\nPREFIX add: <urn:a> ASK {}");
+    await outcome(page, "True");
+  },
+
+  async theEditorKnowsStoredPrefixes(page) {
+    await write(page, "SELECT * {\n ?s rdfs:label ?o .\n ?s ?p ?o .\n ?s ) }");
+    await see(page, ".CodeMirror-gutter-wrapper:has(.parseErrorIcon) .CodeMirror-linenumber", "4");
+    await page.click(".tab.active .closeTab");
+    await page.click("#plan");
+  },
+
+  async everySynonymIsFound(page) {
+    for (const word of ["dioscurus", "geminus"]) {
+      await page.goto(`${url}/#search=${word}`);
+      await see(page, ".hits", word);
+    }
+  },
+
+  async aBlankNodeShowsAPageOfItsValues(page) {
+    await page.goto(`${url}/#resource=urn:w:one`);
+    await see(page, ".blank", "All 30, as a query");
+    assert.equal(await page.locator(".blank > div").count(), 20);
+  },
+
+  async aDoubleClickCancelsOneRequest(page) {
+    const cluster = await (await fetch(`${url}/admin/cluster`)).json();
+    const requests = ["a", "b"].map((id) => ({ id, client: "", seconds: 1e6, text: id }));
+    cluster.nodes[0].report.requests = requests;
+    await page.route("**/admin/cluster", (route) => route.fulfill({ json: cluster }));
+    await page.route("**/requests/*", (route) => (requests.shift(), route.fulfill({ status: 204 })));
+    await page.click("#cluster-link");
+    await page.locator("#requests button").first().hover();
+    for (const clickCount of [1, 2]) {
+      await page.mouse.down({ clickCount });
+      await page.mouse.up({ clickCount });
+      await page.waitForTimeout(400);
+    }
+    assert.equal(requests.length, 1);
+  },
+
+  async aNodeWithoutALogIsUp(page) {
+    const cluster = await (await fetch(`${url}/admin/cluster`)).json();
+    cluster.nodes[0].report.status.state = "unreachable";
+    await page.route("**/ready", (route) => route.fulfill({ status: 503, json: { status: 503, outage: "no leader" } }));
+    await page.route("**/admin/cluster", (route) => route.fulfill({ json: cluster }));
+    await page.click("#cluster-link");
+    await see(page, ".node", "up, without a log");
+    await page.route("**/admin/cluster", (route) => route.abort());
+    await see(page, "#cluster-problems", /This node is up.*no leader/);
+    assert.equal(await page.textContent("#cluster-summary"), "");
+  },
+
+  async anotherTokenSeesNothingOfTheEarlierOnes(page) {
+    const examples = page.locator("#examples option", { hasText: "What is said of" });
+    await examples.first().waitFor({ state: "attached" });
+    await page.click("#cluster-link");
+    await see(page, ".node", "Node 1");
+    await page.route(/sparql|prefixes|admin/, (route) => route.fulfill({ status: 401, json: { status: 401, detail: "Unknown." } }));
+    await page.fill("#token", "other");
+    await page.press("#token", "Tab");
+    await see(page, "#cluster-problems", "Unknown.");
+    assert.deepEqual([await examples.count(), await page.locator(".node").count()], [0, 0]);
+  },
+};
+
+async function main() {
+  const graphs = Array.from({ length: 1005 }, (_, n) => `GRAPH <urn:w:g${n}> { <urn:w:one> a <urn:w:Twin> }`).join(" ");
+  await send({ update: `DROP SILENT GRAPH <urn:w:tubes>; INSERT DATA { ${graphs} GRAPH <urn:w:tubes> {
+    <urn:w:one> rdfs:label "Castor"; <urn:w:synonym> "dioscurus"; <http://www.geneontology.org/formats/oboInOwl#hasRelatedSynonym> "geminus";
+      <urn:w:owns> [ <urn:w:member> ${Array.from({ length: 30 }, (_, n) => n)} ] } }` });
+  await send({ update: `INSERT { GRAPH <urn:w:g1> { ?s a <urn:w:Herd> } GRAPH <urn:w:g2> { ?s a <urn:w:Herd> } }
+    WHERE { ${numbers(100)} BIND(IRI(CONCAT("urn:w:cow", STR(?n))) AS ?s) }` });
+  execFileSync(hexad, ["load", "--quiet", "--format", "nq"], {
+    input: '<urn:w:a> <urn:w:b> "1" _:g .\n<urn:w:a> <urn:w:b> "2" _:g .\n',
+    env: { ...process.env, HEXAD_ENDPOINT: url },
+  });
+  const browser = await launch();
+  for (const name of chosen.length ? chosen : Object.keys(checks)) {
+    const [pages, faults] = [[], []];
+    const open = async (address) => {
+      const page = await browser.newPage({ viewport: { width: 1400, height: 800 } });
+      pages.push(page.on("pageerror", (fault) => faults.push(fault)));
+      await page.goto(address);
+      return page;
+    };
+    await checks[name](await open(url), open).catch((fault) => faults.push(fault));
+    console.log(`${faults.length ? "FAILED" : "ok"}: ${name}`, ...faults);
+    if (faults.length) process.exitCode = 1;
+    for (const page of pages) await page.close();
+  }
+  await browser.close();
+}
+
+main();
