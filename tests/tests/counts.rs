@@ -59,3 +59,19 @@ fn counts_are_exact_after_a_load_and_after_writes_among_its_triples() {
         .ok();
     check_counts(&cluster);
 }
+
+#[test]
+fn a_sum_of_doubles_is_exact_in_whatever_order_its_rows_meet() {
+    let cluster = Cluster::builder().nodes(6).memory("128MiB").start();
+    let values = (0..600).flat_map(|n| {
+        let large = format!("1.{}e{}", n % 7, n.min(308));
+        [format!("-{large}"), large, "3e0".into()]
+    });
+    let triples: String =
+        values.enumerate().map(|(n, value)| format!("<urn:s{n}> <urn:v> {value} . ")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    let query = "SELECT (SUM(?v) = 1800 && SUM(-?v) = -1800 && AVG(?v) = 1 && SUM(DISTINCT ?v) = 3 AS ?is) { ?s ?p ?v }";
+    for node in 1..=6 {
+        assert_eq!(cluster.select(node, query), [["true"]]);
+    }
+}

@@ -6,10 +6,11 @@
 
 use std::cmp::Ordering;
 
-use hexad_model::{Error, Id, Result, Term, TermRef};
+use hexad_model::{Error, Format, Id, Result, Term, TermRef};
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
 
+use crate::exact_sum::ExactSum;
 use crate::float_sum::FloatSum;
 use crate::value::{Arithmetic, Meaning, Number, Value, check_digits, check_string_size};
 use crate::{Computed, compare_head, ordinal, sort_key};
@@ -27,6 +28,9 @@ pub enum AggregateKind {
     },
     /// A `SAMPLE` that is the same in every run even among temporary ids, at the price of reading their text.
     LeastSample,
+    /// `SUM` and `AVG` as they are [computed](Self::in_format) from format 16 on.
+    ExactSum,
+    ExactAvg,
 }
 
 impl AggregateKind {
@@ -45,6 +49,19 @@ impl AggregateKind {
                 return Err(Error::Invalid(format!("the aggregate {name} is not supported")));
             }
         })
+    }
+
+    /// The best way to compute it that every node of a cluster in this format knows.
+    pub fn in_format(&self, format: Format) -> Self {
+        match self {
+            Self::Sum if format >= Format::V16 => Self::ExactSum,
+            Self::Avg if format >= Format::V16 => Self::ExactAvg,
+            _ => self.clone(),
+        }
+    }
+
+    pub fn is_total(&self) -> bool {
+        matches!(self, Self::Sum | Self::Avg | Self::ExactSum | Self::ExactAvg)
     }
 
     /// Whether [`Accumulator::add`] needs the terms of ids that are not inline.
@@ -79,6 +96,12 @@ enum State {
         separator: String,
     },
     Failed,
+    ExactTotal {
+        sum: Sum,
+        floats: Option<ExactSum>,
+        count: u128,
+        is_average: bool,
+    },
 }
 
 /// A running total.
@@ -96,6 +119,19 @@ impl Sum {
             Self::Short(number) => Value::Number(*number),
             Self::Long(term) => Value::Borrowed(Id::UNBOUND, term.as_ref()),
         }
+    }
+
+    /// The `SUM` or `AVG` of `count` values, given the sum of the `floats` and doubles among them.
+    fn finish(&self, floats: Option<Number>, count: u128, is_average: bool) -> Option<Value<'_>> {
+        let mut total = self.value();
+        if let Some(floats) = floats {
+            total = Arithmetic::Add.apply(total.meaning(), Meaning::Number(floats)).ok()??;
+        }
+        if is_average && count > 0 {
+            let count = Value::integer(i128::try_from(count).ok()?);
+            total = Arithmetic::Divide.apply(total.meaning(), count.meaning()).ok()??;
+        }
+        Some(total)
     }
 }
 
@@ -126,6 +162,12 @@ impl Accumulator {
                 count: 0,
                 is_average: *kind == AggregateKind::Avg,
             },
+            AggregateKind::ExactSum | AggregateKind::ExactAvg => State::ExactTotal {
+                sum: Sum::Short(Number::Integer(0)),
+                floats: None,
+                count: 0,
+                is_average: *kind == AggregateKind::ExactAvg,
+            },
             AggregateKind::Min | AggregateKind::Max | AggregateKind::LeastSample => State::Extreme {
                 best: Kept::default(),
                 key: Vec::new(),
@@ -150,7 +192,7 @@ impl Accumulator {
             State::Sample(_) | State::Failed => {}
             State::Extreme { skips_unbound: true, .. } if !id.is_bound() => {}
             _ if !id.is_bound() => self.0 = State::Failed,
-            State::Total { .. } => {
+            State::Total { .. } | State::ExactTotal { .. } => {
                 self.add_summand(Value::of(id, term).expect("the id is bound").meaning(), times)?
             }
             State::Extreme { best, .. } if id == best.id && id.is_inline() => {}
@@ -191,14 +233,26 @@ impl Accumulator {
     /// As [`Self::add`], for a `SUM` or an `AVG`.
     #[inline]
     pub(crate) fn add_summand(&mut self, meaning: Meaning<'_>, times: u64) -> Result<()> {
-        let (State::Total { sum, floats, count, .. }, 1..) = (&mut self.0, times) else { return Ok(()) };
-        if let Meaning::Number(number) = meaning
-            && let Some(more) = FloatSum::of(number, times)
-        {
-            floats.get_or_insert_default().add(more);
-            *count += u128::from(times);
-            return Ok(());
-        }
+        let (sum, count) = match (&mut self.0, meaning) {
+            _ if times == 0 => return Ok(()),
+            (
+                State::ExactTotal { floats, count, .. },
+                Meaning::Number(number @ (Number::Float(_) | Number::Double(_))),
+            ) => {
+                floats.get_or_insert_default().add(number, times);
+                *count += u128::from(times);
+                return Ok(());
+            }
+            (State::Total { floats, count, .. }, Meaning::Number(number))
+                if let Some(more) = FloatSum::of(number, times) =>
+            {
+                floats.get_or_insert_default().add(more);
+                *count += u128::from(times);
+                return Ok(());
+            }
+            (State::Total { sum, count, .. } | State::ExactTotal { sum, count, .. }, _) => (sum, count),
+            _ => return Ok(()),
+        };
         // Nearly every sum stays short, and can be kept in place.
         if let (Sum::Short(sum), Meaning::Number(number)) = (sum, meaning)
             && let Some(product) = match times {
@@ -238,6 +292,10 @@ impl Accumulator {
                 more.into_iter().for_each(|more| floats.get_or_insert_default().add(more));
                 self.add_to_total(sum.value().meaning(), count)?
             }
+            (State::ExactTotal { floats, .. }, State::ExactTotal { sum, floats: more, count, .. }) => {
+                more.iter().for_each(|more| floats.get_or_insert_default().merge(more));
+                self.add_to_total(sum.value().meaning(), count)?
+            }
             (
                 State::Extreme { best, key, is_max, .. },
                 State::Extreme { best: other, key: other_key, .. },
@@ -257,7 +315,9 @@ impl Accumulator {
 
     /// Adds `subtotal`, which is the sum of this many values.
     fn add_to_total(&mut self, subtotal: Meaning<'_>, values: u128) -> Result<()> {
-        let State::Total { sum, count, .. } = &mut self.0 else { return Ok(()) };
+        let (State::Total { sum, count, .. } | State::ExactTotal { sum, count, .. }) = &mut self.0 else {
+            return Ok(());
+        };
         *count += values;
         match Arithmetic::Add.apply(sum.value().meaning(), subtotal)? {
             Some(Value::Number(total)) => *sum = Sum::Short(total),
@@ -275,6 +335,9 @@ impl Accumulator {
         match &self.0 {
             State::Extreme { key, best, .. } => key.capacity() + best.heap_bytes(),
             State::Total { sum, .. } => sum.value().text_bytes(),
+            State::ExactTotal { sum, floats, .. } => {
+                sum.value().text_bytes() + floats.as_ref().map_or(0, ExactSum::heap_bytes)
+            }
             State::Sample(sample) => sample.heap_bytes(),
             State::Concat { text, separator } => text.capacity() + separator.len(),
             _ => 0,
@@ -286,16 +349,10 @@ impl Accumulator {
         let value = match &self.0 {
             State::Count(count) => Value::integer(i128::try_from(*count).ok()?),
             State::Total { sum, floats, count, is_average } => {
-                let mut total = sum.value();
-                if let Some(floats) = floats {
-                    total =
-                        Arithmetic::Add.apply(total.meaning(), Meaning::Number(floats.total())).ok()??;
-                }
-                if *is_average && *count > 0 {
-                    let count = Value::integer(i128::try_from(*count).ok()?);
-                    total = Arithmetic::Divide.apply(total.meaning(), count.meaning()).ok()??;
-                }
-                total
+                sum.finish(floats.map(FloatSum::total), *count, *is_average)?
+            }
+            State::ExactTotal { sum, floats, count, is_average } => {
+                sum.finish(floats.as_ref().map(ExactSum::total), *count, *is_average)?
             }
             State::Extreme { best: Kept { id, text }, .. } | State::Sample(Kept { id, text }) => {
                 return text.clone().map(Computed::Term).or(id.is_bound().then_some(Computed::Id(*id)));

@@ -1,8 +1,7 @@
-//! A sum of floating-point numbers that does not depend on their order.
+//! The sum of floating-point numbers that nodes exchange before format 16, in place of an [exact one](crate::exact_sum).
 //!
-//! Rows reach a group in another order in each run. If every addition were rounded, groups with equal values would
-//! get sums that differ in the last digit, and change places between the pages of an `ORDER BY`. So what each addition
-//! rounds off is kept too. That is exact while the count, times the sum, over the least value, stays below 2^53.
+//! What each addition rounds off is kept too. That is exact while the count, times the sum, over the least value, stays
+//! below 2^53.
 
 use serde::{Deserialize, Serialize};
 

@@ -7,6 +7,7 @@
 mod aggregate;
 mod clues;
 mod eval;
+mod exact_sum;
 mod expr;
 mod float_sum;
 mod ordinal;

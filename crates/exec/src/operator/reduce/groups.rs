@@ -50,7 +50,11 @@ impl Function {
             AggregateKind::GroupConcat { separator } => {
                 (text_bytes + separator.len()).saturating_mul(times as usize).min(STRING_BYTES_MAX)
             }
-            AggregateKind::Count | AggregateKind::Sum | AggregateKind::Avg => 0,
+            AggregateKind::Count
+            | AggregateKind::Sum
+            | AggregateKind::Avg
+            | AggregateKind::ExactSum
+            | AggregateKind::ExactAvg => 0,
         }
     }
 }
@@ -346,7 +350,7 @@ impl<'a> Groups<'a> {
             // A computed value may be long, and is dropped before the task pauses.
             match *expr {
                 Expr::Column(var) => add((row.id(var), row.terms.get(var, row.row)))?,
-                _ if matches!(function.kind, AggregateKind::Sum | AggregateKind::Avg) => {
+                _ if function.kind.is_total() => {
                     self.change(slot, |total| metered.evaluator.add_to(total, row, times))?
                 }
                 _ => add(row.spell(&metered.evaluator.value(row)?))?,
