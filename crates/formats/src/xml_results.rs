@@ -17,12 +17,14 @@ use crate::xml::{Element, Event, ITS_NAMESPACE, XML_NAMESPACE, XmlReader};
 /// On an error, the solutions that it has been given are not the whole answer.
 pub fn read_xml_solutions(
     document: impl Read,
+    charset: Option<String>,
     names: &[String],
     reserve: impl FnMut(usize) -> Result<()>,
     mut on_solution: impl FnMut(&[Option<Term>]) -> Result<()>,
 ) -> Result<()> {
     let mut limit = MemoryLimit(reserve);
-    let mut xml = XmlReader::new(document, Meter::new(&mut limit))?.taking_any_character();
+    let mut xml =
+        XmlReader::new(document, Meter::new(&mut limit))?.in_charset(charset).taking_any_character();
     let (mut open, mut has_results) = (Vec::<Element>::new(), false);
     let mut solution = vec![None; names.len()];
     // The text and attributes that have been read since the last solution.

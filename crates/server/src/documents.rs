@@ -121,8 +121,12 @@ fn charset_of(headers: &HeaderMap, format: RdfFormat) -> Result<Option<String>, 
 
 /// The charset in a `Content-Type` that stands for RDF/XML.
 pub fn charset_of_rdf_xml(headers: &HeaderMap) -> Option<String> {
-    let mut parts = header_text(headers, header::CONTENT_TYPE)?.split(';').map(str::trim);
-    (RdfFormat::from_media_type(parts.next()?)? == RdfFormat::RdfXml).then_some(())?;
+    let media_type = header_text(headers, header::CONTENT_TYPE)?.split(';').next()?.trim();
+    declared_charset(headers).filter(|_| RdfFormat::from_media_type(media_type) == Some(RdfFormat::RdfXml))
+}
+
+pub fn declared_charset(headers: &HeaderMap) -> Option<String> {
+    let parts = header_text(headers, header::CONTENT_TYPE)?.split(';').map(str::trim);
     let (_, charset) = parts
         .filter_map(|part| part.split_once('='))
         .find(|(name, _)| name.eq_ignore_ascii_case("charset"))?;

@@ -126,3 +126,19 @@ fn a_character_that_the_format_forbids_costs_no_row() {
         assert_eq!(cluster.select(1, &query).concat(), ["false", "true", "false"], "{endpoint}");
     }
 }
+
+#[test]
+fn an_answer_in_xml_is_read_in_the_charset_of_its_media_type() {
+    let web = web_server(|Visit { path, mut socket, .. }| {
+        let media_type = format!("application/sparql-results+xml; charset={}", &path[1..]);
+        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: {media_type}\r\n\r\n").unwrap();
+        let binding = b"<binding name='o'><literal>Sj\xf6gren</literal></binding>";
+        let body = [&b"<sparql><head/><results><result>"[..], binding, b"</result></results></sparql>"];
+        socket.write_all(&body.concat()).unwrap();
+    });
+    let endpoints = ["ISO-8859-1", "unknown"].map(|charset| format!("{web}/{charset}"));
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("{endpoints:?}")).start();
+    let [latin, unknown] = endpoints.map(|it| format!("SELECT ?o {{ SERVICE <{it}> {{ <a> <p> ?o }} }}"));
+    assert_eq!(cluster.select(1, &latin), [["\"Sjögren\""]]);
+    assert_eq!(cluster.query(1, &unknown).status, 400);
+}

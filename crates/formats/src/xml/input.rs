@@ -28,6 +28,8 @@ pub(super) struct Input<'a, R> {
     /// The length of the token so far. Whoever takes a token sets it to zero.
     pub token_bytes: usize,
     pub takes_any_character: bool,
+    /// What its media type says, as for [`in_declared_charset`].
+    pub charset: Option<String>,
     bytes: R,
     decoding: Decoding,
     raw: Vec<u8>,
@@ -48,6 +50,7 @@ impl<'a, R: Read> Input<'a, R> {
             failure: None,
             token_bytes: 0,
             takes_any_character: false,
+            charset: None,
             bytes,
             decoding: Decoding::Unknown,
             raw: vec![0; READ_BYTES],
@@ -73,7 +76,7 @@ impl<'a, R: Read> Input<'a, R> {
         self.is_at_end = count < READ_BYTES;
         let is_at_start = matches!(self.decoding, Decoding::Unknown);
         if is_at_start {
-            self.decoding = detect(raw).map_err(|problem| self.error(problem))?;
+            self.decoding = detect(raw, self.charset.as_deref()).map_err(|problem| self.error(problem))?;
         }
         let mut problem = None;
         let mut decoded = match &mut self.decoding {
@@ -123,12 +126,12 @@ impl<'a, R: Read> Input<'a, R> {
 }
 
 /// Finds the encoding [from the first bytes](https://www.w3.org/TR/xml/#sec-guessing).
-fn detect(start: &[u8]) -> Result<Decoding, String> {
+fn detect(start: &[u8], charset: Option<&str>) -> Result<Decoding, String> {
     let encoding = match (Encoding::for_bom(start), start) {
         (Some((encoding, _)), _) => encoding,
         (None, [b'<', 0, ..]) => UTF_16LE,
         (None, [0, b'<', ..]) => UTF_16BE,
-        (None, _) => match declared(start, "encoding") {
+        (None, _) => match charset.or_else(|| declared(start, "encoding")) {
             None => UTF_8,
             Some(label) => match encoding_named(label) {
                 Some(encoding) if is_latin1(encoding, label) => return Ok(Decoding::Latin1),

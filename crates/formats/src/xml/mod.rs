@@ -139,6 +139,12 @@ impl<'a, R: Read> XmlReader<'a, R> {
         self
     }
 
+    /// The charset of its media type overrules its own declaration.
+    pub fn in_charset(mut self, charset: Option<String>) -> Self {
+        self.tokens.get_mut().charset = charset;
+        self
+    }
+
     pub fn meter(&mut self) -> &mut Meter<'a> {
         &mut self.tokens.get_mut().meter
     }

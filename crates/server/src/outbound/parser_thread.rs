@@ -40,6 +40,7 @@ pub(super) enum Step {
 /// Blank node labels mean nothing outside their answer, so each gets `scope` in front.
 pub(super) fn start(
     format: QueryResultsFormat,
+    charset: Option<String>,
     columns: Vec<String>,
     scope: u128,
 ) -> io::Result<(mpsc::Receiver<Step>, mpsc::Sender<Bytes>)> {
@@ -63,7 +64,7 @@ pub(super) fn start(
                 parser.xml_reader_bytes = bytes;
                 parser.reserve()
             };
-            read_xml_solutions(Body(&parser), &columns, reserve, |solution| add(solution, true))
+            read_xml_solutions(Body(&parser), charset, &columns, reserve, |solution| add(solution, true))
         } else {
             // Solutions that come before the head are held until it has come, so they must fit in memory.
             read_json_solutions(Body(&parser), &columns, add)

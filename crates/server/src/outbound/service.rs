@@ -17,6 +17,7 @@ use sparesults::QueryResultsFormat;
 
 use super::parser_thread::{self, Step, THREAD_BYTES};
 use super::{Places, cause_of, refusal_of};
+use crate::documents::declared_charset;
 use crate::parameters::header_text;
 
 const ACCEPT: &str = "application/sparql-results+json, application/sparql-results+xml;q=0.8";
@@ -111,7 +112,8 @@ impl Federation for Endpoints {
             let (mut response, format) = self.send(endpoint, query, reserve).await?;
             let rows_max = header_text(response.headers(), MAX_ROWS).and_then(|rows| rows.parse::<usize>().ok());
             reserve(THREAD_BYTES)?;
-            let (mut steps, replies) = parser_thread::start(format, columns, self.env.random.u128())
+            let charset = declared_charset(response.headers());
+            let (mut steps, replies) = parser_thread::start(format, charset, columns, self.env.random.u128())
                 .map_err(|error| Error::Overloaded(format!("no thread can read the answer of a SERVICE: {error}")))?;
             let mut rows = 0;
             let last_piece = loop {
