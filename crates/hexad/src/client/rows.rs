@@ -1,9 +1,11 @@
 //! An answer as a table for people, with IRIs shortened by the query's own prefixes.
 
-use anyhow::Result;
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
 use comfy_table::{ContentArrangement, Row, Table, presets};
-use oxrdf::Term;
-use sparesults::{QueryResultsFormat, QueryResultsParser, SliceQueryResultsParserOutput as Output};
+use serde::Deserialize;
+use serde_json::value::RawValue;
 
 /// More would scroll away unread, and takes long to lay out.
 const ROWS_SHOWN_MAX: usize = 1000;
@@ -18,22 +20,57 @@ pub fn table(header: impl Into<Row>) -> Table {
     table
 }
 
+/// SPARQL's JSON. Its terms are not validated, since those of a `SERVICE` need not be valid.
+#[derive(Deserialize)]
+struct Answer<'a> {
+    head: Head,
+    boolean: Option<bool>,
+    #[serde(borrow)]
+    results: Option<Solutions<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Head {
+    #[serde(default)]
+    vars: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Solutions<'a> {
+    #[serde(borrow)]
+    bindings: Vec<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+enum Term {
+    Uri {
+        value: String,
+    },
+    Bnode {
+        value: String,
+    },
+    Literal {
+        value: String,
+        #[serde(rename = "xml:lang")]
+        language: Option<String>,
+    },
+}
+
 pub fn render(json: &[u8], query: &str) -> Result<String> {
-    let solutions = match QueryResultsParser::from_format(QueryResultsFormat::Json).for_slice(json)? {
-        Output::Boolean(value) => return Ok(value.to_string()),
-        Output::Solutions(solutions) => solutions,
+    let Answer { head: Head { vars }, boolean, results } = serde_json::from_slice(json)?;
+    let Some(Solutions { bindings }) = results else {
+        return Ok(boolean.context("the answer has no results")?.to_string());
     };
     let prefixes = prefixes(query);
-    let mut table = table(solutions.variables());
-    let mut count = 0;
-    for solution in solutions {
-        let solution = solution?;
-        count += 1;
-        if count <= ROWS_SHOWN_MAX {
-            let cells = solution.values().iter().map(|term| term.as_ref().map(|term| cell(term, &prefixes)));
-            table.add_row(cells.map(Option::unwrap_or_default));
-        }
+    let mut table = table(vars.iter().map(|name| format!("?{name}")));
+    for solution in bindings.iter().take(ROWS_SHOWN_MAX) {
+        let terms: HashMap<String, Term> = serde_json::from_str(solution.get())?;
+        table.add_row(
+            vars.iter().map(|name| terms.get(name).map(|it| cell(it, &prefixes)).unwrap_or_default()),
+        );
     }
+    let count = bindings.len();
     Ok(match count {
         1 => format!("{table}\n1 row"),
         ..=ROWS_SHOWN_MAX => format!("{table}\n{count} rows"),
@@ -57,22 +94,28 @@ fn prefixes(query: &str) -> Vec<(&str, &str)> {
 /// Control characters are escaped, so that data cannot drive the terminal.
 fn cell(term: &Term, prefixes: &[(&str, &str)]) -> String {
     let text = match term {
-        Term::NamedNode(iri) => {
-            let short =
-                prefixes.iter().filter_map(|(name, start)| Some((name, iri.as_str().strip_prefix(start)?)));
+        Term::Uri { value: iri } => {
+            let short = prefixes.iter().filter_map(|(name, start)| Some((name, iri.strip_prefix(start)?)));
             short
                 .min_by_key(|(_, rest)| rest.len())
-                .map_or(iri.to_string(), |(name, rest)| format!("{name}{rest}"))
+                .map_or_else(|| format!("<{iri}>"), |(name, rest)| format!("{name}{rest}"))
         }
-        Term::BlankNode(blank) => blank.to_string(),
-        Term::Literal(literal) => match literal.language() {
-            Some(language) => format!("{} @{language}", literal.value()),
-            None => literal.value().into(),
-        },
+        Term::Bnode { value } => format!("_:{value}"),
+        Term::Literal { value, language: Some(language) } => format!("{value} @{language}"),
+        Term::Literal { value, language: None } => value.clone(),
     };
     text.chars()
         .map(|char| if char.is_control() { char.escape_default().to_string() } else { char.into() })
         .collect()
+}
+
+#[test]
+fn a_table_shows_invalid_terms() {
+    let json = r#"{"head": {"vars": ["v"]}, "results": {"bindings": [
+        {"v": {"type": "literal", "value": "a", "xml:lang": "zh-classical"}}, {"v": {"type": "uri", "value": "no iri"}}]}}"#;
+    let table = render(json.as_bytes(), "").unwrap();
+    assert!(table.contains("a @zh-classical") && table.contains("<no iri>"), "{table}");
+    assert_eq!(render(br#"{"head": {}, "boolean": false}"#, "").unwrap(), "false");
 }
 
 #[test]
