@@ -1,14 +1,11 @@
 //! Running a parsed query or update on the node, and making the response.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::request::Parts;
-use axum::http::{HeaderName, HeaderValue, StatusCode, Version, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::{StreamExt, stream};
-use hexad_log::Warrant;
 use hexad_log::{IdempotencyKey, ReadPoint};
 use hexad_model::{AnswerRows, CommitNumber, Error, SnapshotName};
 use hexad_node::{
@@ -24,11 +21,12 @@ use crate::gzip::Gzip;
 use crate::idempotency::Written;
 use crate::parameters::{Parameters, header_list};
 use crate::plans::Parsed;
-use crate::results::{Format, Shape, invalid_line};
+use crate::results::{Format, Shape};
 use crate::room::Room;
 use crate::running::Job;
 use crate::sink::{Destination, Sink, Streamed};
-use crate::{Problem, Server, guard, negotiation, unsupported};
+use crate::streaming::{self, SentText};
+use crate::{Problem, Server, negotiation, unsupported};
 
 pub const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
 const DELETES: HeaderName = HeaderName::from_static("hexad-deletes");
@@ -36,8 +34,6 @@ const INSERTS: HeaderName = HeaderName::from_static("hexad-inserts");
 const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
 /// How many headers an answer has, with those that every response gets.
 const HEADERS_USUAL: usize = 12;
-/// How far a streamed query may run ahead of its client.
-const STREAM_CHUNKS_AHEAD: usize = 4;
 
 /// A query, and how its client wants the answer.
 pub struct Question {
@@ -70,12 +66,7 @@ impl Question {
                 return Err(Problem::bad_request(format!("`explain` is plan or analyze, not {other:?}")));
             }
         };
-        // `stream` is off by default. With it, rows come as they are found and the answer needs no spool; the gain was
-        // not measured. It is off because a failure then comes after the status 200, as a broken connection. Turn it on
-        // for a very large answer, in a client that notices that. See journal/result-writers.md.
-        let wants_stream = parameters.take_flag("stream")?.unwrap_or(false);
-        // HTTP/1.0, which proxies often speak, has no chunks. A stream that broke off would look like a whole one.
-        let streams = wants_stream && explain == Explain::No && head.version >= Version::HTTP_11;
+        let streams = streaming::is_asked_for(parameters, head)? && explain == Explain::No;
         let formats = parameters.take_formats();
         let format = if explain != Explain::No {
             negotiation::require_json(&formats)?;
@@ -185,52 +176,25 @@ impl Question {
         Ok(((length, response).into_response(), digest))
     }
 
-    /// The status line waits for the first chunk, so a query that fails early still gets its proper status.
     async fn streamed(mut self, server: &Arc<Server>) -> Result<Response, Problem> {
         let read_point = self.snapshot(server).await?;
         let (format, commit, connection) =
             (self.format, server.node.number_of(read_point.commit), self.connection.clone());
-        let mut gzip = self.may_gzip.then(Gzip::new);
         if let SnapshotChoice::Latest = self.request.scope.snapshot {
             self.request.scope.snapshot = SnapshotChoice::Fixed(read_point);
         }
 
-        let (sender, mut receiver) = mpsc::channel(STREAM_CHUNKS_AHEAD);
         self.job.check_may_begin(server)?;
-        let task = server
-            .node
-            .env()
-            .tasks
-            .spawn(Warrant::scope(Warrant::current(), self.stream_to(server.clone(), sender)));
-        let first = match receiver.recv().await {
-            Some(Streamed::Failed(problem)) => return Err(problem),
-            first => first.ok_or_else(Problem::panicked)?,
-        };
-        let is_gzipped = gzip.is_some();
-        // The body owns the task, so a client that hangs up cancels the query.
-        let rest = stream::unfold((receiver, task), async |(mut receiver, task)| {
-            Some((receiver.recv().await?, (receiver, task)))
-        });
-        let chunks = stream::iter([first]).chain(rest).flat_map(move |piece| {
-            let (chunk, last, failed) = match piece {
-                Streamed::Chunk(chunk) => (chunk, false, false),
-                Streamed::Last(chunk) => (chunk, true, false),
-                Streamed::Failed(problem) => (invalid_line(&problem.detail).into_bytes(), false, true),
-            };
-            let chunk = if let Some(gzip) = &mut gzip { gzip.compress(&chunk, last) } else { chunk };
-            let broken = stream::iter(failed.then(|| connection.clone())).then(async |connection| {
-                connection.hang_up().after_flushing();
-                std::future::pending().await
-            });
-            stream::iter([Ok::<_, Infallible>(chunk)]).chain(broken)
-        });
-        Ok(respond(format, commit, is_gzipped, Body::from_stream(chunks)))
+        let is_gzipped = self.may_gzip;
+        let write = |client| self.stream_to(server.clone(), client);
+        let body =
+            streaming::body(server, connection, is_gzipped.then(Gzip::new), SentText::of(format), write);
+        Ok(respond(format, commit, is_gzipped, body.await?))
     }
 
-    async fn stream_to(self, server: Arc<Server>, client: mpsc::Sender<Streamed>) {
-        let _busy = self.connection.busy();
+    async fn stream_to(self, server: Arc<Server>, sender: mpsc::Sender<Streamed>) -> Result<(), Problem> {
         let Self { job, request, shape, format, connection, _room: room, .. } = self;
-        let (node, sender) = (server.node.clone(), client.clone());
+        let node = server.node.clone();
         let run = async move {
             let _room = room;
             let destination = || Destination::Stream {
@@ -242,10 +206,7 @@ impl Question {
             Ok(node.query(request, new_sink).await?.sink)
         };
         // Only the rows are under the deadline: the end of a whole answer may wait for its client.
-        let whole = async { Ok(job.supervise(&server, run).await?.finish().await.map(drop)?) };
-        if let Err(problem) = guard::or_problem(whole).await.flatten() {
-            let _ = client.send(Streamed::Failed(problem)).await;
-        }
+        Ok(job.supervise(&server, run).await?.finish().await.map(drop)?)
     }
 }
 

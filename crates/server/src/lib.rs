@@ -47,6 +47,7 @@ mod running;
 mod settings;
 mod sink;
 mod spool;
+mod streaming;
 mod unmapped_keys;
 mod unparsed;
 mod unsupported;

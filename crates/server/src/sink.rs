@@ -117,7 +117,7 @@ impl Output {
 }
 
 impl Destination {
-    async fn push(&mut self, mut chunk: Vec<u8>, last: bool) -> Result<()> {
+    pub async fn push(&mut self, mut chunk: Vec<u8>, last: bool) -> Result<()> {
         match self {
             Self::Spool { spool, may_gzip, gzip } => {
                 if *may_gzip && (gzip.is_some() || chunk.len() >= GZIP_BYTES_MIN) {

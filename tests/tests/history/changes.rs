@@ -150,3 +150,34 @@ fn the_log_outlasts_its_pages_and_a_restart_and_a_limited_token_sees_only_its_gr
         [["<urn:donor>"], ["<urn:open2>"]]
     );
 }
+
+#[test]
+fn a_patch_that_no_spool_holds_can_be_streamed() {
+    let cluster = Cluster::builder().nodes(1).set("http.spool_bytes_max", "16000000").start();
+    let graph = format!("<urn:{}>", "g".repeat(300));
+    let commit = load(&cluster, 0..60_000, &[&graph], &[]);
+    let changes = |parameters: &str| cluster.request(1, "GET", &format!("/changes?{parameters}")).send();
+    assert_eq!(changes("after=0").status, 422);
+    let patch = changes(&format!("after=0&through={commit}&stream=true")).ok();
+    assert_eq!((patch.commit(), patch.text().lines().count()), (commit, 60_002));
+    assert!(patch.text().ends_with("\nTC .\n"));
+    assert_eq!(changes("after=nothing&stream=true").status, changes("after=nothing").status);
+}
+
+#[test]
+fn a_header_that_would_be_ignored_is_refused() {
+    let cluster = Cluster::builder().nodes(1).start();
+    let commit = update(&cluster, "INSERT DATA { <urn:a> <urn:p> 1 }");
+    let past = "Sat, 29 Oct 1994 19:43:31 GMT";
+    for (name, value) in
+        [("If-Match", "\"1\""), ("If-Unmodified-Since", past), ("Content-Range", "bytes 0-1/9")]
+    {
+        let revert = cluster.request(1, "POST", &format!("/log/{commit}/revert"));
+        assert_eq!(revert.header(name, value).send().status, 400, "{name}");
+    }
+    assert_eq!(dump(&cluster).len(), 1);
+    assert_eq!(
+        cluster.request(1, "GET", "/changes?after=0").header("Accept-Datetime", past).send().status,
+        400
+    );
+}

@@ -1,12 +1,14 @@
 //! `/changes`: what differs between two snapshots, as [RDF Patch](https://afs.github.io/rdf-delta/rdf-patch.html).
 
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use futures::TryFutureExt;
 use hexad_model::{AllowedGraphs, Commit, Id, Result, SnapshotName, Term, TermRef};
 use hexad_node::{Change, Changes, Node};
 use hexad_runtime::Pool;
@@ -18,8 +20,9 @@ use crate::answer::COMMIT;
 use crate::connections::Connection;
 use crate::parameters::Parameters;
 use crate::running::{Job, Kind};
-use crate::spool::Spool;
-use crate::{Problem, Server};
+use crate::sink::Destination;
+use crate::streaming::{self, SentText};
+use crate::{Problem, Server, unsupported};
 
 const MEDIA_TYPE: &str = "application/rdf-patch";
 const CHUNK_BYTES: usize = 64 << 10;
@@ -34,19 +37,41 @@ pub async fn get(State(server): State<Arc<Server>>, head: Parts) -> Result<Respo
     })?;
     let (after, through) =
         (after.parse()?, parameters.take("through")?.map(|name| name.parse()).transpose()?);
+    let streams = streaming::is_asked_for(&mut parameters, &head)?;
     parameters.refuse_unknown("/changes")?;
+    unsupported::refuse_headers(&head.headers)?;
 
     let text = format!("GET /changes?after={after}");
     let job = Job::new(&server, Kind::Query, &client.name, &text, client.arrived, deadline);
     let (node, graphs) = (server.node.clone(), client.graphs.read.clone());
-    let mut spool = server.spools.open(&Connection::of(&head));
-    let work = async move {
-        let commits @ [_, through] = find_commits(&node, after, through, deadline).await?;
-        write_patch(&node, commits, &graphs, &mut spool).await?;
-        let numbers = [(COMMIT, node.number_of(through)), (header::CONTENT_LENGTH, spool.len_bytes())];
-        Ok(([(header::CONTENT_TYPE, MEDIA_TYPE)], numbers, spool.into_body()).into_response())
+    let connection = Connection::of(&head);
+    let number = Arc::new(OnceLock::new());
+    let (shared, found) = (server.clone(), number.clone());
+    let write = |mut destination: Destination| async move {
+        let work = async move {
+            let commits @ [_, through] = find_commits(&node, after, through, deadline).await?;
+            found.get_or_init(|| node.number_of(through));
+            Ok((write_patch(&node, commits, &graphs, &mut destination).await?, destination))
+        };
+        // Only the changes are under the deadline: the end of a whole patch may wait for its client.
+        let (end, mut destination) = job.supervise(&shared, work).await?;
+        destination.push(end, true).await?;
+        Ok::<_, Problem>(destination)
     };
-    job.supervise(&server, work).await
+    let respond = |body: Body| {
+        let number = *number.get().expect("it is found before the first chunk");
+        ([(header::CONTENT_TYPE, MEDIA_TYPE)], [(COMMIT, number)], body).into_response()
+    };
+    if streams {
+        let own = connection.clone();
+        let write =
+            |client| write(Destination::Stream { client, connection: own, permit: None }).map_ok(drop);
+        let body = streaming::body(&server, connection, None, SentText::default(), write).await?;
+        return Ok(respond(body));
+    }
+    let spool = Destination::Spool { spool: server.spools.open(&connection), may_gzip: false, gzip: None };
+    let Destination::Spool { spool, .. } = write(spool).await? else { unreachable!("it was given a spool") };
+    Ok(([(header::CONTENT_LENGTH, spool.len_bytes())], respond(spool.into_body())).into_response())
 }
 
 async fn find_commits(
@@ -66,12 +91,13 @@ async fn find_commits(
     Ok([after, through])
 }
 
+/// Gives the last chunk, which it has not passed on.
 async fn write_patch(
     node: &Node,
     [after, through]: [Commit; 2],
     graphs: &AllowedGraphs,
-    spool: &mut Spool,
-) -> Result<()> {
+    destination: &mut Destination,
+) -> Result<Vec<u8>> {
     let (mut changes, mut chunk) =
         (Changes::open(node, [after, through, through], graphs).await?, b"TX .\n".to_vec());
     while let Some(batch) = changes.next().await? {
@@ -94,7 +120,7 @@ async fn write_patch(
                     }
                     write!(chunk, "{} ", term.to_rdf())?;
                     if chunk.len() >= CHUNK_BYTES {
-                        spool.push(std::mem::take(&mut chunk), false).await?;
+                        destination.push(std::mem::take(&mut chunk), false).await?;
                     }
                 }
                 chunk.extend_from_slice(b".\n");
@@ -104,7 +130,7 @@ async fn write_patch(
         }
     }
     chunk.extend_from_slice(b"TC .\n");
-    spool.push(chunk, true).await
+    Ok(chunk)
 }
 
 fn ids_of(&Change { quad, .. }: &Change) -> impl Iterator<Item = Id> + use<> {
