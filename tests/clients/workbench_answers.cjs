@@ -133,14 +133,14 @@ const checks = {
     await page.waitForFunction((cell) => document.querySelector(cell).clientWidth > 100, `${TAB} td:last-child`);
   },
 
-  async aLongPageIsDrawnWithFewLayouts(page) {
+  async aLongPageIsNotStyledCellByCell(page) {
     await run(page, `SELECT * { ${numbers(200)} ${[..."abc"].map((name) => `BIND(SHA512(STR(?n)) AS ?${name})`).join(" ")} }`);
     await see(page, `${TAB} td`, "1");
     const session = await page.context().newCDPSession(page);
     await session.send("Performance.enable");
     await page.selectOption(`${TAB} .tableSizer`, "1000");
     const { metrics } = await session.send("Performance.getMetrics");
-    assert(metrics.find(({ name }) => name === "LayoutCount").value < 100);
+    assert(metrics.find(({ name }) => name === "RecalcStyleCount").value < 100);
     await page.locator(".expandable").last().click();
     await see(page, ".expanded", "");
   },

@@ -61,7 +61,7 @@ export function measureWhenShown(table) {
   };
 }
 
-/** It measures all cells before it changes any. YASGUI takes turns, which lays the table out anew for each. @param {Element} tableEl */
+/** It measures all cells before it changes any. YASGUI takes turns, and searches the table for each. @param {Element} tableEl */
 function markCutCells(tableEl) {
   const width = (/** @type {Element | null} */ it) => it?.getBoundingClientRect().width ?? 0;
   const cells = /** @type {HTMLElement[]} */ ([...tableEl.querySelectorAll("td > div")]);
