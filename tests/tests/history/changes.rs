@@ -153,8 +153,9 @@ fn the_log_outlasts_its_pages_and_a_restart_and_a_limited_token_sees_only_its_gr
 
 #[test]
 fn a_patch_that_no_spool_holds_can_be_streamed() {
-    let cluster = Cluster::builder().nodes(1).set("http.spool_bytes_max", "16000000").start();
-    let graph = format!("<urn:{}>", "g".repeat(300));
+    let cluster =
+        Cluster::builder().nodes(1).memory("128MiB").set("http.spool_bytes_max", "16000000").start();
+    let graph = format!("<urn:{}>", "g".repeat(1000));
     let commit = load(&cluster, 0..60_000, &[&graph], &[]);
     let changes = |parameters: &str| cluster.request(1, "GET", &format!("/changes?{parameters}")).send();
     assert_eq!(changes("after=0").status, 422);

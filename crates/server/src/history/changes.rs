@@ -43,6 +43,7 @@ pub async fn get(State(server): State<Arc<Server>>, head: Parts) -> Result<Respo
 
     let text = format!("GET /changes?after={after}");
     let job = Job::new(&server, Kind::Query, &client.name, &text, client.arrived, deadline);
+    job.check_may_begin(&server)?;
     let (node, graphs) = (server.node.clone(), client.graphs.read.clone());
     let connection = Connection::of(&head);
     let number = Arc::new(OnceLock::new());
