@@ -46,9 +46,15 @@ impl Scene {
     async fn overrule<T>(&self, request: impl Future<Output = T>, meanwhile: impl Future) -> T {
         let (world, leader) = (&self.cluster.world, self.zone[0]);
         (1..=3).filter(|&voter| voter != leader).for_each(|voter| world.cut(leader, voter));
+        // A follower can stand 150 ms after the cut. If it won so early, the entry node would send it the request.
+        let (a, b) = (leader % 3 + 1, (leader + 1) % 3 + 1);
+        world.cut(a, b);
+        world.cut(b, a);
         let depose = async {
             sleep(SECOND / 5).await;
             self.zone.into_iter().chain([self.entry]).for_each(|node| world.isolate(node));
+            world.mend(a, b);
+            world.mend(b, a);
             meanwhile.await;
             world.rejoin(self.entry);
             self.zone.into_iter().for_each(|node| world.isolate(node));
