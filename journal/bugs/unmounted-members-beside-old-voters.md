@@ -1,6 +1,6 @@
 # Old voters went on beside members whose disks were unmounted
 
-Status: fixed
+Status: fixed, in the end by [asking for the flag](J1-one-unmounted-member.md)
 
 Found by: looking for relatives of [M8](m8-unmounted-disk.md) and [M10](m10-members-forget-commits.md).
 

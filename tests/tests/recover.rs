@@ -185,7 +185,7 @@ fn refuse_a_zone_that_lacks_a_shard(cluster: &Cluster, is_voter_lost: bool) {
     fs::remove_dir_all(&survivors.iter().find(|node| node.voter == is_voter_lost).unwrap().data_dir).unwrap();
     let refusal = recover(cluster, &["--zone", &survivors[0].zone]).unwrap_err();
     assert!(refusal.contains("no surviving replica of shard"), "{refusal}");
-    cluster.up_with(if is_voter_lost { &["--replaces-lost-disk"] } else { &[] });
+    cluster.up_with(&["--replaces-lost-disk"]);
     assert_eq!(writes(cluster, 1), [0]);
 }
 

@@ -82,3 +82,25 @@ fn a_request_with_a_short_timeout_names_the_voter_that_a_cold_start_waits_for() 
         assert!(reply.status == 503 && reply.text().contains("node 3 (zone c, "), "{}", reply.text());
     }
 }
+
+#[test]
+fn members_that_have_started_on_empty_folders_can_still_be_declared_lost() {
+    let cluster = Cluster::start(9);
+    let (voters, lost): (Vec<_>, Vec<_>) = cluster.status().into_iter().partition(|node| node.voter);
+    let (entry, lost) = (voters[0].id, Vec::from_iter(lost.iter().map(|node| node.id)));
+    cluster.update(entry, "INSERT DATA { <urn:s> <urn:p> 1 }");
+    cluster.kill_all(&cluster.ids());
+    lost.iter().for_each(|&node| std::fs::remove_dir_all(cluster.data_dir(node)).unwrap());
+    cluster.up_with(&["--only=1,2,3,4,5,6,7,8,9"]);
+    hexad_tests::wait_until("it waits for the disks", || {
+        cluster.query(entry, "ASK { ?s ?p ?o }").text().contains("which started on an empty folder")
+    });
+    cluster.kill_all(&lost);
+
+    let numbers = Vec::from_iter(lost.iter().map(ToString::to_string));
+    let mut command = vec!["cluster", "retire", "--endpoint", cluster.url(entry), "--lost"];
+    command.extend(numbers.iter().map(String::as_str));
+    let output = cluster.hexad(&command);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(cluster.select(entry, "SELECT * { ?s ?p ?o }").len(), 1);
+}

@@ -3,10 +3,8 @@
 //! Voters that have all just started may all be old copies. Any other member may then be the only one to know of later
 //! commits, or that the votes have moved, so each must answer the [survey](super::survey).
 //!
-//! One that answers from an empty folder says nothing, and its disk may only have failed to mount. Among hundreds of
-//! machines some disk is always new, so it is let in unasked where others speak for it: more than half of its zone, which
-//! was up or down together with it, and some member that is not one of the voters in doubt. Otherwise it takes the
-//! operator's word. journal/bugs/unmounted-members-beside-old-voters.md shows what that leaves.
+//! One that answers from an empty folder says nothing, and its disk may only have failed to mount. No other member can
+//! speak for it, since all of them may be old copies too. So it takes the operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -98,22 +96,17 @@ impl RollCall<'_> {
         Some(format!("{} {objection}", self.name(&[node])))
     }
 
-    /// Why the log waits, if some members have empty folders and too few others speak for them.
-    pub fn wait_for_disks(&self) -> Option<String> {
-        // One new disk is an ordinary replacement, however small its zone, and all the others speak for it.
-        if self.answers.values().filter(|seen| seen.folder() != Folder::Own).count() <= 1 {
-            return None;
-        }
-        let members = Vec::from_iter(self.placement.possible_voters());
-        let has_witness = members.iter().any(|&node| self.has_own_folder(node));
+    /// Why the log waits, if some members have answered from empty folders, and have not been declared `lost` since.
+    pub fn wait_for_disks(&self, lost: &BTreeSet<NodeId>) -> Option<String> {
         let is_in_doubt = |&node: &NodeId| {
-            self.folder(node) == Some(Folder::Empty) && !(has_witness && self.has_zone_majority(node))
+            self.folder(node) == Some(Folder::Empty)
+                && !(lost.contains(&node) && self.has_zone_majority(node))
         };
-        let away = Vec::from_iter(members.into_iter().filter(is_in_doubt));
+        let away = Vec::from_iter(self.placement.possible_voters().filter(is_in_doubt));
         (!away.is_empty()).then(|| {
             format!(
-                "the log waits for the disk of {}, which started on an empty folder. Too few other members have their \
-                 own folders to show that the voters' disks are not old copies. {DISK_ADVICE}",
+                "the log waits for the disk of {}, which started on an empty folder. It may be the only one to show \
+                 that the voters' disks are old copies. {DISK_ADVICE}",
                 self.name(&away)
             )
         })

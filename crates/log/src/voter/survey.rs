@@ -227,7 +227,9 @@ async fn survey(
                 if may_be_founding && floor.index == 0 { roll_call.wait_for_founders() } else { problem };
             return (grace_from.elapsed() > MEMBER_GRACE).then_some(Finding::Lost(problem));
         }
-        if let Some(problem) = roll_call.wait_for_disks().filter(|_| !may_be_founding) {
+        if let Some(problem) =
+            roll_call.wait_for_disks(&shared.declared_lost.borrow()).filter(|_| !may_be_founding)
+        {
             return Some(Finding::DisksAway(problem));
         }
     }

@@ -174,9 +174,8 @@ fn old_voters_wait_while_all_other_members_are_unmounted() {
 }
 
 /// With one disk empty and all others old, every node sees an ordinary start at which one disk has been replaced.
-/// See journal/bugs/unmounted-members-beside-old-voters.md.
+/// See journal/bugs/J1-one-unmounted-member.md.
 #[test]
-#[should_panic(expected = "old voters went on beside empty members")]
 fn old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better() {
     for_each_seed(async |world| {
         let (cluster, old) = write_after_copying(world).await;

@@ -233,10 +233,12 @@ async fn start_cold_with_empty_members(world: &World, nodes: NodeId, wiped: &[No
 }
 
 #[test]
-fn empty_members_take_no_flag_where_others_speak_for_them() {
+fn empty_members_take_the_flag_however_many_others_answer() {
     for (nodes, wiped) in [(4, &[4][..]), (7, &[7]), (9, &[7, 9]), (12, &[10, 11, 12]), (15, &[7, 10])] {
         for_each_seed(async |world| {
             let cluster = start_cold_with_empty_members(world, nodes, wiped).await;
+            assert_waits_for_disk(&cluster, 2, wiped[0]).await;
+            restart_all(&cluster.replacing_lost_disks(), wiped).await;
             cluster.wait_ready().await;
             assert_everywhere(&cluster, [5, 0]).await;
         });
@@ -269,7 +271,6 @@ fn a_power_cut_just_as_a_member_is_added_takes_no_flag() {
         cluster.restart(5).await.unwrap();
         layouts.wait_for(|it| it.placement.member(5).is_some()).await.unwrap();
         (1..=5).for_each(|node| world.crash(node));
-        // A single empty folder would be let in anyway.
         world.disk(4).wipe();
         // A node whose folder has not heard of node 5 waits for it.
         for node in [1, 2, 3, 5] {

@@ -283,7 +283,7 @@ fn a_cold_start_waits_for_a_member_without_a_vote_unless_it_was_given_up_or_has_
             if !is_given_up {
                 assert_nothing_is_served(&cluster).await;
                 world.disk(9).wipe();
-                launch(&cluster, [9]).await;
+                launch(&cluster.replacing_lost_disks(), [9]).await;
             }
             sleep(LONG).await;
             assert_all_have(&cluster, 1).await;
