@@ -209,7 +209,7 @@ fn a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_aske
     assert!(recover(&cluster, &["--zone", &node.zone]).unwrap_err().contains("--roll-back"));
     assert!(contents(cluster.dir()) == before);
 
-    recover(&cluster, &["--zone", &node.zone, "--roll-back"]).unwrap();
+    recover(&cluster, &["--zone", &node.zone, "--roll-back", "--give-up-absent"]).unwrap();
     cluster.up();
     assert_eq!(writes(&cluster, 2), [0]);
     assert_eq!(fs::read(node.data_dir.join("before-recovery/1/log/voter/base")).unwrap(), bytes);
@@ -884,6 +884,19 @@ fn the_former_files_may_be_deleted_before_the_first_start() {
     for node in cluster.ids() {
         fs::remove_dir_all(cluster.data_dir(node).join("before-recovery")).unwrap();
     }
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0]);
+}
+
+/// Nothing shows that the other two are not old copies.
+#[test]
+fn even_one_voter_is_given_up_only_on_the_operators_word() {
+    let cluster = Cluster::start(3);
+    write(&cluster, 1, 0);
+    cluster.down();
+    fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    assert!(refused(&cluster, &[], "--give-up-absent").contains("node 1 (zone a"));
+    recover(&cluster, &["--give-up-absent"]).unwrap();
     cluster.up();
     assert_eq!(writes(&cluster, 1), [0]);
 }

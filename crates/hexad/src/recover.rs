@@ -28,7 +28,7 @@ On several, write a report on each machine that survives, copy all the reports t
   hexad recover --dir D --report > $(hostname).json
   hexad recover --dir D *.json
 
-If most voters' logs are not at hand, it cannot tell whether they hold later writes, and asks for --give-up-absent.
+If any voter's log is not at hand, it cannot tell whether that holds later writes, and asks for --give-up-absent.
 If the folders that are at hand have writes that it would drop, it asks for --roll-back.
 
 It reads every file before it changes any, and keeps each folder's former contents in `before-recovery`. If it is
@@ -62,11 +62,11 @@ pub struct Args {
     /// Go ahead even if the newest commits must be dropped, or damaged files may hold some
     #[arg(long)]
     roll_back: bool,
-    // Off by default. It recovers from a minority of the voters, and has no gain to measure. It is off because that
-    // minority may have lagged, and cannot tell. Turn it on only when the command asks for it, and the machines that it
+    // Off by default. It recovers without some of the voters, and has no gain to measure. It is off because the
+    // rest may be behind, and cannot tell. Turn it on only when the command asks for it, and the machines that it
     // names are gone for good. See journal/bugs/m4-recovery-of-a-zone-that-lagged.md.
-    /// Declare that the absent machines are gone for good, with any writes that only they hold. It is needed if the
-    /// voters whose sound logs are not at hand are a majority, and never implies --roll-back
+    /// Declare that the absent machines are gone for good, with any writes that only they hold. It is needed if any
+    /// voter's sound log is not at hand, and never implies --roll-back
     #[arg(long)]
     give_up_absent: bool,
     // Off by default. Writes resume without waiting for the first copy to a second zone; that wait was not measured. It

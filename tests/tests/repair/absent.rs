@@ -145,7 +145,7 @@ fn a_load_that_began_before_a_recovery_is_not_listened_to_after_it() {
 
     cluster.down();
     fs::remove_dir_all(cluster.data_dir(1)).unwrap();
-    let recovered = cluster.hexad(&["recover", "--dir", cluster.dir().to_str().unwrap()]);
+    let recovered = cluster.hexad(&["recover", "--give-up-absent", "--dir", cluster.dir().to_str().unwrap()]);
     let says_what_goes = String::from_utf8_lossy(&recovered.stdout).contains("only the absent folders hold");
     assert!(recovered.status.success() && says_what_goes, "{recovered:?}");
     cluster.up();

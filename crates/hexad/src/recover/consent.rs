@@ -30,13 +30,14 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
          flag allows this. Leave out --zone to use every folder here, or name those zones too",
         left_out.join("\n  ")
     );
-    let absent = plan.absent_majority(&set_aside, listed).unwrap_or_default();
+    let absent = plan.absent_voters(&set_aside, listed);
+    let majority = plan.absent_majority(&set_aside, listed).unwrap_or_default();
 
     // A voter whose folder is here is not absent, so giving up the absent does not cover what it may have held.
     let without_log = set_aside.iter().filter(|it| plan.has_lost_its_log(it));
     let unknown = (without_log.map(|it| (it.node(), "no longer shows how far its log went".to_owned())))
         .chain(unreadable)
-        .filter(|(node, _)| absent.iter().any(|voter| voter.id == *node))
+        .filter(|(node, _)| majority.iter().any(|voter| voter.id == *node))
         .map(|(node, reason)| format!("the folder of node {node}, which is set aside, {reason}"));
     let later = (plan.newest_seen > plan.commit)
         .then(|| format!("some know of commit {}", plan.number_of(plan.newest_seen)));
@@ -47,7 +48,7 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
     let (mut reasons, mut flags) = (Vec::new(), Vec::new());
     if !absent.is_empty() && !args.give_up_absent {
         reasons.push(format!(
-            "a majority of the voters has no sound log at hand: {}. They may have acknowledged writes after commit {}. \
+            "these voters have no sound log at hand: {}. They may have acknowledged writes after commit {}. \
              Give them up only if those logs are gone for good, and not just cut off or unmounted",
             name_machines(&absent),
             plan.number_of(plan.commit)

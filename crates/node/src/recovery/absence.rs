@@ -1,15 +1,15 @@
 //! Whether the folders at hand can speak for every acknowledged write.
 //!
-//! A write is acknowledged only after a majority of the voters has noted its commit. So the sound logs of half of the
-//! voters know of every such write. With fewer, the others may have gone on among themselves, and may still be doing so
-//! behind a cut. No file at hand can rule that out, so it takes the operator's word.
+//! A write is acknowledged only after a majority of the voters has noted its commit. An absent majority may have gone on
+//! by itself, and may still be doing so behind a cut. Even one absent voter may be alone in having a write, if the folders
+//! at hand are old copies. No file at hand can rule either out, so it takes the operator's word.
 
 use std::cmp::max_by_key;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_log::recovery::LogReport;
-use hexad_model::{Member, NodeId};
+use hexad_model::{Layout, Member, NodeId};
 
 use super::{Plan, SetAside};
 use crate::Identity;
@@ -22,15 +22,31 @@ pub(super) fn has_sound_log(identity: &Identity, log: &LogReport) -> bool {
 }
 
 impl Plan {
-    /// The voters whose sound logs are neither among the survivors' nor in `set_aside`, if they are a majority.
+    /// The voters whose sound logs are neither among the survivors' nor in `set_aside`.
     ///
     /// `listed` are the machines in the cluster's file. One that the survivors have never heard of may be a voter too,
     /// since their folders may be from before the cluster grew.
+    pub fn absent_voters<'a>(&'a self, set_aside: &'a [SetAside], listed: &'a [Member]) -> Vec<&'a Member> {
+        let absent = self.attendance(set_aside, listed).into_iter().flat_map(|(absent, _)| absent);
+        BTreeMap::from_iter(absent.map(|voter| (voter.id, voter))).into_values().collect()
+    }
+
+    /// Those of them that are a majority, if any are.
     pub fn absent_majority<'a>(
         &'a self,
         set_aside: &'a [SetAside],
         listed: &'a [Member],
     ) -> Option<Vec<&'a Member>> {
+        let mut counts = self.attendance(set_aside, listed).into_iter();
+        counts.find_map(|(absent, at_hand)| (absent.len() > at_hand).then_some(absent))
+    }
+
+    /// For each set of voters that may be in force, those that are absent and the number of the others.
+    fn attendance<'a>(
+        &'a self,
+        set_aside: &'a [SetAside],
+        listed: &'a [Member],
+    ) -> Vec<(Vec<&'a Member>, usize)> {
         let survivors = self.reports.values().map(|report| (&report.identity, &report.log));
         let others = set_aside.iter().map(|folder| (&folder.identity, &folder.log));
         let folders = Vec::from_iter(survivors.chain(others).filter(|it| it.0.epoch == self.recovery.from));
@@ -49,7 +65,7 @@ impl Plan {
             folders.iter().flat_map(|(_, log)| &log.entries).flat_map(|entries| &entries.layouts);
         let later = of_entries.map(Arc::as_ref).filter(|layout| layout.version > committed.version);
 
-        [committed].into_iter().chain(later).find_map(|layout| {
+        let count = |layout: &'a Layout| {
             let is_unknown = |machine: &&Member| {
                 layout.placement.member(machine.id).is_none()
                     && !layout.retired.contains(&machine.id)
@@ -58,8 +74,9 @@ impl Plan {
             let at_hand = layout.placement.voters().filter(|voter| sound.contains(&voter.id)).count();
             let voters = layout.placement.voters().chain(listed.iter().filter(is_unknown));
             let absent = Vec::from_iter(voters.filter(|voter| !sound.contains(&voter.id)));
-            (absent.len() > at_hand).then_some(absent)
-        })
+            (absent, at_hand)
+        };
+        [committed].into_iter().chain(later).map(count).collect()
     }
 
     /// Whether `folder` is the one that its node has used in the survivors' epoch, and its log is no longer sound.

@@ -7,7 +7,7 @@
 //! 3. The plan is [applied](Plan::apply) to each folder, which keeps all that it held before.
 //!
 //! The survivors alone cannot show that they have every write. So before the third step the plan is held against the
-//! folders that are [set aside](SetAside), and against the [voters that are absent](Plan::absent_majority).
+//! folders that are [set aside](SetAside), and against the [voters that are absent](Plan::absent_voters).
 //!
 //! The result is a cluster of the survivors, with one voter, in a new epoch. That keeps out old nodes,
 //! whose later commits have numbers that are now used again. Empty nodes join it as they would any other.

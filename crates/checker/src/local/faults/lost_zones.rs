@@ -103,7 +103,10 @@ impl Nemesis<'_> {
         self.cluster.kill(&living)?;
         let (lost, _) = split(&all, |node| node.zone == blow.struck[0].zone);
         lost.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
-        eprint!("{}", run(self.cluster.hexad().args(["recover", "--dir"]).arg(self.cluster.dir()))?);
+        eprint!(
+            "{}",
+            run(self.cluster.hexad().args(["recover", "--give-up-absent", "--dir"]).arg(self.cluster.dir()))?
+        );
         self.restart_all_with(&all, USUAL_COPIES)?;
         self.start_recovered(&all)
     }
