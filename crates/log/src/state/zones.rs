@@ -10,7 +10,7 @@
 //! A replica that may lack something is *marked*: when it is added, when it misses a load's files, when it loses its
 //! store, and when its node starts, since a disk may come back old. Its node has the mark cleared once the replica
 //! has applied the entry that set it, and has synced the base. A replica that only lags or is silent is not marked,
-//! because its disk still has the base. That ends when another is built in its place.
+//! because its disk still has the base. That ends when its node is given up, or another is built in its place.
 //!
 //! Marks are on replicas and not on zones: two copies that each missed another file do not make their zone whole.
 

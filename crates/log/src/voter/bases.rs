@@ -75,11 +75,11 @@ impl Bases {
         changes.collect()
     }
 
-    /// Marks the replicas of the silent nodes whose places are being taken. Such a node has been retired or taken for
-    /// dead, so its disk may be gone for good, and its zone is copying like one whose disk came back empty.
+    /// Marks the replicas of the silent nodes that have been given up, or whose places are being taken. The disk of such a
+    /// node may be gone for good, so it counts for no write, even if there is no room to build its replicas again.
     fn marks_of_abandoned(&mut self, state: &State) -> Vec<ZoneChange> {
         let placement = &state.layout.placement;
-        let mut abandoned = BTreeSet::new();
+        let mut abandoned = placement.given_up.clone();
         for shard in placement.shards() {
             for builder in shard.replicas.iter().filter(|replica| !replica.serving) {
                 abandoned.extend(

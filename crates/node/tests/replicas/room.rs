@@ -95,3 +95,34 @@ fn a_copy_takes_far_fewer_round_trips_than_it_has_files() {
         assert!(began.elapsed() < delay * files / 2, "{:?} for {files} files", began.elapsed());
     });
 }
+
+#[test]
+fn a_node_that_is_given_up_counts_for_no_write_although_its_shard_fits_nowhere() {
+    hexad_runtime::sim::run(0, async |world| {
+        let mut config =
+            TestConfig { voters: Some((4..=6).collect()), shards: Some(1), ..TestConfig::new(6) };
+        config.settings.dead_after = Duration::from_secs(5);
+        let cluster = TestCluster::start_with(&world, config).await;
+        assert!(cluster.layout().placement.shards()[0].serving().eq([1, 2, 3]));
+        // The shard must need more room than a voter does.
+        let text = || String::from_iter((0..2000).map(|_| char::from(b'?' + world.random().below(64) as u8)));
+        for _ in 0..50 {
+            let triples =
+                Vec::from_iter((0..200).map(|_| ["<s".into(), "<p".into(), format!("<{}", text())]));
+            cluster.insert(3, &triples).await.unwrap();
+        }
+        sleep(Duration::from_secs(60)).await;
+        for disk in [4, 5].map(|node| world.disk(node)) {
+            disk.set_capacity(Some(disk.used_bytes() + (17 << 20)));
+        }
+        [1, 2].into_iter().for_each(|node| world.kill(node));
+        sleep(Duration::from_secs(30)).await;
+        let triples = [["<a", "<b", "<c"]];
+        let refusal = cluster.insert(3, &triples).await.unwrap_err().to_string();
+        assert!(refusal.contains("has no complete replica"), "{refusal}");
+        assert_eq!(count_rows(&cluster.node(3), "?s <b> ?o").await, 0);
+
+        cluster.restart(1).await.unwrap();
+        cluster.insert(3, &triples).await.unwrap();
+    });
+}

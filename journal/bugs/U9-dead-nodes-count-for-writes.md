@@ -1,0 +1,18 @@
+# Dead nodes counted for writes while nothing could replace them (U9, J18)
+
+Status: fixed, but for the first half of J18
+
+Found by: a seed of the simulation; a tester of recovery reproduced it.
+
+**How it showed.** A shard's nodes in two zones died with their disks, and no other node had room. Long after `dead_after`, writes still got a 204, with one living replica.
+
+**Cause.** A silent node's replicas were marked only once another was being built in their place.
+
+**Fix.** The leader also marks those of a silent node that has been given up. One that is given up only for its full disk still reports, and keeps counting.
+
+**Cost.** Writes stop in that state, as P403 says.
+
+**What is left.** A replica whose folder is removed under its node counts until the node reports that, about a second later, as a disk that dies counts until `dead_after`. The write itself is in the logs of two zones.
+Closing that would take an answer from every shard's replicas for each write. It was not tried.
+
+**Test.** `a_node_that_is_given_up_counts_for_no_write_although_its_shard_fits_nowhere`.
