@@ -9,6 +9,7 @@
 //! log/voter/<first>.segment      entries, each in a checksummed frame
 //! log/voter/<last>.keys          a generation of idempotency keys
 //! log/former-voter/              an empty folder in place of all that, once the node has lost its vote
+//! overruled/                     entries that were replaced, and may be of another history
 //! ```
 //!
 //! The Raft snapshot stays where the log is trimmed to, not at the newest commit. A voter that starts from nothing
@@ -20,6 +21,7 @@
 mod files;
 mod key_files;
 mod open;
+pub(crate) mod overruled;
 mod salvage;
 mod scan;
 mod segment;
@@ -94,9 +96,11 @@ impl LogFiles {
             }
         }
         let set_aside = names.iter().filter(|name| open::name_before_set_aside(name).is_some());
+        let overruled =
+            disk.list(overruled::FOLDER)?.into_iter().map(|name| format!("{}/{name}", overruled::FOLDER));
         Ok(Self {
             first_commit: names.iter().filter_map(|name| Segment::named(name)).map(|it| it.first).min(),
-            set_aside: set_aside.map(|name| format!("{FOLDER}/{name}")).collect(),
+            set_aside: set_aside.map(|name| format!("{FOLDER}/{name}")).chain(overruled).collect(),
         })
     }
 }

@@ -729,3 +729,28 @@ fn two_power_cuts_that_each_garble_the_note_are_not_taken_for_damage() {
         assert!(!claims_lost_entries(&world));
     });
 }
+
+#[test]
+fn entries_that_are_replaced_across_a_cold_start_are_kept() {
+    for (term, way) in [3, 1 << 20].into_iter().flat_map(|term| (0..3).map(move |way| (term, way))) {
+        sim::run(0, async |world| {
+            let (store, mut writer) = open_deposed_leader(&world, u64::MAX);
+            let mut write = job(2, 10, 5);
+            let effect = crate::entry::Effect { is_write: true, ..Default::default() };
+            write.entries[0].data = crate::entry::encode_payload(&effect, &[]).into();
+            writer.run(&write).unwrap();
+
+            let mut snapshot = snapshot_at(Position { term, index: 20 });
+            let history = &mut snapshot.state.history;
+            [(2, 2), (8, term), (20, term)].into_iter().for_each(|(commit, term)| history.push(commit, term));
+            match way {
+                0 => writer.run(&job(term, 8, 5)),
+                1 => overruled::keep_uncommitted(&store.disk, history),
+                _ => writer.run(&Job { snapshot: Some(snapshot), committed: 20, ..Job::default() }),
+            }
+            .unwrap();
+            let kept = Vec::from_iter((term > 3).then_some("overruled/8-10-of-term-2"));
+            assert_eq!(LogFiles::find(&store.disk).unwrap().set_aside, kept, "{way}");
+        });
+    }
+}

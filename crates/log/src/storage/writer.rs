@@ -12,7 +12,7 @@ use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::segment::{Segment, write_frame};
-use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
+use super::{FOLDER, HardState, Position, RaftSnapshot, Store, overruled};
 
 /// The room that the last segment holds beyond its end. It is taken again once half of it has been used.
 pub(crate) const RESERVE_BYTES: u64 = 4 << 20;
@@ -162,6 +162,7 @@ impl Writer {
         }
         if let Some(snapshot) = &job.snapshot {
             let _replacing = store.snapshot_file.lock();
+            overruled::keep_end_of(&store, 0, |index| snapshot.state.history.terms().term_at(index))?;
             self.remove_from(0)?;
             store.write_snapshot(snapshot)?;
             // A scan takes entries after an unnoted Raft snapshot for a sign that the note was cut.
@@ -171,6 +172,8 @@ impl Writer {
         }
         if let Some(first) = job.entries.first() {
             store.key_files.write_unless_full()?;
+            let term_at = |index| job.entries.iter().rfind(|it| it.index <= index).map(|it| it.term);
+            overruled::keep_end_of(&store, first.index, term_at)?;
             self.remove_from(first.index).map_err(|error| store.note_damage(error))?;
             self.append(job)?;
         }

@@ -178,7 +178,11 @@ async fn discard_log(shared: &Shared) {
             && is_unneeded(*dismissed_by.get_or_insert(point.layout_version))
         {
             let disk = shared.env.disk.clone();
-            let _ = shared.env.tasks.blocking(move || storage::discard(&disk)).await;
+            let history = shared.env.net.forks().with_history(Clone::clone);
+            let discard = move || {
+                storage::overruled::keep_uncommitted(&disk, &history).and_then(|()| storage::discard(&disk))
+            };
+            let _ = shared.env.tasks.blocking(discard).await;
         }
         while_without_vote(shared, sleep(RESTART_PAUSE)).await;
     }
