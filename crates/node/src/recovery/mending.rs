@@ -2,6 +2,7 @@
 //!
 //! Running replicas mend each other, but only once a quorum has confirmed the placement. A recovery has none.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -102,6 +103,15 @@ impl Mending {
         let history = store.history();
         donors.iter().try_for_each(|donor| store.borrow_identical_runs(donor))?;
         let logs = disks.iter().map(Frames::find).collect::<Result<Vec<_>>>()?;
+        let mut erased = BTreeSet::new();
+        for log in &logs {
+            log.for_each_event(shard, &history, |_, _, event| {
+                if let ShardEvent::Erase(erasure) = event {
+                    erased.extend(erasure.ids.iter().copied());
+                }
+                Ok(())
+            })?;
+        }
         let logged: LoggedTerms = {
             let (disks, cache) = (disks.clone(), cache.clone());
             Arc::new(move |visit| {
@@ -111,7 +121,7 @@ impl Mending {
             })
         };
         store.patch_dictionary(&donors, &*logged)?;
-        store.rebuild_dictionary_runs(&donors, logged)?;
+        store.rebuild_dictionary_runs(&donors, logged, &Arc::new(erased))?;
 
         let Some(side) = store.lost_side(&donors) else {
             return Ok(Self { store, donors, shard, lost_side: None });

@@ -191,3 +191,41 @@ fn a_lost_run_is_written_again_from_the_staged_file_of_its_load() {
         assert!(recovered(&cluster, &[]).await == Some(written(0..rounds)));
     });
 }
+
+#[test]
+fn a_lost_run_of_the_dictionary_is_rebuilt_without_the_terms_that_a_purge_has_erased() {
+    use tokio::time::{Duration, Instant, sleep};
+    for_each_seed(async |world| {
+        let cluster = cluster_with_a_long_log(world).await;
+        let node = cluster.node(1);
+        write(&cluster, 0..5).await;
+        let ghosts: String = (0..50).map(|number| format!("<ghost{number}> <is> 'gone' . ")).collect();
+        for verb in ["INSERT", "DELETE"] {
+            crate::purge::update(&node, &format!("{verb} DATA {{ {ghosts} }}")).await.unwrap();
+        }
+        write(&cluster, 5..20).await;
+
+        // Node 2 stands for a voter that was lost before it had trimmed its log.
+        let (disk, mut segments) = (node.env().disk.clone(), std::collections::BTreeMap::new());
+        let mut save_log = || {
+            for path in world.disk(1).files().into_iter().filter(|path| path.ends_with(".segment")) {
+                segments.insert(path.clone(), disk.read(&path).unwrap().unwrap());
+            }
+        };
+        save_log();
+        node.begin_purge(Instant::now() + Duration::from_secs(50)).await.unwrap();
+        for _ in 0..3000 {
+            save_log();
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(node.log().layout().purge.has_ended());
+        (1..=3).for_each(|node| world.crash(node));
+        world.disk(2).wipe();
+        let lender = world.start(2).disk;
+        lender.create_dir("log/voter").unwrap();
+        segments.iter().for_each(|(path, bytes)| lender.write_atomically(path, bytes).unwrap());
+
+        destroy(world, 1, &runs_of(world, 1, None));
+        assert!(recovered(&cluster, &[2]).await == Some(written(0..20)));
+    });
+}

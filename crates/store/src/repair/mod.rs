@@ -226,8 +226,13 @@ impl DamagedStore {
     }
 
     /// Looks for all terms of the dictionary's runs that are left without a [patch](Self::patch_dictionary), in the same
-    /// places. That takes more memory than a running node can spare. This blocks.
-    pub fn rebuild_dictionary_runs(&mut self, donors: &[Self], logged: LoggedTerms) -> Result<()> {
+    /// places, but for those that the store has `erased`. That takes more memory than a running node can spare. This blocks.
+    pub fn rebuild_dictionary_runs(
+        &mut self,
+        donors: &[Self],
+        logged: LoggedTerms,
+        erased: &std::sync::Arc<std::collections::BTreeSet<Id>>,
+    ) -> Result<()> {
         let history = self.history();
         let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
         let sources = Vec::from_iter([&*self].into_iter().chain(donors).flat_map(Self::dictionary_pieces));
@@ -238,6 +243,7 @@ impl DamagedStore {
                     inventory,
                     &sources,
                     logged.clone(),
+                    erased.clone(),
                 )?;
             }
         }

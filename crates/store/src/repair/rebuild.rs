@@ -4,7 +4,7 @@
 //! from other replicas, however those have merged their runs, and from the commit log. The result is used only if it has the same
 //! inventory, whose digest shows that no term is missing or wrong. So no source has to be trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 use std::sync::Arc;
 
@@ -41,6 +41,8 @@ pub(super) struct Rebuild {
     /// What is left of the runs that share terms with it, on all replicas.
     runs: Vec<Arc<DictionaryPiece>>,
     logged: LoggedTerms,
+    /// A purge has taken these out of the run, but perhaps not out of the sources.
+    erased: Arc<BTreeSet<Id>>,
     window_bytes: usize,
     /// The run's highest id of each kind and bucket.
     pub highest_ids: Vec<Id>,
@@ -53,9 +55,10 @@ impl Rebuild {
         inventory: Inventory,
         runs: &[Arc<DictionaryPiece>],
         logged: LoggedTerms,
+        erased: Arc<BTreeSet<Id>>,
     ) -> Result<Option<Self>> {
         let runs = runs.iter().filter(|run| run.inventory().overlaps(&inventory)).cloned().collect();
-        Self { shard, inventory, runs, logged, window_bytes: WINDOW_BYTES, highest_ids: Vec::new() }
+        Self { shard, inventory, runs, logged, erased, window_bytes: WINDOW_BYTES, highest_ids: Vec::new() }
             .if_whole()
     }
 
@@ -87,7 +90,9 @@ impl Rebuild {
 
     /// A source may be of a shard that has been split since.
     fn is_wanted(&self, arrival: Arrival) -> bool {
-        self.shard.contains(bucket_of_term_key(arrival.key)) && self.inventory.contains(arrival)
+        self.shard.contains(bucket_of_term_key(arrival.key))
+            && self.inventory.contains(arrival)
+            && !self.erased.contains(&id_of_term_key(arrival.key))
     }
 
     /// Visits each wanted term that some source has, in the order of the keys.
@@ -187,7 +192,8 @@ mod tests {
             offered.iter().for_each(|(commit, id, text)| visit(*commit, *id, TermRef::from_encoded(text)));
             Ok(())
         });
-        Rebuild::find(ShardId { start: 0, end: BUCKETS as Bucket }, inventory, &[], logged).unwrap()
+        Rebuild::find(ShardId { start: 0, end: BUCKETS as Bucket }, inventory, &[], logged, Arc::default())
+            .unwrap()
     }
 
     #[test]

@@ -122,7 +122,8 @@ fn repaired(env: &Env, history: &[Added], donors: &[&str], logged: Logged) -> Op
         Ok(())
     });
     let mut own = inspect(&"own");
-    own.rebuild_dictionary_runs(&Vec::from_iter(donors.iter().map(inspect)), logged).unwrap();
+    own.rebuild_dictionary_runs(&Vec::from_iter(donors.iter().map(inspect)), logged, &Default::default())
+        .unwrap();
     own.repair("repaired", &[]).ok()?;
     let store = ShardStore::open_existing(env, "repaired", WHOLE, &cache).unwrap();
     store.verify().unwrap();
