@@ -900,3 +900,34 @@ fn even_one_voter_is_given_up_only_on_the_operators_word() {
     cluster.up();
     assert_eq!(writes(&cluster, 1), [0]);
 }
+
+#[test]
+fn commands_sync_each_file_before_its_rename_and_its_folder_after() {
+    const PRINTS_SYNCS: &str = r#"
+        #include <stdio.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fsync(int file) {
+            char link[64], path[4096];
+            sprintf(link, "/proc/self/fd/%d", file);
+            dprintf(2, "synced %.*s\n", (int) readlink(link, path, sizeof path), path);
+            return syscall(SYS_fsync, file);
+        }"#;
+    let cluster = Cluster::start(3);
+    cluster.down();
+    let (library, dir) =
+        (hexad_tests::preloadable(cluster.dir(), PRINTS_SYNCS), cluster.dir().to_str().unwrap());
+    // How many files it syncs under their temporary names, and whether it then syncs the folder.
+    let syncs_of = |command: &[&str]| {
+        let output =
+            hexad_tests::hexad().env("LD_PRELOAD", &library).args(command).args(["--dir", dir]).output();
+        let (said, prefix) = (String::from_utf8(output.unwrap().stderr).unwrap(), format!("synced {dir}"));
+        let synced = Vec::from_iter(said.lines().filter_map(|line| line.strip_prefix(&prefix)));
+        (synced.iter().filter(|path| path.starts_with("/.tmp")).count(), synced.last() == Some(&""))
+    };
+    assert_eq!(syncs_of(&["certificates", "localhost"]), (4, true));
+    assert_eq!(syncs_of(&["recover", "--zone=a"]), (0, true));
+    assert_eq!(syncs_of(&["recover", "--undo"]), (0, true));
+    let owner = format!("--owner={}", std::process::id());
+    assert_eq!(syncs_of(&["cluster", "up", "--nodes=4", "--only=1", &owner]), (1, true));
+}

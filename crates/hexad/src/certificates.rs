@@ -10,7 +10,7 @@
 //! that this authority has named can reach the peer port.
 
 use std::fs;
-use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -26,6 +26,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::config::Config;
+use crate::durable;
 
 const DAY: Duration = Duration::from_secs(86_400);
 const AUTHORITY_DAYS: u32 = 7300;
@@ -126,12 +127,12 @@ fn valid_for(days: u32, name: &str, mut params: CertificateParams) -> Certificat
 
 fn save(folder: &Path, name: &str, key: &KeyPair, certificate: &rcgen::Certificate) -> Result<()> {
     // Renaming never writes through a link, which could lead to another key. The file is private from the start.
-    let mut private = tempfile::NamedTempFile::new_in(folder)?;
-    private.write_all(key.serialize_pem().as_bytes())?;
-    let path = folder.join(format!("{name}.key"));
+    let (private, path) = (durable::draft(folder, &key.serialize_pem())?, folder.join(format!("{name}.key")));
+    let public = durable::draft(folder, &certificate.pem())?;
+    public.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
     // A machine's key is of no use once its certificate has been deleted. The authority's cannot be made again.
     if name == "ca" { private.persist_noclobber(path) } else { private.persist(path) }?;
-    Ok(fs::write(folder.join(format!("{name}.pem")), certificate.pem())?)
+    durable::persist(public, &folder.join(format!("{name}.pem")))
 }
 
 /// One machine's TLS: for clients, and for peers.

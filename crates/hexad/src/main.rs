@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod config;
 mod demo;
+mod durable;
 mod log_writer;
 mod node;
 mod peer_key;

@@ -265,7 +265,7 @@ fn set_aside(path: &Path, extension: &str) -> Result<()> {
     while aside.try_exists()? {
         aside.add_extension("again");
     }
-    std::fs::rename(path, &aside).with_context(|| format!("cannot set {} aside", path.display()))?;
+    crate::durable::rename(path, &aside).with_context(|| format!("cannot set {} aside", path.display()))?;
     eprintln!("Set aside as {}. It may hold writes that no other folder has.", aside.display());
     Ok(())
 }

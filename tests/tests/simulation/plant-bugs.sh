@@ -135,6 +135,7 @@ lose_most_of_a_zone() {
 # A member that restarts knows only of the commits that its stores have flushed.
 forget_the_last_commit() {
     replace crates/node/src/membership/last_commit.rs 'it.epoch == epoch' 'it.epoch == epoch && false'
+    replace crates/node/src/membership/shown_commit.rs '== found' '== found && false'
 }
 
 # A voter is known by its number alone, and a process that has been replaced goes on.

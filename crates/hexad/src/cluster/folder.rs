@@ -13,7 +13,6 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Component, Path, PathBuf};
@@ -143,10 +142,7 @@ impl Folder {
         if fs::read_to_string(self.0.join(name)).is_ok_and(|old| old == text) {
             return Ok(());
         }
-        let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
-        file.write_all(text.as_bytes())?;
-        file.persist(self.0.join(name))?.sync_all()?;
-        Ok(File::open(&self.0)?.sync_all()?)
+        crate::durable::persist(crate::durable::draft(&self.0, text)?, &self.0.join(name))
     }
 
     /// Fails if no launcher has used the folder, and it has a file with a name that the launcher would write to.

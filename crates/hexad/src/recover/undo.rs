@@ -168,7 +168,7 @@ fn bring_back(path: &Path, number: u32) -> Result<()> {
         set_aside(path, &format!("undone-epoch-{number}"))?;
     }
     Undo::Release.apply(&Disk::exclusive(&aside)?)?;
-    std::fs::rename(&aside, path).with_context(|| format!("cannot put {} back", aside.display()))?;
+    crate::durable::rename(&aside, path).with_context(|| format!("cannot put {} back", aside.display()))?;
     eprintln!("Put {} back.", aside.display());
     Ok(())
 }
