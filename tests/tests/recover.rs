@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use hexad_tests::{Cluster, NodeId, NodeStatus, Request, contents, wait_until};
 use serde_json::Value;
@@ -930,4 +931,28 @@ fn commands_sync_each_file_before_its_rename_and_its_folder_after() {
     assert_eq!(syncs_of(&["recover", "--undo"]), (0, true));
     let owner = format!("--owner={}", std::process::id());
     assert_eq!(syncs_of(&["cluster", "up", "--nodes=4", "--only=1", &owner]), (1, true));
+}
+
+#[test]
+fn a_recovery_by_root_leaves_every_file_to_the_folders_owner() {
+    use std::os::unix::fs::MetadataExt;
+    let cluster = Cluster::start(1);
+    write(&cluster, 1, 0);
+    cluster.down();
+    if !Command::new("chown")
+        .args(["-R", "65534:65534"])
+        .arg(cluster.dir())
+        .output()
+        .unwrap()
+        .status
+        .success()
+    {
+        return eprintln!("skipped, since only root can give files away");
+    }
+    for flags in [&[][..], &["--undo"]] {
+        recover(&cluster, flags).unwrap();
+        for path in contents(cluster.dir()).into_keys() {
+            assert_eq!(path.metadata().unwrap().uid(), 65534, "{}", path.display());
+        }
+    }
 }

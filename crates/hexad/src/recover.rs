@@ -1,6 +1,7 @@
 //! `hexad recover`: a working cluster from the folders that are left. See [`hexad_node::recovery`].
 
 mod consent;
+mod owner;
 mod undo;
 
 use std::io::Write;
@@ -95,6 +96,9 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(args.dir.is_dir(), "there is no folder {}", args.dir.display());
     let folder = Folder::new(&args.dir)?;
     let config = args.config.as_deref().map_or_else(|| folder.config(), Config::read)?;
+    // While they can be read, wherever root has put them.
+    let reports = args.reports.iter().map(|path| read_reports(path)).collect::<Result<Vec<_>>>()?.concat();
+    owner::act_as_owner_of(&args.dir)?;
     let _launcher = (args.config.is_none() && !args.report).then(|| folder.lock()).transpose()?;
     let (paths, lost) = sort_folders(&args, &folder, &config)?;
     if let Some(number) = args.undo {
@@ -125,7 +129,7 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(&reports)?)?);
     }
 
-    let reports = all_reports(&args, &folder, &config, &survivors)?;
+    let reports = all_reports(&args, &folder, &config, &survivors, reports)?;
     let is_ours = |report: &Report| report.identity.cluster == config.cluster;
     ensure!(reports.iter().all(is_ours), "not every report is about the cluster {}", config.cluster);
     let listed: Vec<Member> = config.entries().into_iter().map(|entry| entry.member).collect();
@@ -239,13 +243,18 @@ fn check_owner(survivor: &Survivor, folder: &Folder) -> Result<()> {
 }
 
 /// The reports that the plan is made from.
-fn all_reports(args: &Args, folder: &Folder, config: &Config, survivors: &[Survivor]) -> Result<Vec<Report>> {
+fn all_reports(
+    args: &Args,
+    folder: &Folder,
+    config: &Config,
+    survivors: &[Survivor],
+    reports: Vec<Report>,
+) -> Result<Vec<Report>> {
     let host = folder.host()?;
     if args.reports.is_empty() {
         ensure!(args.config.is_none() && host.is_none(), "name the reports of all machines; see --help");
         return Ok(survivors.iter().map(|survivor| survivor.report.clone()).collect());
     }
-    let reports = args.reports.iter().map(|path| read_reports(path)).collect::<Result<Vec<_>>>()?.concat();
     let is_here =
         |entry: &Entry<'_>| args.config.is_none() && host.as_ref().is_none_or(|it| *it == entry.machine.host);
     for node in config.entries().into_iter().filter(is_here).map(|entry| entry.member.id) {
