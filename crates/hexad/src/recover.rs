@@ -140,8 +140,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     survivors.iter().try_for_each(|survivor| plan.check(&survivor.report)).context("nothing was changed")?;
 
-    let given_up = listed.iter().filter(|it| !plan.survivors().contains(&it.id)).collect();
-    let silent = check_stopped(&config, given_up, &plan)?;
+    let silent = check_stopped(&config, plan.given_up(&listed), &plan)?;
     // Only now, so that nobody is offered a flag that drops writes while the cluster still runs.
     let withdrawn = consent::check(&args, &folder, &listed, &plan)?;
 

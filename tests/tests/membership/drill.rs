@@ -125,3 +125,28 @@ fn a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original() {
         assert_eq!([original.url(2), copy.url(2)].map(|url| status_of_call(url, &introducer)), [200, 503]);
     }
 }
+
+#[test]
+fn a_recovery_finds_running_nodes_that_its_file_does_not_list() {
+    let (mut original, copy) = original_and_copy(&["a", "b", "c"], &[]);
+    // The original's nodes are no concern of a copy.
+    copy.start(&[1]);
+    copy.stop(&[1]);
+    copy.recover_from(1);
+
+    for id in [2, 3] {
+        original.stop(&[id]);
+        original.listed[id as usize - 1].1 += 10;
+        original.start(&[id]);
+        original.wait_ready(&[1, 2, 3]);
+    }
+    write_some(&original, 1, 10..11);
+    assert_eq!(original.count(1), 11);
+    original.stop(&[1]);
+    let report = original.path("report.json");
+    fs::write(&report, original.run(1, &["recover", "--report"]).unwrap()).unwrap();
+    let refusal = original
+        .run(1, &["recover", "--give-up-absent", "--roll-back", report.to_str().unwrap()])
+        .unwrap_err();
+    assert!(refusal.contains("these still run"), "{refusal}");
+}

@@ -79,6 +79,18 @@ impl Plan {
         [committed].into_iter().chain(later).map(count).collect()
     }
 
+    /// The machines that the plan gives up, at each address where they may still run. The file that has `listed` them may
+    /// be older than the survivors' layout.
+    pub fn given_up<'a>(&'a self, listed: &'a [Member]) -> Vec<&'a Member> {
+        let is_listed =
+            |member: &&Member| listed.iter().any(|it| it.id == member.id && it.http == member.http);
+        let (known, others): (Vec<_>, Vec<_>) =
+            self.last_layout.placement.members().iter().partition(is_listed);
+        // With no address in common this is a copy, as in a drill, and the layout has the original's.
+        let others = others.into_iter().filter(|_| !known.is_empty());
+        listed.iter().chain(others).filter(|it| !self.survivors().contains(&it.id)).collect()
+    }
+
     /// Whether `folder` is the one that its node has used in the survivors' epoch, and its log is no longer sound.
     pub fn has_lost_its_log(&self, folder: &SetAside) -> bool {
         let SetAside { identity, log, .. } = folder;
