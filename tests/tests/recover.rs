@@ -956,3 +956,16 @@ fn a_recovery_by_root_leaves_every_file_to_the_folders_owner() {
         }
     }
 }
+
+#[test]
+fn only_the_folders_of_nodes_that_have_handed_over_are_said_to_be_spare() {
+    let cluster = Cluster::start(3);
+    let retire = |node| cluster.hexad(&["cluster", "retire", "--endpoint", cluster.url(1), node]);
+    assert!(String::from_utf8(retire("23").stderr).unwrap().contains("there is no node 23"));
+    cluster.down();
+    recover(&cluster, &["--zone=a", "--single-copy"]).unwrap();
+    cluster.restart(1);
+    cluster.wait_ready();
+    let said = String::from_utf8(retire("3").stdout).unwrap();
+    assert!(said.contains("only copy") && !said.contains("can be deleted"), "{said}");
+}

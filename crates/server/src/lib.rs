@@ -62,8 +62,8 @@ use hexad_node::Node;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-pub use admin::ORDER_STUCK;
 pub use admin::tokens::{check_token_name, new_token, parse_token_lifetime, token_hash};
+pub use admin::{NOT_MEMBERS, ORDER_STUCK};
 pub use listen::Listener;
 pub use oidc::check_provider;
 pub use prefixes::PREFIXES_USED_MAX;

@@ -44,10 +44,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let verdict;
     let advice = match (&args.dir, args.endpoint.clone()) {
         (Some(dir), _) => {
             let folder = Folder::new(dir)?;
-            retire(&args, &local_endpoint(&args, &folder).await?).await?;
+            verdict = retire(&args, &local_endpoint(&args, &folder).await?).await?;
             let _launcher = folder.lock()?;
             let mut config = folder.config()?;
             config.retired.extend(&args.nodes);
@@ -57,7 +58,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         (None, endpoint) => {
             let endpoint = endpoint.expect("clap asks for one of the two");
-            retire(&args, &Endpoint { endpoint, token: args.token.clone(), ca: args.ca.clone() }).await?;
+            verdict =
+                retire(&args, &Endpoint { endpoint, token: args.token.clone(), ca: args.ca.clone() }).await?;
             format!(
                 "Stop any that still run, and add them to this line of the cluster's file: retired = {:?}",
                 args.nodes
@@ -65,21 +67,29 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     // They are retired whether or not this can be printed.
-    let _ = writeln!(std::io::stdout(), "Retired; their folders can be deleted. {advice}");
+    let _ = writeln!(std::io::stdout(), "{verdict} {advice}");
     Ok(())
 }
 
-/// Returns once none of the nodes is a member. It is one order for all, which the cluster takes whole or refuses whole.
-async fn retire(args: &Args, endpoint: &Endpoint) -> Result<()> {
+/// Returns once none of the nodes is a member, and says what may become of their folders.
+/// It is one order for all, which the cluster takes whole or refuses whole.
+async fn retire(args: &Args, endpoint: &Endpoint) -> Result<String> {
     let nodes = Vec::from_iter(args.nodes.iter().map(NodeId::to_string)).join(",");
     if args.lost {
         endpoint.call(Method::POST, &format!("/admin/lost?nodes={nodes}")).await?;
         eprintln!("The cluster goes on without them.");
     }
     let path = format!("/admin/nodes/{nodes}?fewer-zones={}", args.fewer_zones);
-    endpoint.call(Method::DELETE, &path).await?;
+    let outsiders =
+        endpoint.call(Method::DELETE, &path).await?.headers().get(hexad_server::NOT_MEMBERS).cloned();
     eprintln!("Moving their replicas and votes to other nodes. Interrupting this stops only the wait.");
-    endpoint.see_through(Method::DELETE, &path).await
+    endpoint.see_through(Method::DELETE, &path).await?;
+    let Some(outsiders) = outsiders else { return Ok("Retired; their folders can be deleted.".into()) };
+    Ok(format!(
+        "Retired. Nodes {} were not members, and have handed nothing over: if a recovery gave them up, their folders may \
+         hold the only copy of some writes.",
+        outsiders.to_str()?
+    ))
 }
 
 /// A node of the folder's cluster that stays, and answers.

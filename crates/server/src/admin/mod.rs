@@ -11,7 +11,7 @@ use std::sync::Arc;
 use axum::Router;
 
 pub use self::bulk::confined_routes;
-pub use self::nodes::{ORDER_STUCK, answer_peers};
+pub use self::nodes::{NOT_MEMBERS, ORDER_STUCK, answer_peers};
 use crate::Server;
 
 pub fn routes() -> Router<Arc<Server>> {

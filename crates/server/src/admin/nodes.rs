@@ -25,6 +25,8 @@ use crate::{Problem, Server, reports, resident_bytes};
 
 /// The header of a 202 for an order that goes no further until the operator does what the body says.
 pub const ORDER_STUCK: &str = "hexad-order-stuck";
+/// The header that names those of the nodes to retire that have handed nothing over, as after a recovery without them.
+pub const NOT_MEMBERS: &str = "hexad-not-members";
 
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(1500);
 const LAYOUT_TIME_MAX: Duration = Duration::from_millis(500);
@@ -196,6 +198,17 @@ async fn retire(
         Some("fewer-zones=true") => true,
         Some(_) => return Err(Problem::bad_request("the only parameter here is fewer-zones=true")),
     };
+    let layout = server.confirmed_layout().await?;
+    let is_outsider =
+        |node: &&NodeId| layout.placement.member(**node).is_none() && !layout.retired.contains(node);
+    let outsiders = Vec::from_iter(nodes.iter().filter(is_outsider));
+    let is_listed = |node| {
+        server.node.config().seeds.iter().any(|seed| seed.id == node)
+            || server.node.identity().given_up.contains(&node)
+    };
+    if let Some(node) = outsiders.iter().find(|&&&node| !is_listed(node)) {
+        return Err(Problem::bad_request(format!("there is no node {node}")));
+    }
     let order = PlacementOrder::DrainAll { nodes: nodes.clone(), allows_fewer_zones };
     server.node.order(&order, server.deadline(Instant::now(), None)).await?;
     let placement = &server.confirmed_layout().await?.placement;
@@ -209,7 +222,8 @@ async fn retire(
     let mut waits: Vec<String> = nodes.iter().filter_map(|&node| what_keeps(placement, node)).collect();
     waits.extend(placement.indispensable_zone().map(|zone| format!("zone {zone} has half of the votes\n")));
     let status = if waits.is_empty() { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED };
-    Ok((status, waits.concat()).into_response())
+    let outsiders = outsiders.iter().map(ToString::to_string).reduce(|a, b| format!("{a},{b}"));
+    Ok((status, outsiders.map(|nodes| [(NOT_MEMBERS, nodes)]), waits.concat()).into_response())
 }
 
 /// Declares the disks of `nodes=2,5` lost, and begins to [`retire`] them. It also works while a cold start waits for them.
