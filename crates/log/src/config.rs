@@ -30,6 +30,8 @@ pub struct LogConfig {
     pub cluster_id: RandomId,
     /// A commit that is known to have been made. The log is never begun again, or carried on, from before it.
     pub known_commit: Commit,
+    /// One that a client may have had from this folder. Only voters that ask are told, so that they name the right witness.
+    pub shown_commit: Commit,
     /// Whether the folder was empty so recently that no quorum has yet told it how far the log has come. It may then
     /// stand in for a disk that holds commits after `known_commit`.
     pub is_folder_new: bool,
@@ -59,6 +61,7 @@ impl LogConfig {
             founding_format: Format::FIRST,
             cluster_id: RandomId::default(),
             known_commit: 0,
+            shown_commit: 0,
             is_folder_new: false,
             is_folder_empty: false,
             replaces_lost_disk: false,

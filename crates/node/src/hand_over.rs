@@ -31,5 +31,12 @@ impl Node {
     /// Syncs the name of the last commit that this node has seen, unless the disk fails or is slow to do so.
     pub async fn note_last_commit(&self) {
         self.last_commit.sync_at_once().await;
+        self.note_shown_commits().await;
+    }
+
+    /// Call it before an answer leaves. The node then remembers every commit which that can show, even after a crash.
+    pub async fn note_shown_commits(&self) {
+        let read = self.env().net.forks().with_history(hexad_model::History::through);
+        self.last_commit.shown.note(read.max(self.log().commit_of_appends())).await;
     }
 }

@@ -53,6 +53,7 @@ pub async fn handle(server: &Arc<Server>, router: &Router, request: Request) -> 
         let unread = body::Lent::replace(&head.headers, &mut body);
         let handling = routes::dispatch(server, router, Request::from_parts(head, body));
         let response = or_problem(handling).await.into_response();
+        server.node.note_shown_commits().await;
         if let Some(Ok(unread)) = unread.map(|mut unread| unread.try_recv()) {
             body::discard_meanwhile(server, &HeaderMap::new(), unread);
         }

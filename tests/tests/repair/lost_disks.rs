@@ -104,3 +104,29 @@ fn members_that_have_started_on_empty_folders_can_still_be_declared_lost() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert_eq!(cluster.select(entry, "SELECT * { ?s ?p ?o }").len(), 1);
 }
+
+/// Node 4 has neither a vote nor a replica, so it knows of the write only by having acknowledged it.
+#[test]
+fn old_voters_wait_beside_a_member_that_crashed_just_after_a_write_and_lost_its_last_commit() {
+    let cluster = Cluster::builder().nodes(4).flag("--shards=1").start();
+    cluster.down();
+    let [own, old] = ["", "old"].map(|name| [1, 2, 3].map(|id| cluster.data_dir(id).with_extension(name)));
+    for (own, old) in own.iter().zip(&old) {
+        assert!(std::process::Command::new("cp").arg("-a").args([own, old]).status().unwrap().success());
+    }
+    cluster.up();
+    cluster.update(4, "INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    cluster.kill_all(&[4, 3, 2, 1]);
+    std::fs::remove_file(cluster.data_dir(4).join("last-commit")).unwrap();
+    for (own, old) in own.iter().zip(&old) {
+        std::fs::remove_dir_all(own).unwrap();
+        std::fs::rename(old, own).unwrap();
+    }
+
+    cluster.up_with(&["--only=1,2,3,4"]);
+    hexad_tests::wait_until("the voters name the member", || {
+        let reply = cluster.query(1, "SELECT * { ?s ?p ?o }");
+        assert_eq!(reply.status, 503, "old voters went on");
+        reply.text().contains("has seen commit")
+    });
+}

@@ -127,6 +127,7 @@ impl Delivery<'_> {
                     Ok(AppendReply::Done(outcome, news)) => {
                         shared.hear_from(leader, news);
                         shared.layout_of_appends.fetch_max(news.layout_version, Ordering::Relaxed);
+                        shared.commit_of_appends.fetch_max(news.commit, Ordering::Relaxed);
                         match outcome {
                             Outcome::Withdrawn if owns_name => {
                                 (request, sent_after) = new_name();

@@ -81,6 +81,7 @@ pub(crate) struct Shared {
     pub limits: Limits,
     pub layouts: Layouts,
     layout_of_appends: std::sync::atomic::AtomicU64,
+    commit_of_appends: AtomicU64,
     pub incarnations: Incarnations,
     pub voter: Mutex<Option<Handle>>,
     /// Why the voter could not open its log when it last tried.
@@ -127,6 +128,7 @@ impl Log {
     pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
         let shared = Arc::new(Shared {
             layout_of_appends: Default::default(),
+            commit_of_appends: AtomicU64::new(0),
             layouts: Layouts::open(&env, config.founding_layout()).await?,
             incarnations: Incarnations::open(&env).await?,
             limits: Limits::of(&env.memory),
@@ -310,6 +312,11 @@ impl Log {
 
     pub async fn layout_at_least(&self, version: Commit) -> Result<Arc<Layout>> {
         self.0.layouts.at_least(version).await
+    }
+
+    /// No append through this node has returned a later commit.
+    pub fn commit_of_appends(&self) -> Commit {
+        self.0.commit_of_appends.load(Ordering::Relaxed)
     }
 
     /// A layout of this version knows of every change up to any commit that an append through this node has returned.

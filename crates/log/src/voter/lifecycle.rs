@@ -305,6 +305,7 @@ fn serve(shared: &Arc<Shared>) {
     net.handle(move |_, _: Canvass| {
         let (commit, history) =
             (*node.known_commit.borrow(), node.env.net.forks().with_history(|own| own.recent(1)));
+        let commit = commit.max(node.config.shown_commit);
         let folder = match (node.is_folder_empty.load(Ordering::Relaxed), node.config.replaces_lost_disk) {
             (true, false) => Folder::Empty,
             (true, true) => Folder::Blank,

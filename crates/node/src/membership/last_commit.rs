@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::IDENTITY_FILE;
+use super::shown_commit::ShownCommit;
 
 /// Outside `log`, so that it also speaks for a voter which has lost that folder, or has an old copy of it.
 pub(crate) const FILE: &str = "last-commit";
@@ -75,6 +76,7 @@ pub(crate) struct LastCommit {
     synced: AtomicU64,
     /// Held while the file is written, so only by threads that may block.
     writing: Mutex<()>,
+    pub shown: Arc<ShownCommit>,
 }
 
 impl LastCommit {
@@ -82,7 +84,13 @@ impl LastCommit {
     /// must stay as it is.
     pub fn start(env: &Env, epoch: Epoch) -> Arc<Self> {
         let synced = env.net.forks().with_history(History::through).into();
-        let this = Arc::new(Self { env: env.clone(), epoch, synced, writing: Mutex::default() });
+        let this = Arc::new(Self {
+            env: env.clone(),
+            epoch,
+            synced,
+            writing: Mutex::default(),
+            shown: ShownCommit::start(env, epoch),
+        });
         env.tasks.spawn(this.clone().keep_synced()).detach();
         this
     }
@@ -124,9 +132,11 @@ impl LastCommit {
     }
 
     async fn sync_if_behind(self: &Arc<Self>) -> Result<()> {
-        if self.env.net.forks().with_history(History::through) <= self.synced.load(Ordering::Relaxed) {
+        let commit = self.env.net.forks().with_history(History::through);
+        if commit <= self.synced.load(Ordering::Relaxed) {
             return Ok(());
         }
+        self.shown.want(commit);
         let this = self.clone();
         self.env.tasks.blocking(move || this.write()).await
     }

@@ -6,7 +6,7 @@
 //! reach a member, and takes the cluster's identity from there.
 //!
 //! - `identity` is the file in each folder.
-//! - `last_commit` is the file by which a node remembers how far the log had come.
+//! - `last_commit` and `shown_commit` are the files by which a node remembers how far the log had come.
 //! - `access` keeps a node's file from changing who may use the cluster by accident.
 //! - `withdrawn` carries revocations through a recovery and its undoing.
 //! - `discovery` asks the nodes that the configuration lists what they belong to.
@@ -24,6 +24,7 @@ mod epochs;
 mod founding;
 mod identity;
 pub(crate) mod last_commit;
+pub(crate) mod shown_commit;
 mod supervision;
 mod survivors;
 mod upgrade;

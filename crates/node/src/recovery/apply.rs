@@ -27,6 +27,7 @@ use super::{Plan, Report};
 use crate::load;
 use crate::membership::{
     CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, UNTOLD_FILE, last_commit,
+    shown_commit,
 };
 use crate::replicas::apply_tick;
 use crate::replicas::folders::{self, Folder};
@@ -39,6 +40,9 @@ pub(super) const MARK_FILE: &str = "recovered";
 pub(super) const REPLACED: [&str; 2] = [log::FOLDER, folders::FOLDER];
 /// The files that keep a node stopped, or have it stop others. They are about the epoch that the folder leaves.
 pub(super) const STOP_NOTES: [&str; 3] = [SUPERSEDED_FILE, CONTESTED_FILE, UNTOLD_FILE];
+
+/// The files that say how far the epoch had come that the folder leaves.
+pub(super) const COMMIT_NOTES: [&str; 2] = [last_commit::FILE, shown_commit::FILE];
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
@@ -178,7 +182,7 @@ impl Plan {
             disk.rename(format!("{WORK_FOLDER}/{name}"), name)?;
         }
         disk.remove_dir(WORK_FOLDER)?;
-        STOP_NOTES.into_iter().chain([last_commit::FILE]).try_for_each(|name| disk.remove(name))?;
+        STOP_NOTES.into_iter().chain(COMMIT_NOTES).try_for_each(|name| disk.remove(name))?;
         disk.create(MARK_FILE)?.sync()?;
         disk.sync_dir("")?;
         current.identity.clone().recovered_into(self.epoch, self.recovery.clone(), format).write(disk)?;
@@ -345,9 +349,8 @@ impl Plan {
 pub(super) fn keep_contents(disk: &Disk, parent: &str) -> Result<String> {
     let unfinished = format!("{WORK_FOLDER}/original");
     disk.create_dir(&unfinished)?;
-    for name in REPLACED.into_iter().chain(STOP_NOTES).chain([
+    for name in REPLACED.into_iter().chain(STOP_NOTES).chain(COMMIT_NOTES).chain([
         load::FOLDER,
-        last_commit::FILE,
         IDENTITY_FILE,
         IDENTITY_COPY_FILE,
     ]) {

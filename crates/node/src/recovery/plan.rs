@@ -175,7 +175,10 @@ impl Plan {
         let committed =
             committed.chain(reports.values().map(|it| it.log.known_committed.max(it.identity.known_commit)));
         let last_layout = survivors.committed_layouts()[0].clone();
-        let newest_seen = committed.chain([last_layout.version]).fold(cut.commit, Commit::max);
+        // It has no term, so it proves nothing of an entry that some log has under that number.
+        let log_end = survivors.logs.iter().map(|(_, log, _)| log.last).max().unwrap_or(0);
+        let shown = reports.values().map(|it| it.shown).filter(|&shown| shown > log_end);
+        let newest_seen = committed.chain(shown).chain([last_layout.version]).fold(cut.commit, Commit::max);
         if layout.format >= Timeline::SINCE {
             let holds = |commit| !spreads_hubs && holders.iter().all(|it| it.retained.contains(commit));
             let oldest = holders.iter().map(|it| it.retained.oldest).max().filter(|_| !spreads_hubs);

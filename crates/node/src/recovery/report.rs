@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::apply::original_files;
 use super::mending::Mending;
 use crate::Identity;
-use crate::membership::{FOUNDING_VERSION, last_commit};
+use crate::membership::{FOUNDING_VERSION, last_commit, shown_commit};
 use crate::replicas::folders::{self, Folder};
 
 /// What one folder holds.
@@ -29,6 +29,9 @@ pub struct Report {
     pub(super) log: LogReport,
     /// The latest commits that the node has seen, whether or not it holds them.
     pub(super) seen: History,
+    /// The last commit that a client may have had from it.
+    #[serde(default)]
+    pub(super) shown: Commit,
     /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
     /// The others, and those that a repair takes back to an earlier commit or leaves with misplaced hubs.
@@ -144,6 +147,7 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
     Ok(Some(Report {
         seen: last_commit::read(&env.disk, identity.epoch)?,
+        shown: shown_commit::read(&env.disk, identity.epoch)?,
         identity,
         nonce: RandomId(env.random.u128()),
         unix_us: env.clock.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64),

@@ -10,11 +10,10 @@ use hexad_model::{Commit, Error, Layout, NodeId, Result};
 use hexad_runtime::Disk;
 
 use super::apply::{
-    KEPT_FOLDER, MARK_FILE, PROGRESS_FILE, REPLACED, STOP_NOTES, WORK_FOLDER, keep_contents, note_unfinished,
-    original_files,
+    COMMIT_NOTES, KEPT_FOLDER, MARK_FILE, PROGRESS_FILE, REPLACED, STOP_NOTES, WORK_FOLDER, keep_contents,
+    note_unfinished, original_files,
 };
 use super::orders::dropped_orders;
-use crate::membership::last_commit;
 use crate::{Identity, load};
 
 pub(crate) const UNDONE_FOLDER: &str = "undone-recovery";
@@ -167,10 +166,11 @@ fn restore(disk: &Disk, original: &str) -> Result<Option<String>> {
             disk.hard_link_all(format!("{original}/{name}"), name)?;
         }
     }
-    disk.remove(last_commit::FILE)?;
-    let noted = format!("{original}/{}", last_commit::FILE);
-    if disk.exists(&noted)? {
-        disk.hard_link(noted, last_commit::FILE)?;
+    for name in COMMIT_NOTES {
+        disk.remove(name)?;
+        if disk.exists(format!("{original}/{name}"))? {
+            disk.hard_link(format!("{original}/{name}"), name)?;
+        }
     }
     identity.write(disk)?;
     if !identity.epoch.is_recovered() {

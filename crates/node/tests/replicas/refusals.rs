@@ -196,7 +196,9 @@ fn damage_to_the_note_of_commits_costs_no_acknowledged_write_even_after_a_restar
             }
             let plan = recover(&cluster, &[1]);
             assert!(plan.commit >= commit);
-            assert!(plan.doubts.iter().all(|doubt| doubt.contains("may also be writes that were refused")));
+            // Which of the two it is depends on whether `last-commit` was written just before the cut.
+            let of_the_note = ["may also be writes that were refused", "is missing or damaged on nodes [1],"];
+            assert!(plan.doubts.iter().all(|doubt| of_the_note.iter().any(|it| doubt.contains(it))));
             assert_eq!(start_and_read(&cluster, &[1]).await, written(0..10));
         });
     }

@@ -1,0 +1,21 @@
+# A member forgot commits that it had shown (J7, U7)
+
+Status: fixed, unless its disk takes no writes
+
+Found by: reading (J7), and a tester of recovery (U7).
+
+**How it showed.** A member with neither a vote nor a replica showed or acknowledged a write. The voters came back on old copies, and went on beside it without the write.
+
+**Cause.** `last-commit` was written once a second, from the history that probes bring. So a crash took the last second, the answer to a write never got there, and a lost file left nothing.
+
+**Fix.** A second file, `shown-commits`, gets the newest commit that the node has read or appended before any HTTP answer leaves. One write serves all answers that wait, and with no new commit there is none.
+Either file speaks if the other is lost, so a lost one needs no flag.
+
+A first version gave that commit to the node's peers as known. They passed it on, and the 503 named the wrong member as the witness.
+
+**Cost.** An answer that follows a new commit waits for one sync, for 0.1 s at most. With three nodes of a debug build on one busy disk, and a writer that hardly pauses, the median of a point query went from 1.7 to 2.7 ms,
+and of a write from 7.3 to 9.4 ms. Without writes nothing changes.
+
+**What is left.** A node whose disk is full or stalled goes on answering, as it must, and forgets those commits at a crash. So does one that loses both files.
+
+**Test.** repair: `old_voters_wait_beside_a_member_that_crashed_just_after_a_write_and_lost_its_last_commit`.
