@@ -314,6 +314,11 @@ impl Log {
         self.0.layouts.at_least(version).await
     }
 
+    /// Says that the folder was in place before its node was a member, so that no cold start waits for another disk.
+    pub fn note_that_folder_replaces_none(&self) {
+        self.0.is_folder_empty.store(false, Ordering::Relaxed);
+    }
+
     /// No append through this node has returned a later commit.
     pub fn commit_of_appends(&self) -> Commit {
         self.0.commit_of_appends.load(Ordering::Relaxed)

@@ -195,7 +195,7 @@ impl Bootstrap {
 
     /// Has a seed register this node, for as long as it has not managed that by itself.
     async fn seek_introduction(&self, node: &Node, saved: &Mutex<SavedIdentity>) -> Infallible {
-        let (me, identity) = (&self.0.config.me, node.identity());
+        let identity = node.identity();
         loop {
             sleep(self.discovery_pause() * PAUSES_PER_CENSUS).await;
             // A node that is held up by its own disk must not become a member before that disk says what it is.
@@ -204,10 +204,36 @@ impl Bootstrap {
                 std::future::pending::<()>().await;
             }
             if let Some(seed) = Census::of_sample(self).await.best_informed(identity.epoch) {
-                let request = Introduce { member: me.clone(), has_joined: identity.has_joined };
-                let _ = timeout(LOG_TIMEOUT, self.env().net.call(seed, request)).await;
+                let _ = self.introduce_through(seed, node, saved).await;
             }
         }
+    }
+
+    /// As [`Self::register`] does, this notes that the folder replaces no other before it makes the node a member.
+    async fn introduce_through(
+        &self,
+        seed: hexad_model::NodeId,
+        node: &Node,
+        saved: &Mutex<SavedIdentity>,
+    ) -> Option<()> {
+        let net = &self.env().net;
+        let introduce = async |has_joined| {
+            let request = Introduce { member: self.0.config.me.clone(), has_joined };
+            timeout(LOG_TIMEOUT, net.call(seed, request)).await.ok()?.ok()
+        };
+        // This adds no member, and leaves the seed with a layout that a quorum has just confirmed.
+        introduce(true).await?;
+        if node.identity().has_joined {
+            return Some(());
+        }
+        let roster = timeout(LOG_TIMEOUT, net.call(seed, super::AskRoster)).await.ok()?.ok()??;
+        if !roster.known.contains(&self.env().node) {
+            let identity = &mut saved.lock().await.identity;
+            identity.is_original = true;
+            self.save_until_done(identity, "that this folder replaces no other").await;
+            node.log().note_that_folder_replaces_none();
+        }
+        introduce(false).await
     }
 
     /// Asks the seeds whenever they may know more than the log: when it is out of reach or does not list them all.

@@ -44,7 +44,7 @@ pub(super) struct Roster {
     commit: Commit,
     voters: Vec<NodeId>,
     /// The members, and those that have been retired.
-    known: BTreeSet<NodeId>,
+    pub known: BTreeSet<NodeId>,
     /// Whether that node is in touch with a leader. The cluster then runs, and says for itself how far it has come.
     is_in_touch: bool,
 }
