@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use hexad_tests::{Cluster, Request, hexad};
 
@@ -412,4 +412,89 @@ fn only_the_cluster_of_the_latest_or_one_restored_since_backs_up_to_a_place() {
     back_up(&heir, place);
     back_up(&heir, place);
     assert!(is_refused(&source));
+}
+
+#[test]
+fn an_old_copy_of_the_folders_does_not_make_the_latest_backup() {
+    let cluster = Cluster::start(1);
+    let (place, copy) = (&place_beside(&cluster), cluster.dir().join("copy"));
+    cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 0 }").ok();
+    back_up(&cluster, place);
+    cluster.down();
+    assert!(
+        std::process::Command::new("cp")
+            .arg("-a")
+            .arg(cluster.data_dir(1))
+            .arg(&copy)
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.up();
+    for value in 1..20 {
+        cluster.update(1, &format!("INSERT DATA {{ <urn:a> <urn:p> {value} }}")).ok();
+    }
+    back_up(&cluster, place);
+    cluster.down();
+    fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    fs::rename(copy, cluster.data_dir(1)).unwrap();
+    cluster.up();
+    assert!(complaint(&cluster, &["backup", "--files", place], 1).contains("lacks commits"));
+}
+
+#[test]
+fn one_that_is_refused_and_may_not_delete_is_not_the_latest_and_locks_nobody_out() {
+    for slow_file in ["chunks", "manifest"] {
+        let [source, drill] = [(); 2].map(|()| Cluster::start(1));
+        let (is_slow, (held, is_held)) = (Arc::new(AtomicBool::new(false)), mpsc::channel());
+        let (holds, mut held_path) = (is_slow.clone(), None);
+        let bucket = bucket(move |visit| {
+            if holds.load(SeqCst)
+                && visit.head[0].starts_with("PUT")
+                && visit.path.contains(slow_file)
+                && *held_path.get_or_insert_with(|| visit.path.clone()) == visit.path
+            {
+                _ = held.send(());
+                return Some(Fault::Refusal(503, "SlowDown"));
+            }
+            visit.path.contains("?delete").then_some(Fault::Refusal(403, "AccessDenied"))
+        });
+        let back_up = |cluster, status| run_on(&bucket, cluster, &["backup", "--files"], status);
+        source.update(1, "INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+        back_up(&source, 0);
+        run_on(&bucket, &drill, &["restore"], 0);
+        source.update(1, "INSERT DATA { <urn:a> <urn:p> 2 }").ok();
+        is_slow.store(true, SeqCst);
+        std::thread::scope(|scope| {
+            scope.spawn(|| back_up(&drill, 1));
+            is_held.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+            back_up(&source, 0);
+            is_slow.store(false, SeqCst);
+        });
+        back_up(&drill, 1);
+        drill.update(1, "DROP ALL").ok();
+        if slow_file == "manifest" {
+            let said = String::from_utf8(run_on(&bucket, &drill, &["restore"], 1).stderr).unwrap();
+            assert!(said.contains("--at"), "{said}");
+            back_up(&source, 0);
+        }
+        run_on(&bucket, &drill, &["restore"], 0);
+        assert_eq!(dump(&drill), dump(&source));
+    }
+}
+
+#[test]
+fn the_newest_snapshot_is_the_latest_even_if_its_backup_began_first() {
+    let [source, target] = [(); 2].map(|()| Cluster::start(1));
+    let place = &place_beside(&source);
+    for value in 1..=3 {
+        source.update(1, &format!("INSERT DATA {{ <urn:a> <urn:p> {value} }}")).ok();
+        back_up(&source, place);
+    }
+    // As if the last had listed the place before the others finished.
+    for path in Vec::from_iter(paths_in(Path::new(place))) {
+        fs::rename(&path, path.to_str().unwrap().replace("backup-000003", "backup-000001")).unwrap();
+    }
+    run(&target, &["restore", place], 0);
+    assert_eq!(dump(&target), dump(&source));
 }

@@ -136,3 +136,19 @@ fn a_backup_that_failed_is_taken_up_by_the_same_command() {
     run_on(&bucket, &cluster, &["restore"], 0);
     assert_eq!(dump(&cluster), before);
 }
+
+#[test]
+fn a_backup_whose_file_went_elsewhere_fails_and_can_be_taken_up() {
+    let cluster = Cluster::start(1);
+    cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    for file in ["manifest", "part-"] {
+        // Like a bare mount point, it takes the write, and the place never has it.
+        let mut loss = Some(Fault::Refusal(200, ""));
+        let bucket = bucket(move |visit| {
+            loss.take_if(|_| visit.head[0].starts_with("PUT") && visit.path.contains(file))
+        });
+        let said = String::from_utf8(run_on(&bucket, &cluster, &["backup"], 1).stderr).unwrap();
+        assert!(said.contains(&format!("lacks {file}")), "{said}");
+        run_on(&bucket, &cluster, &["backup"], 0);
+    }
+}

@@ -69,10 +69,13 @@ impl<'a> Claim<'a> {
     /// Makes the backup whole, and deletes what unfinished ones have left.
     pub async fn finish(self, manifest: &Manifest) -> Result<()> {
         let json = serde_json::to_vec_pretty(manifest).expect("plain data").into();
-        if self.honours_conditions {
-            self.put(MANIFEST, json).await?;
-        } else {
-            self.put(&manifest_name(&self.tag), json).await?;
+        let name = if self.honours_conditions { MANIFEST.into() } else { manifest_name(&self.tag) };
+        let parts = || manifest.parts.iter().map(|part| &part.name);
+        // Also before the manifest, since only a backup without one can be taken up again.
+        self.check_has(parts()).await?;
+        self.put(&name, json).await?;
+        self.check_has(parts().chain([&name])).await?;
+        if !self.honours_conditions {
             // Whoever takes the claim after this will see the manifest, and withdraw. So only one backup gets further.
             self.check().await?;
         }
@@ -81,6 +84,16 @@ impl<'a> Claim<'a> {
         }
         self.release().await;
         Ok(())
+    }
+
+    /// A file may have gone to a bare mount point, or have been deleted since.
+    async fn check_has(&self, mut names: impl Iterator<Item = &String>) -> Result<()> {
+        let files = std::collections::BTreeMap::from_iter(self.place.files().await?);
+        let Some(name) = names.find(|&name| !files.contains_key(name)) else { return Ok(()) };
+        let place = &self.place.name;
+        Err(Error::Invalid(format!(
+            "{place} lacks {name}: it was unmounted or emptied, or another backup has taken it over"
+        )))
     }
 
     async fn delete_other_parts(&self, manifest: &Manifest) -> Result<()> {

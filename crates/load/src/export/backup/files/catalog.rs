@@ -1,10 +1,12 @@
 //! The backups by files in one place. Each has a manifest, which is written last: without one, chunks are no backup.
 //!
 //! A manifest is named `backup-NUMBER-commit-COMMIT-ID-cluster-CLUSTER.manifest`. The number orders them, since they may be
-//! of several clusters. The random id keeps two backups that begin together from sharing a name.
+//! of several clusters. The random id keeps two backups that begin together from sharing a name. A number is chosen before
+//! the snapshot is taken, so one cluster's backups in a row are ordered by their commits instead.
 //!
 //! A place belongs to the cluster that made its latest backup. A restore leaves the note `restored-CLUSTER-after-NUMBER`,
 //! which lets the restored cluster take the place over, for as long as no other backup is made there.
+//! If two clusters write one number at once, nothing tells which of them was refused, so neither's backup is the latest.
 
 use std::collections::BTreeSet;
 
@@ -75,11 +77,6 @@ impl Entry {
             cluster_id: rest.split_once("-cluster-").and_then(|(_, id)| u128::from_str_radix(id, 16).ok()),
         })
     }
-
-    /// Names the note which says that a cluster was restored while this backup was the latest.
-    fn restore_note(&self, RandomId(cluster_id): RandomId) -> String {
-        format!("{NOTE_PREFIX}{cluster_id:032x}-after-{:06}", self.number)
-    }
 }
 
 pub struct Catalog<'a> {
@@ -95,6 +92,9 @@ impl<'a> Catalog<'a> {
         let files = place.files().await?;
         let mut entries = Vec::from_iter(files.iter().filter_map(|(name, _)| Entry::of_name(name)));
         entries.sort_unstable();
+        for run in entries.chunk_by_mut(|a, b| a.cluster_id.is_some() && a.cluster_id == b.cluster_id) {
+            run.sort_by_key(|entry| entry.commit);
+        }
         let is_one = !entries.is_empty() || files.iter().any(|(name, _)| name == MARKER);
         let restore_notes =
             files.into_iter().map(|(name, _)| name).filter(|it| it.starts_with(NOTE_PREFIX)).collect();
@@ -121,18 +121,39 @@ impl<'a> Catalog<'a> {
         self.entries.is_empty()
     }
 
+    fn last_number(&self) -> u64 {
+        self.entries.iter().map(|entry| entry.number).max().unwrap_or(0)
+    }
+
+    fn clusters_at(&self, number: u64) -> BTreeSet<u128> {
+        self.entries.iter().filter(|it| it.number == number).filter_map(|it| it.cluster_id).collect()
+    }
+
+    /// Names the note which says that a cluster was restored after the backups that are here now.
+    fn restore_note(&self, RandomId(cluster_id): RandomId) -> String {
+        format!("{NOTE_PREFIX}{cluster_id:032x}-after-{:06}", self.last_number())
+    }
+
     /// Whether this cluster made the latest backup, or was restored from here since. A backup that names no cluster is
     /// known by its commit.
     pub fn belongs_to(&self, cluster_id: RandomId, has_commit: impl Fn(Commit) -> bool) -> bool {
-        self.entries.last().is_none_or(|latest| {
-            latest.cluster_id.map_or_else(|| has_commit(latest.commit), |id| id == cluster_id.0)
-                || self.restore_notes.contains(&latest.restore_note(cluster_id))
-        })
+        let last = self.clusters_at(self.last_number());
+        // Of several at once, the one that had the place before keeps it.
+        let kept = &last & &self.clusters_at(self.last_number().saturating_sub(1));
+        let owners = if kept.is_empty() { last } else { kept };
+        owners.contains(&cluster_id.0)
+            || self.restore_notes.contains(&self.restore_note(cluster_id))
+            || self.entries.last().is_none_or(|it| it.cluster_id.is_none() && has_commit(it.commit))
+    }
+
+    /// The commit that a new backup with this id would follow. A copy of a cluster's folders has its id too.
+    pub fn last_commit_of(&self, RandomId(cluster_id): RandomId) -> Option<Commit> {
+        let own = self.entries.iter().rfind(|entry| entry.cluster_id == Some(cluster_id))?;
+        self.clusters_at(self.last_number()).contains(&cluster_id).then_some(own.commit)
     }
 
     pub async fn note_restore(&self, cluster_id: RandomId) -> Result<()> {
-        let latest = self.entries.last().expect("a backup was restored");
-        self.place.put(&latest.restore_note(cluster_id), "This cluster may back up here next.\n".into()).await
+        self.place.put(&self.restore_note(cluster_id), "This cluster may back up here next.\n".into()).await
     }
 
     /// The backup of the commit `at`, or else the latest. A damaged one is never passed over for an older.
@@ -141,6 +162,9 @@ impl<'a> Catalog<'a> {
         let commits = Vec::from_iter(self.entries.iter().map(|entry| entry.commit));
         let choose =
             |problem| Error::Invalid(format!("{problem}. Choose one of the commits {commits:?} with --at"));
+        if at.is_none() && self.clusters_at(self.last_number()).len() > 1 {
+            return Err(choose(format!("several clusters made the latest backups in {place} at once")));
+        }
         let Some(entry) = self.entries.iter().rfind(|entry| at.is_none_or(|at| entry.commit == at)) else {
             return Err(match at.filter(|_| !commits.is_empty()) {
                 Some(at) => choose(format!("{place} has no backup of commit {at}")),
@@ -182,23 +206,29 @@ impl<'a> Catalog<'a> {
         for shard in &manifest.shards {
             shard.check_is_whole(self.place).await?;
         }
-        let number = self.entries.last().map_or(0, |entry| entry.number).saturating_add(1);
+        let number = self.last_number().saturating_add(1);
         let (commit, id) = (manifest.commit, rand::random::<u32>());
         let name = format!("backup-{number:06}-commit-{commit}-{id:08x}-cluster-{cluster_id:032x}.manifest");
-        self.place.put(&name, encode_record(manifest).into()).await?;
-        // Of two clusters that back up at once, at least one sees the other's manifest here.
+        let place = &self.place.name;
         let is_rival =
             |entry: &Entry| entry.number >= number && entry.cluster_id.is_some_and(|id| id != cluster_id);
-        if Self::find(self.place).await?.is_some_and(|now| now.entries.iter().any(is_rival)) {
-            self.place.delete(&name).await?;
-            return Err(Error::Invalid(format!(
-                "another cluster has backed up to {} meanwhile, so no backup was made; choose a new place",
-                self.place.name
-            )));
+        let has_rival = |now: Option<Self>| now.is_some_and(|now| now.entries.iter().any(is_rival));
+        let overtaken = Error::Invalid(format!(
+            "another cluster has backed up to {place} meanwhile, so no backup was made; choose a new place"
+        ));
+        if has_rival(Self::find(self.place).await?) {
+            return Err(overtaken);
+        }
+        self.place.put(&name, encode_record(manifest).into()).await?;
+        // Of two clusters that get this far at once, at least one sees the other's manifest here.
+        if has_rival(Self::find(self.place).await?) {
+            if let Err(error) = self.place.delete(&name).await {
+                eprintln!("warning: until the next backup there, a restore needs --at: {error}");
+            }
+            return Err(overtaken);
         }
         // The manifest may have gone to a bare mount point, or to a place that was deleted after the check above.
         if !self.place.has(MARKER).await? || !self.place.has(&name).await? {
-            let place = &self.place.name;
             return Err(Error::Invalid(format!("{place} was unmounted or deleted, so no backup was made")));
         }
         Ok(())

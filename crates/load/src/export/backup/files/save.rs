@@ -25,6 +25,7 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     // One that is damaged must not keep a new backup of data from being made.
     let latest = cluster.runtime.block_on(catalog.read(None)).ok();
     let may_hold_data = latest.as_ref().map_or(!catalog.is_empty(), |it| it.quads() > 0);
+    let latest_quads = latest.as_ref().map_or(0, FilesManifest::quads);
     let earlier = latest.map_or(Vec::new(), |it| it.shards);
     let progress = progress_bar("backup", Amount::Pieces(cluster.layout().placement.shards().len()), quiet);
     let session = open_while_no_hub_spreads(cluster, &progress)?;
@@ -35,8 +36,19 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     })?;
     let timeline = &cluster.layout().timeline;
     let has_commit = |number| timeline.commit_of(&SnapshotName::Number(number), session.load).is_ok();
-    if may_hold_data && (manifest.quads() == 0 || !catalog.belongs_to(cluster.id(), has_commit)) {
-        let what = if manifest.quads() == 0 { "the cluster is empty" } else { "this is another cluster" };
+    let is_behind = catalog.last_commit_of(cluster.id()).is_some_and(|last| {
+        // A restore renumbers every commit, and a recovery only those that it drops, which may have written nothing.
+        let is_dropped = last >= timeline.number_of(1) && !has_commit(last);
+        last >= manifest.commit || is_dropped && manifest.quads() < latest_quads
+    });
+    let problem = if may_hold_data && manifest.quads() == 0 {
+        Some("the cluster is empty")
+    } else if may_hold_data && !catalog.belongs_to(cluster.id(), has_commit) {
+        Some("this is another cluster")
+    } else {
+        is_behind.then_some("this cluster lacks commits that were backed up, as a copy or after a rollback")
+    };
+    if let Some(what) = problem {
         return Err(Error::Invalid(format!(
             "{what}, and its backup would be restored instead of the latest one in {}, so none was made. \
              Check --endpoint, or run `hexad restore` if you meant that. To back up this cluster, choose a new place",
