@@ -336,3 +336,19 @@ fn the_sender_of_json_ld_learns_which_keys_were_dropped() {
     assert!(String::from_utf8(cluster.hexad(&["update", &load]).stderr).unwrap().contains("consent"));
     assert_eq!(send("PUT", r#"{"urn:p": 1}"#).ok().header("Hexad-Unmapped-Keys"), None);
 }
+
+#[test]
+fn a_file_without_triples_is_loaded_by_an_update_that_removes_none() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("today.ttl"), "@prefix : <urn:> .").unwrap();
+    let place = format!("file://{}", folder.path().display());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{place}']")).start();
+    for (rest, status) in [
+        ("INSERT { <urn:run> <urn:at> ?t } WHERE { BIND(NOW() AS ?t) }", 204),
+        ("ADD DEFAULT TO <urn:all>", 204),
+        ("COPY DEFAULT TO <urn:all>", 400),
+        ("DELETE WHERE { ?s ?p ?o }", 400),
+    ] {
+        assert_eq!(cluster.update(1, &format!("LOAD <{place}/today.ttl> ; {rest}")).status, status, "{rest}");
+    }
+}

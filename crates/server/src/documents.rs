@@ -150,6 +150,8 @@ pub struct Parsed {
     pub room: Room,
     /// Why a document would have been refused if it replaced a graph.
     pub doubt: Option<&'static str>,
+    /// Whether any one of the documents has no triple.
+    pub has_empty: bool,
     pub unmapped_keys: UnmappedKeys,
 }
 
@@ -181,6 +183,7 @@ pub async fn parse(
         graph,
         replaces_graph,
         doubt: Cell::new(None),
+        has_empty: false,
         unmapped_keys: UnmappedKeys::default(),
         room,
         held_bytes,
@@ -205,6 +208,7 @@ pub async fn parse(
                     size_bytes: collector.held_bytes,
                     room: collector.room,
                     doubt: collector.doubt.get(),
+                    has_empty: collector.has_empty,
                     unmapped_keys: collector.unmapped_keys,
                 });
             };
@@ -231,6 +235,7 @@ struct Collector {
     graph: GraphName,
     replaces_graph: bool,
     doubt: Cell<Option<&'static str>>,
+    has_empty: bool,
     unmapped_keys: UnmappedKeys,
     room: Room,
     /// The documents, their contexts, and the quads so far.
@@ -259,6 +264,7 @@ impl Collector {
                 return Ok(());
             }
             outcome?;
+            self.has_empty |= self.quads.len() == quad_count;
             // Nothing here stands for `--allow-empty`, and a `PUT` of the wrong JSON would empty the graph.
             let has_keys = || matches!(format, RdfFormat::JsonLd { .. }) && text.contains(&b'"');
             if self.quads.len() == quad_count && has_keys() {

@@ -36,7 +36,7 @@ use crate::running::{Job, Kind};
 use crate::spool::Contents;
 use crate::{Problem, Role, Server, body, conditions, documents, routes};
 
-const HAS_NO_TRIPLE: &str = "the document has no triple, as when its file is missing or its producer has failed, and the \
+const HAS_NO_TRIPLE: &str = "a document has no triple, as when its file is missing or its producer has failed, and the \
                              graph has some; to remove them all, send DELETE to this URL";
 
 struct Operation<'a> {
@@ -317,14 +317,15 @@ impl Operation<'_> {
         });
         let is_put = self.head.method == Method::PUT;
         let replaces_graph = is_put && is_doubtful && (!self.is_readable() || self.has_triples().await?);
-        let Parsed { quads: data, room, doubt, unmapped_keys, .. } =
+        let Parsed { quads: data, room, doubt, has_empty, unmapped_keys, .. } =
             documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
-        if is_put && data.is_empty() {
+        let has_empty = has_empty || data.is_empty();
+        if is_put && has_empty {
             self.rights()
                 .require_read(graph_name(&self.graph), "a PUT of an empty document, unlike a DELETE,")?;
         }
         // The commit checks this, since another write may fill the graph until then.
-        let doubt = data.is_empty().then_some(HAS_NO_TRIPLE).or(doubt).filter(|_| is_put);
+        let doubt = has_empty.then_some(HAS_NO_TRIPLE).or(doubt).filter(|_| is_put);
         let written = self.insert(Triples::Parsed(data, room), precondition, doubt, key, is_minted).await?;
         Ok(Written { unmapped_keys, ..written })
     }

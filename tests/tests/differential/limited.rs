@@ -243,10 +243,15 @@ impl Trial<'_> {
             204 if updated == visible => self.count("updates without effect"),
             204 => self.count("updates that changed a graph"),
             403 => self.count("forbidden updates"),
-            _ => ensure!(
-                reference::fails_to_refill(update, &visible, &visible, &mut visible.clone()),
-                "{outcome:?}"
-            ),
+            _ => {
+                let modelled =
+                    reference::spell_out_self_transfers(&text.replace("DROP SILENT ", "CLEAR SILENT "));
+                let update = SparqlParser::new().parse_update(&modelled)?;
+                ensure!(
+                    reference::fails_to_refill(&update, &visible, &visible, &mut visible.clone()),
+                    "{outcome:?}"
+                );
+            }
         }
         if outcome.0 != 204 {
             updated = visible.clone();

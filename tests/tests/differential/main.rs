@@ -245,7 +245,8 @@ impl Fuzzer {
     /// Runs a query or an update on a cluster that holds `store`. Returns the new store after an update.
     fn check(&mut self, text: &str, store: &Dataset) -> Result<Option<Dataset>> {
         // To the model the two are the same, but it would take a `DROP` and an `ADD` for spargebra's form of a `COPY`.
-        let update = SparqlParser::new().parse_update(&text.replace("DROP SILENT ", "CLEAR SILENT "));
+        let modelled = text.replace("DROP SILENT ", "CLEAR SILENT ");
+        let update = SparqlParser::new().parse_update(&reference::spell_out_self_transfers(&modelled));
         match (SparqlParser::new().parse_query(text), update) {
             (Ok(query), _) if text.ends_with(generate::UNION_MARK) => {
                 let mut merged = store.clone();

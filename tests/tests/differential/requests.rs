@@ -174,7 +174,8 @@ impl<'a> Session<'a> {
             prologues += &prologue;
             texts.push(prologue + &operation);
 
-            let mut update = SparqlParser::new().parse_update(&[&*prologues, &operation].concat())?;
+            let modelled = reference::spell_out_self_transfers(&operation);
+            let mut update = SparqlParser::new().parse_update(&[&*prologues, &modelled].concat())?;
             // These have no `WHERE` clause, although spargebra gives them one.
             let is_transfer = ["ADD", "COPY", "MOVE"].iter().any(|verb| operation.starts_with(verb));
             match (update.operations.first_mut(), &given) {

@@ -152,3 +152,46 @@ fn a_graph_is_not_removed_after_a_mistyped_copy_of_it() {
         assert_eq!((reply.status, size(&cluster)), (400, 3), "{removal}");
     }
 }
+
+#[test]
+fn a_missing_source_costs_no_graph_by_way_of_another() {
+    let cluster = Cluster::start(1);
+    let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
+    let staged = "ADD :a TO :stage ; LOAD SILENT :typo INTO GRAPH :stage";
+    let mut wrong = Vec::new();
+    for (text, status, size_after) in [
+        ("# ; MOVE :stage TO :g", 400, 2),
+        ("# ; CLEAR GRAPH :g ; ADD :stage TO :g", 400, 2),
+        ("# ; MOVE :stage TO :next ; COPY SILENT :next TO :g", 400, 2),
+        ("# ; ADD :stage TO :g ; DROP GRAPH :stage", 204, 3),
+        ("# ; MOVE :stage TO :new ; ADD :a TO :stage ; MOVE :stage TO :g", 204, 1),
+        ("LOAD SILENT :typo INTO GRAPH :b ; MOVE SILENT :b TO :a ; ADD :a TO :b ; MOVE :b TO :g", 204, 1),
+        ("ADD :a TO :stage ; ADD DEFAULT TO :stage ; MOVE :stage TO :g", 400, 2),
+        ("MOVE DEFAULT TO :new ; DROP GRAPH :g", 400, 2),
+        ("MOVE SILENT DEFAULT TO :new ; DROP GRAPH :g", 204, 0),
+        ("MOVE :a TO :new ; ADD DEFAULT TO :g", 204, 2),
+        ("CLEAR GRAPH :g ; ADD :g TO :g", 400, 2),
+        ("CLEAR GRAPH :g ; COPY SILENT :g TO :g", 400, 2),
+        ("CLEAR GRAPH :a ; MOVE :g TO :g ; COPY :new TO :new", 204, 2),
+    ] {
+        update("DROP ALL ; INSERT DATA { GRAPH :a { :s :p 0 } GRAPH :g { :s :p 1, 2 } }").ok();
+        let outcome = (update(&text.replace('#', staged)).status, size(&cluster));
+        wrong.extend((outcome != (status, size_after)).then_some((text, outcome)));
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+}
+
+#[test]
+fn a_form_with_one_empty_file_replaces_no_graph() {
+    let cluster = Cluster::start(1);
+    let part = "--B\r\nContent-Disposition: form-data; name=\"f\"; filename=\"part.ttl\"\r\n\r\n";
+    let form = format!("{part}<urn:s> <urn:p> 1 .\r\n{part}\r\n--B--\r\n");
+    let send = |method| {
+        cluster
+            .request(1, method, "/store?graph=urn:g")
+            .body("multipart/form-data; boundary=B", &*form)
+            .send()
+            .status
+    };
+    assert_eq!(["PUT", "PUT", "POST"].map(send), [201, 400, 204]);
+}

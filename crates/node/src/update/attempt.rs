@@ -7,7 +7,7 @@ use hexad_log::{ReadPattern, Reads};
 use hexad_model::{Commit, Error, GraphTarget, Id, Result};
 use hexad_runtime::Pool;
 use hexad_sparql::{Operation, Transfer};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use spargebra::algebra::{self, GraphPattern};
 use spargebra::term::{GraphName, TriplePattern, Variable};
 use tokio::sync::OnceCell;
@@ -34,6 +34,8 @@ struct Seen {
     /// the commit goes through.
     snapshot: Option<Commit>,
     patterns: Vec<ReadPattern>,
+    /// The graphs that lack the document of a failed `LOAD`, until an operation after the given one clears them.
+    incomplete: FxHashMap<GraphName, usize>,
 }
 
 pub(super) async fn run(
@@ -131,6 +133,9 @@ async fn run_operation(
     cancel: &CancelOnDrop,
 ) -> Result<usize> {
     let operation = &request.update.operations[index];
+    if let Operation::Clear { graph: target, .. } | Operation::Drop { graph: target, .. } = operation {
+        seen.incomplete.retain(|graph, since| *since >= index || *target != graph.clone().into());
+    }
     match operation {
         Operation::InsertData { data } if data.len() <= INLINE_QUADS_MAX => {
             template::insert_data(changes, data)?
@@ -167,6 +172,14 @@ async fn run_operation(
                      why, or leave out the LOAD to go on without it"
                 )));
             }
+            seen.incomplete.insert(destination.clone(), index);
+        }
+        Operation::Transfer { from, to, .. } if from == to => {
+            if is_emptied(node, request, to, changes, seen).await? {
+                return Err(Error::Invalid(format!(
+                    "this update has emptied the graph {to}, and cannot fill it from itself; correct the source's name"
+                )));
+            }
         }
         // Its steps follow it, as operations of their own.
         Operation::Transfer { kind, silent, from, to } => {
@@ -186,21 +199,41 @@ async fn run_operation(
                         "this update has emptied the graph {to}, and {lack}"
                     )));
                 }
-                // The default graph exists even when it is empty, so it is refused only where it would replace triples.
+                // The default graph exists even when it is empty, so it is refused only where triples may be lost.
                 let is_harmless = *silent
                     || is_default
                         && (*kind == Transfer::Add
                             || !has_solution(node, request, &any_triple_of(to), changes, seen).await?
-                                && request.rights.read.allows(graph_name(to)));
+                                && request.rights.read.allows(graph_name(to)))
+                        && !reduces_named_graph(node, request, changes, seen).await?;
                 if is_harmless {
+                    if *kind == Transfer::Move {
+                        seen.incomplete.remove(from);
+                    }
                     return Ok(index + 1 + transfer::step_count(*kind));
                 }
                 return Err(Error::Invalid(match is_default {
-                    true => empty_default(),
+                    true => format!("{}, or write SILENT to skip this operation", empty_default()),
                     false => format!(
                         "there is no graph {from} to add, copy or move; correct its name, or write SILENT to skip this operation"
                     ),
                 }));
+            }
+            if seen.incomplete.contains_key(from) {
+                let replaces_triples = match kind {
+                    Transfer::Add => is_emptied(node, request, to, changes, seen).await?,
+                    Transfer::Copy | Transfer::Move => {
+                        may_have_had_triples(node, request, to, changes, seen).await?
+                    }
+                };
+                if replaces_triples {
+                    return Err(Error::Invalid(format!(
+                        "this update has emptied the graph {to} to fill it from {from}, for which a LOAD has failed; \
+                         leave out SILENT to see why, or leave out the LOAD to go on without it"
+                    )));
+                }
+                // The first step may be the transfer's own `DROP`.
+                seen.incomplete.insert(to.clone(), index + 1);
             }
         }
         Operation::Load { source, .. } => {
@@ -386,11 +419,10 @@ async fn emptied_before_load(
     let mut graphs = vec![destination.clone()];
     // Without `INTO`, the sender may expect the document to name its graphs itself.
     if *destination == GraphName::DefaultGraph {
-        if changes.clears.contains(&GraphTarget::Named) || changes.clears.contains(&GraphTarget::All) {
-            let (name, inner) = (Variable::new_unchecked("g").into(), Box::new(any_triple_of(destination)));
-            if had_solution(node, request, &GraphPattern::Graph { name, inner }, changes, seen).await? {
-                return Ok(Some("a named graph".into()));
-            }
+        if (changes.clears.contains(&GraphTarget::Named) || changes.clears.contains(&GraphTarget::All))
+            && had_named_graph(node, request, changes, seen).await?
+        {
+            return Ok(Some("a named graph".into()));
         }
         if changes.spooled.has_deletes {
             return Err(spooled::reads_too_much());
@@ -404,6 +436,41 @@ async fn emptied_before_load(
         }
     }
     Ok(None)
+}
+
+/// Whether any operation, earlier or later, clears or deletes by a pattern from a named graph that had triples.
+async fn reduces_named_graph(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    for target in transfer::reduced_by_expanded(&request.update.operations) {
+        let had_triples = match target {
+            algebra::GraphTarget::DefaultGraph => false,
+            algebra::GraphTarget::NamedNode(iri) => {
+                may_have_had_triples(node, request, &iri.into(), changes, seen).await?
+            }
+            algebra::GraphTarget::NamedGraphs | algebra::GraphTarget::AllGraphs => {
+                had_named_graph(node, request, changes, seen).await?
+            }
+        };
+        if had_triples {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+async fn had_named_graph(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    let (name, inner) =
+        (Variable::new_unchecked("g").into(), Box::new(any_triple_of(&GraphName::DefaultGraph)));
+    had_solution(node, request, &GraphPattern::Graph { name, inner }, changes, seen).await
 }
 
 /// Whether `graph` has triples without the `changes`. One that the client cannot read is guarded as if it had.

@@ -21,6 +21,8 @@ pub(super) fn expand(update: &mut Update) {
             continue;
         };
         if from == to {
+            // It has no steps, but may be what was meant to fill an emptied graph.
+            update.operations.push(Operation::Transfer { kind, silent, from, to });
             continue;
         }
         let reduces_only_source = reduced.iter().all(|target| *target == from.clone().into());
@@ -41,6 +43,19 @@ pub(super) fn expand(update: &mut Update) {
         }
         assert_eq!(update.operations.len() - first_step, step_count(kind));
     }
+}
+
+/// The graphs that `operations` [reduced](reduced_graphs) before they were expanded.
+pub(super) fn reduced_by_expanded(operations: &[Operation]) -> FxHashSet<GraphTarget> {
+    let (mut reduced, mut index) = (FxHashSet::default(), 0);
+    while let Some(operation) = operations.get(index) {
+        reduced.extend(reduced_graphs(operation));
+        index += match operation {
+            Operation::Transfer { kind, from, to, .. } if from != to => 1 + step_count(*kind),
+            _ => 1,
+        };
+    }
+    reduced
 }
 
 /// The graphs from which `operation` removes triples that it does not list.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::http::{StatusCode, Version, header};
 use hexad_formats::{CONTEXT_MEDIA_TYPES, FileVersion, RemoteContext, UnmappedKeys, alternate_context};
 use hexad_model::{Error, iri_of_url};
-use hexad_sparql::{Operation, Update};
+use hexad_sparql::{Operation, Transfer, Update};
 use oxrdfio::RdfFormat;
 use reqwest::{Response, Url, redirect};
 use spargebra::term::{GraphName, NamedNode};
@@ -41,9 +41,7 @@ pub async fn load_documents(
     // One room for them all. Each room may grow a little without asking, so one for each would have no bound.
     let (mut loaded_room, mut loaded_bytes) = (server.rooms.empty(client, deadline), 0);
     // As in `CLEAR GRAPH <g>; LOAD <release> INTO GRAPH <g>`.
-    let replaces_graph = update.operations.iter().any(|operation| {
-        !matches!(operation, Operation::Load { .. } | Operation::InsertData { .. } | Operation::Create { .. })
-    });
+    let replaces_graph = update.operations.iter().any(may_remove_triples);
     for operation in &mut update.operations {
         let Operation::Load { silent, source, destination } = operation else { continue };
         let room = server.rooms.empty(client, deadline);
@@ -76,6 +74,15 @@ pub async fn load_documents(
         *operation = Operation::InsertData { data };
     }
     Ok((loaded_room, all_unmapped))
+}
+
+fn may_remove_triples(operation: &Operation) -> bool {
+    match operation {
+        Operation::Clear { .. } | Operation::Drop { .. } | Operation::DeleteData { .. } => true,
+        Operation::DeleteInsert { delete, .. } => !delete.is_empty(),
+        Operation::Transfer { kind, from, to, .. } => *kind != Transfer::Add && from != to,
+        Operation::Load { .. } | Operation::InsertData { .. } | Operation::Create { .. } => false,
+    }
 }
 
 async fn quads_of(

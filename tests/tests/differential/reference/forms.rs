@@ -142,6 +142,21 @@ pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, kep
     false
 }
 
+/// spargebra leaves out a transfer of a graph to itself, which [fails to refill](fails_to_refill) it as a missing source does.
+pub fn spell_out_self_transfers(text: &str) -> String {
+    let mut words = Vec::from_iter(text.split_inclusive([' ', '\n']));
+    for start in 0..words.len() {
+        if let [verb @ ("ADD " | "COPY " | "MOVE "), "SILENT ", rest @ ..] = &mut words[start..]
+            && let [from, "TO ", to, ..] | ["GRAPH ", from, "TO ", "GRAPH ", to, ..] = rest
+            && from.trim() == to.trim()
+        {
+            // Straight after the `DROP` that ends a `MOVE`, it would be taken for a `COPY`.
+            (*verb, *from) = ("INSERT DATA { } ; ADD ", "<urn:no-such-graph> ");
+        }
+    }
+    words.concat()
+}
+
 /// The store after an update.
 pub fn apply(update: &Update, store: &Dataset) -> Result<Dataset> {
     let mut store = store.clone();

@@ -15,7 +15,7 @@ mod paths;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
 
-pub use forms::{Expected, apply, fails_to_refill};
+pub use forms::{Expected, apply, fails_to_refill, spell_out_self_transfers};
 use hexad_tests::answers::Solution;
 use oxrdf::{Dataset, Graph, GraphNameRef, NamedNode, NamedOrBlankNode, Term, Triple, TripleRef};
 use spargebra::algebra::{GraphPattern, QueryDataset};
