@@ -35,7 +35,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let scratch = tempfile::Builder::new().prefix("hexad-demo-").tempdir()?.keep();
-    let mut own_through = 0;
+    let mut own_through = CommitNumber(0);
     let [mut interrupt, mut terminate, mut hang_up] =
         [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?];
     let outcome = tokio::select! {

@@ -124,7 +124,7 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         let sources = sources.map_err(Failure::NothingChanged)?;
         crate::load::load(
             cluster,
-            &Inputs { sources, folders, expected_quads: None, empty_at: None },
+            &Inputs { sources, folders, expected_quads: None, restoring: None },
             settings,
         )
     })

@@ -1,10 +1,10 @@
 //! One bulk load, from its first step to its outcome.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use hexad_log::{LoadOutcome, LoadStep, SizeBound};
-use hexad_model::{Commit, Error, Placement, Result, Term, Timeline};
+use hexad_log::{LoadOutcome, LoadStep, Renumbering, SizeBound};
+use hexad_model::{Commit, CommitNumber, Error, Placement, Result, Term, Timeline};
 use hexad_node::backup::Renumber;
 use hexad_node::load::CountQuads;
 use indicatif::ProgressBar;
@@ -43,12 +43,18 @@ pub(crate) struct Inputs {
     pub folders: Vec<Folder>,
     /// How many quads the sources must hold, if a backup's manifest says.
     pub expected_quads: Option<u64>,
-    /// For a restore, a commit at which the store was empty. Nothing else may be inserted after it.
-    pub empty_at: Option<Commit>,
+    pub restoring: Option<Restoring>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Restoring {
+    /// A commit at which the store was empty. Nothing else may be inserted after it.
+    pub empty_at: Commit,
+    pub backup: CommitNumber,
 }
 
 pub(crate) struct Report {
-    pub commit: Commit,
+    pub commit: CommitNumber,
     /// Repeats are counted.
     pub quads: u64,
     /// `None` if the load was one write.
@@ -84,7 +90,7 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
     let quads = parsed.quad_count;
 
     // A restore needs the log's check that nothing else has been inserted, and takes terms that a write would refuse.
-    let may_be_write = inputs.empty_at.is_none() && (takes_bounds(cluster) || !settings.refuses_shrinking);
+    let may_be_write = inputs.restoring.is_none() && (takes_bounds(cluster) || !settings.refuses_shrinking);
     let session = steps.run("open", Amount::Pieces(1), |progress| match may_be_write {
         true if small::is_best_written(&parsed, &cluster.layout()) => Ok(None),
         true if small::fits_one_write(&parsed) => Session::try_open(cluster),
@@ -93,12 +99,7 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
     let Some(session) = &session.map_err(Failure::NothingChanged)? else {
         let commit =
             steps.run("commit", Amount::Pieces(1), |progress| write(cluster, &parsed, settings, progress))?;
-        return Ok(Report {
-            commit: cluster.layout().timeline.number_of(commit),
-            quads,
-            staged: None,
-            times: steps.times,
-        });
+        return Ok(Report { commit: number_of(cluster, commit)?, quads, staged: None, times: steps.times });
     };
     session.while_alive(|| {
         let abort = |error| {
@@ -117,20 +118,15 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
             space: &space,
         };
         let Built { runs, new_terms, lost_races } =
-            build(&job, parsed, inputs.empty_at, &mut steps).map_err(abort)?;
-        if let Some(empty_at) = inputs.empty_at {
-            renumber(cluster, empty_at).map_err(abort)?;
+            build(&job, parsed, inputs.restoring.map(|it| it.empty_at), &mut steps).map_err(abort)?;
+        if let Some(restoring) = inputs.restoring {
+            renumber(session, restoring).map_err(abort)?;
         }
         let commit = steps.run("commit", Amount::Pieces(1), |progress| commit(&job, &runs, progress))?;
         let staged_bytes = runs.files.values().flatten().map(|file| file.bytes.len()).sum();
         let staged =
             StagedReport { new_terms, lost_races, staged_bytes, scratch_peak_bytes: space.peak_bytes() };
-        Ok(Report {
-            commit: cluster.layout().timeline.number_of(commit),
-            quads,
-            staged: Some(staged),
-            times: steps.times,
-        })
+        Ok(Report { commit: number_of(cluster, commit)?, quads, staged: Some(staged), times: steps.times })
     })
 }
 
@@ -231,11 +227,20 @@ fn build(job: &Job<'_>, mut parsed: Parsed, empty_at: Option<Commit>, steps: &mu
 }
 
 /// A restore's last step before its commit, so that its data is never seen under a number that clients know as other data.
-pub(crate) fn renumber(cluster: &Cluster, empty_at: Commit) -> Result<()> {
-    if cluster.layout().format >= Timeline::SINCE {
-        cluster.fetch_layout(cluster.ask_anyone(&Renumber { empty_at })?)?;
+pub(crate) fn renumber(session: &Session<'_>, Restoring { empty_at, backup }: Restoring) -> Result<()> {
+    let (cluster, format) = (session.cluster, session.cluster.layout().format);
+    if format >= Timeline::LEADERS_DRAW_SINCE {
+        let now_unix_us = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
+        session.take(LoadStep::RenumberAtCommit(Renumbering { backup, now_unix_us }))?;
+    } else if format >= Timeline::SINCE {
+        cluster.ask_anyone(&Renumber { empty_at })?;
     }
     Ok(())
+}
+
+/// What clients call the commit that a load has made. The numbers may have jumped since the layout was last fetched.
+pub(crate) fn number_of(cluster: &Cluster, commit: Commit) -> Result<CommitNumber, Failure> {
+    Ok(cluster.fetch_layout(commit).map_err(Failure::OutcomeUnknown)?.timeline.number_of(commit))
 }
 
 fn commit(job: &Job<'_>, runs: &Runs, progress: &ProgressBar) -> Result<Commit, Failure> {

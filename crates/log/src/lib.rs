@@ -43,8 +43,8 @@ pub use config::{LogConfig, VOTER_FREE_BYTES_MIN};
 pub use feed::Feed;
 pub use last_write::LastWrite;
 pub use loads::{
-    Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, ReservedIds, ShardCounters,
-    Staged,
+    Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, Renumbering, ReservedIds,
+    ShardCounters, Staged,
 };
 pub use record::{
     Additions, Authorship, IdempotencyKey, KeyState, Outcome, PurgeStep, ReadPattern, ReadPoint, Reads,

@@ -24,7 +24,7 @@ mod limits;
 
 use std::collections::BTreeMap;
 
-use hexad_model::{Bucket, Commit, Format, Id, Layout, NodeId, ShardId, TermKind};
+use hexad_model::{Bucket, Commit, CommitNumber, Format, Id, Layout, NodeId, ShardId, TermKind};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Additions, Counters, SizeBound};
@@ -121,6 +121,15 @@ pub enum LoadStep {
     },
     /// As `KeepAlive`, but only the leader takes note, and it makes no commit.
     Heartbeat,
+    /// The load's commit will give every commit a new number, and begin a new list of them.
+    RenumberAtCommit(Renumbering),
+}
+
+/// What the numbers after a restore must exceed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renumbering {
+    pub backup: CommitNumber,
+    pub now_unix_us: u64,
 }
 
 impl LoadStep {
@@ -244,6 +253,8 @@ struct OpenLoad {
     hubs_pinned_at: Option<Commit>,
     cleared_graph: Option<Id>,
     requires_no_insert_after: Option<Commit>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    renumbering: Option<Renumbering>,
     #[serde(with = "hexad_stored::pairs")]
     numberings: BTreeMap<ShardId, Numbering>,
 }
@@ -318,6 +329,10 @@ impl Loads {
     /// The graph that an open load will clear.
     pub fn cleared_graph(&self, load: LoadId) -> Option<Id> {
         self.open.get(&load)?.cleared_graph
+    }
+
+    pub fn renumbering(&self, load: LoadId) -> Option<Renumbering> {
+        self.open.get(&load)?.renumbering
     }
 
     /// Whether every record about `load` is answered with [`LoadOutcome::Committed`].
@@ -415,6 +430,10 @@ impl Loads {
             }
             LoadStep::RequireNoInsertAfter(commit) => {
                 open.requires_no_insert_after = Some(commit);
+                LoadOutcome::Done(context.commit)
+            }
+            LoadStep::RenumberAtCommit(renumbering) => {
+                open.renumbering = Some(renumbering);
                 LoadOutcome::Done(context.commit)
             }
             LoadStep::ClearAtCommit(graph) => {

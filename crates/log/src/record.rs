@@ -252,6 +252,7 @@ impl Record {
             ) => Format::FIRST,
             Self::LargeWrite(..) => StagedChanges::SINCE,
             Self::Load(Load::Step(_, Step::AdoptWave { .. } | Step::Heartbeat)) => Format::V14,
+            Self::Load(Load::Step(_, Step::RenumberAtCommit(_))) => hexad_model::Timeline::LEADERS_DRAW_SINCE,
             Self::SetBands(_) => Bands::SINCE,
             Self::BoundedWrite(..) | Self::Load(Load::Step(_, Step::CommitBounded { .. })) => {
                 SizeBound::SINCE

@@ -26,7 +26,7 @@ pub enum Error {
     #[error(
         "this Idempotency-Key belongs to another request, which made commit {commit}; nothing was changed"
     )]
-    KeyReused { commit: crate::Commit },
+    KeyReused { commit: crate::CommitNumber },
     /// The graph is not in the state that a conditional request asked for. Nothing changed.
     #[error("the graph does not meet the request's If-Match or If-None-Match; nothing was changed")]
     PreconditionFailed,

@@ -4,6 +4,7 @@
 mod answer;
 mod bands;
 mod change;
+mod commit_number;
 mod copies;
 mod epoch;
 mod error;
@@ -34,6 +35,7 @@ mod validity;
 pub use answer::AnswerRows;
 pub use bands::{Band, Bands};
 pub use change::{Commit, GraphTarget, ShardChanges};
+pub use commit_number::CommitNumber;
 pub use copies::{Copies, CopyCount, CopyNumber};
 pub use epoch::{Epoch, RandomId};
 pub use error::{Cause, Error, NEW_KEY_HEADER, REFUSED_HEADER, Result};
@@ -54,7 +56,7 @@ pub use resolution::{iri_of_url, resolve_iri};
 pub use revoked::{Revoked, TokenId};
 pub use rights::{AllowedGraphs, GraphRights, GraphRule};
 pub use term::{TERM_BYTES_MAX, Term, TermList, TermParts, TermRef};
-pub use timeline::{CommitNumber, FLOOR_STEPS, SnapshotName, TAGS_MAX, Timeline};
+pub use timeline::{FLOOR_STEPS, SnapshotName, TAGS_MAX, Timeline};
 pub use token::{AccessPolicy, Role, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Token, Tokens};
 pub use validity::{
     RDF_NAMESPACE, is_rdf_xml_syntax_name, is_xml_name, is_xml_name_part, is_xml_name_start,

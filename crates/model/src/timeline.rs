@@ -3,9 +3,9 @@
 //! All from the *floor* on are kept, and so is each that has a tag. A store forgets only what a committed layout lets it,
 //! and the log tags only what its newest layout keeps. So no tag is ever put on a snapshot that some store has lost.
 //!
-//! A recovery may drop commits, and the log then uses their positions again. A client must never see that, so it is
-//! given a [`CommitNumber`]. Those begin at random, so that one cluster does not take another's for its own
-//! (`journal/commit-numbers.md`), and jump ahead at each recovery.
+//! A position in the log is used again after a recovery, or by a cluster that starts from old disks or copies, and cannot
+//! know it. A client must never see that, so it is given a [`CommitNumber`]. Histories part only where a leader takes
+//! office, so each leader counts from a number that it draws at random (`journal/commit-numbers.md`).
 //! A restore carries on from another cluster, whose clients know numbers too, so it gives all commits new ones.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,7 +15,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Error, Format, RandomId, Result};
+use crate::{Commit, CommitNumber, Error, Format, RandomId, Result};
 
 pub const TAGS_MAX: usize = 1000;
 const TAG_BYTES_MAX: usize = 64;
@@ -26,10 +26,29 @@ const MILESTONES_MAX: usize = 4 * FLOOR_STEPS as usize;
 /// A recovery skips at least this many numbers, in case the clocks are wrong.
 const SKIPPED_NUMBERS_MIN: u64 = 1_000_000;
 /// Where a cluster's own numbers may begin. A spreadsheet keeps 15 digits, and the time in microseconds has 16.
-const FIRST_NUMBERS: Range<CommitNumber> = 100_000_000_000_000..900_000_000_000_000;
+const FIRST_NUMBERS: Range<u64> = 100_000_000_000_000..900_000_000_000_000;
+const CLOCK_NUMBERS_START: u64 = 1_000_000_000_000_000;
+/// A double holds every number below this.
+const EXACT_NUMBERS_END: u64 = 1 << 53;
+/// A leader skips up to this part of those that are left, so that they last for a million elections.
+const SKIPPED_PART: u64 = 1 << 16;
+/// A recovery or a restore goes past the numbers of at least this many leaders that it does not know of.
+const UNKNOWN_LEADERS: u64 = 16;
 
-/// What clients call a commit. It never names two.
-pub type CommitNumber = u64;
+fn skipped_numbers_max(number: u64) -> u64 {
+    (EXACT_NUMBERS_END.saturating_sub(number) / SKIPPED_PART).max(SKIPPED_NUMBERS_MIN)
+}
+
+fn draw_after(CommitNumber(number): CommitNumber, RandomId(bits): RandomId) -> CommitNumber {
+    CommitNumber(number + 1 + (bits % u128::from(skipped_numbers_max(number))) as u64)
+}
+
+/// A number that a history which is known up to this one has hardly reached.
+fn far_beyond(CommitNumber(number): CommitNumber) -> CommitNumber {
+    let by_leaders =
+        if number < FIRST_NUMBERS.start { 0 } else { UNKNOWN_LEADERS * skipped_numbers_max(number) };
+    CommitNumber(number + SKIPPED_NUMBERS_MIN + by_leaders)
+}
 
 /// A past snapshot, as a client asks for it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -78,6 +97,9 @@ pub struct Timeline {
     milestones: VecDeque<Milestone>,
     /// Oldest first.
     jumps: Vec<Jump>,
+    /// The commit of the last restore, with which the list of commits begins.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    restored_at: Option<Commit>,
 }
 
 /// The last write as of a moment in the log's time.
@@ -92,7 +114,7 @@ struct Milestone {
 struct Jump {
     commit: Commit,
     number: CommitNumber,
-    /// Whether the number was drawn at random. Those that it skips were then never given out here.
+    /// Whether it is the first of the cluster's own numbers. Those that it skips were then never given out here.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_drawn: bool,
 }
@@ -110,6 +132,9 @@ impl Timeline {
     /// The first format in which each cluster has numbers of its own.
     pub const OWN_NUMBERS_SINCE: Format = Format::V15;
 
+    /// The first format in which each leader has numbers of its own, and a restore's commit brings the new ones.
+    pub const LEADERS_DRAW_SINCE: Format = Format::V16;
+
     /// That of a new cluster. Every node works it out for itself, so this is part of the format.
     pub fn founding(format: Format, cluster_id: RandomId) -> Self {
         let mut timeline = Self::default();
@@ -123,8 +148,22 @@ impl Timeline {
     pub fn draw_numbers_from(&mut self, commit: Commit, RandomId(bits): RandomId) {
         if self.jumps.is_empty() {
             let offset = bits % u128::from(FIRST_NUMBERS.end - FIRST_NUMBERS.start);
-            self.jumps.push(Jump { commit, number: FIRST_NUMBERS.start + offset as u64, is_drawn: true });
+            self.jumps.push(Jump {
+                commit,
+                number: CommitNumber(FIRST_NUMBERS.start + offset as u64),
+                is_drawn: true,
+            });
         }
+    }
+
+    /// A number for the first commit of a new leader.
+    pub fn draw_number(&self, commit: Commit, random: RandomId) -> CommitNumber {
+        draw_after(self.number_of(commit), random)
+    }
+
+    /// Has the commits from this one on count from a [drawn](Self::draw_number) number.
+    pub fn count_from(&mut self, commit: Commit, number: CommitNumber) {
+        self.jumps.push(Jump { commit, number, is_drawn: false });
     }
 
     /// That of a cluster whose stores may have forgotten anything before `floor`.
@@ -150,12 +189,14 @@ impl Timeline {
 
     pub fn number_of(&self, commit: Commit) -> CommitNumber {
         let jump = self.jumps.iter().rfind(|jump| jump.commit <= commit);
-        jump.map_or(commit, |jump| jump.number + (commit - jump.commit))
+        CommitNumber(jump.map_or(commit, |jump| jump.number.0 + (commit - jump.commit)))
     }
 
     /// Whether the number lies before the cluster's own, and so can only be of an unrelated one.
-    pub fn has_skipped(&self, number: CommitNumber) -> bool {
-        self.jumps.first().is_some_and(|jump| jump.is_drawn && (jump.commit..jump.number).contains(&number))
+    fn has_skipped(&self, number: CommitNumber) -> bool {
+        self.jumps
+            .first()
+            .is_some_and(|jump| jump.is_drawn && (jump.commit..jump.number.0).contains(&number.0))
     }
 
     /// The commit that has this name, whether or not its snapshot is kept. None after `latest` has been made.
@@ -172,21 +213,34 @@ impl Timeline {
                 return commit.ok_or_else(|| Error::Invalid(format!("there is no tag called {tag}")));
             }
         };
-        if !(1..=self.number_of(latest)).contains(&number) || self.has_skipped(number) {
-            let latest = self.number_of(latest);
+        let latest = self.number_of(latest);
+        // An earlier restore or recovery may have drawn higher numbers than the last.
+        let may_be_earlier = latest.0 >= CLOCK_NUMBERS_START
+            && (latest.0 + SKIPPED_NUMBERS_MIN + 1..far_beyond(latest).0).contains(&number.0);
+        if number.0 == 0 || (number > latest && !may_be_earlier) || self.has_skipped(number) {
             return Err(Error::Invalid(format!(
                 "there is no commit {number} in this cluster; the latest is {latest}"
             )));
         }
         let jump = self.jumps.iter().rfind(|jump| jump.number <= number);
-        let commit = jump.map_or(number, |jump| jump.commit + (number - jump.number));
+        let commit = jump.map_or(number.0, |jump| jump.commit + (number.0 - jump.number.0));
         // Nobody knows how far the machines that a recovery went without had come.
-        if self.number_of(commit) != number {
+        if may_be_earlier || self.number_of(commit) != number {
             return Err(Error::Gone(format!(
-                "if there was a commit {number}, a restore or a recovery has dropped it"
+                "if there was a commit {number}, a restore or a recovery has dropped it, or a start from older disks"
             )));
         }
         Ok(commit)
+    }
+
+    /// The end of the commits whose numbers are lower. It may be one that has yet to be made, or one more than a commit's.
+    pub fn end_before(&self, number: CommitNumber) -> Result<Commit> {
+        const FAR: Commit = Commit::MAX / 2;
+        if number.0 == 0 || self.has_skipped(number) {
+            return Err(Error::Invalid(format!("there is no commit {number} in this cluster")));
+        }
+        let find = |number: u64| self.commit_of(&SnapshotName::Number(CommitNumber(number.min(FAR))), FAR);
+        find(number.0).or_else(|error| find(number.0 - 1).map(|last| last + 1).map_err(|_| error))
     }
 
     /// As [`Self::commit_of`], but its snapshot must be kept.
@@ -277,9 +331,24 @@ impl Timeline {
     /// Gives the commits after `last_kept` numbers that no history has used. Their earlier ones are gone.
     pub fn renumber_after(&mut self, last_kept: Commit, newest_seen: Commit, now_unix_us: u64) {
         let newest_seen = self.jumps.last().map_or(newest_seen, |jump| jump.commit.max(newest_seen));
-        let number = now_unix_us.max(self.number_of(newest_seen) + SKIPPED_NUMBERS_MIN);
+        let number = CommitNumber(now_unix_us).max(far_beyond(self.number_of(newest_seen)));
         self.jumps.retain(|jump| jump.commit <= last_kept);
-        self.jumps.push(Jump { commit: last_kept + 1, number, is_drawn: false });
+        self.count_from(last_kept + 1, number);
+    }
+
+    /// Gives every commit a new number, beyond those of the cluster whose `backup` is restored by `commit`.
+    pub fn restore(&mut self, commit: Commit, backup: CommitNumber, now_unix_us: u64, random: RandomId) {
+        // Both are a client's word.
+        let [backup, now] = [backup.0, now_unix_us].map(|it| CommitNumber(it.min(EXACT_NUMBERS_END)));
+        let number = draw_after(far_beyond(backup.max(self.number_of(commit))).max(now), random);
+        self.jumps.clear();
+        self.count_from(1, number);
+        self.restored_at = Some(commit);
+    }
+
+    /// Where the list of commits begins.
+    pub fn first_listed(&self) -> Commit {
+        self.restored_at.unwrap_or(0)
     }
 }
 
@@ -315,7 +384,7 @@ mod tests {
     #[test]
     fn a_new_cluster_has_numbers_that_follow_from_its_id_and_an_upgraded_one_keeps_its_earlier_ones() {
         let mut new = Timeline::founding(Format::V15, RandomId(800_000_000_000_007));
-        assert_eq!([0, 1, 2].map(|it| new.number_of(it)), [0, 100_000_000_000_007, 100_000_000_000_008]);
+        assert_eq!([0, 1, 2].map(|it| new.number_of(it).0), [0, 100_000_000_000_007, 100_000_000_000_008]);
         new.recover(10, 12, 1 << 51, 0, |_| true);
         let numbers = [2, 100_000_000_000_006_u64, 100_000_000_000_008, 100_000_000_000_017];
         assert_eq!(numbers.map(|it| find(&new, it, 20)), [Err(400), Err(400), Ok(2), Err(410)]);
@@ -326,18 +395,32 @@ mod tests {
     }
 
     #[test]
+    fn numbers_rise_and_stay_exact_in_a_double_through_a_million_elections() {
+        let mut timeline = Timeline::founding(Format::V16, RandomId(799_999_999_999_999));
+        for commit in 2..1_000_000 {
+            let random = RandomId(u128::from(commit) * 0x9e37_79b9_7f4a_7c15);
+            timeline.count_from(commit, timeline.draw_number(commit, random));
+            assert!(timeline.number_of(commit) > timeline.number_of(commit - 1));
+        }
+        assert!(timeline.number_of(1_000_000).0 < EXACT_NUMBERS_END);
+        let CommitNumber(seventh) = timeline.number_of(7);
+        assert_eq!([seventh, seventh + 1].map(|it| find(&timeline, it, 20)), [Ok(7), Err(410)]);
+        assert_eq!(timeline.end_before(CommitNumber(seventh + 1)).unwrap(), 8);
+    }
+
+    #[test]
     fn no_number_is_used_again_even_if_a_recovery_goes_back_before_another() {
         let mut timeline = Timeline::default();
         timeline.add_tag("kept", 4).unwrap();
         timeline.add_tag("dropped", 12).unwrap();
         assert_eq!(timeline.recover(10, 12, 5_000_000, 0, |_| true), ["dropped"]);
-        assert_eq!([10, 11, 12].map(|it| timeline.number_of(it)), [10, 5_000_000, 5_000_001]);
+        assert_eq!([10, 11, 12].map(|it| timeline.number_of(it).0), [10, 5_000_000, 5_000_001]);
         assert_eq!([10, 11, 5_000_001].map(|it| find(&timeline, it, 20)), [Ok(10), Err(410), Ok(12)]);
         assert_eq!(["kept", "dropped"].map(|it| find(&timeline, it, 20)), [Ok(4), Err(410)]);
 
         // With a clock that has gone back.
         timeline.recover(8, 20, 0, 0, |_| true);
-        assert_eq!(timeline.number_of(9), 6_000_009);
+        assert_eq!(timeline.number_of(9).0, 6_000_009);
         assert_eq!([8, 9, 5_000_001].map(|it| find(&timeline, it, 20)), [Ok(8), Err(410), Err(410)]);
     }
 }

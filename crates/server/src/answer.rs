@@ -123,7 +123,7 @@ impl Question {
             Some(point) => point,
             None => *self.confirmed.insert(server.node.read_commit(self.job.deadline).await?),
         };
-        server.node.learn_numbers(latest.layout_version).await?;
+        server.node.log().layout_at_least(latest.layout_version).await?;
         self.request.held_up += asked_at.elapsed();
         let SnapshotChoice::Past(name) = &mut self.request.scope.snapshot else { return Ok(latest) };
         let point = server.node.past_point(name, latest).await?;
@@ -169,7 +169,7 @@ impl Question {
                 serde_json::to_vec(&answer.explain).map_err(|error| Error::Internal(error.to_string()))?;
             let body = server.spools.respond_with(&self.connection, json).await?;
             let media_type = [(header::CONTENT_TYPE, "application/json")];
-            return Ok((([(COMMIT, commit)], media_type, body).into_response(), None));
+            return Ok((([(COMMIT, commit.0)], media_type, body).into_response(), None));
         };
         let length = [(header::CONTENT_LENGTH, spool.len_bytes())];
         let response = respond(self.format, commit, gzip.is_some(), spool.into_body());
@@ -216,7 +216,7 @@ fn respond(format: Format, commit: CommitNumber, is_gzipped: bool, body: Body) -
     headers.reserve(HEADERS_USUAL);
     headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(format.content_type()));
     headers.insert(header::VARY, HeaderValue::from_static("Accept, Accept-Encoding"));
-    headers.insert(COMMIT, commit.into());
+    headers.insert(COMMIT, commit.0.into());
     if is_gzipped {
         headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
     }
@@ -253,11 +253,11 @@ pub async fn write(
     ([(QUERY_ID, job.id_text())], job.supervise(server, work).await).into_response()
 }
 
-impl IntoResponse for Written {
+impl IntoResponse for Written<CommitNumber> {
     fn into_response(self) -> Response {
         let status = if self.was_graph_absent { StatusCode::CREATED } else { StatusCode::NO_CONTENT };
         let counts = self.counts.map(|counts| [(DELETES, counts.deletes), (INSERTS, counts.inserts)]);
-        (status, [(COMMIT, self.commit)], counts, crate::unmapped_keys::Header(self.unmapped_keys), ())
+        (status, [(COMMIT, self.commit.0)], counts, crate::unmapped_keys::Header(self.unmapped_keys), ())
             .into_response()
     }
 }

@@ -17,7 +17,7 @@ use std::io::Read;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use hexad_log::{IdempotencyKey, KeyState};
-use hexad_model::{Commit, Error, NEW_KEY_HEADER, Role};
+use hexad_model::{Commit, CommitNumber, Error, NEW_KEY_HEADER, Role};
 use hexad_node::ChangeCounts;
 use hexad_runtime::{Task, Tasks};
 use tokio::time::Instant;
@@ -37,8 +37,8 @@ const LASTING_REFUSALS: [StatusCode; 2] = [StatusCode::BAD_REQUEST, StatusCode::
 const NO_VERDICT: u64 = 0;
 
 /// What a write did, as far as its answer tells.
-pub struct Written {
-    pub commit: Commit,
+pub struct Written<C = Commit> {
+    pub commit: C,
     /// Whether its graph did not exist just before the commit. A `PUT` or `POST` then gets 201, and a `DELETE` 404.
     pub was_graph_absent: bool,
     /// The log does not keep them for a repeat.
@@ -145,13 +145,14 @@ impl ClientKey {
         };
         match state {
             Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) => problem,
-            Ok(KeyState::Used { commit, .. }) => Error::Timeout(format!(
-                "a request with this Idempotency-Key made commit {}, and this one could not be read to compare \
-                 the two: {}",
-                log.layout().timeline.number_of(commit),
-                problem.detail
-            ))
-            .into(),
+            Ok(KeyState::Used { commit, .. }) => match log.number_of_appended(commit).await {
+                Ok(number) => Error::Timeout(format!(
+                    "a request with this Idempotency-Key made commit {number}, and this one could not be read to \
+                     compare the two: {}",
+                    problem.detail
+                )).into(),
+                Err(error) => error.into(),
+            },
             Err(error) => error.into(),
         }
     }
@@ -245,13 +246,15 @@ impl RequestKey {
     }
 
     /// What an earlier sending did, if `state` shows one. It is an error if another request has used the key.
-    fn earlier(&self, server: &Server, state: KeyState) -> Result<Option<Written>, Error> {
+    async fn earlier(&self, server: &Server, state: KeyState) -> Result<Option<Written>, Error> {
         match state {
             KeyState::Unused { .. } | KeyState::Refused { .. } => Ok(None),
             KeyState::Used { commit, fingerprint } if fingerprint & !ABSENT_BIT == self.fingerprint => {
                 Ok(Some(Written::new(commit, fingerprint & ABSENT_BIT != 0)))
             }
-            KeyState::Used { commit, .. } => Err(Error::KeyReused { commit: server.node.number_of(commit) }),
+            KeyState::Used { commit, .. } => {
+                Err(Error::KeyReused { commit: server.node.log().number_of_appended(commit).await? })
+            }
         }
     }
 }
@@ -262,12 +265,15 @@ pub async fn write_once(
     key: Option<&RequestKey>,
     deadline: Instant,
     write: impl Future<Output = Result<Written, Problem>>,
-) -> Result<Written, Problem> {
-    let (written, node) = (unless_committed(server, key, deadline, write).await?, &server.node);
-    node.learn_numbers(node.log().layout_of_appends()).await.map_err(|error| {
-        Error::Timeout(format!("the write is committed, but its number is not known here: {error}"))
-    })?;
-    Ok(Written { commit: node.number_of(written.commit), ..written })
+) -> Result<Written<CommitNumber>, Problem> {
+    let Written { commit, was_graph_absent, counts, unmapped_keys } =
+        unless_committed(server, key, deadline, write).await?;
+    Ok(Written {
+        commit: server.node.log().number_of_appended(commit).await?,
+        was_graph_absent,
+        counts,
+        unmapped_keys,
+    })
 }
 
 async fn unless_committed(
@@ -277,7 +283,7 @@ async fn unless_committed(
     write: impl Future<Output = Result<Written, Problem>>,
 ) -> Result<Written, Problem> {
     let Some(key) = key else { return write.await };
-    if let Some(written) = key.earlier(server, key.state)? {
+    if let Some(written) = key.earlier(server, key.state).await? {
         return Ok(written);
     }
     if let Some(refusal) = key.earlier_refusal() {
@@ -289,7 +295,8 @@ async fn unless_committed(
             .earlier(
                 server,
                 settle(server.node.log(), &key.name, key.verdict(problem.status), &problem, deadline).await?,
-            )?
+            )
+            .await?
             .ok_or(problem),
         outcome => outcome,
     }

@@ -276,7 +276,8 @@ mod tests {
                 let router = routes::router(server);
                 let (response, written) =
                     tokio::join!(biased; guard::handle(server, &router, request.unwrap()), write);
-                let read: u64 = response.headers()["hexad-commit"].to_str().unwrap().parse().unwrap();
+                let read: hexad_model::CommitNumber =
+                    response.headers()["hexad-commit"].to_str().unwrap().parse().unwrap();
                 assert_eq!(read >= written, is_body_late);
             });
         }

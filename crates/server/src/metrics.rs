@@ -106,7 +106,7 @@ fn add_node(page: &mut Page, server: &Server) {
     page.gauge(
         "hexad_commit",
         "The newest commit that it has heard of.",
-        server.node.number_of(status.commit),
+        server.node.number_of(status.commit).0,
     );
     let tasks = server.node.tasks_running() as u64;
     page.gauge("hexad_tasks_running", "Pieces of any node's queries that run here.", tasks);
@@ -157,7 +157,7 @@ fn add_node(page: &mut Page, server: &Server) {
         status.commit.saturating_sub(it.applied)
     });
     each_replica("hexad_replica_durable_commit", "The last commit that it has synced.", &|it| {
-        server.node.number_of(it.durable)
+        server.node.number_of(it.durable).0
     });
     each_replica("hexad_replica_disk_bytes", "The size of its files.", &|it| it.disk_bytes);
     let runs = server.node.replicas().longest_list() as u64;

@@ -4,6 +4,7 @@ mod changes;
 mod decoded;
 mod later_writes;
 mod limited;
+mod numbers;
 mod purge;
 mod snapshots;
 

@@ -105,7 +105,7 @@ pub async fn read_at(cluster: &Cluster, text: &str, id: NodeId, snapshot: Snapsh
     let exchange = exchange(cluster, id, async move |node| {
         // The history has positions.
         if let SnapshotChoice::Past(hexad_model::SnapshotName::Number(commit)) = &mut request.scope.snapshot {
-            *commit = node.number_of(*commit);
+            *commit = node.number_of(commit.0);
         }
         node.query(request, || Ok(Rows(Vec::new()))).await.map(|answer| (answer.commit, answer.sink.0))
     })

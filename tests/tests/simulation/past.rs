@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{AllowedGraphs, Commit, Error, Quad, Result, SnapshotName};
+use hexad_model::{AllowedGraphs, Commit, CommitNumber, Error, Quad, Result, SnapshotName};
 use hexad_node::recovery::Plan;
 use hexad_node::{Changes, LogFilter, Node, PlacementOrder, SnapshotChoice};
 use hexad_runtime::sim::World;
@@ -113,7 +113,7 @@ impl Historian<'_> {
             let seen = random.choose(&self.seen.borrow()).copied();
             if let Some((commit, began)) = seen
                 && let Err(Error::Gone(reason)) =
-                    self.read(&requests::query(random), SnapshotName::Number(commit)).await
+                    self.read(&requests::query(random), SnapshotName::Number(CommitNumber(commit))).await
                 && began.elapsed() < HISTORY * 9 / 10
             {
                 return Err(format!("after only {:?}, {reason}", began.elapsed()));
@@ -166,13 +166,16 @@ impl Historian<'_> {
         let list = async move |node: Arc<Node>| {
             let (graphs, readable) = (AllowedGraphs::ALL, AllowedGraphs::ALL);
             let mut filter =
-                LogFilter { before: Commit::MAX, author: Some("writer".into()), graphs, readable, limit: 70 };
+                LogFilter { before: None, author: Some("writer".into()), graphs, readable, limit: 70 };
             let mut commits = Vec::new();
             loop {
                 let page = node.list_commits(&filter, Instant::now() + TIMEOUT).await?;
-                commits.extend(page.commits.iter().map(|listed| listed.commit));
+                let timeline = &node.log().layout().timeline;
+                for listed in &page.commits {
+                    commits.push(timeline.commit_of(&SnapshotName::Number(listed.commit), u32::MAX.into())?);
+                }
                 let Some(next) = page.next else { return Ok(commits) };
-                filter.before = next;
+                filter.before = Some(next);
             }
         };
         let has_listed =

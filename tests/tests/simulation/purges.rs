@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, SnapshotName};
+use hexad_model::{Commit, CommitNumber, SnapshotName};
 use hexad_node::recovery::Plan;
 use hexad_node::{Node, PlacementOrder, SnapshotChoice};
 use hexad_runtime::sim::World;
@@ -231,8 +231,9 @@ async fn keep_reading(cluster: &Cluster, until: Instant) {
     let (random, mut seen) = (&cluster.random, Vec::<Commit>::new());
     while Instant::now() < until {
         let past = seen.iter().rev().nth(random.below(10) as usize).filter(|_| random.chance(0.3));
-        let snapshot =
-            past.map_or(SnapshotChoice::Latest, |&it| SnapshotChoice::Past(SnapshotName::Number(it)));
+        let snapshot = past.map_or(SnapshotChoice::Latest, |&it| {
+            SnapshotChoice::Past(SnapshotName::Number(CommitNumber(it)))
+        });
         seen.extend(clients::read_at(cluster, &query(random), cluster.any_id(), snapshot).await);
         sleep(random.duration(Duration::ZERO, PAUSE_MAX)).await;
     }

@@ -213,8 +213,8 @@ impl Planner<'_> {
 
     /// The stages that have ended, and then whatever was under way.
     fn unfinished(&mut self, started_at: Instant) -> Value {
-        let mut explanation =
-            json!({ "commit": self.context.header.commit, "shards": self.shards(), "stages": [] });
+        let commit = self.layout.timeline.number_of(self.context.header.commit);
+        let mut explanation = json!({ "commit": commit, "shards": self.shards(), "stages": [] });
         if !self.readable.is_all() {
             explanation["withheld"] = WITHHELD.into();
             return explanation;

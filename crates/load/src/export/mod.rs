@@ -12,7 +12,9 @@ pub(crate) mod dump;
 use std::fmt::Write;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use hexad_model::{Commit, Error, Id, Inline, Placement, Quad, Result, ShardId, TermList, TermRef};
+use hexad_model::{
+    Commit, CommitNumber, Error, Id, Inline, Placement, Quad, Result, ShardId, TermList, TermRef,
+};
 use hexad_node::load::QuadsAfter;
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
@@ -67,7 +69,7 @@ pub(crate) struct ExportOptions {
 }
 
 pub(crate) struct Exported {
-    pub commit: Commit,
+    pub commit: CommitNumber,
     pub quads: u64,
     pub has_named_graphs: bool,
 }

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hexad_model::{Cause, Commit, Error, Id, Layout, NodeId, Result, ShardId};
+use hexad_model::{Cause, Commit, CommitNumber, Error, Id, Layout, NodeId, Result, ShardId};
 use hexad_runtime::{Env, Message, Task, ThreadPool};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -324,9 +324,13 @@ impl Log {
         self.0.commit_of_appends.load(Ordering::Relaxed)
     }
 
-    /// A layout of this version knows of every change up to any commit that an append through this node has returned.
-    pub fn layout_of_appends(&self) -> Commit {
-        self.0.layout_of_appends.load(std::sync::atomic::Ordering::Relaxed)
+    /// What clients call a commit that an append through this node has returned. It waits for a layout that can tell.
+    pub async fn number_of_appended(&self, commit: Commit) -> Result<CommitNumber> {
+        let version = self.0.layout_of_appends.load(std::sync::atomic::Ordering::Relaxed);
+        let layout = self.layout_at_least(version).await.map_err(|error| {
+            Error::Timeout(format!("a write is committed, but its number is not known here: {error}"))
+        })?;
+        Ok(layout.timeline.number_of(commit))
     }
 
     /// Syncs the current layout, unless the disk already has `version` or a later one. This blocks.

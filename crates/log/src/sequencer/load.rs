@@ -4,10 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use hexad_model::{Commit, GraphTarget, ShardChanges};
+use hexad_model::{Commit, GraphTarget, RandomId, ShardChanges, Timeline};
 
 use super::{Draft, Sequencer, Verdict};
-use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep};
+use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, Renumbering};
 use crate::record::{Additions, Outcome, ShardEvent};
 use crate::state::LayoutChange;
 
@@ -29,7 +29,7 @@ impl Heartbeats {
 }
 
 impl Sequencer {
-    pub(super) fn load(&mut self, record: &LoadRecord, draft: &mut Draft) -> Verdict {
+    pub(super) fn load(&mut self, record: &LoadRecord, random: RandomId, draft: &mut Draft) -> Verdict {
         match *record {
             LoadRecord::Step(load, LoadStep::Heartbeat) if self.state.layout.loads.contains(&load) => {
                 self.heartbeats.before.insert(load, draft.commit);
@@ -43,6 +43,19 @@ impl Sequencer {
                 }
             }
             LoadRecord::Expire { idle_since } => self.enter_load(&self.expiry(idle_since), &[], draft),
+            LoadRecord::Step(load, _) => {
+                let renumbering = self.state.loads.renumbering(load);
+                let outcome = self.enter_load(record, &[], draft)?;
+                if let Some(Renumbering { backup, now_unix_us }) = renumbering
+                    && outcome == Outcome::Load(LoadOutcome::Committed(draft.commit))
+                {
+                    let mut timeline = Timeline::clone(&self.state.layout.timeline);
+                    timeline.restore(draft.commit, backup, now_unix_us, random);
+                    let change = draft.effect.layout.take().expect("the load has left the layout");
+                    draft.effect.layout = Some(change.with_timeline(timeline.into()));
+                }
+                Ok(outcome)
+            }
             _ => self.enter_load(record, &[], draft),
         }
     }

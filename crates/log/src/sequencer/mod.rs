@@ -257,7 +257,7 @@ impl Sequencer {
                 ))
             }
             Record::LookUpKey { .. } => Err(Outcome::KeyTooOld),
-            Record::Load(record) => self.load(record, &mut draft),
+            Record::Load(record) => self.load(record, RandomId(request.bits()), &mut draft),
             Record::WithdrawSendings(key) => {
                 (draft.effect.key, draft.effect.refused_key) = (None, Some(*key));
                 Ok(Outcome::Key(KeyState::Refused { commit: draft.commit, verdict: key.fingerprint }))

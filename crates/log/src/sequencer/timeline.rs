@@ -1,14 +1,30 @@
-//! Records that change which past snapshots are kept.
+//! Records that change which past snapshots are kept, and what clients call them.
 
 use std::sync::Arc;
 
-use hexad_model::{Error, Result, Timeline};
+use hexad_model::{Error, RandomId, Result, Timeline};
+use raft::prelude::Entry;
 
-use super::{Draft, Sequencer, Verdict};
+use super::{Draft, Proposal, Sequencer, Verdict};
 use crate::record::{Outcome, TimelineChange};
 use crate::state::LayoutChange;
 
 impl Sequencer {
+    /// The entry with which a leader begins, and which gives its commits numbers of their own. `latest` end the log.
+    pub fn draw_numbers(&mut self, latest: &[Entry], random: RandomId) -> Option<Proposal> {
+        let layout = &self.state.layout;
+        if layout.format < Timeline::LEADERS_DRAW_SINCE {
+            return None;
+        }
+        // Raft begins each term with an empty entry. No client has seen those of the leaders that got no further.
+        let unseen = latest.iter().rev().take_while(|it| it.data.is_empty() && it.context.is_empty()).count();
+        let mut draft = self.draft(self.state.time_ms);
+        let first = (draft.commit - unseen.max(1) as u64).max(layout.version + 1);
+        let number = layout.timeline.draw_number(first, random);
+        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).counting_from(first, number));
+        Some(self.finish(draft))
+    }
+
     pub(super) fn change_timeline(&self, change: &TimelineChange, draft: &mut Draft) -> Result<Verdict> {
         let layout = &self.state.layout;
         let mut timeline = Timeline::clone(&layout.timeline);

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Bands, Commit, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement, Prefixes, Purge,
-    Revoked, Shard, ShardId, Timeline, Token, TokenId,
+    AccessPolicy, Bands, Commit, CommitNumber, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement,
+    Prefixes, Purge, Revoked, Shard, ShardId, Timeline, Token, TokenId,
 };
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,9 @@ pub(crate) struct LayoutChange {
     /// Those that are to be remembered as revoked from now on.
     #[serde(default, skip_serializing_if = "is_default")]
     revoked: Vec<TokenId>,
+    /// The first commit of a new leader, and the number that it has drawn.
+    #[serde(default, skip_serializing_if = "is_default")]
+    first_number: Option<(Commit, CommitNumber)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +81,7 @@ impl LayoutChange {
             prefixes: None,
             purge: Purge::default(),
             revoked: Vec::new(),
+            first_number: None,
         }
     }
 
@@ -116,6 +120,10 @@ impl LayoutChange {
 
     pub fn with_timeline(self, timeline: Arc<Timeline>) -> Self {
         Self { timeline: Some(timeline).filter(|it| !it.is_blank()), ..self }
+    }
+
+    pub fn counting_from(self, commit: Commit, number: CommitNumber) -> Self {
+        Self { first_number: Some((commit, number)), ..self }
     }
 
     pub fn with_purge(self, purge: Purge) -> Self {
@@ -168,6 +176,9 @@ impl LayoutChange {
         }
         layout.prefixes = self.prefixes.clone().unwrap_or(layout.prefixes);
         layout.timeline = self.timeline.clone().unwrap_or(layout.timeline);
+        if let Some((commit, number)) = self.first_number {
+            Arc::make_mut(&mut layout.timeline).count_from(commit, number);
+        }
         layout.access = self.access.clone().or(layout.access);
         layout.format = layout.format.max(self.format.unwrap_or_default());
         if !self.bands.is_empty() {

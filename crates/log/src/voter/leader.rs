@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, NodeId, Placement, Result};
+use hexad_model::{Commit, Error, NodeId, Placement, RandomId, Result};
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -127,14 +127,19 @@ impl Voter {
         if let (None, Some(state)) = (&self.leader, &self.state)
             && is_leader
             && self.applied == self.last().index
+            // Raft would drop its first entry.
+            && self.raw.raft.promotable()
+            && self.raw.raft.lead_transferee.is_none()
         {
             tracing::info!(term, commit = self.applied, "leading the commit log");
             let latest = self.store.latest(RECALLED_BYTES_MAX);
+            let mut sequencer = Sequencer::new(state.clone(), self.applied, &latest, self.shared.limits)?;
+            let numbers = sequencer.draw_numbers(&latest, RandomId(self.shared.env.random.u128()));
             self.leader = Some(Leader {
                 term,
-                sequencer: Sequencer::new(state.clone(), self.applied, &latest, self.shared.limits)?,
+                sequencer,
                 since: Instant::now(),
-                first_commit: self.applied,
+                first_commit: numbers.as_ref().map_or(self.applied, |it| it.commit),
                 readable: 0,
                 clock: Clock::starting_at(state.time_ms),
                 waiting: BTreeMap::new(),
@@ -148,6 +153,7 @@ impl Voter {
                 owes_entry: false,
                 short_since: None,
             });
+            numbers.into_iter().for_each(|proposal| self.propose(proposal));
         }
         self.finish_change_of_voters();
         Ok(())

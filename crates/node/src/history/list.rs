@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use hexad_log::{CommitNote, Notes, Outcome, Record};
-use hexad_model::{AllowedGraphs, Commit, Error, GraphTarget, Id, Result, Term, TermRef};
+use hexad_model::{AllowedGraphs, Commit, CommitNumber, Error, GraphTarget, Id, Result, Term, TermRef};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
@@ -18,7 +18,7 @@ const NAMES_BYTES_MAX: usize = 512 << 10;
 const NAME_BYTES_MAX: usize = 1 << 10;
 
 pub struct LogFilter {
-    pub before: Commit,
+    pub before: Option<CommitNumber>,
     pub author: Option<String>,
     /// Only the commits that have written or cleared one of these, or may have.
     pub graphs: AllowedGraphs,
@@ -35,7 +35,7 @@ impl LogFilter {
 
 #[derive(Debug)]
 pub struct ListedCommit {
-    pub commit: Commit,
+    pub commit: CommitNumber,
     pub time: SystemTime,
     pub author: String,
     pub graphs: Vec<WrittenGraph>,
@@ -65,27 +65,31 @@ impl WrittenGraph {
 pub struct LogPage {
     pub commits: Vec<ListedCommit>,
     /// The `before` of the next page, unless this is the last.
-    pub next: Option<Commit>,
+    pub next: Option<CommitNumber>,
 }
 
 impl Node {
     /// It has every write that was acknowledged before the call.
     pub async fn list_commits(&self, filter: &LogFilter, deadline: Instant) -> Result<LogPage> {
         let latest = self.read_commit(deadline).await?;
-        self.layout_with_history(latest).await?;
+        let timeline = &self.layout_with_history(latest).await?.timeline;
+        let before = filter.before.map_or(Ok(Commit::MAX), |number| timeline.end_before(number))?;
+        // The layout may be ahead of the snapshot.
+        let first = Some(timeline.first_listed()).filter(|&first| first <= latest.commit).unwrap_or(0);
         let _turn = self.history_readers.turn().await?;
         let (through, mut notes) = self.latest_notes(latest.commit, deadline).await?;
-        let (mut end, mut commits, mut names_bytes) = (filter.before.min(latest.commit + 1), Vec::new(), 0);
+        let (mut end, mut commits, mut names_bytes) = (before.min(latest.commit + 1), Vec::new(), 0);
         let mut graph_list = notes.graph_list;
         for _ in 0..PAGES_MAX {
-            let is_wanted =
-                |(commit, note): &&(Commit, CommitNote)| *commit < end && filter.wants_author_of(note);
+            let is_wanted = |(commit, note): &&(Commit, CommitNote)| {
+                (first..end).contains(commit) && filter.wants_author_of(note)
+            };
             let wanted = Vec::from_iter(notes.latest().iter().rev().filter(is_wanted));
             let targets = Vec::from_iter(wanted.iter().flat_map(|(_, note)| &note.graphs).copied());
             let names = self.graph_names(&targets, &filter.readable, through).await?;
             for (commit, note) in wanted {
                 let mut listed = ListedCommit {
-                    commit: *commit,
+                    commit: timeline.number_of(*commit),
                     time: SystemTime::UNIX_EPOCH + Duration::from_millis(note.unix_ms),
                     author: note.author.clone(),
                     graphs: Vec::new(),
@@ -111,10 +115,12 @@ impl Node {
                 commits.push(listed);
             }
             end = notes.latest().first().map_or(end, |(first, _)| end.min(*first));
-            let Some((_, page)) = notes.page_towards(end) else { return Ok(LogPage { commits, next: None }) };
+            let Some((_, page)) = notes.page_towards(end).filter(|_| end > first) else {
+                return Ok(LogPage { commits, next: None });
+            };
             notes = self.read_page(page, through, Notes::of_page).await?;
         }
-        Ok(LogPage { commits, next: Some(end) })
+        Ok(LogPage { commits, next: Some(timeline.number_of(end)) })
     }
 
     /// Adds the `readable` graphs that the note lacks, until it has as many as a note holds.

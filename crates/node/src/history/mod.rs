@@ -27,18 +27,9 @@ use crate::Node;
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Node {
-    /// What clients call `commit`. That changes only in a recovery, or before a restore commits.
+    /// What clients call `commit`. The node must have the layout of a [`ReadPoint`] that reaches it.
     pub fn number_of(&self, commit: Commit) -> CommitNumber {
         self.log().layout().timeline.number_of(commit)
-    }
-
-    /// Waits until [`Node::number_of`] is right for the commits that go with this version of the layout. An upgrade makes
-    /// the numbers jump, and another node may have given out a later one already.
-    pub async fn learn_numbers(&self, layout_version: Commit) -> Result<()> {
-        if self.log().layout().format < Timeline::OWN_NUMBERS_SINCE {
-            self.log().layout_at_least(layout_version).await?;
-        }
-        Ok(())
     }
 
     /// The layout that goes with `latest`, if it keeps the past.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use hexad_log::{LastWrite, saved_layout};
-use hexad_model::{Commit, Error, Layout, NodeId, Result};
+use hexad_model::{CommitNumber, Error, Layout, NodeId, Result};
 use hexad_runtime::Disk;
 
 use super::apply::{
@@ -38,7 +38,7 @@ pub fn latest_epoch(disk: &Disk) -> Result<u32> {
 }
 
 /// The number of the last write that the folder's log has taken since the recovery into epoch `number`, if any. This blocks.
-pub fn write_since(disk: &Disk, number: u32) -> Result<Option<Commit>> {
+pub fn write_since(disk: &Disk, number: u32) -> Result<Option<CommitNumber>> {
     let identity = Identity::read(disk)?.filter(|identity| identity.epoch.number == number);
     let Some(recovery) = identity.and_then(|identity| identity.recovery) else { return Ok(None) };
     // With `recovery.json`, its node has not started since, or the operator has already agreed.
@@ -47,7 +47,7 @@ pub fn write_since(disk: &Disk, number: u32) -> Result<Option<Commit>> {
     }
     let last = LastWrite::read(disk)?.map(|write| write.commit).filter(|&commit| commit > recovery.commit);
     let layout = || hexad_log::saved_layout(disk).ok().flatten();
-    Ok(last.map(|commit| layout().map_or(commit, |it| it.timeline.number_of(commit))))
+    Ok(last.map(|commit| layout().map(|it| it.timeline.clone()).unwrap_or_default().number_of(commit)))
 }
 
 /// What has been ordered since the recovery into epoch `number`, other than writes, and is taken back by these steps.

@@ -90,7 +90,9 @@ impl Node {
                     return Ok((commit, Some(Vec::new())));
                 }
                 Outcome::Repeated { commit } | Outcome::KeyRepeated { commit } => return Ok((commit, None)),
-                Outcome::KeyReused { commit } => return Err(Error::KeyReused { commit }),
+                Outcome::KeyReused { commit } => {
+                    return Err(Error::KeyReused { commit: self.log().number_of_appended(commit).await? });
+                }
                 Outcome::StaleLookup { at_least: commit } => {
                     (at_least, stale_look_ups) = (commit, stale_look_ups + 1)
                 }

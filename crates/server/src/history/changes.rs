@@ -9,7 +9,7 @@ use axum::http::header;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures::TryFutureExt;
-use hexad_model::{AllowedGraphs, Commit, Id, Result, SnapshotName, Term, TermRef};
+use hexad_model::{AllowedGraphs, Commit, CommitNumber, Id, Result, SnapshotName, Term, TermRef};
 use hexad_node::{Change, Changes, Node};
 use hexad_runtime::Pool;
 use rustc_hash::FxHashMap;
@@ -61,7 +61,7 @@ pub async fn get(State(server): State<Arc<Server>>, head: Parts) -> Result<Respo
     };
     let respond = |body: Body| {
         let number = *number.get().expect("it is found before the first chunk");
-        ([(header::CONTENT_TYPE, MEDIA_TYPE)], [(COMMIT, number)], body).into_response()
+        ([(header::CONTENT_TYPE, MEDIA_TYPE)], [(COMMIT, number.0)], body).into_response()
     };
     if streams {
         let own = connection.clone();
@@ -84,8 +84,11 @@ async fn find_commits(
     let latest = node.read_commit(deadline).await?;
     let timeline = &node.layout_with_history(latest).await?.timeline;
     let through = through.map_or(Ok(latest.commit), |name| timeline.snapshot_of(&name, latest.commit))?;
-    let after =
-        if after == SnapshotName::Number(0) { 0 } else { timeline.snapshot_of(&after, latest.commit)? };
+    let after = if after == SnapshotName::Number(CommitNumber(0)) {
+        0
+    } else {
+        timeline.snapshot_of(&after, latest.commit)?
+    };
     if after > through {
         return Err(Problem::bad_request("`after` names a later snapshot than `through`"));
     }

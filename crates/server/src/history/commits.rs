@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use hexad_model::{AllowedGraphs, Commit, CommitNumber, GraphRule, SnapshotName, TermParts};
+use hexad_model::{AllowedGraphs, CommitNumber, GraphRule, TermParts};
 use hexad_node::{ListedCommit, LogFilter, LogPage, RevertRequest, WrittenGraph};
 use humantime_serde::re::humantime;
 use serde_json::{Value, json};
@@ -31,7 +31,7 @@ pub async fn list(State(server): State<Arc<Server>>, head: Parts) -> Result<Resp
     let before = parameters.take("before")?.map(|text| number("`before`", &text)).transpose()?;
     let limit = parameters.take("limit")?.map_or(Ok(LIMIT_MAX as u64), |text| number("`limit`", &text))?;
     let filter = LogFilter {
-        before: Commit::MAX,
+        before: before.map(CommitNumber),
         author: parameters.take("user")?,
         graphs: if graphs.is_empty() { AllowedGraphs::ALL } else { AllowedGraphs::new(graphs) },
         readable: client.graphs.read.clone(),
@@ -42,16 +42,8 @@ pub async fn list(State(server): State<Arc<Server>>, head: Parts) -> Result<Resp
     let job = Job::new(&server, Kind::Query, &client.name, "GET /log", client.arrived, deadline);
     let node = server.node.clone();
     let work = async move {
-        let timeline = &node.log().layout().timeline;
-        // It may be one that has yet to be made.
-        let before = before.map(|number| match number == 0 || timeline.has_skipped(number) {
-            true => Err(hexad_model::Error::Invalid(format!("there is no commit {number} in this cluster"))),
-            false => timeline.commit_of(&SnapshotName::Number(number.min(Commit::MAX / 2)), Commit::MAX / 2),
-        });
-        let filter = LogFilter { before: before.unwrap_or(Ok(Commit::MAX))?, ..filter };
         let LogPage { commits, next } = node.list_commits(&filter, deadline).await?;
-        let commits = Vec::from_iter(commits.iter().map(|it| describe(timeline.number_of(it.commit), it)));
-        Ok(json!({ "commits": commits, "next": next.map(|commit| timeline.number_of(commit)) }).to_string())
+        Ok(json!({ "commits": Vec::from_iter(commits.iter().map(describe)), "next": next }).to_string())
     };
     let body = job.supervise(&server, work).await?.into_bytes();
     let body = server.spools.respond_with(&Connection::of(&head), body).await?;
@@ -59,7 +51,7 @@ pub async fn list(State(server): State<Arc<Server>>, head: Parts) -> Result<Resp
 }
 
 /// Its graphs are spelt as in a token's rules.
-fn describe(number: CommitNumber, commit: &ListedCommit) -> Value {
+fn describe(commit: &ListedCommit) -> Value {
     let name = |graph: &WrittenGraph| match graph {
         WrittenGraph::Default => "default".to_owned(),
         WrittenGraph::AllNamed => "*".to_owned(),
@@ -72,7 +64,7 @@ fn describe(number: CommitNumber, commit: &ListedCommit) -> Value {
     graphs.sort_unstable();
     graphs.dedup();
     json!({
-        "commit": number,
+        "commit": commit.commit,
         "time": humantime::format_rfc3339_millis(commit.time).to_string(),
         "user": commit.author,
         "graphs": graphs,
@@ -98,7 +90,7 @@ pub async fn revert(
     let work = async move {
         let key = key.for_request(&[b"revert", &commit.to_le_bytes()]).await?;
         let request = RevertRequest {
-            commit,
+            commit: CommitNumber(commit),
             key: key.as_ref().map(|key| key.for_log(false)),
             rights: client.graphs,
             client: client.name.to_string(),

@@ -146,7 +146,7 @@ mod tests {
             assert!(lost.put(part, "first".into()).await.is_err());
             // An upload that was held up after its check of the claim.
             assert_eq!(place.create(part, "first".into()).await, Ok(false));
-            assert!(lost.finish(&Manifest::new(1, 0, Vec::new())).await.is_err());
+            assert!(lost.finish(&Manifest::new(hexad_model::CommitNumber(1), 0, Vec::new())).await.is_err());
             held.check().await.unwrap();
             held.release().await;
             assert_eq!(place.files().await.unwrap(), [(part.to_owned(), 6)]);

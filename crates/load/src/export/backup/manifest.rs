@@ -1,6 +1,6 @@
 //! The manifest says what a whole backup consists of, and a restore believes it only after checking it.
 
-use hexad_model::{Band, Commit};
+use hexad_model::{Band, CommitNumber};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,7 +15,7 @@ const PART_SUFFIX: &str = ".nq.zst";
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
     format_version: u32,
-    pub commit: Commit,
+    pub commit: CommitNumber,
     pub quads: u64,
     pub parts: Vec<Part>,
     /// The checksum of the three fields above.
@@ -49,7 +49,7 @@ impl Part {
 }
 
 impl Manifest {
-    pub fn new(commit: Commit, quads: u64, parts: Vec<Part>) -> Self {
+    pub fn new(commit: CommitNumber, quads: u64, parts: Vec<Part>) -> Self {
         let manifest = Self {
             format_version: FORMAT_VERSION,
             commit,

@@ -21,7 +21,7 @@ use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 
 use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends, dump_of_backup};
-use hexad_model::{Commit, Error, Result};
+use hexad_model::{Commit, CommitNumber, Error, Result};
 use hexad_node::backup::Place;
 use hexad_node::load::{Audience, GetAudience, QuadsAfter};
 use oxrdfio::RdfFormat;
@@ -35,7 +35,7 @@ use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::{self, OUTCOME_UNKNOWN, Resources, interruptibly};
 use crate::input::source::{Reader, Source};
-use crate::load::{Failure, Inputs, Report, load};
+use crate::load::{Failure, Inputs, Report, Restoring, load};
 use crate::settings::{Origin, Settings};
 
 /// A part is held in memory, both ways.
@@ -68,7 +68,7 @@ pub struct RestoreArgs {
     allow_public: bool,
     /// Of the backups in the place, the one of this commit [default: the latest]
     #[arg(long, value_name = "COMMIT")]
-    at: Option<Commit>,
+    at: Option<CommitNumber>,
     // Off by default, since it is slower. Turn it on if the nodes cannot reach the place. See journal/backups-by-files.md.
     /// Read a backup by files on this machine, and not on the nodes
     #[arg(long)]
@@ -138,7 +138,7 @@ fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) ->
     put_part(last)?;
     let mut manifest = Manifest::new(commit, quads, parts.lock().clone());
     manifest.needs_token = Some(needs_token);
-    let layout = cluster.fetch_layout(commit)?;
+    let layout = cluster.fetch_layout(Commit::MAX)?;
     manifest.bands = layout.bands.list().to_vec();
     manifest.set_prefixes(own_prefixes(&layout));
     cluster.runtime.block_on(claim.finish(&manifest))?;
@@ -214,11 +214,12 @@ fn restore_quads(
     }
     let manifest = runtime.block_on(read_manifest(place, args.at)).map_err(refused)?;
     extras.get_or_init(|| manifest.extras());
-    let Manifest { quads, parts, needs_token, bands, .. } = manifest;
-    let empty_at = Some(check_target(cluster, args, needs_token.unwrap_or(true)).map_err(refused)?);
+    let Manifest { commit, quads, parts, needs_token, bands, .. } = manifest;
+    let empty_at = check_target(cluster, args, needs_token.unwrap_or(true)).map_err(refused)?;
+    let restoring = Some(Restoring { empty_at, backup: commit });
     crate::bands::restore(cluster, &bands).map_err(refused)?;
     let sources = parts.into_iter().map(|part| source(cluster, place.clone(), part)).collect();
-    load(cluster, &Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), empty_at }, settings)
+    load(cluster, &Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), restoring }, settings)
 }
 
 async fn read_extras(args: &RestoreArgs) -> Result<Extras> {
@@ -264,7 +265,7 @@ fn is_public(cluster: &Cluster) -> Result<bool> {
     Ok(false)
 }
 
-async fn read_manifest(place: &Place, at: Option<Commit>) -> Result<Manifest> {
+async fn read_manifest(place: &Place, at: Option<CommitNumber>) -> Result<Manifest> {
     let invalid = |problem| Error::Invalid(format!("{} is not a whole backup: {problem}", place.name));
     let files = place.files().await?;
     let mut tags = Vec::from_iter(files.iter().filter_map(|(name, _)| tag_of_manifest(name)));

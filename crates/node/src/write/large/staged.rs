@@ -265,7 +265,9 @@ impl StagedWrite {
                 Ok(Outcome::Repeated { commit } | Outcome::KeyRepeated { commit }) => {
                     return Ok((commit, None));
                 }
-                Ok(Outcome::KeyReused { commit }) => return Err(Error::KeyReused { commit }),
+                Ok(Outcome::KeyReused { commit }) => {
+                    return Err(Error::KeyReused { commit: node.log().number_of_appended(commit).await? });
+                }
                 Ok(Outcome::Conflict) => {
                     drop(turn);
                     rechecks += 1;

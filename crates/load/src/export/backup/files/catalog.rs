@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_model::{BUCKETS, Band, Commit, Error, Id, RandomId, Result, Revoked, Tokens};
+use hexad_model::{BUCKETS, Band, CommitNumber, Error, Id, RandomId, Result, Revoked, Tokens};
 use hexad_node::backup::{MARKER, Place, ShardBackup};
 use hexad_stored::{Stored, Syntax, decode_record, encode_record};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ const MARKER_TEXT: &str =
 /// It may gain fields, as any record may.
 #[derive(Serialize, Deserialize)]
 pub struct FilesManifest {
-    pub commit: Commit,
+    pub commit: CommitNumber,
     pub shards: Vec<ShardBackup>,
     /// None of them was spreading.
     pub hubs: Vec<Id>,
@@ -60,7 +60,7 @@ impl FilesManifest {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Entry {
     number: u64,
-    commit: Commit,
+    commit: CommitNumber,
     name: String,
     /// Version 0.2.0 did not name it.
     cluster_id: Option<u128>,
@@ -136,7 +136,7 @@ impl<'a> Catalog<'a> {
 
     /// Whether this cluster made the latest backup, or was restored from here since. A backup that names no cluster is
     /// known by its commit.
-    pub fn belongs_to(&self, cluster_id: RandomId, has_commit: impl Fn(Commit) -> bool) -> bool {
+    pub fn belongs_to(&self, cluster_id: RandomId, has_commit: impl Fn(CommitNumber) -> bool) -> bool {
         let last = self.clusters_at(self.last_number());
         // Of several at once, the one that had the place before keeps it.
         let kept = &last & &self.clusters_at(self.last_number().saturating_sub(1));
@@ -147,7 +147,7 @@ impl<'a> Catalog<'a> {
     }
 
     /// The commit that a new backup with this id would follow. A copy of a cluster's folders has its id too.
-    pub fn last_commit_of(&self, RandomId(cluster_id): RandomId) -> Option<Commit> {
+    pub fn last_commit_of(&self, RandomId(cluster_id): RandomId) -> Option<CommitNumber> {
         let own = self.entries.iter().rfind(|entry| entry.cluster_id == Some(cluster_id))?;
         self.clusters_at(self.last_number()).contains(&cluster_id).then_some(own.commit)
     }
@@ -157,7 +157,7 @@ impl<'a> Catalog<'a> {
     }
 
     /// The backup of the commit `at`, or else the latest. A damaged one is never passed over for an older.
-    pub async fn read(&self, at: Option<Commit>) -> Result<FilesManifest> {
+    pub async fn read(&self, at: Option<CommitNumber>) -> Result<FilesManifest> {
         let place = &self.place.name;
         let commits = Vec::from_iter(self.entries.iter().map(|entry| entry.commit));
         let choose =

@@ -14,7 +14,7 @@ use oxrdfio::RdfFormat;
 use super::Restore;
 use crate::export::{Dictionaries, write_page};
 use crate::input::source::{Reader, Source};
-use crate::load::{Failure, Inputs, Report, load};
+use crate::load::{Failure, Inputs, Report, Restoring, load};
 use crate::parallel;
 use crate::progress::{Amount, Steps};
 
@@ -50,7 +50,7 @@ pub fn restore(restore: &Restore<'_>) -> Result<Report, Failure> {
         sources,
         folders: Vec::new(),
         expected_quads: Some(manifest.quads()),
-        empty_at: Some(empty_at),
+        restoring: Some(Restoring { empty_at, backup: manifest.commit }),
     };
     let report = load(cluster, &inputs, settings)?;
     Ok(Report { times: [steps.times, report.times].concat(), ..report })

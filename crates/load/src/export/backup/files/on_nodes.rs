@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 
 use super::{Restore, is_final, run_job};
 use crate::cluster::RETRY_PAUSE;
-use crate::load::{Failure, Report, conclude, renumber};
+use crate::load::{Failure, Report, Restoring, conclude, number_of, renumber};
 use crate::patience::{Hindrance, Patience};
 use crate::progress::{Amount, Steps};
 use crate::session::{Session, unexpected};
@@ -53,7 +53,7 @@ pub fn restore(restore: &Restore<'_>) -> Result<Result<Report, Obstacle>, Failur
             });
             conclude(session, outcome, was_asked_for)
         })?;
-        let commit = cluster.layout().timeline.number_of(commit);
+        let commit = number_of(cluster, commit)?;
         Ok(Ok(Report { commit, quads: restore.manifest.quads(), staged: None, times: steps.times }))
     })
 }
@@ -116,7 +116,7 @@ fn prepare(
     if hubs.iter().len() != manifest.hubs.len() || manifest.hubs.iter().any(|&hub| hubs.get(hub).is_none()) {
         return Ok(Err("this cluster has other hubs than the backup"));
     }
-    renumber(session.cluster, restore.empty_at)?;
+    renumber(session, Restoring { empty_at: restore.empty_at, backup: manifest.commit })?;
     Ok(Ok(calls))
 }
 
