@@ -208,6 +208,12 @@ impl Clears {
         self.segments.push((segment, at));
     }
 
+    /// The graphs that `commit` has cleared by name.
+    pub fn graphs_cleared_by(&self, commit: Commit) -> impl Iterator<Item = Id> {
+        let clears = self.segments.iter().flat_map(|(segment, _)| &segment.clears);
+        clears.filter(move |&&(key, at)| at == commit && key != NAMED_GRAPHS).map(|&(graph, _)| graph)
+    }
+
     /// No visible clear is later than this.
     pub fn latest(&self) -> Commit {
         self.latest

@@ -8,7 +8,7 @@ use crate::run::Run;
 use crate::{IdPage, IdSet, Snapshot};
 
 impl Snapshot {
-    /// The graphs in which `commit` has inserted or deleted quads with their subjects here: the first `words_max` words of
+    /// The graphs that `commit` has cleared, or in which it has written quads with their subjects here: the first `words_max` words of
     /// that set from `first_word` on. A page reads about `entries_max` of each run. The commit must be above the horizon.
     pub fn graphs_written_by(
         &self,
@@ -18,14 +18,20 @@ impl Snapshot {
         entries_max: usize,
     ) -> Result<IdPage> {
         let mut page = IdPage { ids: IdSet::default(), next: None };
+        let add = |graphs: &mut IdSet, graph: Id| {
+            if IdSet::place_of(graph).0 >= first_word {
+                graphs.insert(graph);
+                if graphs.words() > 2 * words_max {
+                    graphs.truncate(words_max);
+                }
+            }
+        };
+        self.0.clears.graphs_cleared_by(commit).for_each(|graph| add(&mut page.ids, graph));
         let note = |graphs: &mut IdSet, entries: &[Entry]| {
             let mut last = None::<Id>;
             for graph in entries.iter().filter(|entry| entry.commit() == commit).map(Entry::graph) {
-                if last.replace(graph) != Some(graph) && IdSet::place_of(graph).0 >= first_word {
-                    graphs.insert(graph);
-                    if graphs.words() > 2 * words_max {
-                        graphs.truncate(words_max);
-                    }
+                if last.replace(graph) != Some(graph) {
+                    add(graphs, graph);
                 }
             }
         };

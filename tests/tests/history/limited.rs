@@ -188,3 +188,48 @@ fn the_rest_of_a_commit_can_be_reverted_for_as_long_as_the_reverted_parts_stay_s
     insert(&cluster, ["urn:ann".into()]);
     assert_eq!((revert(&mut cluster, &admin, dropped).status, graphs(&cluster)), (409, 1));
 }
+
+#[test]
+fn a_commit_of_many_graphs_is_listed_for_those_whose_graph_it_has_dropped() {
+    let mut cluster = start();
+    let ann = token(&cluster, "ann", &["--read-graph", "urn:open"]);
+    let hidden =
+        String::from_iter((0..1100).map(|n| format!("GRAPH <urn:hidden{n}> {{ <urn:s> <urn:p> 1 }}")));
+    let mut made = Vec::new();
+    for target in ["GRAPH <urn:open>", "NAMED"] {
+        made.insert(0, insert(&cluster, ["urn:open".into()]));
+        made.insert(0, update(&cluster, &format!("DROP {target}; INSERT DATA {{ {hidden} }}")));
+    }
+    cluster.token = ann;
+    assert_eq!(Vec::from_iter(log(&cluster, &[]).as_array().unwrap().iter().map(|it| it[0].clone())), made);
+}
+
+#[test]
+fn a_commit_whose_graph_is_erased_stays_on_its_authors_list_and_passes_for_no_other_graph() {
+    let mut cluster = start();
+    let [ann, bob] =
+        ["ann", "bob"].map(|name| token(&cluster, name, &["--write-graph", &format!("urn:{name}")]));
+    let kept = insert(&cluster, ["urn:kept".into()]);
+    let admin = std::mem::replace(&mut cluster.token, ann.clone());
+    let [filled, dropped] = [insert(&cluster, ["urn:ann".into()]), update(&cluster, "DROP GRAPH <urn:ann>")];
+    cluster.token = admin;
+    run(&cluster, &["purge"]).unwrap();
+    let of_kept = log(&cluster, &["--graph", "urn:kept"]);
+    let lists = [ann, bob].map(|token| {
+        cluster.token = token;
+        log(&cluster, &[])
+    });
+    assert_eq!(of_kept, json!([[kept, ["urn:kept"], false]]));
+    assert_eq!(lists, [json!([[dropped, [], false], [filled, [], false]]), json!([])]);
+}
+
+#[test]
+fn the_graphs_of_a_commit_are_stored_long_before_its_snapshot_goes() {
+    let cluster = Cluster::builder().nodes(1).set("history", "1000h").start();
+    let many = insert(&cluster, (0..1100).map(|n| format!("urn:g{n}")));
+    let pages = || {
+        let files = hexad_tests::contents(&cluster.data_dir(1).join("log/voter"));
+        files.values().flat_map(|bytes| bytes.windows(8)).filter(|it| it == b"graphs1_").count()
+    };
+    wait_until(&format!("the log has the list of commit {many}"), || pages() >= 2);
+}

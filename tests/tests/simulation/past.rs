@@ -165,8 +165,14 @@ impl Historian<'_> {
         let (cluster, listed) = (self.cluster, RefCell::new(Vec::new()));
         let list = async move |node: Arc<Node>| {
             let (graphs, readable) = (AllowedGraphs::ALL, AllowedGraphs::ALL);
-            let mut filter =
-                LogFilter { before: None, author: Some("writer".into()), graphs, readable, limit: 70 };
+            let mut filter = LogFilter {
+                before: None,
+                author: Some("writer".into()),
+                graphs,
+                readable,
+                reader: None,
+                limit: 70,
+            };
             let mut commits = Vec::new();
             loop {
                 let page = node.list_commits(&filter, Instant::now() + TIMEOUT).await?;

@@ -99,7 +99,7 @@ impl Sequencer {
             Vec::from_iter(clears.iter().copied().chain(effects.cleared_graph.map(GraphTarget::One)));
         if effects.changes_quads || !clears.is_empty() {
             draft.effect.is_write = true;
-            draft.note_graphs(clears.iter().copied());
+            draft.note_clears(&clears);
             self.window.record_load(draft.commit, clears.clone());
             self.growth.record_load(draft.commit, &clears, added);
         }

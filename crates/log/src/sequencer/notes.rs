@@ -37,6 +37,11 @@ impl Provenance {
 }
 
 impl Draft {
+    pub(super) fn note_clears(&mut self, clears: &[GraphTarget]) {
+        self.note_graphs(clears.iter().copied().filter(|it| !matches!(it, GraphTarget::One(_))));
+        self.note_graphs(clears.iter().copied());
+    }
+
     pub(super) fn note_graphs(&mut self, graphs: impl IntoIterator<Item = GraphTarget>) {
         if let Some(note) = &mut self.effect.note {
             note.add_graphs(graphs);

@@ -87,7 +87,7 @@ impl Sequencer {
         draft.effect.inserts_quads = !inserts.is_empty();
         draft.note_graphs(deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)));
         // Those of new graphs too, or the list of commits would tell which names other graphs have used.
-        draft.note_graphs(write.clears.iter().map(|target| target.map_ids(resolve)));
+        draft.note_clears(&Vec::from_iter(write.clears.iter().map(|target| target.map_ids(resolve))));
         self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })

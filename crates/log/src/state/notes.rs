@@ -42,7 +42,8 @@ impl CommitNote {
             if self.graphs.last() == Some(&graph) || !listed.insert(graph) {
                 continue;
             }
-            if self.graphs.len() == Self::GRAPHS_MAX {
+            // Only single graphs can be listed later.
+            if self.graphs.len() >= Self::GRAPHS_MAX && matches!(graph, GraphTarget::One(_)) {
                 self.has_more_graphs = true;
                 return;
             }
@@ -68,7 +69,7 @@ pub struct Notes {
     pub graph_list: Option<(Commit, Id)>,
 }
 
-/// Some of the graphs in which one commit has inserted or deleted quads.
+/// Some of the graphs in which one commit has inserted or deleted quads, or which it has cleared.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GraphsPage {
     /// So that no two are the same term.

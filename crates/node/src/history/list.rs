@@ -24,6 +24,8 @@ pub struct LogFilter {
     pub graphs: AllowedGraphs,
     /// No others exist.
     pub readable: AllowedGraphs,
+    /// What the notes call the client that asks.
+    pub reader: Option<String>,
     pub limit: usize,
 }
 
@@ -41,6 +43,16 @@ pub struct ListedCommit {
     pub graphs: Vec<WrittenGraph>,
     /// Whether it may have written others too.
     pub has_more_graphs: bool,
+    /// Whether one of those may be among the graphs that are asked for.
+    may_hide_wanted: bool,
+    has_erased_graphs: bool,
+}
+
+enum GraphName {
+    Short(Term),
+    Long,
+    /// Nobody can tell any more which graph it was, or who may read it.
+    Erased,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -94,6 +106,8 @@ impl Node {
                     author: note.author.clone(),
                     graphs: Vec::new(),
                     has_more_graphs: note.has_more_graphs && filter.readable.is_all(),
+                    may_hide_wanted: note.has_more_graphs && filter.readable.is_all(),
+                    has_erased_graphs: false,
                 };
                 listed.add(&note.graphs, &names, &filter.readable);
                 if note.has_more_graphs && !filter.readable.is_all() {
@@ -143,7 +157,7 @@ impl Node {
             listed.add(&targets, &self.graph_names(&targets, readable, at_least).await?, readable);
         }
         listed.graphs.truncate(CommitNote::GRAPHS_MAX);
-        listed.has_more_graphs = true;
+        (listed.has_more_graphs, listed.may_hide_wanted) = (true, true);
         Ok(())
     }
 
@@ -190,23 +204,25 @@ impl Node {
         }
     }
 
-    /// Only of the `readable` graphs, with `None` for a name that is too long, or erased.
+    /// Without the graphs that are known not to be readable.
     async fn graph_names(
         &self,
         targets: &[GraphTarget],
         readable: &AllowedGraphs,
         at_least: Commit,
-    ) -> Result<FxHashMap<Id, Option<Term>>> {
+    ) -> Result<FxHashMap<Id, GraphName>> {
         let ids = targets
             .iter()
             .filter_map(|target| if let GraphTarget::One(id) = target { Some(*id) } else { None });
         let (ids, erased) = self.partition_by_erasure(ids.collect(), at_least).await?;
-        // Nobody can tell any more who may read those.
-        let mut names =
-            FxHashMap::from_iter(erased.into_iter().filter(|_| readable.is_all()).map(|id| (id, None)));
+        let mut names = FxHashMap::from_iter(erased.into_iter().map(|id| (id, GraphName::Erased)));
         let keep = |id, name: TermRef<'_>| {
             if readable.allows_term(name) {
-                names.insert(id, (name.encoded().len() <= NAME_BYTES_MAX).then(|| name.to_owned()));
+                let name = match name.encoded().len() <= NAME_BYTES_MAX {
+                    true => GraphName::Short(name.to_owned()),
+                    false => GraphName::Long,
+                };
+                names.insert(id, name);
             }
             true
         };
@@ -216,19 +232,18 @@ impl Node {
 }
 
 impl ListedCommit {
-    fn add(
-        &mut self,
-        targets: &[GraphTarget],
-        names: &FxHashMap<Id, Option<Term>>,
-        readable: &AllowedGraphs,
-    ) {
+    fn add(&mut self, targets: &[GraphTarget], names: &FxHashMap<Id, GraphName>, readable: &AllowedGraphs) {
         let graphs = &mut self.graphs;
         for target in targets {
             match target {
                 GraphTarget::One(Id::DEFAULT_GRAPH) => graphs.push(WrittenGraph::Default),
                 GraphTarget::One(id) => match names.get(id) {
-                    Some(Some(name)) => graphs.push(WrittenGraph::Named(name.clone())),
-                    Some(None) => self.has_more_graphs = true,
+                    Some(GraphName::Short(name)) => graphs.push(WrittenGraph::Named(name.clone())),
+                    Some(GraphName::Long) => (self.has_more_graphs, self.may_hide_wanted) = (true, true),
+                    Some(GraphName::Erased) => {
+                        self.has_more_graphs |= readable.is_all();
+                        self.has_erased_graphs = true;
+                    }
                     None => {}
                 },
                 GraphTarget::Named => graphs.push(WrittenGraph::AllNamed),
@@ -242,8 +257,9 @@ impl ListedCommit {
     }
 
     fn passes(&self, filter: &LogFilter) -> bool {
-        let is_seen = filter.readable.is_all() || !self.graphs.is_empty();
+        let is_own_erased = self.has_erased_graphs && filter.reader.as_ref() == Some(&self.author);
+        let is_seen = filter.readable.is_all() || is_own_erased || !self.graphs.is_empty();
         let is_wanted = filter.graphs.is_all() || self.graphs.iter().any(|it| it.is_among(&filter.graphs));
-        self.has_more_graphs || is_seen && is_wanted
+        self.may_hide_wanted || is_seen && is_wanted
     }
 }

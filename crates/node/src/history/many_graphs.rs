@@ -1,7 +1,7 @@
 //! The graphs of the commits whose notes lack some: those with too many, and loads whose files were not read in time.
 //!
 //! A limited token must see such a commit if it has written one of the token's graphs, and only then. Above the floor, the
-//! shards can tell from the stamps of their entries. Before the floor passes the commit, what they tell is stored for good.
+//! shards can tell from the stamps of their entries. What they tell is soon stored for good, and the floor waits for that.
 
 use hexad_log::{GraphsPage, Notes, Outcome, Record};
 use hexad_model::{Commit, Error, Id, Result};

@@ -91,13 +91,19 @@ pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
     loop {
         sleep(settings.review_interval).await;
         let kept = settings.history;
-        if asked_at.elapsed() >= kept / FLOOR_STEPS
+        let is_due = asked_at.elapsed() >= kept / FLOOR_STEPS;
+        // A recovery may raise the floor at any time, so the notes are completed at once.
+        if (is_due || log.known_commit() > completed)
             && log.status().is_leader
             && log.layout().format >= Timeline::SINCE
             && let Ok(ReadPoint { commit: readable, .. }) = log.read_commit().await
             && node.complete_notes(completed, readable).await.is_ok()
         {
-            (asked_at, completed) = (Instant::now(), readable);
+            completed = readable;
+            if !is_due {
+                continue;
+            }
+            asked_at = Instant::now();
             let kept_ms = kept.as_millis().try_into().unwrap_or(u64::MAX);
             // The next turn makes up for a failure.
             let _ = node

@@ -35,6 +35,7 @@ pub async fn list(State(server): State<Arc<Server>>, head: Parts) -> Result<Resp
         author: parameters.take("user")?,
         graphs: if graphs.is_empty() { AllowedGraphs::ALL } else { AllowedGraphs::new(graphs) },
         readable: client.graphs.read.clone(),
+        reader: Some(client.name.to_string()),
         limit: limit.clamp(1, LIMIT_MAX as u64) as usize,
     };
     parameters.refuse_unknown("/log")?;

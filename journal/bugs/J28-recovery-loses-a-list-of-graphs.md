@@ -1,0 +1,15 @@
+# A recovery took a commit off a token's list
+
+Status: partly fixed
+
+Found by: the developers, and shown by a tester of the known limits.
+
+**How it showed.** After a recovery that rebuilt a side, a token's list lacked a load of 1,100 graphs that it could read.
+
+**Cause.** The list of graphs was stored only when the floor was about to move, which is every 225 s, and such a recovery moves it at once.
+
+**Fix.** The leader stores it at its next review, within 2 s and a scan. That costs two questions to the log at each review while there are commits.
+
+**What remains.** A failure within that time, followed by such a recovery, and commits that the floor passed in format 14.
+
+**Test.** history: `the_graphs_of_a_commit_are_stored_long_before_its_snapshot_goes`.
