@@ -8,7 +8,7 @@ Found by: the developers, and shown by a tester of the known limits.
 
 **Cause.** A copy drew nothing, and the others counted from the clock.
 
-**Fix.** From format 16 on, [each leader draws its numbers](../commit-numbers.md#each-leader-has-numbers-of-its-own). So does a restore. Numbers from earlier formats cannot be taken back.
+**Fix.** From format 16 on, [each leader draws its numbers](../commit-numbers.md#each-leader-has-numbers-of-its-own). So does a restore. Two recoveries are still kept apart only by the clock, until their second leaders. Numbers from earlier formats cannot be taken back.
 
 **Cost.** One commit in each election.
 

@@ -114,7 +114,7 @@ struct Milestone {
 struct Jump {
     commit: Commit,
     number: CommitNumber,
-    /// Whether it is the first of the cluster's own numbers. Those that it skips were then never given out here.
+    /// False for a recovery or a restore. If the first is drawn, those that it skips were never given out here.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_drawn: bool,
 }
@@ -157,13 +157,16 @@ impl Timeline {
     }
 
     /// A number for the first commit of a new leader.
-    pub fn draw_number(&self, commit: Commit, random: RandomId) -> CommitNumber {
-        draw_after(self.number_of(commit), random)
+    pub fn draw_number(&self, commit: Commit, now_unix_us: u64, random: RandomId) -> CommitNumber {
+        let (next, now) = (self.number_of(commit), CommitNumber(now_unix_us));
+        // Only the clock puts a recovery's numbers above those of an earlier one that it knows nothing of.
+        let follows_recovery = self.jumps.last().is_some_and(|jump| !jump.is_drawn && jump.commit > 1);
+        if follows_recovery && now > next { now } else { draw_after(next, random) }
     }
 
     /// Has the commits from this one on count from a [drawn](Self::draw_number) number.
     pub fn count_from(&mut self, commit: Commit, number: CommitNumber) {
-        self.jumps.push(Jump { commit, number, is_drawn: false });
+        self.jumps.push(Jump { commit, number, is_drawn: true });
     }
 
     /// That of a cluster whose stores may have forgotten anything before `floor`.
@@ -333,7 +336,7 @@ impl Timeline {
         let newest_seen = self.jumps.last().map_or(newest_seen, |jump| jump.commit.max(newest_seen));
         let number = CommitNumber(now_unix_us).max(far_beyond(self.number_of(newest_seen)));
         self.jumps.retain(|jump| jump.commit <= last_kept);
-        self.count_from(last_kept + 1, number);
+        self.jumps.push(Jump { commit: last_kept + 1, number, is_drawn: false });
     }
 
     /// Gives every commit a new number, beyond those of the cluster whose `backup` is restored by `commit`.
@@ -341,8 +344,7 @@ impl Timeline {
         // Both are a client's word.
         let [backup, now] = [backup.0, now_unix_us].map(|it| CommitNumber(it.min(EXACT_NUMBERS_END)));
         let number = draw_after(far_beyond(backup.max(self.number_of(commit))).max(now), random);
-        self.jumps.clear();
-        self.count_from(1, number);
+        self.jumps = vec![Jump { commit: 1, number, is_drawn: false }];
         self.restored_at = Some(commit);
     }
 
@@ -399,7 +401,7 @@ mod tests {
         let mut timeline = Timeline::founding(Format::V16, RandomId(799_999_999_999_999));
         for commit in 2..1_000_000 {
             let random = RandomId(u128::from(commit) * 0x9e37_79b9_7f4a_7c15);
-            timeline.count_from(commit, timeline.draw_number(commit, random));
+            timeline.count_from(commit, timeline.draw_number(commit, 0, random));
             assert!(timeline.number_of(commit) > timeline.number_of(commit - 1));
         }
         assert!(timeline.number_of(1_000_000).0 < EXACT_NUMBERS_END);

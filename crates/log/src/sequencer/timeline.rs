@@ -1,6 +1,7 @@
 //! Records that change which past snapshots are kept, and what clients call them.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use hexad_model::{Error, RandomId, Result, Timeline};
 use raft::prelude::Entry;
@@ -11,7 +12,7 @@ use crate::state::LayoutChange;
 
 impl Sequencer {
     /// The entry with which a leader begins, and which gives its commits numbers of their own. `latest` end the log.
-    pub fn draw_numbers(&mut self, latest: &[Entry], random: RandomId) -> Option<Proposal> {
+    pub fn draw_numbers(&mut self, latest: &[Entry], now: SystemTime, random: RandomId) -> Option<Proposal> {
         let layout = &self.state.layout;
         if layout.format < Timeline::LEADERS_DRAW_SINCE {
             return None;
@@ -20,7 +21,9 @@ impl Sequencer {
         let unseen = latest.iter().rev().take_while(|it| it.data.is_empty() && it.context.is_empty()).count();
         let mut draft = self.draft(self.state.time_ms);
         let first = (draft.commit - unseen.max(1) as u64).max(layout.version + 1);
-        let number = layout.timeline.draw_number(first, random);
+        let now_unix_us =
+            now.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64);
+        let number = layout.timeline.draw_number(first, now_unix_us, random);
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).counting_from(first, number));
         Some(self.finish(draft))
     }

@@ -134,7 +134,8 @@ impl Voter {
             tracing::info!(term, commit = self.applied, "leading the commit log");
             let latest = self.store.latest(RECALLED_BYTES_MAX);
             let mut sequencer = Sequencer::new(state.clone(), self.applied, &latest, self.shared.limits)?;
-            let numbers = sequencer.draw_numbers(&latest, RandomId(self.shared.env.random.u128()));
+            let env = &self.shared.env;
+            let numbers = sequencer.draw_numbers(&latest, env.clock.now(), RandomId(env.random.u128()));
             self.leader = Some(Leader {
                 term,
                 sequencer,
