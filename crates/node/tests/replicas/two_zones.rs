@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use hexad_log::{IdempotencyKey, LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_log::{IdempotencyKey, KeyState, LoadOutcome, LoadRecord, LoadStep, Staged};
 use hexad_model::{Commit, Error, NodeId, Order, Result, ShardId};
 use hexad_node::load::{Call, Upload};
 use hexad_node::recovery::Plan;
@@ -218,17 +218,20 @@ fn a_voter_whose_log_does_not_reach_back_to_a_lagging_neighbour_counts_for_no_wr
     });
 }
 
+async fn cluster_where_c_copies_and_b_follows(world: &World) -> TestCluster {
+    let cluster = TestCluster::start_with(world, with_slow_copies(TestConfig::new(6))).await;
+    make_gap(world, &cluster, Gap::EmptyDisks).await;
+    B.into_iter().for_each(|node| cluster.node(node).log().resign());
+    cluster.wait_until("another zone leads", || cluster.leader().is_some_and(|it| !B.contains(&it))).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster
+}
+
 /// Zone B fails with the write on its way, so that zones A and C commit it.
 #[test]
 fn a_write_that_only_one_whole_zone_has_is_not_acknowledged_when_it_is_repeated() {
     for_each_seed(async |world| {
-        let cluster = TestCluster::start_with(world, with_slow_copies(TestConfig::new(6))).await;
-        make_gap(world, &cluster, Gap::EmptyDisks).await;
-        B.into_iter().for_each(|node| cluster.node(node).log().resign());
-        cluster
-            .wait_until("another zone leads", || cluster.leader().is_some_and(|it| !B.contains(&it)))
-            .await;
-        sleep(Duration::from_secs(1)).await;
+        let cluster = cluster_where_c_copies_and_b_follows(world).await;
         let send = async || {
             let mut request = WriteRequest::new(Instant::now() + Duration::from_secs(5));
             request.key = Some(IdempotencyKey::new("key", 0));
@@ -241,6 +244,24 @@ fn a_write_that_only_one_whole_zone_has_is_not_acknowledged_when_it_is_repeated(
         world.heal();
         cluster.wait_until("B is back", || B.iter().all(|&node| cluster.node(node).is_ready())).await;
         assert!(send().await.unwrap() <= committed);
+    });
+}
+
+#[test]
+fn a_write_that_only_one_whole_zone_has_is_not_acknowledged_when_its_repeat_fails() {
+    for_each_seed(async |world| {
+        let cluster = cluster_where_c_copies_and_b_follows(world).await;
+        let (node, deadline) = (cluster.node(1), || Instant::now() + Duration::from_secs(5));
+        let mut request = WriteRequest::new(deadline());
+        request.key = Some(IdempotencyKey::new("key", 0));
+        B.into_iter().for_each(|node| world.isolate(node));
+        assert!(matches!(node.write(request).await, Err(Error::Timeout(_))));
+        let early = node.log().withdraw_sendings("key", 0, deadline()).await;
+        assert!(early.is_err(), "{early:?}");
+        world.heal();
+        cluster.wait_until("B is back", || B.iter().all(|&node| cluster.node(node).is_ready())).await;
+        let late = node.log().withdraw_sendings("key", 0, deadline()).await;
+        assert!(matches!(late, Ok(KeyState::Used { .. })), "{late:?}");
     });
 }
 
