@@ -40,7 +40,7 @@ pub(crate) struct Effect {
     /// The client's idempotency key.
     #[serde(default, skip_serializing_if = "is_default")]
     pub key: Option<IdempotencyKey>,
-    /// An idempotency key whose sendings so far are not to be taken.
+    /// An idempotency key whose sendings so far are not to be taken. An order puts the key of its name here.
     #[serde(default, skip_serializing_if = "is_default")]
     pub refused_key: Option<IdempotencyKey>,
     /// Ids that were given to new terms.

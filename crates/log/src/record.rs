@@ -286,16 +286,17 @@ impl Record {
         )
     }
 
-    /// The token, prefix or tag that it changes, if it is an administrator's order. Those name no version of it.
-    pub(crate) fn ordered_name(&self) -> Option<&str> {
-        match self {
-            Self::SetToken { name, .. }
-            | Self::SetPrefix { name, .. }
-            | Self::Timeline(TimelineChange::AddTag { name, .. } | TimelineChange::DeleteTag { name }) => {
-                Some(name)
+    /// A key for the token, prefix or tag that it changes, if it is an administrator's order. Those name no version of it.
+    pub(crate) fn ordered_name(&self) -> Option<IdempotencyKey> {
+        let (kind, name) = match self {
+            Self::SetToken { name, .. } => ("token", name),
+            Self::SetPrefix { name, .. } => ("prefix", name),
+            Self::Timeline(TimelineChange::AddTag { name, .. } | TimelineChange::DeleteTag { name }) => {
+                ("tag", name)
             }
-            _ => None,
-        }
+            _ => return None,
+        };
+        Some(IdempotencyKey::new(format!("order for the {kind} {name}"), 0))
     }
 
     /// Whether it is a client's write, or a step by which a load brings in data. A dump opens a load too, but takes

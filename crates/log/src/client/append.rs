@@ -33,6 +33,9 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 /// outcome unknown, and the reason unsaid.
 const LAST_TRY_MARGIN: Duration = Duration::from_millis(500);
 
+/// An order that is older does not go after a later one for its name: its client may have given up unnoticed.
+const YOUNG_ORDER_AGE_MAX: Duration = Duration::from_secs(1);
+
 /// What all tries of one call have in common, through whichever node they come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CallName {
@@ -105,9 +108,12 @@ impl Delivery<'_> {
         let is_idempotent = is_idempotent(record.unwrapped().0);
         // The last term whose leader may yet take a copy that is astray.
         let mut open_term = None;
+        let is_order = record.unwrapped().0.ordered_name().is_some();
+        let keeps_date = || is_order && started.elapsed() > YOUNG_ORDER_AGE_MAX;
         loop {
-            if !self.is_astray && owns_name {
-                sent_after = sent_after.max(*shared.known_commit.borrow());
+            let known = *shared.known_commit.borrow();
+            if !self.is_astray && owns_name && !keeps_date() {
+                sent_after = sent_after.max(known);
             }
             let (tried, through, mut refusal) = (shared.leader(), shared.detour(), None);
             if let Some((leader, term)) = tried {
@@ -130,7 +136,8 @@ impl Delivery<'_> {
                         shared.commit_of_appends.fetch_max(news.commit, Ordering::Relaxed);
                         match outcome {
                             Outcome::Withdrawn if owns_name => {
-                                (request, sent_after) = new_name();
+                                let (name, known) = new_name();
+                                (request, sent_after) = (name, if keeps_date() { sent_after } else { known });
                                 self.is_astray &= is_idempotent;
                             }
                             // The copy came first. Only the answer to the record itself waits for two zones.
@@ -155,6 +162,14 @@ impl Delivery<'_> {
                         ((request, sent_after), open_term) = (new_name(), None)
                     }
                     Ok(AppendReply::Forgotten) if self.is_astray || !owns_name => return Err(unknown()),
+                    Ok(AppendReply::Overtaken { .. } | AppendReply::Forgotten) if keeps_date() => {
+                        let reason = "this order was held up, and could undo a later one; if it is still wanted, give it again";
+                        return Err(if self.is_astray {
+                            unknown()
+                        } else {
+                            Error::Unavailable(reason.into())
+                        });
+                    }
                     Ok(AppendReply::Overtaken { unused_through }) => {
                         // After a pause, it would be overtaken again.
                         if unused_through > sent_after {

@@ -37,15 +37,10 @@ use crate::loads::LoadRecord;
 use crate::record::{KeyState, Outcome, Record, ShardEvent, Write};
 use crate::state::{Key, KeyUse, State, WITHDRAWN, ZoneChange};
 
-/// Names that share a slot only cost each other a round trip.
-const ORDER_SLOTS: usize = 1024;
-
 pub(crate) struct Sequencer {
     state: State,
     /// The last commit that is in `state`.
     last: Commit,
-    /// The last commit of this term that an order made, by [`order_slot`].
-    last_orders: Vec<Commit>,
     terms: RecentTerms,
     window: Window,
     growth: Growth,
@@ -102,7 +97,6 @@ impl Sequencer {
         let mut sequencer = Self {
             state,
             last,
-            last_orders: vec![0; ORDER_SLOTS],
             terms: RecentTerms::new(unknown_through, limits.terms_bytes),
             window: Window::new(unknown_through, limits.window_bytes),
             heartbeats: Heartbeats::new(last),
@@ -173,8 +167,12 @@ impl Sequencer {
 
     /// Whether a record that was sent after this commit could undo an order that was given after its sender had given up.
     pub fn is_overtaken(&self, record: &Record, sent_after: Commit) -> bool {
-        order_slot(record).is_some_and(|slot| sent_after < self.last_orders[slot])
-            && self.state.layout.format >= Record::WITHDRAW_SINCE
+        record.ordered_name().is_some_and(|key| self.is_withdrawn(key.name, sent_after))
+    }
+
+    fn is_withdrawn(&self, key: Key, sent_after: Commit) -> bool {
+        let refused = &self.state.refused_keys;
+        sent_after < refused.get(key).map_or(refused.forgotten_through(), |it| it.commit)
     }
 
     /// Whether some keys were not yet in the files when those were searched, and are no longer here.
@@ -267,8 +265,10 @@ impl Sequencer {
                 Ok(Outcome::Withdrawn)
             }
         };
-        if let (Ok(_), Some(slot)) = (&verdict, order_slot(record)) {
-            self.last_orders[slot] = draft.commit;
+        if let Some(key) =
+            record.ordered_name().filter(|_| self.state.layout.format >= Record::WITHDRAW_SINCE)
+        {
+            draft.effect.refused_key = Some(key);
         }
         Ok(match verdict {
             Ok(outcome) => Decision::Propose(self.finish(draft), outcome),
@@ -281,11 +281,10 @@ impl Sequencer {
         if unused_through.is_some_and(|commit| commit < self.state.keys.expired_through()) {
             return Ok(Some(Outcome::KeyTooOld));
         }
-        if let Some((key, through)) = write.key.zip(unused_through) {
-            let refused = &self.state.refused_keys;
-            if through < refused.get(key.name).map_or(refused.forgotten_through(), |it| it.commit) {
-                return Ok(Some(Outcome::Refused(KeyState::WITHDRAWN.into())));
-            }
+        if let Some((key, through)) = write.key.zip(unused_through)
+            && self.is_withdrawn(key.name, through)
+        {
+            return Ok(Some(Outcome::Refused(KeyState::WITHDRAWN.into())));
         }
         if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.limits.filed_keys {
             let reason = "the commit log holds as many idempotency keys as its memory allows";
@@ -329,10 +328,6 @@ impl Draft {
     fn committed(&self) -> Outcome {
         Outcome::Committed { commit: self.commit, ids: Vec::new() }
     }
-}
-
-fn order_slot(record: &Record) -> Option<usize> {
-    record.ordered_name().map(|name| Key::of_bytes(name.as_bytes()).short_hash() as usize % ORDER_SLOTS)
 }
 
 /// Whether committing the record twice does no harm. Its sender then needs the whole outcome each time.

@@ -91,6 +91,30 @@ fn an_order_that_was_given_up_does_not_undo_a_later_one() {
 }
 
 #[test]
+fn an_order_that_its_node_still_sends_does_not_undo_a_later_one() {
+    for has_election in [false, true] {
+        on_six_nodes(async |cluster| {
+            cluster.world.isolate(SENDER);
+            let later = async {
+                sleep(2 * SECOND).await;
+                let leader = cluster.leader();
+                cluster.commit(leader, prefix(Some("http://new/"))).await;
+                if has_election {
+                    cluster.world.isolate(leader);
+                    sleep(3 * SECOND).await;
+                }
+                deliver_late_copies(cluster).await;
+            };
+            let other = Record::SetPrefix { name: "other".into(), iri: Some("http://other/".into()) };
+            let send = async |record| cluster.log(SENDER).append(record, Instant::now() + 60 * SECOND).await;
+            let (old, other, ()) = futures::join!(send(prefix(Some("http://old/"))), send(other), later);
+            assert!(old.is_err() && other.is_ok(), "{old:?}, {other:?}");
+            assert_eq!(stored_prefix(cluster).await.as_deref(), Some("http://new/"));
+        });
+    }
+}
+
+#[test]
 fn a_load_that_has_ended_is_not_opened_again() {
     on_six_nodes(async |cluster| {
         let outcome = append_around_a_cut(cluster, Record::Load(LoadRecord::Open { token: 7 })).await;
