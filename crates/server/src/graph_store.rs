@@ -112,7 +112,7 @@ async fn run_write(
             Ok(Received::Long(text, spool)) => {
                 (Vec::new(), server.rooms.empty(&job.client, job.deadline), Some(text), Some(spool))
             }
-            Err(problem) => return Err(key.refuse_unread(problem).await),
+            Err(problem) => return Err(key.refuse_unread(server, problem).await),
         };
     let named = named?;
     parameters.refuse_unknown("a write to /store")?;

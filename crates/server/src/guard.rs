@@ -37,7 +37,7 @@ pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Resu
         Ok(under_way) => Ok(under_way),
         Err(error) => {
             let key = ClientKey::look_up(server, head, Instant::now() + LOOK_UP_TIME_MAX);
-            Err(key.refuse_unread(error.into()).await)
+            Err(key.refuse_unread(server, error.into()).await)
         }
     }
 }

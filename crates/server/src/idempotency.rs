@@ -9,7 +9,7 @@
 //! since, and however long its body takes to come.
 //!
 //! A refusal leaves the key free, but it must hold for an earlier sending too, which may still be in a node that is cut off.
-//! So the log first withdraws all sendings so far. Only one whose node knew of that when it arrived is taken afterwards.
+//! So the log first withdraws all sendings so far. Only one that is known to have arrived after that is taken afterwards.
 //! If the data was the reason, the log also keeps the status, and the same request gets it again.
 
 use std::io::Read;
@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::access::Client;
-use crate::arrival::SentAfter;
+use crate::arrival::{Date, SentAfter};
 use crate::spool::Contents;
 use crate::{Problem, Server, token_hash};
 
@@ -60,7 +60,6 @@ pub struct ClientKey(Result<Option<LookUp>, Problem>);
 struct LookUp {
     /// A cryptographic hash of the token and the key, so that nobody can aim at another token's key.
     name: String,
-    log: hexad_log::Log,
     deadline: Instant,
     state: Task<Result<KeyState, Error>>,
 }
@@ -70,9 +69,8 @@ impl ClientKey {
     pub fn look_up(server: &Server, head: &Parts, deadline: Instant) -> Self {
         let start = |name: String| {
             let SentAfter(commit) = *head.extensions.get().expect("the listener dates every request");
-            let is_prompt = server.known_commits.is_prompt(SentAfter(commit));
-            let arrived_after = if is_prompt { server.node.log().known_commit() } else { commit };
-            let (node, asked) = (server.node.clone(), name.clone());
+            let date: Date = head.extensions.get().copied().unwrap_or_default();
+            let (node, known, asked) = (server.node.clone(), server.known_commits.clone(), name.clone());
             let is_new = head.headers.get(NEW_KEY_HEADER).is_some_and(|value| value == "true");
             let state = async move {
                 let (log, began) = (node.log(), Instant::now());
@@ -83,19 +81,14 @@ impl ClientKey {
                 node.write_steps.note("key", began);
                 match state? {
                     KeyState::Refused { commit, verdict }
-                        if commit > arrived_after && verdict == NO_VERDICT =>
+                        if verdict == NO_VERDICT && !known.is_after(date, commit) =>
                     {
                         Err(Error::Unavailable(KeyState::WITHDRAWN.into()))
                     }
                     state => Ok(state),
                 }
             };
-            LookUp {
-                name,
-                deadline,
-                log: server.node.log().clone(),
-                state: server.node.env().tasks.spawn(state),
-            }
+            LookUp { name, deadline, state: server.node.env().tasks.spawn(state) }
         };
         Self(key_name(head).map(|name| name.map(start)))
     }
@@ -126,7 +119,7 @@ impl ClientKey {
 
     /// The answer to a request whose body was not read. If that was for a limit on memory, time or requests, it may be
     /// a repeat of one that has committed, and must not be told that nothing changed.
-    pub async fn refuse_unread(self, problem: Problem) -> Problem {
+    pub async fn refuse_unread(self, server: &Server, problem: Problem) -> Problem {
         let could_be_read_before = matches!(
             problem.status,
             StatusCode::REQUEST_TIMEOUT
@@ -134,18 +127,18 @@ impl ClientKey {
                 | StatusCode::UNPROCESSABLE_ENTITY
                 | StatusCode::TOO_MANY_REQUESTS
         );
-        let (true, Ok(Some(LookUp { name, state, log, deadline }))) = (could_be_read_before, self.0) else {
+        let (true, Ok(Some(LookUp { name, state, deadline }))) = (could_be_read_before, self.0) else {
             return problem;
         };
         let state = match state.await {
             Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) if !asks_for_repeat(&problem) => {
-                settle(&log, &name, NO_VERDICT, &problem, deadline).await
+                settle(server, &name, NO_VERDICT, &problem, deadline).await
             }
             other => other,
         };
         match state {
             Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) => problem,
-            Ok(KeyState::Used { commit, .. }) => match log.number_of_appended(commit).await {
+            Ok(KeyState::Used { commit, .. }) => match server.node.log().number_of_appended(commit).await {
                 Ok(number) => Error::Timeout(format!(
                     "a request with this Idempotency-Key made commit {number}, and this one could not be read to \
                      compare the two: {}",
@@ -160,16 +153,21 @@ impl ClientKey {
 
 /// What has become of the key with this `name`, whose request is about to get the `refusal`.
 async fn settle(
-    log: &hexad_log::Log,
+    server: &Server,
     name: &str,
     verdict: u64,
     refusal: &Problem,
     deadline: Instant,
 ) -> Result<KeyState, Error> {
-    match asks_for_repeat(refusal) {
-        true => log.look_up_new_key(name, log.known_commit(), deadline).await,
-        false => log.withdraw_sendings(name, verdict, deadline).await,
+    let log = server.node.log();
+    if asks_for_repeat(refusal) {
+        return log.look_up_new_key(name, log.known_commit(), deadline).await;
     }
+    let state = log.withdraw_sendings(name, verdict, deadline).await?;
+    if let KeyState::Refused { commit, .. } = state {
+        server.known_commits.note_refusal(commit);
+    }
+    Ok(state)
 }
 
 fn asks_for_repeat(refusal: &Problem) -> bool {
@@ -294,7 +292,7 @@ async fn unless_committed(
         Err(problem) if problem.status.is_client_error() => key
             .earlier(
                 server,
-                settle(server.node.log(), &key.name, key.verdict(problem.status), &problem, deadline).await?,
+                settle(server, &key.name, key.verdict(problem.status), &problem, deadline).await?,
             )
             .await?
             .ok_or(problem),

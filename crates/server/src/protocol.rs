@@ -28,7 +28,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
     let key = ClientKey::look_up(server, head, deadline);
     let mut room = match read_body(server, head, body, &mut parameters, deadline).await {
         Ok(room) => room,
-        Err(problem) => return Err(key.refuse_unread(problem).await),
+        Err(problem) => return Err(key.refuse_unread(server, problem).await),
     };
     let timeout = match (timeout, parameters.take_timeout()?) {
         (Some(_), Some(_)) => return Err(Problem::bad_request("`timeout` is given more than once")),

@@ -42,6 +42,50 @@ fn a_refusal_holds_for_every_sending_of_its_request() {
     put(&cluster, 3, 3).header("Idempotency-Key", "once").send().ok();
 }
 
+fn raw_update(headers: &str, text: &str) -> String {
+    let head = "POST /sparql HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/sparql-update";
+    format!("{head}\r\n{headers}Content-Length: {}\r\n\r\n{text}", text.len())
+}
+
+/// A `LOAD` gets a 403 while an earlier sending is held up, behind another request or else on its way to the node.
+fn refuse_while_a_sending_is_held_up(has_arrived: bool) {
+    let (folder, web) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (allowed, outside) = (folder.path().join("allowed"), folder.path().join("outside.ttl"));
+    let (file, slow) = (allowed.join("data.ttl"), format!("http://{}", web.local_addr().unwrap()));
+    std::fs::create_dir(&allowed).unwrap();
+    std::fs::write(&outside, "<urn:s> <urn:p> 1 .").unwrap();
+    std::os::unix::fs::symlink(&outside, &file).unwrap();
+    let places = format!("['file://{}', '{slow}']", allowed.display());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &places).start();
+    let load = format!("LOAD <file://{}> INTO GRAPH <urn:g>", file.display());
+    let request = raw_update("Idempotency-Key: once\r\nConnection: close\r\n", &load);
+    let (early, late) = request.split_at(if has_arrived { request.len() } else { 0 });
+
+    let mut first = connect(cluster.url(1));
+    first.write_all((raw_update("", &format!("LOAD <{slow}/slow.ttl>")) + early).as_bytes()).unwrap();
+    let fetch = web.accept().unwrap();
+    assert_eq!(raw_status(&cluster, &request, false), Some(403));
+    std::fs::rename(outside, file).unwrap();
+    drop((web, fetch));
+    first.write_all(late.as_bytes()).unwrap();
+    let answers = std::io::read_to_string(first).unwrap();
+    assert!(values(&cluster).is_empty(), "it was applied after its refusal");
+    assert!(answers.contains("HTTP/1.1 503"), "{answers}");
+    assert_eq!(raw_status(&cluster, &request, false), Some(204));
+}
+
+#[test]
+fn a_refusal_that_may_be_tried_again_holds_for_a_sending_that_waits_in_a_node() {
+    refuse_while_a_sending_is_held_up(true);
+}
+
+/// The node sees the same as in a new try, which must be taken.
+#[test]
+#[should_panic(expected = "it was applied after its refusal")]
+fn a_refusal_that_may_be_tried_again_holds_for_a_sending_that_has_reached_no_node() {
+    refuse_while_a_sending_is_held_up(false);
+}
+
 #[test]
 fn a_sending_that_another_has_overtaken_does_not_report_its_own_counts() {
     // With the setting, every update goes around the log.
@@ -126,4 +170,22 @@ fn an_order_without_an_answer_exits_with_3() {
         let output = hexad().args(args).args(["--endpoint", &silent]).output().unwrap();
         assert_eq!(output.status.code(), Some(code), "{output:?}");
     }
+}
+
+/// An order bears no date until its node gives it one.
+#[test]
+#[should_panic(expected = "the later tag went")]
+fn an_order_that_is_held_up_before_its_node_does_not_undo_a_later_one() {
+    let cluster = Cluster::start(1);
+    let tag = |endpoint: &str, verb| {
+        hexad().args(["tag", verb, "release", "--endpoint", endpoint]).output().unwrap().status.success()
+    };
+    let (node, (proxy, records)) = (cluster.url(1), recording_proxy(cluster.url(1)));
+    assert!(tag(node, "create") && tag(&proxy, "delete") && tag(node, "create"));
+    let order = records
+        .iter()
+        .find_map(|sent| Some(sent[sent.windows(8).position(|it| it == b"DELETE /")?..].to_vec()));
+    let mut late = connect(node);
+    late.write_all(&order.unwrap()).unwrap();
+    assert!(!status_of(late).starts_with('2'), "the later tag went");
 }
