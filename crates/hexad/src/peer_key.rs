@@ -41,16 +41,23 @@ impl PeerKey {
     }
 
     /// Gives a launcher's folder the key of the file that it is started from, so that all folders of that file agree. If only
-    /// the folder has a key, it keeps that.
-    pub fn take_from(&self, source: &Self) -> Result<()> {
+    /// the folder has a key, it keeps that. So it does while that `is_in_use`, or its running nodes would shut the others out.
+    pub fn take_from(&self, source: &Self, is_in_use: bool) -> Result<()> {
         let key = match (source.0.try_exists()?, self.0.try_exists()?) {
             (true, _) => source.read()?,
             (false, true) => return Ok(()),
             // The file may be in a place that cannot be written to.
             (false, false) => source.read().or_else(|_| certificates::new_key())?,
         };
-        if fs::read_to_string(&self.0).ok() != Some(key.serialize_pem()) {
-            self.draft(&key)?.persist(&self.0)?;
+        match fs::read_to_string(&self.0) {
+            Ok(own) if own == key.serialize_pem() => {}
+            Ok(_) if is_in_use => eprintln!(
+                "warning: {} differs from {}, and is kept because nodes are running with it. To change it, copy the \
+                 other over it, and restart them all.",
+                self.0.display(),
+                source.0.display()
+            ),
+            _ => drop(self.draft(&key)?.persist(&self.0)?),
         }
         Ok(())
     }

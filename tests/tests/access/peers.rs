@@ -66,3 +66,18 @@ fn running_nodes_shut_strangers_out_when_tokens_are_turned_on() {
     });
     check_that_only_the_key_admits(&cluster, &admin);
 }
+
+#[test]
+fn a_restarted_node_keeps_the_key_of_those_that_run() {
+    let (builder, admin) = locked();
+    let (cluster, home) = (builder.start(), tempfile::tempdir().unwrap());
+    let (file, key) = (home.path().join("cluster.toml"), cluster.dir().join("peers.key"));
+    fs::copy(cluster.dir().join("cluster.toml"), &file).unwrap();
+    fs::copy(Cluster::start(1).dir().join("peers.key"), home.path().join("peers.key")).unwrap();
+    let before = fs::read(&key).unwrap();
+    cluster.kill(3);
+    let started = try_up(&cluster, &["--config", file.to_str().unwrap()]);
+    assert!(fs::read(&key).unwrap() == before, "the key was replaced");
+    started.unwrap();
+    wait_until("it writes", || with(&admin, cluster.update_request(3, INSERT)).send().status == 204);
+}

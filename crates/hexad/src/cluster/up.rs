@@ -130,7 +130,8 @@ pub async fn run(args: Args) -> Result<()> {
     check_epochs(&folder, &contents, &missing)?;
     folder.save(&config, host.as_deref())?;
     if let Some(file) = args.config.as_ref().filter(|_| config.certificates.is_none()) {
-        folder.peer_key()?.take_from(&PeerKey::beside(file)?)?;
+        let is_in_use = here.iter().any(|entry| folder.is_running(entry.member.id));
+        folder.peer_key()?.take_from(&PeerKey::beside(file)?, is_in_use)?;
     }
     // Voters first: everybody else waits for them.
     missing.sort_by_key(|member| !member.voter);
