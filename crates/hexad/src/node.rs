@@ -324,7 +324,11 @@ fn shared_key(args: &Args, config: &Config) -> Result<Option<rcgen::KeyPair>> {
     }
     let key = PeerKey::beside(args.config.as_ref().unwrap_or(&args.dir))?.read();
     if let (Err(error), Some(_)) = (&key, config.http_settings()?.admin_token_sha256) {
-        eprintln!("warning: this node cannot prove to others that it belongs: {error:#}");
+        eprintln!(
+            "warning: this node cannot prove to others that it belongs: {error:#}. Put the cluster's key there, owned by \
+             this node's user, and restart it. If no machine has a key yet, make one for all of them:\n  \
+             (umask 077; openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out peers.key)"
+        );
     }
     Ok(key.ok())
 }

@@ -280,11 +280,14 @@ impl Bootstrap {
     async fn try_to_join(&self) -> Result<()> {
         let census = Census::of_sample(self).await;
         let Some((member, epoch)) = census.member_to_join() else {
-            return Err(Error::Unavailable(
+            let proof = self.0.config.access.admin_token_sha256.as_ref().map_or("", |_| {
+                ". With tokens and no certificates, that node needs the same peers.key and a version later than 0.2.0, \
+                 so upgrade it first"
+            });
+            return Err(Error::Unavailable(format!(
                 "this node's folder is empty, and it can reach no member of the cluster, and so no commit log. If the \
-                 cluster is new, found it with `hexad cluster init`; otherwise start a node that holds its data"
-                    .into(),
-            ));
+                 cluster is new, found it with `hexad cluster init`; otherwise start a node that holds its data{proof}"
+            )));
         };
         let (founding, recovery) = self.ask_founding(member, epoch).await?;
         let _claiming = self.0.claiming.lock().await;

@@ -72,7 +72,8 @@ impl Node {
         if !keyless.is_empty() {
             return Err(Error::Conflict(format!(
                 "nodes {keyless:?} have not shown the peers.key of node {}, which a cluster with tokens and no \
-                 certificates needs. Copy that file to their machines, restart them, and run this again",
+                 certificates needs. Copy that file to their machines, restart them, and run this again. If there is no \
+                 such file, the node could not write it, and the warning at its start says how to make one",
                 self.env().node
             )));
         }
