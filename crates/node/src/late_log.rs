@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hexad_log::ReadPoint;
+use hexad_log::{ReadPoint, Warrant};
 use hexad_model::{Error, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -38,6 +38,21 @@ impl Node {
             Ok(outcome) => self.unless_log_is_late(outcome, deadline).await,
             Err(_) => Err(self.out_of_time("waiting for the commit log")),
         }
+    }
+
+    /// A snapshot for a write to read, before it commits.
+    pub async fn permitted_snapshot(&self, deadline: Instant) -> Result<ReadPoint> {
+        self.if_permitted(self.read_commit(deadline).await?).await
+    }
+
+    /// Fails if the client's rights ended before `at`. The check at the commit is too late for what a write reads, since
+    /// its errors and its `SERVICE` calls tell of that.
+    pub(crate) async fn if_permitted(&self, at: ReadPoint) -> Result<ReadPoint> {
+        if let Some(warrant) = Warrant::current() {
+            warrant.check(&*self.log().layout_at_least(at.layout_version).await?)?;
+            warrant.check_expiry()?;
+        }
+        Ok(at)
     }
 
     /// The error for a request that has met its deadline, and has changed nothing. If the log is out of reach, it names

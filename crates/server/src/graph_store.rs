@@ -401,7 +401,8 @@ impl Operation<'_> {
     }
 
     async fn matches(&self, pattern: &str) -> Result<bool, Problem> {
-        let ask = async || self.ask(pattern, self.server.node.read_commit(self.job.deadline).await?).await;
+        let ask =
+            async || self.ask(pattern, self.server.node.permitted_snapshot(self.job.deadline).await?).await;
         Ok(despite_overload(self.job.deadline, ask).await?)
     }
 

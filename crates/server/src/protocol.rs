@@ -90,6 +90,8 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     }
                     // The node checks again, but only after the documents have been fetched.
                     check_rights(&update, &client.graphs)?;
+                    client.warrant.check_expiry()?;
+                    client.warrant.check(&server.node.log().layout())?;
                     let (loaded, unmapped_keys) =
                         outbound::load_documents(&server, &client.name, &mut update, deadline).await?;
                     let key = key.as_ref().map(|key| key.for_log(false));

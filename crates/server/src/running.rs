@@ -125,7 +125,7 @@ impl Job {
         self.warrant_of_query().iter().try_for_each(|it| it.check(&server.node.log().layout()))
     }
 
-    /// An update's is checked as it commits.
+    /// An update's is checked at each snapshot that it reads, and as it commits.
     fn warrant_of_query(&self) -> Option<Warrant> {
         Warrant::current().filter(|_| self.kind == Kind::Query)
     }

@@ -105,3 +105,20 @@ fn a_node_whose_clock_is_behind_refuses_an_expired_token() {
     );
     wait_until("it is refused", || with(&brief, cluster.query_request(3, ANYTHING)).send().status == 401);
 }
+
+#[test]
+fn an_update_reads_nothing_that_was_written_after_its_token_was_revoked() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).start();
+    let leaked = create(&cluster, &admin, "leaked", "write");
+    // What they read would get each a 400, before any commit.
+    let begun = [
+        ("POST /sparql", "sparql-update", "CREATE GRAPH <urn:new>"),
+        ("PUT /store?graph=urn:new", "n-triples", "# none"),
+    ]
+    .map(|(target, media_type, body)| begin(&cluster, &leaked, target, media_type, body));
+    run(&cluster, &["token", "revoke", "leaked", "--token", &admin]);
+    let insert = "INSERT DATA { GRAPH <urn:new> { <urn:s> <urn:p> 1 } }";
+    with(&admin, cluster.update_request(1, insert)).send().ok();
+    assert_eq!(begun.map(|finish| finish()), [403; 2]);
+}

@@ -73,7 +73,7 @@ impl Node {
     /// `None` if a write that came meanwhile may have changed the same quads.
     async fn try_revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Option<Commit>> {
         let RevertRequest { commit: number, key, ref rights, ref client, deadline } = *request;
-        let latest = self.read_commit(deadline).await?;
+        let latest = self.permitted_snapshot(deadline).await?;
         let timeline = &self.layout_with_history(latest).await?.timeline;
         let commit = timeline.commit_of(&SnapshotName::Number(number), latest.commit)?;
         // Tags would not do: only the commits since the floor can still be told apart.

@@ -493,7 +493,7 @@ async fn had_solution(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    let view = View::unchanged(node, request, node.read_commit(request.deadline).await?);
+    let view = View::unchanged(node, request, node.permitted_snapshot(request.deadline).await?);
     seen.snapshot.get_or_insert(view.commit());
     seen.patterns.extend(reads::reads_of(pattern, None).iter().map(|read| changes.pattern(read)));
     Ok(view.select(pattern, &[], false, Some(1)).await?.rows() > 0)

@@ -53,7 +53,7 @@ impl Existence {
         conflicts: usize,
         changes: &mut Changes,
     ) -> Result<SeenGraph> {
-        let at = node.read_commit(request.deadline).await?;
+        let at = node.permitted_snapshot(request.deadline).await?;
         let view = View::unchanged(node, request, at).probing();
         let (pattern, variables) = (any_triple_of(&self.graph), triple_variables());
         let effort = &EFFORTS[conflicts.min(EFFORTS.len() - 1)];

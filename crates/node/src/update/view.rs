@@ -53,7 +53,7 @@ impl<'a> View<'a> {
         let erased_at = node.log().layout().purge.erased_at;
         let overlay = overlay(node, request, reads, changes).await?;
         // Taken after the overlay's terms were numbered, so that the shards can spell them.
-        let at = node.log().read_commit().await?;
+        let at = node.if_permitted(node.log().read_commit().await?).await?;
         // A later erasure makes the commit conflict.
         if overlay.is_some()
             && node.log().layout_at_least(at.layout_version).await?.purge.erased_at > erased_at
