@@ -20,6 +20,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::backlog::Backlog;
 use crate::floods::Floods;
 use crate::in_flight::InFlight;
 use crate::pacer::Pacer;
@@ -39,8 +40,7 @@ pub struct Admission {
     /// The logarithm of the usual cost in seconds. Costs vary by orders of magnitude, and a plain mean would follow
     /// the largest. The key `None` is for queries whose shape was new.
     log_costs: Cache<Option<u64>, f64>,
-    /// One permit for each core, for the queries that have waited out an outage.
-    turns: Semaphore,
+    backlog: Backlog,
     update_turns: Semaphore,
     in_flight: InFlight,
     floods: Floods,
@@ -83,7 +83,7 @@ impl Admission {
     pub fn new(env: &Env) -> Self {
         Self {
             log_costs: Cache::new(SHAPES_REMEMBERED),
-            turns: Semaphore::new(env.cpu.cores()),
+            backlog: Backlog::new(env.cpu.cores()),
             update_turns: Semaphore::new(env.cpu.cores() * UPDATE_TURNS_PER_CORE),
             in_flight: InFlight::default(),
             floods: Floods::default(),
@@ -169,19 +169,29 @@ impl Admission {
     /// Nodes that have just started serve far fewer queries than usual, and their delays take a second or two to show
     /// that. So after its [`Admission::backoff`], the backlog of an outage also takes turns, a few queries at a time.
     pub async fn wait_for_turn(&self, held_up: Duration, deadline: Instant) -> Option<SemaphorePermit<'_>> {
+        self.wait_for_turn_if(|| held_up >= OUTAGE_MIN, held_up, deadline).await
+    }
+
+    async fn wait_for_turn_if(
+        &self,
+        is_backlog: impl Fn() -> bool,
+        held_up: Duration,
+        deadline: Instant,
+    ) -> Option<SemaphorePermit<'_>> {
         let time_max = (deadline - Instant::now()) / 2;
         let backoff = Self::backoff(held_up).min(time_max);
         if !backoff.is_zero() {
             sleep(backoff).await;
         }
-        if held_up < OUTAGE_MIN {
+        if !is_backlog() {
             return None;
         }
-        timeout(TURN_WAIT_MAX.min(time_max - backoff), self.turns.acquire()).await.ok()?.ok()
+        timeout(TURN_WAIT_MAX.min(time_max - backoff), self.backlog.turn()).await.ok()?
     }
 
-    /// As [`Admission::wait_for_turn`], but the backlog of an outage is refused as soon as short queries wait for cores.
-    /// It would keep them full for seconds, and its clients have been kept from asking again for long enough.
+    /// As [`Admission::wait_for_turn`], but the backlog of an outage is refused as soon as short queries wait for cores,
+    /// or it outruns its turns. It would keep the cores full for seconds, and its clients have been kept from asking again
+    /// for long enough.
     pub async fn wait_for_turn_unless_busy(
         &self,
         held_up: Duration,
@@ -190,23 +200,27 @@ impl Admission {
     ) -> Result<Option<SemaphorePermit<'_>>> {
         if held_up >= OUTAGE_MIN {
             self.note_outage();
+            self.backlog.note_release();
         }
+        let released = Instant::now();
+        // One that came in an outage's last second can tell it from an election only by those that came before.
+        let is_backlog = || held_up > QUEUE_DELAY_MAX && self.backlog.was_released_since(released - held_up);
         // On cores of its own, a node soon works off the burst of the newest queries, which is no reason to refuse any.
         let is_busy = || match scheduler.shares_cores() {
             true => scheduler.short_query_delay() >= BACKLOG_DELAY_MAX,
             false => scheduler.congestion().is_some(),
         };
         let cores_fill = async {
-            while !is_busy() {
+            while !(is_backlog() && (is_busy() || self.backlog.has_overflowed_since(released))) {
                 sleep(BACKLOG_DELAY_MAX).await;
             }
         };
         tokio::select! {
             biased;
-            () = cores_fill, if held_up >= OUTAGE_MIN => {
+            () = cores_fill, if held_up > QUEUE_DELAY_MAX => {
                 Err(Error::Overloaded("the query has waited out an outage, and newer ones wait for a core".into()))
             }
-            turn = self.wait_for_turn(held_up, deadline) => Ok(turn),
+            turn = self.wait_for_turn_if(is_backlog, held_up, deadline) => Ok(turn),
         }
     }
 
@@ -445,6 +459,30 @@ fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
         assert_eq!(starts(OUTAGE_MIN / 2, 100).await, [0, 0, 0], "an election is no outage");
         assert_eq!(starts(OUTAGE_MIN, 100).await, [0, 100, 200]);
         assert_eq!(starts(OUTAGE_MIN, 9_000).await, [0, 1_500, 1_500]);
+    });
+}
+
+#[test]
+fn a_backlog_that_outruns_its_turns_is_soon_refused_with_its_newest_queries() {
+    hexad_runtime::sim::run(0, async |world| {
+        let env = world.start(1);
+        // How many are refused of so many queries that were held up briefly, and one that was for `longest`.
+        let refused = async |queries: usize, longest: Duration| {
+            let (admission, scheduler, began) = (Admission::new(&env), Scheduler::new(&env), Instant::now());
+            let query = async |held_up| {
+                let turn =
+                    admission.wait_for_turn_unless_busy(held_up, began + 60 * WAIT_MAX, &scheduler).await;
+                sleep(10 * MORSEL).await;
+                usize::from(turn.is_err())
+            };
+            let all = std::iter::repeat_n(OUTAGE_MIN / 2, queries).chain([longest]);
+            let refused = futures::future::join_all(all.map(query)).await.into_iter().sum::<usize>();
+            assert!(began.elapsed() < WAIT_MAX);
+            refused
+        };
+        assert_eq!(refused(400, OUTAGE_MIN / 2).await, 0, "an election is no outage");
+        assert_eq!(refused(70, OUTAGE_MIN).await, 0);
+        assert!((350..370).contains(&refused(400, OUTAGE_MIN).await));
     });
 }
 

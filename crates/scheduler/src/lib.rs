@@ -23,6 +23,7 @@
 //! Memory is not shared out here. That is done by reservations, in `hexad-exec`.
 
 mod admission;
+mod backlog;
 mod congestion;
 mod floods;
 mod hedge;

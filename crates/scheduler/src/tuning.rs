@@ -122,6 +122,9 @@ pub const OUTAGE_MIN: Duration = Duration::from_millis(1_300);
 /// have room, and a long query must not keep the others waiting.
 pub const TURN_WAIT_MAX: Duration = Duration::from_millis(1_500);
 
+/// If a turn comes late while no more than this wait for one, a few slow queries are to blame, and not the backlog's size.
+pub const BACKLOG_WAITERS_PER_CORE: usize = 16;
+
 /// On shared cores, the backlog of an outage is refused once short queries wait this long on average, which is half of the
 /// time that they are allowed in all.
 pub const BACKLOG_DELAY_MAX: Duration = Duration::from_millis(50);
