@@ -50,8 +50,8 @@ fn a_source_without_statements_replaces_nothing_unless_that_is_allowed() {
         |flags: &[&str], input: &[u8], status| run(&cluster, &[&REPLACE, flags].concat(), input, status);
     replace(&[], triples(10).as_bytes(), 0);
     assert!(replace(&[], b"", 1).contains("--allow-empty"));
-    replace(&[], &zstd::encode_all(&b""[..], 1).unwrap(), 1);
-    replace(&["--format=ttl"], b"@prefix : <urn:> .", 1);
+    replace(&["--allow-shrink"], &zstd::encode_all(&b""[..], 1).unwrap(), 1);
+    replace(&["--allow-shrink", "--format=ttl"], b"@prefix : <urn:> .", 1);
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("a.nt"), triples(3)).unwrap();
     std::fs::write(folder.path().join("b.nt"), "").unwrap();
@@ -150,7 +150,7 @@ fn an_update_that_is_sent_again_during_an_outage_is_not_told_that_nothing_change
     let cluster = Cluster::start(3);
     let (keyed, text) = (["update", "--idempotency-key=K"], "INSERT DATA { <urn:s> <urn:p> 1 }");
     run(&cluster, &keyed, text, 0);
-    run(&cluster, &keyed, "DROP ALL", 1);
+    run(&cluster, &[&keyed[..], &["--allow-removal"]].concat(), "DROP ALL", 1);
     run(&cluster, &["update", "--idempotency-key=L"], "INSERT nonsense", 1);
     cluster.kill_all(&[2, 3]);
     wait_until("the node has missed the log", || cluster.query(1, "ASK {}").status == 503);

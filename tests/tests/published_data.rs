@@ -128,7 +128,7 @@ fn a_failed_download_does_not_replace_a_graph() {
         assert!(load(&cluster, &["--lenient", &good, &bad], 1).contains("is it the right file"));
     }
     for json in [r#"{"@context": {}, "error": "not found"}"#, r#"{"@context": {"name": "urn:p"}}"#] {
-        load(&cluster, &[&write(cluster.dir(), "error.jsonld", json)], 1);
+        load(&cluster, &["--allow-shrink", &write(cluster.dir(), "error.jsonld", json)], 1);
         let reply = cluster.request(1, "PUT", "/store?graph=urn:g").body("application/ld+json", json).send();
         assert_eq!(reply.status, 400, "{}", reply.text());
     }
