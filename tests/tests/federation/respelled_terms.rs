@@ -1,4 +1,4 @@
-//! A term that an endpoint may spell otherwise than we do is compared here, and not sent to it.
+//! A term that an endpoint may spell otherwise than we do still joins.
 
 use std::io::Write;
 
@@ -14,7 +14,9 @@ fn a_join_keeps_the_rows_of_terms_that_we_have_respelled() {
             let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap().replace('+', " ");
             let row = match query.split_once("VALUES (?") {
                 None => format!(r#"{{"o":{term}}}"#),
-                Some((_, values)) if values.contains("(0 UNDEF)") => {
+                Some((_, values))
+                    if values.contains(if term.contains("en-GB") { "@en-GB" } else { "(0 UNDEF)" }) =>
+                {
                     let number = values.split(' ').next().unwrap();
                     let zero = r#"{"type":"literal","value":"0","datatype":"http://www.w3.org/2001/XMLSchema#integer"}"#;
                     format!(r#"{{"o":{term},"{number}":{zero}}}"#)

@@ -428,8 +428,13 @@ fn values_block(
             }
         }
         has_typed_strings |= !cells.strings.is_empty();
-        for line in cells.spellings(position) {
+        let conventional = cells.with_conventional_tags();
+        for (line, other) in cells.spellings(position).zip(conventional.spellings(position)) {
             match cells.is_apart {
+                // Some engines tell our `en-gb` from their `en-GB`. The others must not give each solution twice.
+                true if line != other => blocks.push(format!(
+                    "{{ SELECT DISTINCT * {{ {{ {head}{line}}} }} UNION {{ {head}{other}}} }} }} }}\n"
+                )),
                 true => blocks.push(format!("{head}{line}}}\n")),
                 false => shared += &line,
             }
@@ -456,11 +461,13 @@ fn values_block(
 }
 
 /// One row's values, as a query writes them.
-#[derive(Default)]
+#[derive(Default, Clone)]
 struct Cells {
     texts: Vec<String>,
     /// The positions of the plain strings.
     strings: Vec<usize>,
+    /// And of those with a language.
+    tagged: Vec<usize>,
     /// Whether any [needs a block of its own](needs_own_block).
     is_apart: bool,
 }
@@ -470,8 +477,6 @@ impl Cells {
         let sent = term.filter(|term| match term.parts() {
             // Some engines match numbers by value, and this one equals none.
             TermParts::Blank(_) | TermParts::Typed { value: "NaN", .. } => false,
-            // We know `en-gb` only in lower case, and some engines do not take that for their `en-GB`.
-            TermParts::Tagged { language, .. } if language.contains('-') => false,
             TermParts::Simple(_) => self.strings.len() < ROW_STRINGS_MAX,
             // Another endpoint may have given an invalid term, which would fail the request, or of which we have only a stand-in.
             parts => parts.check_remote().is_ok(),
@@ -482,9 +487,32 @@ impl Cells {
         let text = text.filter(|text| !text.contains(char::REPLACEMENT_CHARACTER));
         if let Some(term) = sent.filter(|_| text.is_some()) {
             self.strings.extend(matches!(term.parts(), TermParts::Simple(_)).then_some(self.texts.len()));
+            self.tagged.extend(matches!(term.parts(), TermParts::Tagged { .. }).then_some(self.texts.len()));
             self.is_apart |= needs_own_block(term);
         }
         self.texts.push(text.unwrap_or_else(|| "UNDEF".to_owned()));
+    }
+
+    /// With the capitals of [RFC 5646](https://www.rfc-editor.org/rfc/rfc5646#section-2.1.1), as in `zh-Hant-TW`.
+    fn with_conventional_tags(&self) -> Self {
+        let mut cells = self.clone();
+        for &column in &self.tagged {
+            let text = &mut cells.texts[column];
+            let tag = text.split_off(text.rfind('@').unwrap_or(text.len()));
+            let mut is_extension = false;
+            for (index, subtag) in tag.split_inclusive('-').enumerate() {
+                let len = subtag.trim_matches(['@', '-']).len();
+                let capitals = match len {
+                    _ if index == 0 || is_extension => 0,
+                    2 => 2,
+                    4 => 1,
+                    _ => 0,
+                };
+                is_extension |= len == 1;
+                text.extend([&subtag[..capitals].to_ascii_uppercase(), &subtag[capitals..]]);
+            }
+        }
+        cells
     }
 
     /// A line of a `VALUES` block for each way to write the strings with or without their datatype.

@@ -9,7 +9,7 @@ use oxrdf::Literal;
 use crate::{Var, VarSet};
 
 /// What the patterns so far bind their variables to.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct LanguageTags {
     tags: VarSet,
     others: VarSet,
@@ -26,6 +26,15 @@ impl LanguageTags {
 
     pub fn bind_to_other(&mut self, var: Var) {
         self.others.insert(var);
+    }
+
+    /// Adds what another arm of a union binds.
+    pub fn merge(&mut self, arm: &Self) {
+        *self = Self { tags: self.tags.union(&arm.tags), others: self.others.union(&arm.others) };
+    }
+
+    pub fn vars(&self) -> VarSet {
+        self.tags.clone()
     }
 
     pub fn holds_only_tags(&self, var: Var) -> bool {
@@ -56,7 +65,12 @@ impl LanguageTags {
             Expr::Compare(Comparison::Equal, pair) | Expr::SameTerm(pair) => {
                 self.lower_beside_tag(&mut pair[..])
             }
-            Expr::Call(Contains | StrStarts | StrEnds, pair) => self.lower_beside_tag(pair),
+            // A text of the data in which a tag is sought keeps its case. A constant is a list of tags.
+            Expr::Call(Contains | StrStarts | StrEnds, pair)
+                if self.is_tag(&pair[0]) || text_of(&pair[0]).is_some() =>
+            {
+                self.lower_beside_tag(pair)
+            }
             Expr::Call(StrAfter | StrBefore, pair) if self.is_tag(&pair[0]) => self.lower_beside_tag(pair),
             Expr::Call(Regex, arguments) if self.is_tag(&arguments[0]) => add_flag_i(arguments, 2),
             Expr::Call(Replace, arguments) if self.is_tag(&arguments[0]) => add_flag_i(arguments, 3),
@@ -92,13 +106,16 @@ fn constant(text: String) -> Expr {
 }
 
 fn lower(expr: &mut Expr) {
-    use Function::{Concat, LCase, Replace, Str, StrAfter, StrBefore, SubStr};
+    use Function::{Cast, Concat, LCase, Replace, Str, StrAfter, StrBefore, SubStr};
     let lowered = |expr: Expr| Expr::Call(LCase, vec![expr]);
     match expr {
         // What is no string stays as it is, since it differs from a tag without being an error.
         Expr::Column(_) => *expr = Expr::Coalesce(vec![lowered(expr.clone()), expr.clone()]),
         Expr::Call(Concat | Replace | Str | StrAfter | StrBefore | SubStr, _) => {
             *expr = lowered(std::mem::replace(expr, Expr::Error));
+        }
+        Expr::Call(Cast(datatype), _) if datatype == "string" => {
+            *expr = lowered(std::mem::replace(expr, Expr::Error))
         }
         Expr::Coalesce(choices) => choices.iter_mut().for_each(lower),
         Expr::If(operands) => operands[1..].iter_mut().for_each(lower),
@@ -111,6 +128,11 @@ fn lower(expr: &mut Expr) {
 }
 
 fn add_flag_i(arguments: &mut Vec<Expr>, position: usize) {
+    // A class such as `[A-Z]` asks about case itself.
+    if text_of(&arguments[1]).is_none_or(|pattern| ["[", r"\p", r"\P"].iter().any(|it| pattern.contains(it)))
+    {
+        return;
+    }
     let flags = arguments.drain(position..).next().unwrap_or_else(|| constant(String::new()));
     arguments.push(match text_of(&flags) {
         Some(flags) => constant(format!("{flags}i")),

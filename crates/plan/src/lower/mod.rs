@@ -324,7 +324,13 @@ impl Lowering {
         if slicing != Slicing::Whole && order.is_empty() && matches!(pattern, GraphPattern::Slice { .. }) {
             self.ranks = Some(Vec::new());
         }
-        let input = if order.is_empty() { self.pattern(pattern)? } else { self.input_of_pages(pattern)? };
+        let is_one_page = matches!(pattern, GraphPattern::Slice { length: Some(rows), .. } if Some(*rows as u64) <= limit)
+            && enclosing_slicing == Slicing::Whole;
+        let input = if order.is_empty() || is_one_page {
+            self.pattern(pattern)?
+        } else {
+            self.input_of_pages(pattern)?
+        };
         self.scope = outer;
         order.iter_mut().for_each(|key| self.tags.ignore_case(&mut key.formula.expr));
         // The order of its own subqueries breaks ties, and is the whole order if it has no `ORDER BY`.
@@ -425,7 +431,7 @@ impl Scope for FormulaScope<'_> {
         let outcome = self.lowering.fresh();
         let enclosing = self.lowering.tested_row.replace(TestedRow { tag: self.row_tag });
         let ranks = self.lowering.ranks.take();
-        self.tests.push((outcome, self.lowering.pattern(pattern)?));
+        self.tests.push((outcome, self.lowering.tested_pattern(pattern, &self.lowering.tags.vars())?));
         self.lowering.ranks = ranks;
         self.row_tag = std::mem::replace(&mut self.lowering.tested_row, enclosing).and_then(|row| row.tag);
         Ok(outcome)

@@ -33,24 +33,25 @@ impl Lowering {
             }
             GraphPattern::Join { left, right } => {
                 let left = self.pattern(left)?;
-                let right = match &**right {
-                    GraphPattern::Values { variables, bindings } => {
-                        self.values(variables, bindings, &left.vars)
-                    }
-                    right => self.pattern(right)?,
-                };
+                let right = self.pattern_beside(right, &left.vars)?;
                 rewrite::join(left, right)
             }
-            GraphPattern::Union { left, right } => rewrite::union(self.pattern(left)?, self.pattern(right)?),
+            GraphPattern::Union { left, right } => {
+                let (before, left) = (self.tags.clone(), self.pattern(left)?);
+                let (of_left, right) = (replace(&mut self.tags, before), self.pattern(right)?);
+                self.tags.merge(&of_left);
+                rewrite::union(left, right)
+            }
             GraphPattern::LeftJoin { left, right, expression } => Plan::new(Kind::Optional {
                 left: Box::new(self.pattern(left)?),
                 right: Box::new(self.pattern(right)?),
                 condition: expression.as_ref().map(|expression| self.formula(expression)).transpose()?,
             }),
-            GraphPattern::Minus { left, right } => Plan::new(Kind::Minus {
-                left: Box::new(self.pattern(left)?),
-                right: Box::new(self.pattern(right)?),
-            }),
+            GraphPattern::Minus { left, right } => {
+                let left = self.pattern(left)?;
+                let right = self.tested_pattern(right, &left.vars)?;
+                Plan::new(Kind::Minus { left: Box::new(left), right: Box::new(right) })
+            }
             GraphPattern::Filter { expr, inner } => {
                 let input = self.pattern(inner)?;
                 self.filter(input, expr)?
@@ -113,10 +114,32 @@ impl Lowering {
             .zip(&are_tags)
             .filter(|(_, is_tag)| !**is_tag)
             .for_each(|(&var, _)| self.tags.bind_to_other(var));
-        let ground = |row: &Vec<_>| {
-            row.iter().zip(&are_tags).map(|(term, &is_tag)| self.ground(term, is_tag)).collect()
-        };
-        Plan::new(Kind::Values { vars, rows: rows.iter().map(ground).collect() })
+        // Rows that differ only in the case of a tag are one row.
+        let (mut spellings, mut lowered) = (std::collections::BTreeMap::new(), Vec::new());
+        for row in rows {
+            let ground =
+                Vec::from_iter(row.iter().zip(&are_tags).map(|(term, &is_tag)| self.ground(term, is_tag)));
+            if !are_tags.contains(&true) || *spellings.entry(ground.clone()).or_insert(row) == row {
+                lowered.push(ground);
+            }
+        }
+        Plan::new(Kind::Values { vars, rows: lowered })
+    }
+
+    /// A pattern whose solutions are matched with rows of the variables `joined`.
+    fn pattern_beside(&mut self, pattern: &GraphPattern, joined: &VarSet) -> Result<Plan> {
+        match pattern {
+            GraphPattern::Values { variables, bindings } => Ok(self.values(variables, bindings, joined)),
+            _ => self.pattern(pattern),
+        }
+    }
+
+    /// That of a `MINUS` or an `EXISTS`, which binds nothing outside.
+    pub(super) fn tested_pattern(&mut self, pattern: &GraphPattern, joined: &VarSet) -> Result<Plan> {
+        let tags = self.tags.clone();
+        let plan = self.pattern_beside(pattern, joined);
+        self.tags = tags;
+        plan
     }
 
     fn ground(&mut self, term: &Option<GroundTerm>, is_tag: bool) -> Option<usize> {
