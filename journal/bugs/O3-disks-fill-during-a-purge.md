@@ -11,3 +11,4 @@ Found by: the tester who checked a record of clients' requests.
 **Fix.** The same: an erasure is applied in memory.
 
 **Test.** node: `an_erasure_that_commits_without_room_stops_no_read_even_after_a_crash`.
+Its set-up at first left room on some seeds: see [R1](R1-purge-without-room.md).

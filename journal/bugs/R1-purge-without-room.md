@@ -17,3 +17,9 @@ The leader proposes an erasure only when every member that answers has room for 
 **Cost.** A manifest for each piece. If an erasure has committed without room, the shard cannot flush, so writes are refused as on a full disk until there is room for its largest piece.
 
 **Test.** node: `replicas/full_disks.rs`. store: `an_erasure_needs_no_room_and_survives_a_power_cut_between_its_pieces`.
+
+**A wrong set-up.** Both tests of `full_disks.rs` failed on about one seed in four: the purge ended, where they expected it to wait.
+They left 256 KiB free beside a shard of 2.3 MiB. But an erasure needs room for only one piece, and that shard has dozens. So the disks
+lacked room only if the merges happened to leave a large piece. Otherwise the purge was right to end.
+Now each disk has no more free than its largest piece takes, and never more than before. Seeds, workload and assertions are the same.
+A wrong guess was that removed files, while still open, counted as free: a trace of the disks showed none.

@@ -11,13 +11,13 @@ use tokio::time::sleep;
 use crate::for_each_seed;
 use crate::purge::{deadline, update};
 
-const FREE_BYTES: u64 = 256 << 10;
+const FREE_BYTES_MAX: u64 = 256 << 10;
 const TEXTS: usize = 400;
 /// They hold one of the two shards, and no log, which would ask for more room.
 const NODES: [NodeId; 3] = [4, 5, 6];
 const GHOSTS: &str = "<s0> <haunts> <g0>, <g1>, <g2>, <g3>, <g4>, <g5>, <g6>, <g7>";
 
-/// Its disks take writes, but have no room to write the dictionary again.
+/// Its disks take writes, but have no room to write the dictionary's largest piece again.
 async fn purging_without_room(world: &World) -> TestCluster {
     let cluster =
         TestCluster::start_with(world, TestConfig { shards: Some(2), ..TestConfig::with_three_voters(6) })
@@ -30,11 +30,16 @@ async fn purging_without_room(world: &World) -> TestCluster {
     }
     update(&node, &format!("DELETE DATA {{ {GHOSTS} }}")).await.unwrap();
     sleep(Duration::from_secs(120)).await;
+    // An erasure needs room for only one piece at a time, and their sizes depend on how the merges fell.
+    let free_bytes = NODES.map(|node| {
+        let runs = world.disk(node).contents().into_iter().filter(|(path, _)| path.ends_with(".run"));
+        FREE_BYTES_MAX.min(runs.map(|(_, bytes)| bytes.len() as u64).max().unwrap())
+    });
     node.begin_purge(deadline()).await.unwrap();
     // What the purge frees is taken by others.
     for _ in 0..3_000 {
-        for disk in NODES.map(|node| world.disk(node)) {
-            disk.set_capacity(Some(disk.held_bytes() + FREE_BYTES));
+        for (disk, free_bytes) in NODES.map(|node| world.disk(node)).iter().zip(free_bytes) {
+            disk.set_capacity(Some(disk.held_bytes() + free_bytes));
         }
         sleep(Duration::from_millis(10)).await;
     }
