@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""A copy of a cluster's folders must not make the original's latest backup, however many commits it has made."""
+import shutil
+
+from cases import insist, must, start_small
+from harness import expect, main, wait_until
+
+
+def commit(cluster, triple):
+    return int(must(cluster.update(f"INSERT DATA {{ {triple} }}")).headers["Hexad-Commit"])
+
+
+def case(cluster):
+    backups, copy = cluster.scratch / "backups", cluster.scratch / "copy"
+    start_small(cluster)
+    insist(cluster, "INSERT DATA { :s :in :both }")
+    cluster.down()
+    shutil.copytree(cluster.folder(1), copy)
+
+    cluster.up()
+    cluster.hexad("update", "INSERT DATA { <urn:s> <urn:in> <urn:original> }", check=True)
+    cluster.hexad("backup", "--files", backups, check=True)
+    latest = commit(cluster, ":s :after :backup")
+    cluster.down()
+    shutil.rmtree(cluster.folder(1))
+    copy.rename(cluster.folder(1))
+
+    cluster.up()
+    assert wait_until(lambda: commit(cluster, "[] :in :copy") > latest, 15)
+    done = cluster.hexad("backup", "--files", backups)
+    expect(done.returncode != 0, "the copy's backup is the latest, although it lacks a triple of the one before")
+
+
+main(case)
