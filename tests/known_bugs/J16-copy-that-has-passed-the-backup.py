@@ -14,19 +14,24 @@ def case(cluster):
     backups, copy = cluster.scratch / "backups", cluster.scratch / "copy"
     start_small(cluster)
     insist(cluster, "INSERT DATA { :s :in :both }")
-    cluster.down()
+    cluster.pause(1)
     shutil.copytree(cluster.folder(1), copy)
+    cluster.wake(1)
 
-    cluster.up()
-    cluster.hexad("update", "INSERT DATA { <urn:s> <urn:in> <urn:original> }", check=True)
+    insist(cluster, "INSERT DATA { :s :in :original }")
     cluster.hexad("backup", "--files", backups, check=True)
     latest = commit(cluster, ":s :after :backup")
     cluster.down()
     shutil.rmtree(cluster.folder(1))
     copy.rename(cluster.folder(1))
 
-    cluster.up()
-    assert wait_until(lambda: commit(cluster, "[] :in :copy") > latest, 15)
+    def has_passed():
+        """Each election skips a random count of numbers."""
+        cluster.down()
+        cluster.up()
+        return commit(cluster, "[] :in :copy") > latest
+
+    assert wait_until(has_passed, 120)
     done = cluster.hexad("backup", "--files", backups)
     expect(done.returncode != 0, "the copy's backup is the latest, although it lacks a triple of the one before")
 
