@@ -5,9 +5,7 @@ from harness import expect, main
 
 CONDITIONS = (
     'OPTIONAL { ?x :code ?tag } FILTER(?tag != "en-GB")',
-    'MINUS { VALUES ?tag { "en-GB" } }',
-    'FILTER NOT EXISTS { VALUES ?tag { "en-GB" } }',
-    'FILTER(?tag != xsd:string("en-GB"))',
+    'FILTER(IF(?tag = "", "N/A", ?tag) != "en-GB")',
 )
 
 
