@@ -267,10 +267,10 @@ fn an_operators_changes_and_mistakes_break_no_promise() {
 
 #[test]
 fn an_operator_loses_only_the_writes_that_a_command_warned_of() {
-    let run = |seed| run_operator(seed, operator::Workload::Ledger, false);
     // An open bug (README.md, "Known issues"), so this seed is expected to fail.
     const STUCK_SEED: u64 = 24;
     check_seeds(|seed| {
+        let run = |seed| run_operator(seed, operator::Workload::Ledger, false);
         let outcome: Result<_, String> = run(seed);
         match outcome {
             Ok(_) if seed == STUCK_SEED => Err("it passes, although it is listed as open".into()),
