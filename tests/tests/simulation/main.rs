@@ -267,19 +267,7 @@ fn an_operators_changes_and_mistakes_break_no_promise() {
 
 #[test]
 fn an_operator_loses_only_the_writes_that_a_command_warned_of() {
-    // An open bug (README.md, "Known issues"), so this seed is expected to fail.
-    const STUCK_SEED: u64 = 24;
-    check_seeds(|seed| {
-        let run = |seed| run_operator(seed, operator::Workload::Ledger, false);
-        let outcome: Result<_, String> = run(seed);
-        match outcome {
-            Ok(_) if seed == STUCK_SEED => Err("it passes, although it is listed as open".into()),
-            Err(why) if seed == STUCK_SEED && why.contains("did not settle after UnmountAllDisks") => {
-                Ok(Default::default())
-            }
-            outcome => outcome,
-        }
-    });
+    check_seeds(|seed| run_operator(seed, operator::Workload::Ledger, false));
 }
 
 #[test]

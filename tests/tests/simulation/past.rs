@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{AllowedGraphs, Commit, Error, Quad, Result, SnapshotName};
+use hexad_model::{AllowedGraphs, Commit, CommitNumber, Error, Quad, Result, SnapshotName};
 use hexad_node::recovery::Plan;
 use hexad_node::{Changes, LogFilter, Node, PlacementOrder, SnapshotChoice};
 use hexad_runtime::sim::World;
@@ -112,13 +112,8 @@ impl Historian<'_> {
             }
             let seen = random.choose(&self.seen.borrow()).copied();
             if let Some((commit, began)) = seen
-                && let Ok(number) = cluster
-                    .on(cluster.any_id(), TIMEOUT, move |node: Arc<Node>| async move {
-                        node.log().read_commit().await.map(|_| node.number_of(commit))
-                    })
-                    .await
                 && let Err(Error::Gone(reason)) =
-                    self.read(&requests::query(random), SnapshotName::Number(number)).await
+                    self.read(&requests::query(random), SnapshotName::Number(CommitNumber(commit))).await
                 && began.elapsed() < HISTORY * 9 / 10
             {
                 return Err(format!("after only {:?}, {reason}", began.elapsed()));
