@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AnswerRows, Commit, Error, GraphRights, NodeId, Result, TermRef};
+use hexad_model::{AnswerRows, Commit, CommitNumber, Error, GraphRights, NodeId, Result, TermRef};
 use hexad_node::{
     AnswerSink, Explain, Node, QueryRequest, ReadScope, RevertRequest, SnapshotChoice, UpdateRequest,
 };
@@ -86,10 +86,15 @@ pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
     read_at(cluster, text, id, SnapshotChoice::Latest).await.is_ok()
 }
 
-/// The commit that it has read.
-pub async fn read_at(cluster: &Cluster, text: &str, id: NodeId, snapshot: SnapshotChoice) -> Result<Commit> {
+/// The commit that it has read, and the number that the node gives a client for it.
+pub async fn read_at(
+    cluster: &Cluster,
+    text: &str,
+    id: NodeId,
+    snapshot: SnapshotChoice,
+) -> Result<(Commit, CommitNumber)> {
     let is_past = matches!(snapshot, SnapshotChoice::Past(_));
-    let mut request = QueryRequest {
+    let request = QueryRequest {
         id: 0,
         query: hexad_sparql::parse_query(text, Some(BASE)).expect("it parses").into(),
         union_default_graph: false,
@@ -102,20 +107,19 @@ pub async fn read_at(cluster: &Cluster, text: &str, id: NodeId, snapshot: Snapsh
         held_bytes: 0,
         held_up: Duration::ZERO,
     };
-    let exchange = exchange(cluster, id, async move |node| {
-        // The history has positions.
-        if let SnapshotChoice::Past(hexad_model::SnapshotName::Number(commit)) = &mut request.scope.snapshot {
-            *commit = node.number_of(commit.0);
-        }
-        node.query(request, || Ok(Rows(Vec::new()))).await.map(|answer| (answer.commit, answer.sink.0))
+    let Exchange { node, epoch, began, ended, outcome } = exchange(cluster, id, async move |node| {
+        let answer = node.query(request, || Ok(Rows(Vec::new()))).await?;
+        Ok((answer.commit, node.number_of(answer.commit), answer.sink.0))
     })
     .await;
+    let read = outcome.as_ref().map(|&(commit, number, _)| (commit, number)).map_err(Clone::clone);
+    let outcome = outcome.map(|(commit, _, rows)| (commit, rows));
+    let exchange = Exchange { node, epoch, began, ended, outcome };
     tracing::info!(text, id, outcome = ?exchange.outcome.as_ref().map(|(commit, rows)| (commit, rows.len())), "query");
-    let commit = exchange.outcome.as_ref().map(|(commit, _)| *commit).map_err(Clone::clone);
     let history = &mut *cluster.history.borrow_mut();
     let reads = if is_past { &mut history.past_reads } else { &mut history.reads };
     reads.push(Read { text: text.to_owned(), exchange });
-    commit
+    read
 }
 
 pub async fn exchange<T, F>(

@@ -43,8 +43,8 @@ pub async fn run(world: World, seed: u64) -> History {
 
 struct Historian<'a> {
     cluster: &'a Cluster,
-    /// Snapshots, each with a moment at which it was the latest or yet to come.
-    seen: RefCell<Vec<(Commit, Instant)>>,
+    /// Snapshots, each with the number that came with it, and a moment at which it was the latest or yet to come.
+    seen: RefCell<Vec<(Commit, CommitNumber, Instant)>>,
     /// Those that were acknowledged, and that nobody has tried to delete.
     tags: RefCell<BTreeMap<String, Commit>>,
 }
@@ -82,11 +82,10 @@ impl Historian<'_> {
         let cluster @ Cluster { random, .. } = self.cluster;
         for number in (0..).take_while(|_| Instant::now() < until) {
             let (name, deadline) = (format!("v{number}"), Instant::now() + TIMEOUT);
-            let at = random.choose(&self.seen.borrow()).filter(|_| random.chance(0.5)).map(|it| it.0);
+            let at = random.choose(&self.seen.borrow()).filter(|_| random.chance(0.5)).map(|it| it.1);
             let tag = name.clone();
             let add = move |node: Arc<Node>| async move {
-                node.add_tag(tag, at.map(|it| SnapshotName::Number(node.number_of(it))).as_ref(), deadline)
-                    .await
+                node.add_tag(tag, at.map(SnapshotName::Number).as_ref(), deadline).await
             };
             if let Ok(commit) = cluster.on(cluster.any_id(), TIMEOUT, add).await {
                 self.tags.borrow_mut().insert(name, commit);
@@ -104,19 +103,24 @@ impl Historian<'_> {
         let cluster @ Cluster { random, .. } = self.cluster;
         while Instant::now() < until {
             let began = Instant::now();
-            if let Ok(commit) =
+            if let Ok((commit, number)) =
                 clients::read_at(cluster, "SELECT * { <a> <b> ?c }", cluster.any_id(), SnapshotChoice::Latest)
                     .await
             {
-                self.seen.borrow_mut().push((commit, began));
+                self.seen.borrow_mut().push((commit, number, began));
             }
             let seen = random.choose(&self.seen.borrow()).copied();
-            if let Some((commit, began)) = seen
-                && let Err(Error::Gone(reason)) =
-                    self.read(&requests::query(random), SnapshotName::Number(CommitNumber(commit))).await
-                && began.elapsed() < HISTORY * 9 / 10
-            {
-                return Err(format!("after only {:?}, {reason}", began.elapsed()));
+            if let Some((commit, number, began)) = seen {
+                match self.read(&requests::query(random), SnapshotName::Number(number)).await {
+                    Ok(read) if read != commit => return Err(format!("{number} is of {commit}, not {read}")),
+                    Err(Error::Invalid(reason)) => {
+                        return Err(format!("{number} was given out, but {reason}"));
+                    }
+                    Err(Error::Gone(reason)) if began.elapsed() < HISTORY * 9 / 10 => {
+                        return Err(format!("after only {:?}, {reason}", began.elapsed()));
+                    }
+                    _ => {}
+                }
             }
             let tag = random.choose(&Vec::from_iter(self.tags.borrow().keys().cloned())).cloned();
             if let Some(tag) = tag {
@@ -195,7 +199,8 @@ impl Historian<'_> {
     }
 
     async fn read(&self, text: &str, name: SnapshotName) -> Result<Commit> {
-        clients::read_at(self.cluster, text, self.cluster.any_id(), SnapshotChoice::Past(name)).await
+        let read = clients::read_at(self.cluster, text, self.cluster.any_id(), SnapshotChoice::Past(name));
+        read.await.map(|(commit, _)| commit)
     }
 
     /// Whether it was answered.

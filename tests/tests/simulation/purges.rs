@@ -228,11 +228,11 @@ async fn haunt(cluster: &Cluster, until: Instant) {
 }
 
 async fn keep_reading(cluster: &Cluster, until: Instant) {
-    let (random, mut seen) = (&cluster.random, Vec::<Commit>::new());
+    let (random, mut seen) = (&cluster.random, Vec::<(Commit, CommitNumber)>::new());
     while Instant::now() < until {
         let past = seen.iter().rev().nth(random.below(10) as usize).filter(|_| random.chance(0.3));
-        let snapshot = past.map_or(SnapshotChoice::Latest, |&it| {
-            SnapshotChoice::Past(SnapshotName::Number(CommitNumber(it)))
+        let snapshot = past.map_or(SnapshotChoice::Latest, |&(_, number)| {
+            SnapshotChoice::Past(SnapshotName::Number(number))
         });
         seen.extend(clients::read_at(cluster, &query(random), cluster.any_id(), snapshot).await);
         sleep(random.duration(Duration::ZERO, PAUSE_MAX)).await;
