@@ -184,7 +184,12 @@ impl Placement {
 
     /// A zone that holds a majority of the voters, and so could acknowledge a write alone.
     pub fn ruling_zone(&self) -> Option<&str> {
-        let zones: Vec<&str> = self.voters().map(|voter| voter.zone.as_str()).collect();
+        Self::majority_among(self.voters().map(|voter| voter.zone.as_str()))
+    }
+
+    /// The same, for any voters. It takes the zone of each.
+    pub fn majority_among<'a>(zones: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+        let zones: Vec<&str> = zones.collect();
         zones
             .iter()
             .copied()

@@ -37,6 +37,7 @@ mod releases;
 mod remains;
 mod requests;
 mod scenario;
+mod second_zone;
 mod site;
 mod two_zones;
 mod unreadable;
@@ -114,6 +115,14 @@ fn voters_on_old_disks_wait_beside_members_on_empty_folders() {
 fn a_cold_start_goes_on_without_lost_members_but_not_from_old_copies() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| lost_members::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn no_disk_has_the_only_log_while_a_second_zone_gets_its_vote() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| second_zone::run(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
 }

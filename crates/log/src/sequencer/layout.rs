@@ -234,15 +234,14 @@ impl Sequencer {
     }
 }
 
-/// A majority acknowledges a write, so once the voters span two zones, every majority must. That ends only when
+/// A majority acknowledges a write, so once every majority spans two zones, it stays so. That ends only when
 /// the nodes of all zones but one are being retired.
 fn check_voters(old: &Placement, new: &Placement) -> Result<(), Outcome> {
-    let spans_zones = old.voters().zip(old.voters().skip(1)).any(|(one, next)| one.zone != next.zone);
     let is_last_zone =
         |zone: &str| new.members().iter().all(|it| it.zone == zone || new.draining.contains(&it.id));
     match new.ruling_zone() {
         None if new.voters().next().is_none() => refuse("a cluster needs a voter"),
-        Some(zone) if spans_zones && !is_last_zone(zone) => {
+        Some(zone) if old.ruling_zone() != Some(zone) && !is_last_zone(zone) => {
             refuse(format!("zone {zone} would hold a majority of the voters"))
         }
         _ => Ok(()),

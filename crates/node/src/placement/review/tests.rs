@@ -144,7 +144,14 @@ impl Model {
         let voters: Vec<_> = next.members().iter().filter(|member| member.voter).collect();
         let in_zone = |zone: &str| voters.iter().filter(|voter| voter.zone == zone).count();
         let was_one_zone = self.voters().iter().all(|voter| voter.zone == voters[0].zone);
-        assert!(was_one_zone || voters.iter().all(|voter| in_zone(&voter.zone) * 2 <= voters.len()));
+        // The rule of a first zone ends in steps, none of which may strengthen it.
+        let is_rule_ending = self.placement.ruling_zone().is_some_and(|zone| {
+            let (own, others): (Vec<_>, Vec<_>) = self.voters().into_iter().partition(|it| it.zone == zone);
+            next.ruling_zone() == Some(zone)
+                && in_zone(zone) <= own.len()
+                && voters.len() - in_zone(zone) >= others.len()
+        });
+        assert!(was_one_zone || is_rule_ending || next.ruling_zone().is_none());
         self.placement = next;
         true
     }
@@ -286,6 +293,10 @@ fn a_cluster_that_grows_gets_the_voters_of_its_new_size() {
     for (founders, nodes, voters) in [(1, 3, 3), (1, 4, 3), (3, 6, 3), (1, 6, 6), (1, 15, 6), (3, 9, 6)] {
         let mut model = Model::new(&[founders], None);
         (founders as NodeId..nodes).for_each(|id| model.add(id, &format!("z{}", id % 3)));
+        for _ in 0..nodes {
+            model.step();
+            assert!(model.voters().len() >= founders.min(2), "no disk comes to have the only log");
+        }
         model.settle();
         assert_eq!(model.voters().len(), voters);
         assert_eq!(model.voters().iter().map(|voter| &voter.zone).collect::<BTreeSet<_>>().len(), 3);

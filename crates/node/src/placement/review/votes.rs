@@ -1,9 +1,8 @@
 //! Who votes. One review changes one vote, and only if the voters that stay could commit by themselves.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
-use hexad_model::NodeId;
+use hexad_model::{NodeId, Placement};
 
 use super::Review;
 use crate::placement::draft::Draft;
@@ -90,9 +89,8 @@ impl Review<'_> {
         zones.sort_by_key(|zone| Reverse(voters_in(zone).len()));
         let candidates = |zone: &String| voters_in(zone).len() + self.heirs(draft, zone).count();
         let mut wanted = votes_by_zone(&zones.iter().map(candidates).collect::<Vec<_>>(), self.voters_max);
-        // A second zone can get a vote only beside a single voter: two would be a majority in one zone.
-        let is_in_one_zone = voters.iter().all(|&voter| draft.zone_of(voter) == draft.zone_of(voters[0]));
-        if is_in_one_zone && wanted.iter().filter(|&&votes| votes > 0).count() > 1 {
+        // A zone's rule ends by way of one vote in each. The others get theirs first, so no disk ever has the only log.
+        if ruling_zone(draft, voters).is_some() && wanted.iter().filter(|&&votes| votes > 0).count() > 1 {
             // Between two zones no vote can change hands, so one that is being retired must do so first.
             let staying = draft.staying_zones();
             if voters.iter().any(|&it| draft.draining.contains(&it) && staying.contains(draft.zone_of(it))) {
@@ -137,9 +135,11 @@ fn without(voters: &[NodeId], node: NodeId) -> Vec<NodeId> {
     voters.iter().copied().filter(|&voter| voter != node).collect()
 }
 
-/// Whether the voters may change from `before` to `after`. Once they span two zones, no zone may hold a majority.
+/// Whether the voters may change from `before` to `after`. No zone may come to hold a majority.
 fn is_balanced(draft: &Draft, before: &[NodeId], after: &[NodeId]) -> bool {
-    let zones: BTreeSet<&str> = before.iter().chain(after).map(|&voter| draft.zone_of(voter)).collect();
-    let votes = |zone: &str| after.iter().filter(|&&voter| draft.zone_of(voter) == zone).count();
-    zones.len() == 1 || zones.iter().all(|zone| votes(zone) * 2 <= after.len())
+    ruling_zone(draft, after).is_none_or(|zone| ruling_zone(draft, before) == Some(zone))
+}
+
+fn ruling_zone<'a>(draft: &'a Draft, voters: &[NodeId]) -> Option<&'a str> {
+    Placement::majority_among(voters.iter().map(|&voter| draft.zone_of(voter)))
 }

@@ -81,8 +81,8 @@ impl Model {
         }
         let is_last_zone =
             Draft::of(&next).staying_zones().iter().all(|zone| Some(&**zone) == next.ruling_zone());
-        let was_one_zone = self.voters().iter().all(|voter| voter.zone == self.voters()[0].zone);
-        assert!(next.ruling_zone().is_none() || was_one_zone || is_last_zone, "no zone comes to rule");
+        let has_ruled = self.placement.ruling_zone() == next.ruling_zone();
+        assert!(next.ruling_zone().is_none() || has_ruled || is_last_zone, "no zone comes to rule");
         self.placement = next;
         true
     }
