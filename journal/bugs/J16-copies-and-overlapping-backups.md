@@ -10,4 +10,4 @@
 
 - **Not chosen.** Claiming a number by a conditional write: some stores ignore the condition, and a dead claimant blocks the place. Knowing a copy by its addresses: a cluster that moves changes them all too.
 - **Cost.** One more listing. A cluster that was rolled back on purpose needs a new place.
-- **What remains.** A copy whose commit numbers have passed the latest backup's is taken for the original, as in 0.2.0. The original's backups then fail with exit 1 while its numbers are lower. To end that, the log must remember each backup's random id.
+- **What remained.** [A copy whose commit numbers had passed the latest backup's](J16-copy-with-higher-numbers.md).

@@ -443,6 +443,59 @@ fn an_old_copy_of_the_folders_does_not_make_the_latest_backup() {
 }
 
 #[test]
+fn a_copy_whose_numbers_have_passed_the_originals_neither_outranks_it_nor_locks_it_out() {
+    let cluster = Cluster::start(1);
+    let (place, [other, aside]) =
+        (&place_beside(&cluster), ["other", "aside"].map(|it| cluster.dir().join(it)));
+    let number = || -> u64 {
+        cluster
+            .request(1, "GET", "/sparql")
+            .parameter("query", "ASK { ?s ?p ?o }")
+            .send()
+            .ok()
+            .header("hexad-commit")
+            .unwrap()
+            .parse()
+            .unwrap()
+    };
+    let swap = || {
+        cluster.down();
+        for (from, to) in [(cluster.data_dir(1), &*aside), (&*other, cluster.data_dir(1)), (&*aside, &*other)]
+        {
+            fs::rename(from, to).unwrap();
+        }
+        cluster.up();
+    };
+    let restart_until_beyond = |passed: u64| {
+        while number() <= passed {
+            cluster.down();
+            cluster.up();
+        }
+    };
+    cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 'old' }").ok();
+    back_up(&cluster, place);
+    cluster.down();
+    let copied = std::process::Command::new("cp").arg("-a").arg(cluster.data_dir(1)).arg(&other).status();
+    assert!(copied.unwrap().success());
+    cluster.up();
+    cluster.update(1, "DELETE WHERE { ?s ?p ?o }; INSERT DATA { <urn:a> <urn:p> 'new' }").ok();
+    // One election skips fewer numbers than this.
+    let (expected, out_of_reach) = (dump(&cluster), number() + (1 << 37));
+
+    swap();
+    restart_until_beyond(out_of_reach);
+    // The copy has all that was backed up so far.
+    back_up(&cluster, place);
+    swap();
+    back_up(&cluster, place);
+    swap();
+    assert!(complaint(&cluster, &["backup", "--files", place], 1).contains("lacks commits"));
+    let target = Cluster::start(1);
+    run(&target, &["restore", place], 0);
+    assert_eq!(dump(&target), expected);
+}
+
+#[test]
 fn one_that_is_refused_and_may_not_delete_is_not_the_latest_and_locks_nobody_out() {
     for slow_file in ["chunks", "manifest"] {
         let [source, drill] = [(); 2].map(|()| Cluster::start(1));

@@ -10,11 +10,13 @@
 //! stage    a replica makes a load's files of a backup's
 //! extras   the part of the layout that comes along
 //! renumber new commit numbers for a restored cluster
+//! last_write  what tells a cluster from an old copy of it
 //! ```
 
 mod chunks;
 mod extras;
 mod jobs;
+mod last_write;
 mod place;
 mod renumber;
 mod save;
@@ -25,6 +27,7 @@ pub use chunks::{MARKER, ShardBackup};
 pub use extras::{AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetRevoked, GetTokens, Order};
 pub(crate) use jobs::BackupJobs;
 pub use jobs::JobOutcome;
+pub use last_write::GetLastWrite;
 pub use place::{Place, PlaceAddress};
 pub use renumber::Renumber;
 pub use save::SaveShard;

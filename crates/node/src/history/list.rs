@@ -137,6 +137,14 @@ impl Node {
         Ok(LogPage { commits, next: Some(timeline.number_of(end)) })
     }
 
+    /// No commit after the result, up to `through`, is listed.
+    pub(crate) async fn last_write_through(&self, through: Commit, deadline: Instant) -> Result<Commit> {
+        let (_, notes) = self.latest_notes(through, deadline).await?;
+        let noted = notes.latest().iter().map(|&(commit, _)| commit).rfind(|&commit| commit <= through);
+        let paged = notes.page_towards(Commit::MAX).map(|(stored_at, _)| stored_at.min(through));
+        Ok(noted.or(paged).unwrap_or(through))
+    }
+
     /// Adds the `readable` graphs that the note lacks, until it has as many as a note holds.
     async fn add_readable(
         &self,

@@ -1,12 +1,15 @@
 //! The backups by files in one place. Each has a manifest, which is written last: without one, chunks are no backup.
 //!
-//! A manifest is named `backup-NUMBER-commit-COMMIT-ID-cluster-CLUSTER.manifest`. The number orders them, since they may be
+//! A manifest is named `backup-NUMBER-commit-COMMIT-ID-write-WRITE-cluster-CLUSTER.manifest`. The number orders them, since they may be
 //! of several clusters. The random id keeps two backups that begin together from sharing a name. A number is chosen before
 //! the snapshot is taken, so one cluster's backups in a row are ordered by their commits instead.
 //!
 //! A place belongs to the cluster that made its latest backup. A restore leaves the note `restored-CLUSTER-after-NUMBER`,
 //! which lets the restored cluster take the place over, for as long as no other backup is made there.
 //! If two clusters write one number at once, nothing tells which of them was refused, so neither's backup is the latest.
+//!
+//! A copy of a cluster's folders has its id too. So a backup is followed only by a cluster that has its last write. If that
+//! lacks its commit, their histories have parted since, and their commits cannot be compared. It skips a number to say so.
 
 use std::collections::BTreeSet;
 
@@ -64,15 +67,20 @@ struct Entry {
     name: String,
     /// Version 0.2.0 did not name it.
     cluster_id: Option<u128>,
+    /// Nothing was written after this, up to `commit`.
+    last_write: CommitNumber,
 }
 
 impl Entry {
     fn of_name(name: &str) -> Option<Self> {
         let (number, rest) =
             name.strip_prefix("backup-")?.strip_suffix(".manifest")?.split_once("-commit-")?;
+        let first_number = |text: &str| text.split_once('-')?.0.parse().ok();
+        let commit = first_number(rest)?;
         Some(Self {
             number: number.parse().ok()?,
-            commit: rest.split_once('-')?.0.parse().ok()?,
+            commit,
+            last_write: rest.split_once("-write-").and_then(|(_, it)| first_number(it)).unwrap_or(commit),
             name: name.into(),
             cluster_id: rest.split_once("-cluster-").and_then(|(_, id)| u128::from_str_radix(id, 16).ok()),
         })
@@ -92,7 +100,10 @@ impl<'a> Catalog<'a> {
         let files = place.files().await?;
         let mut entries = Vec::from_iter(files.iter().filter_map(|(name, _)| Entry::of_name(name)));
         entries.sort_unstable();
-        for run in entries.chunk_by_mut(|a, b| a.cluster_id.is_some() && a.cluster_id == b.cluster_id) {
+        let in_a_row = |a: &Entry, b: &Entry| {
+            a.cluster_id.is_some() && a.cluster_id == b.cluster_id && b.number - a.number <= 1
+        };
+        for run in entries.chunk_by_mut(in_a_row) {
             run.sort_by_key(|entry| entry.commit);
         }
         let is_one = !entries.is_empty() || files.iter().any(|(name, _)| name == MARKER);
@@ -146,10 +157,15 @@ impl<'a> Catalog<'a> {
             || self.entries.last().is_none_or(|it| it.cluster_id.is_none() && has_commit(it.commit))
     }
 
-    /// The commit that a new backup with this id would follow. A copy of a cluster's folders has its id too.
-    pub fn last_commit_of(&self, RandomId(cluster_id): RandomId) -> Option<CommitNumber> {
+    /// The commit and the last write of the backup that a new one with this id would follow.
+    pub fn latest_of(&self, RandomId(cluster_id): RandomId) -> Option<(CommitNumber, CommitNumber)> {
         let own = self.entries.iter().rfind(|entry| entry.cluster_id == Some(cluster_id))?;
-        self.clusters_at(self.last_number()).contains(&cluster_id).then_some(own.commit)
+        self.clusters_at(self.last_number()).contains(&cluster_id).then_some((own.commit, own.last_write))
+    }
+
+    /// That of a backup which outranks all that are here, or else all but its own cluster's later snapshots.
+    pub fn next_number(&self, outranks_all: bool) -> u64 {
+        self.last_number().saturating_add(1 + u64::from(outranks_all))
     }
 
     pub async fn note_restore(&self, cluster_id: RandomId) -> Result<()> {
@@ -201,17 +217,25 @@ impl<'a> Catalog<'a> {
     }
 
     /// Makes a backup whole. It ranks after those that were whole when the catalog was read.
-    pub async fn add(&self, manifest: &FilesManifest, RandomId(cluster_id): RandomId) -> Result<()> {
+    pub async fn add(
+        &self,
+        manifest: &FilesManifest,
+        RandomId(cluster_id): RandomId,
+        number: u64,
+        last_write: CommitNumber,
+    ) -> Result<()> {
         assert!(manifest.has_each_bucket_once());
         for shard in &manifest.shards {
             shard.check_is_whole(self.place).await?;
         }
-        let number = self.last_number().saturating_add(1);
         let (commit, id) = (manifest.commit, rand::random::<u32>());
-        let name = format!("backup-{number:06}-commit-{commit}-{id:08x}-cluster-{cluster_id:032x}.manifest");
+        let name = format!(
+            "backup-{number:06}-commit-{commit}-{id:08x}-write-{last_write}-cluster-{cluster_id:032x}.manifest"
+        );
         let place = &self.place.name;
-        let is_rival =
-            |entry: &Entry| entry.number >= number && entry.cluster_id.is_some_and(|id| id != cluster_id);
+        let is_rival = |entry: &Entry| {
+            entry.number > self.last_number() && entry.cluster_id.is_some_and(|id| id != cluster_id)
+        };
         let has_rival = |now: Option<Self>| now.is_some_and(|now| now.entries.iter().any(is_rival));
         let overtaken = Error::Invalid(format!(
             "another cluster has backed up to {place} meanwhile, so no backup was made; choose a new place"

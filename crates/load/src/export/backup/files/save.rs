@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
-use futures::future::try_join_all;
+use futures::future::{select_ok, try_join_all};
 use hexad_log::LoadOutcome;
-use hexad_model::{Error, HubState, NodeId, Placement, Result, Shard, ShardId, SnapshotName};
-use hexad_node::backup::{GetTokens, Place, PlaceAddress, SINCE, SaveShard, ShardBackup};
-use hexad_node::load::{Audience, GetAudience};
+use hexad_model::{
+    Commit, Error, HubState, NodeId, Placement, Result, Shard, ShardId, SnapshotName, Timeline,
+};
+use hexad_node::backup::{GetLastWrite, GetTokens, Place, PlaceAddress, SINCE, SaveShard, ShardBackup};
+use hexad_node::load::{Audience, GetAudience, ReadCommit};
 use indicatif::ProgressBar;
 
 use super::{Catalog, FilesManifest, is_final, run_job};
@@ -25,22 +27,30 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     // One that is damaged must not keep a new backup of data from being made.
     let latest = cluster.runtime.block_on(catalog.read(None)).ok();
     let may_hold_data = latest.as_ref().map_or(!catalog.is_empty(), |it| it.quads() > 0);
-    let latest_quads = latest.as_ref().map_or(0, FilesManifest::quads);
-    let earlier = latest.map_or(Vec::new(), |it| it.shards);
+    let (earlier, mut revoked) = latest.map(|it| (it.shards, it.revoked)).unwrap_or_default();
     let progress = progress_bar("backup", Amount::Pieces(cluster.layout().placement.shards().len()), quiet);
     let session = open_while_no_hub_spreads(cluster, &progress)?;
-    let (manifest, new_bytes) = session.while_alive(|| {
+    let (mut manifest, new_bytes) = session.while_alive(|| {
         let saved = save_at(&session, place, &earlier, &progress);
         session.abandon();
         saved
     })?;
-    let timeline = &cluster.layout().timeline;
-    let has_commit = |number| timeline.commit_of(&SnapshotName::Number(number), session.load).is_ok();
-    let is_behind = catalog.last_commit_of(cluster.id()).is_some_and(|last| {
-        // A restore renumbers every commit, and a recovery only those that it drops, which may have written nothing.
-        let is_dropped = last >= timeline.number_of(1) && !has_commit(last);
-        last >= manifest.commit || is_dropped && manifest.quads() < latest_quads
-    });
+    let last_write = match cluster.layout().format >= Timeline::LEADERS_DRAW_SINCE {
+        true => cluster.ask_anyone(&GetLastWrite { through: session.load })?,
+        false => session.load,
+    };
+    // A copy may have every write of the latest backup, and still lack a revocation.
+    revoked.add(manifest.revoked.ids());
+    manifest.revoked = revoked;
+    // Others may have finished meanwhile. In this order, so that the commits of this cluster's own are known.
+    let now = cluster.runtime.block_on(Catalog::find(place))?;
+    let (now, latest_commit) = (now.as_ref().unwrap_or(&catalog), cluster.ask_anyone(&ReadCommit)?);
+    let timeline = &cluster.fetch_layout(latest_commit)?.timeline;
+    let has_commit = |number| timeline.commit_of(&SnapshotName::Number(number), latest_commit).is_ok();
+    // A restore renumbers every commit.
+    let followed = now.latest_of(cluster.id()).filter(|&(commit, _)| commit >= timeline.number_of(1));
+    let is_behind = followed.is_some_and(|(_, last_write)| !has_commit(last_write));
+    let has_parted = followed.is_some_and(|(commit, _)| !has_commit(commit));
     let problem = if may_hold_data && manifest.quads() == 0 {
         Some("the cluster is empty")
     } else if may_hold_data && !catalog.belongs_to(cluster.id(), has_commit) {
@@ -55,7 +65,8 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
             place.name
         )));
     }
-    cluster.runtime.block_on(catalog.add(&manifest, cluster.id()))?;
+    let number = if has_parted { now } else { &catalog }.next_number(has_parted);
+    cluster.runtime.block_on(catalog.add(&manifest, cluster.id(), number, timeline.number_of(last_write)))?;
     progress.finish_and_clear();
     if !quiet {
         println!(
