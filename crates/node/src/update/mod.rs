@@ -18,6 +18,7 @@ mod precondition;
 mod reads;
 mod rights;
 mod spooled;
+mod staging;
 mod template;
 mod transfer;
 mod union;
