@@ -3,11 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
-use futures::future::{select_ok, try_join_all};
+use futures::future::try_join_all;
 use hexad_log::LoadOutcome;
-use hexad_model::{
-    Commit, Error, HubState, NodeId, Placement, Result, Shard, ShardId, SnapshotName, Timeline,
-};
+use hexad_model::{Error, HubState, NodeId, Placement, Result, Shard, ShardId, SnapshotName, Timeline};
 use hexad_node::backup::{GetLastWrite, GetTokens, Place, PlaceAddress, SINCE, SaveShard, ShardBackup};
 use hexad_node::load::{Audience, GetAudience, ReadCommit};
 use indicatif::ProgressBar;
