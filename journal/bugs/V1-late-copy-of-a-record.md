@@ -33,9 +33,7 @@ When `append` returns anything but a timeout, each copy that it sent is in one o
 If a sender dies, or its deadline passes, its client has a broken connection or a 504, and the copy may still be taken once. Three things then keep it from undoing a repeat through another node:
 
 - **A write with a key.** If the repeat commits, the key is used. Before it is refused, the node commits `WithdrawSendings`, and a write that looked the key up before that commit is not taken.
-  Nor is one that [may have arrived before it](l-1-sending-dated-too-late.md). Those get a 503. The key stays free, so that a 409 can be tried again.
-  A sending that is held up *before* it reaches any node's machine cannot be told from such a try. So a 400 or 412, which the data has caused, is kept with the key, and every repeat gets it again.
-  A later tester showed the need: a `DELETE` with `If-Match` got a 412, and its repeat deleted the graph. After any other refusal, such a sending is still applied.
+  One that looks it up later [finds the refusal](l-1-sending-dated-too-late.md), and gets it again.
 - **A restore's tokens and prefixes** have one name for all tries ([O11](O11-late-call-of-a-restore.md)).
 - **An administrator's order** is dropped if another has changed that name while it was on its way to the log ([O12](O12-order-in-doubt.md)).
 

@@ -5,20 +5,22 @@ Its repeat was refused, and then it replaced a graph. Keeping a 400 or 412 with 
 
 **Cause.** The look-up of the key took the newest commit that the node knew for the time of arrival. By then the request had waited, and the node had heard of the refusal.
 
-**Fix.** Bytes get their whole `Date` as they are read. A sending counts as later than a refusal only if its node had given that refusal itself, or had known of it for three sweeps of the listener,
-which is 0.2 s of running. After a pause of half a second it takes thirty sweeps. Any other sending gets a 503.
+**A first fix** dated bytes as they were read, and gave a 503 to a sending that might be older than the refusal. It could do nothing for one that had reached no node, which is byte for byte a new try.
+It also trusted a node to read its sockets within 0.2 s, and a second request with the key wiped out the first one's refusal. It has been removed.
+
+**Fix.** Since the two cannot be told apart, an answer either stops both, or is not final.
+
+- Every 4xx but 401, 408 and 429 is kept in the log, under the key *and* the request's fingerprint, for as long as a used key is. A request that was too large to read has no fingerprint, so its refusal holds for the whole key.
+  A 403 holds only for the same rights, so that a JWT with wider ones can repeat the request.
+- An update or Graph Store write that only lost to concurrent ones gets a 429, which says nothing of other sendings. `hexad update --idempotency-key` exits with 3 for it.
 
 | option | why not |
 | --- | --- |
-| The newest commit at the time of the read | A node that wakes from a short pause may hear from the log before it reads its sockets. |
-| The commit of 3 s ago | Every new try after a 409 would fail for 3 s. |
-| Keep every refusal with its key | A 409 is to be tried again with the same key. |
+| Keep the 409 for contention too | Clients, `hexad bench` among them, repeat after it with the same key, and would fail for ten minutes. |
+| A number for each try, from the client | No standard client sends one. |
 
-**Still open.** A sending that has reached no node is byte for byte a new try, so it is applied. Only the last option, or a number for each try from the client, could end that.
-The log also keeps only a key's last refusal: once another request with that key has got a 400 or 412, a sending that has yet to look it up is not checked for its age.
-And a running node is trusted to read its sockets within those 0.2 s.
+**Limit.** The log keeps 24,576 refusals. If more come within ten minutes, a sending that reaches its first node after those is a new try.
 
-**Tests.** `a_refusal_that_may_be_tried_again_holds_for_a_sending_that_waits_in_a_node` and `what_is_read_after_a_pause_of_any_length_is_older_than_a_refusal_during_it`.
-`…_for_a_sending_that_has_reached_no_node` is expected to fail.
+**Tests.** writes: `a_refusal_holds_for_a_sending_that_…` (two) and `a_keyed_update_that_other_writes_keep_from_committing_is_asked_to_come_again`.
 
-**Cost.** A new try through another node gets a 503 until that has known of the refusal for 0.3 s, or 3 s after a pause.
+**Cost.** Two commits for each final refusal of a keyed write, and two more look-ups for a request whose key has one. A new try after a 403, 410, 413 or 422, or a revert's 409, needs a new key.

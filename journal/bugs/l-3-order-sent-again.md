@@ -7,9 +7,11 @@
 **Fix.** An order keeps its date once it is a second old, and fails if its name has changed since. The change is noted in the replicated state, among the withdrawn keys, so it outlasts elections.
 A younger order is still sent again, since its node may only have been slow to hear of the one before.
 
-**Still open.** The date is taken when the node begins to send the order to the log. One that is held up before that, in a proxy or while its node waits for a snapshot, looks new.
-The command would have to date it, as [a restore does](O11-late-call-of-a-restore.md). That has not been tried.
+**A second fix.** That date was taken when the node began to send the order to the log, so one that was held up in a proxy, or while its node waited for a snapshot, looked new.
+Now the command asks for a date first (`/admin/date`), and that never moves. Nor does that of a restore's call. A refusal is noted like a change, since a refused `tag create` could else be carried out later.
 
-**Tests.** `an_order_that_its_node_still_sends_does_not_undo_a_later_one`. `an_order_that_is_held_up_before_its_node_does_not_undo_a_later_one` is expected to fail.
+**Limit.** An order over plain HTTP without `Hexad-Sent-After` is dated by its arrival. Like a write without a key, it has no repeats that a node could know for such.
 
-**Cost.** Of two overlapping orders for one name, one that is held up for over a second gets a 503 or 504.
+**Tests.** `an_order_that_its_node_still_sends_does_not_undo_a_later_one`, and writes: `an_order_that_is_held_up_before_its_node_…` (two).
+
+**Cost.** One more round trip for each command, and a commit for each refusal. Of two overlapping commands for one name, the slower fails.

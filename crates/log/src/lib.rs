@@ -28,6 +28,7 @@ mod feed;
 mod incarnation;
 mod last_write;
 mod loads;
+mod order;
 mod packed;
 mod record;
 pub mod recovery;
@@ -46,6 +47,7 @@ pub use loads::{
     Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, Renumbering, ReservedIds,
     ShardCounters, Staged,
 };
+pub use order::{OrderDate, OrderedName};
 pub use record::{
     Additions, Authorship, IdempotencyKey, KeyState, Outcome, PurgeStep, ReadPattern, ReadPoint, Reads,
     Record, SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness, Write,

@@ -9,6 +9,7 @@ use hexad_model::{
 use hexad_stored::named;
 use serde::{Deserialize, Serialize};
 
+use crate::OrderedName;
 use crate::Warrant;
 use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
 use crate::state::Key;
@@ -288,15 +289,15 @@ impl Record {
 
     /// A key for the token, prefix or tag that it changes, if it is an administrator's order. Those name no version of it.
     pub(crate) fn ordered_name(&self) -> Option<IdempotencyKey> {
-        let (kind, name) = match self {
-            Self::SetToken { name, .. } => ("token", name),
-            Self::SetPrefix { name, .. } => ("prefix", name),
+        let name = match self {
+            Self::SetToken { name, .. } => OrderedName::Token(name),
+            Self::SetPrefix { name, .. } => OrderedName::Prefix(name),
             Self::Timeline(TimelineChange::AddTag { name, .. } | TimelineChange::DeleteTag { name }) => {
-                ("tag", name)
+                OrderedName::Tag(name)
             }
             _ => return None,
         };
-        Some(IdempotencyKey::new(format!("order for the {kind} {name}"), 0))
+        Some(IdempotencyKey::new(name.key(), 0))
     }
 
     /// Whether it is a client's write, or a step by which a load brings in data. A dump opens a load too, but takes

@@ -11,14 +11,13 @@
 //!
 //! A node that is starting may know only a very old commit, which would make the first requests after it is ready look
 //! too old. Until then it goes by the newest commit, for as long as its clock shows no pause.
-//!
-//! A request's [`Date`] also tells a new try from a sending that is older than a refusal of its key. Three seconds are too
-//! coarse for that, but the newest commit is too late: a node that wakes from a short pause may hear of it before it reads.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -32,24 +31,12 @@ use tokio::time::Instant;
 const NOTES_KEPT: usize = 30;
 /// A longer gap between two notes is a pause.
 const GAP_MAX: Duration = Duration::from_secs(5);
-/// While no gap between two notes is longer, a request is read before [`STEADY_NOTES`] more are made.
-const STEADY_GAP_MAX: Duration = Duration::from_millis(500);
-const STEADY_NOTES: usize = 3;
 /// Half of the window that Linux offers a new connection, so a socket that holds no more does not hold its sender back.
 const SHORT_BACKLOG_BYTES_MAX: u64 = 32 << 10;
 
 /// Among a request's extensions.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SentAfter(pub Commit);
-
-/// What the node knew before a request arrived. It is among the request's extensions, so no later wait changes it.
-#[derive(Clone, Copy, Default)]
-pub struct Date {
-    pub sent_after: SentAfter,
-    /// A later commit than that, if the node has been running steadily.
-    recent: Commit,
-    last_refusal: Commit,
-}
 
 /// The commits that this node has lately known.
 pub struct KnownCommits(Mutex<Notes>);
@@ -59,10 +46,6 @@ struct Notes {
     commits: VecDeque<Commit>,
     /// When the last was made, until the node has been ready or paused.
     noted_at: Option<Instant>,
-    /// When the last was made, and how many have been made since a longer gap than [`STEADY_GAP_MAX`].
-    steady: (Instant, usize),
-    /// The commits by which this node has lately refused keys.
-    refusals: BTreeSet<Commit>,
 }
 
 impl Notes {
@@ -77,8 +60,6 @@ impl KnownCommits {
         Self(Mutex::new(Notes {
             commits: [0; NOTES_KEPT].into(),
             noted_at: is_backlog_new.then(Instant::now),
-            steady: (Instant::now(), if is_backlog_new { NOTES_KEPT } else { 0 }),
-            refusals: BTreeSet::new(),
         }))
     }
 
@@ -95,35 +76,12 @@ impl KnownCommits {
             notes.commits = [commit; NOTES_KEPT].into();
         }
         notes.noted_at = (is_starting && !is_ready).then(Instant::now);
-        let (last, count) = notes.steady;
-        notes.steady = (Instant::now(), if last.elapsed() < STEADY_GAP_MAX { count + 1 } else { 0 });
         notes.commits.pop_front();
         notes.commits.push_back(commit);
-        let oldest = notes.commits[0];
-        notes.refusals.retain(|&refusal| refusal >= oldest);
-    }
-
-    /// To be called before the client is told, so that it can try again at once.
-    pub fn note_refusal(&self, commit: Commit) {
-        self.0.lock().refusals.insert(commit);
-    }
-
-    /// Whether a request with this `date` is known to have arrived after the commit of a `refusal`.
-    pub fn is_after(&self, date: Date, refusal: Commit) -> bool {
-        refusal <= date.recent || (refusal <= date.last_refusal && self.0.lock().refusals.contains(&refusal))
     }
 
     /// For bytes that have just arrived, when the `newest` commit is known.
-    pub fn date(&self, newest: Commit) -> Date {
-        let sent_after = self.sent_after(newest);
-        let notes = self.0.lock();
-        let (last, count) = notes.steady;
-        let is_steady = count >= NOTES_KEPT && last.elapsed() < STEADY_GAP_MAX;
-        let recent = notes.commits[if is_steady { NOTES_KEPT - STEADY_NOTES } else { 0 }];
-        Date { sent_after, recent, last_refusal: notes.refusals.last().copied().unwrap_or(0) }
-    }
-
-    fn sent_after(&self, newest: Commit) -> SentAfter {
+    pub fn sent_after(&self, newest: Commit) -> SentAfter {
         let notes = self.0.lock();
         SentAfter(if notes.is_starting() { newest } else { notes.commits[0] })
     }
@@ -131,33 +89,33 @@ impl KnownCommits {
 
 /// The date of the bytes that were last read from one connection.
 #[derive(Clone, Default)]
-pub struct Arrival<D>(Arc<Mutex<D>>);
+pub struct Arrival(Arc<AtomicU64>);
 
-impl<D: Copy> Arrival<D> {
+impl Arrival {
     /// For a request whose head has just been parsed.
-    pub fn sent_after(&self) -> D {
-        *self.0.lock()
+    pub fn sent_after(&self) -> SentAfter {
+        SentAfter(self.0.load(Relaxed))
     }
 
     /// Every read of the connection must pass through the result. `now` dates bytes that have just arrived.
     ///
     /// It goes beneath TLS, whose short reads do not show that nothing is left.
-    pub fn watch<S, F: Fn() -> D>(&self, stream: S, now: F) -> Dated<S, F, D> {
+    pub fn watch<S, F: Fn() -> SentAfter>(&self, stream: S, now: F) -> Dated<S, F> {
         Dated { stream, now, arrival: self.clone(), unread: None, backlog_bytes: 0, looks: [None; 2] }
     }
 }
 
 /// The reading half of a socket, which keeps its [`Arrival`] up to date.
-pub struct Dated<S, F, D> {
+pub struct Dated<S, F> {
     stream: S,
     now: F,
-    arrival: Arrival<D>,
+    arrival: Arrival,
     /// The date of what is still in the socket, or `None` while a read waits for it to arrive.
-    unread: Option<D>,
+    unread: Option<SentAfter>,
     /// How much has yet to be read of what the socket held at the last look.
     backlog_bytes: u64,
     /// The dates of the last two looks, oldest first, if they found a short backlog.
-    looks: [Option<D>; 2],
+    looks: [Option<SentAfter>; 2],
 }
 
 /// A socket that can say how many bytes have arrived and are unread.
@@ -171,9 +129,9 @@ impl Backlog for ReadHalf<'_> {
     }
 }
 
-impl<S: Backlog, F, D: Copy> Dated<S, F, D> {
+impl<S: Backlog, F> Dated<S, F> {
     /// Notes a read that may have left bytes behind, and gives a later date for those if there is one.
-    fn note_full_read(&mut self, read_bytes: u64, now: D) -> Option<D> {
+    fn note_full_read(&mut self, read_bytes: u64, now: SentAfter) -> Option<SentAfter> {
         self.backlog_bytes = self.backlog_bytes.saturating_sub(read_bytes);
         if self.backlog_bytes > 0 {
             return None;
@@ -189,7 +147,7 @@ impl<S: Backlog, F, D: Copy> Dated<S, F, D> {
     }
 }
 
-impl<S: AsyncRead + Backlog + Unpin, F: Fn() -> D + Unpin, D: Copy + Unpin> AsyncRead for Dated<S, F, D> {
+impl<S: AsyncRead + Backlog + Unpin, F: Fn() -> SentAfter + Unpin> AsyncRead for Dated<S, F> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -200,7 +158,7 @@ impl<S: AsyncRead + Backlog + Unpin, F: Fn() -> D + Unpin, D: Copy + Unpin> Asyn
         if read.is_ready() {
             let now = (self.now)();
             let date = self.unread.unwrap_or(now);
-            *self.arrival.0.lock() = date;
+            self.arrival.0.store(date.0, Relaxed);
             if buffer.remaining() > 0 {
                 (self.unread, self.backlog_bytes, self.looks) = (Some(now), 0, [None; 2]);
             } else {
@@ -216,9 +174,6 @@ impl<S: AsyncRead + Backlog + Unpin, F: Fn() -> D + Unpin, D: Copy + Unpin> Asyn
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicU64;
-    use std::sync::atomic::Ordering::Relaxed;
-
     use futures::FutureExt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -342,21 +297,6 @@ mod tests {
             known.note(900, true);
         }
         assert_eq!(known.sent_after(900), SentAfter(900));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn what_is_read_after_a_pause_of_any_length_is_older_than_a_refusal_during_it() {
-        for pause_ms in [10, 250, 2000] {
-            let known = KnownCommits::new(true);
-            known.note(5, true);
-            tokio::time::advance(Duration::from_millis(pause_ms)).await;
-            known.note(7, true);
-            known.note_refusal(7);
-            let date = known.date(7);
-            assert!(known.is_after(date, 7), "the node's own refusal can be tried again at once");
-            (0..NOTES_KEPT).for_each(|_| known.note(7, true));
-            assert!(!known.is_after(date, 6) && known.is_after(known.date(7), 6));
-        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -28,7 +28,7 @@ use crate::access::Client;
 use crate::answer::{self, Question};
 use crate::body::Received;
 use crate::documents::{Parsed, Stored};
-use crate::idempotency::{ClientKey, RequestKey, Written, write_once};
+use crate::idempotency::{ClientKey, RequestKey, Written, contend_once};
 use crate::long_documents::{self, LongDocument};
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
@@ -166,7 +166,7 @@ async fn run_write(
         };
         Box::pin(operation.put_or_post_long(document, key, is_minted)).await
     };
-    let written = write_once(server, key, job.deadline, write).await?;
+    let written = contend_once(server, key, write).await?;
     if head.method == Method::DELETE && written.was_graph_absent {
         return Err(operation.not_found());
     }

@@ -14,6 +14,7 @@ use futures::{FutureExt, TryFutureExt};
 use tokio::time::Instant;
 
 use crate::access::Client;
+use crate::admin::orders;
 use crate::idempotency::ClientKey;
 use crate::limits::Admitted;
 use crate::{Problem, Role, Server, body, hosts, origins, routes};
@@ -34,7 +35,12 @@ pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Resu
     let under_way = server.limits.admit(&client.name, &server.settings);
     head.extensions.insert(client);
     match under_way {
-        Ok(under_way) => Ok(under_way),
+        Ok(under_way) => {
+            if head.uri().path() == orders::DATE_PATH {
+                under_way.refund();
+            }
+            Ok(under_way)
+        }
         Err(error) => {
             let key = ClientKey::look_up(server, head, Instant::now() + LOOK_UP_TIME_MAX);
             Err(key.refuse_unread(server, error.into()).await)

@@ -8,23 +8,23 @@
 //! The log is asked for a key as soon as its request arrives, so that a repeat gets the first answer whatever has changed
 //! since, and however long its body takes to come.
 //!
-//! A refusal leaves the key free, but it must hold for an earlier sending too, which may still be in a node that is cut off.
-//! So the log first withdraws all sendings so far. Only one that is known to have arrived after that is taken afterwards.
-//! If the data was the reason, the log also keeps the status, and the same request gets it again.
+//! A sending that was held up on its way is byte for byte a new try. So a refusal is final only if the log keeps it, and
+//! every later sending of that request gets it again. The key stays free for other requests.
 
 use std::io::Read;
 
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use futures::TryFutureExt;
 use hexad_log::{IdempotencyKey, KeyState};
-use hexad_model::{Commit, CommitNumber, Error, NEW_KEY_HEADER, Role};
+use hexad_model::{Commit, CommitNumber, Error, GraphRights, NEW_KEY_HEADER, Role};
 use hexad_node::ChangeCounts;
 use hexad_runtime::{Task, Tasks};
 use tokio::time::Instant;
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::access::Client;
-use crate::arrival::{Date, SentAfter};
+use crate::arrival::SentAfter;
 use crate::spool::Contents;
 use crate::{Problem, Server, token_hash};
 
@@ -32,9 +32,8 @@ const HASHED_BYTES_AT_ONCE: usize = 64 << 10;
 const KEY_BYTES_MAX: usize = 255;
 /// This bit of a fingerprint is no part of the hash. It keeps [`Written::was_graph_absent`] for a repeat.
 const ABSENT_BIT: u64 = 1;
-/// The refusals that a repeat gets again. After any other, such as a 409 for contention, it is a new try.
-const LASTING_REFUSALS: [StatusCode; 2] = [StatusCode::BAD_REQUEST, StatusCode::PRECONDITION_FAILED];
-const NO_VERDICT: u64 = 0;
+/// In place of the fingerprint of a request that was not read, and so may be any. No other has this bit.
+const UNREAD: u64 = ABSENT_BIT;
 
 /// What a write did, as far as its answer tells.
 pub struct Written<C = Commit> {
@@ -58,9 +57,7 @@ impl Written {
 pub struct ClientKey(Result<Option<LookUp>, Problem>);
 
 struct LookUp {
-    /// A cryptographic hash of the token and the key, so that nobody can aim at another token's key.
-    name: String,
-    deadline: Instant,
+    key: OwnedKey,
     state: Task<Result<KeyState, Error>>,
 }
 
@@ -69,8 +66,7 @@ impl ClientKey {
     pub fn look_up(server: &Server, head: &Parts, deadline: Instant) -> Self {
         let start = |name: String| {
             let SentAfter(commit) = *head.extensions.get().expect("the listener dates every request");
-            let date: Date = head.extensions.get().copied().unwrap_or_default();
-            let (node, known, asked) = (server.node.clone(), server.known_commits.clone(), name.clone());
+            let (node, asked) = (server.node.clone(), name.clone());
             let is_new = head.headers.get(NEW_KEY_HEADER).is_some_and(|value| value == "true");
             let state = async move {
                 let (log, began) = (node.log(), Instant::now());
@@ -79,16 +75,10 @@ impl ClientKey {
                     false => log.look_up_key(&asked, commit, deadline).await,
                 };
                 node.write_steps.note("key", began);
-                match state? {
-                    KeyState::Refused { commit, verdict }
-                        if verdict == NO_VERDICT && !known.is_after(date, commit) =>
-                    {
-                        Err(Error::Unavailable(KeyState::WITHDRAWN.into()))
-                    }
-                    state => Ok(state),
-                }
+                state
             };
-            LookUp { name, deadline, state: server.node.env().tasks.spawn(state) }
+            let key = OwnedKey { name, rights: Client::of(head).graphs.clone(), deadline };
+            LookUp { key, state: server.node.env().tasks.spawn(state) }
         };
         Self(key_name(head).map(|name| name.map(start)))
     }
@@ -104,7 +94,7 @@ impl ClientKey {
         parts: &[&[u8]],
         last: Option<(Contents, &Tasks)>,
     ) -> Result<Option<RequestKey>, Problem> {
-        let Some(LookUp { name, state, .. }) = self.0? else { return Ok(None) };
+        let Some(LookUp { key, state }) = self.0? else { return Ok(None) };
         let mut hasher = Xxh3Default::new();
         for part in parts {
             hasher.update(&(part.len() as u64).to_le_bytes());
@@ -114,7 +104,7 @@ impl ClientKey {
             hasher.update(&text.len_bytes().to_le_bytes());
             hasher = *Box::pin(hash_on(tasks, Box::new(hasher), text)).await?;
         }
-        Ok(Some(RequestKey { name, fingerprint: hasher.digest() & !ABSENT_BIT, state: state.await? }))
+        Ok(Some(RequestKey { owned: key, fingerprint: hasher.digest() & !ABSENT_BIT, state: state.await? }))
     }
 
     /// The answer to a request whose body was not read. If that was for a limit on memory, time or requests, it may be
@@ -127,12 +117,12 @@ impl ClientKey {
                 | StatusCode::UNPROCESSABLE_ENTITY
                 | StatusCode::TOO_MANY_REQUESTS
         );
-        let (true, Ok(Some(LookUp { name, state, deadline }))) = (could_be_read_before, self.0) else {
+        let (true, Ok(Some(LookUp { key, state }))) = (could_be_read_before, self.0) else {
             return problem;
         };
         let state = match state.await {
-            Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) if !asks_for_repeat(&problem) => {
-                settle(server, &name, NO_VERDICT, &problem, deadline).await
+            Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) if problem.is_final() => {
+                key.settle(server, UNREAD, &problem).await
             }
             other => other,
         };
@@ -151,27 +141,56 @@ impl ClientKey {
     }
 }
 
-/// What has become of the key with this `name`, whose request is about to get the `refusal`.
-async fn settle(
-    server: &Server,
-    name: &str,
-    verdict: u64,
-    refusal: &Problem,
+/// A key, and who has sent it.
+struct OwnedKey {
+    /// A cryptographic hash of the token and the key, so that nobody can aim at another token's key.
+    name: String,
+    rights: GraphRights,
     deadline: Instant,
-) -> Result<KeyState, Error> {
-    let log = server.node.log();
-    if asks_for_repeat(refusal) {
-        return log.look_up_new_key(name, log.known_commit(), deadline).await;
-    }
-    let state = log.withdraw_sendings(name, verdict, deadline).await?;
-    if let KeyState::Refused { commit, .. } = state {
-        server.known_commits.note_refusal(commit);
-    }
-    Ok(state)
 }
 
-fn asks_for_repeat(refusal: &Problem) -> bool {
-    matches!(refusal.status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
+impl OwnedKey {
+    /// Under this name the log keeps the refusal of one request.
+    fn name_with(&self, fingerprint: u64) -> String {
+        format!("{} {fingerprint}", self.name)
+    }
+
+    /// What the log keeps of a refusal. A 403 does not hold for a JWT of the same subject that has other rights.
+    fn verdict(&self, status: StatusCode) -> u64 {
+        let grounds = (status == StatusCode::FORBIDDEN).then_some(&self.rights);
+        let grounds = serde_json::to_vec(&grounds).expect("it is plain data");
+        xxh3_64(&grounds) << u16::BITS | u64::from(status.as_u16())
+    }
+
+    /// What has become of the key, whose request with this `fingerprint` is about to get the `refusal`.
+    async fn settle(&self, server: &Server, fingerprint: u64, refusal: &Problem) -> Result<KeyState, Error> {
+        let log = server.node.log();
+        if !refusal.is_final() {
+            return log.look_up_new_key(&self.name, log.known_commit(), self.deadline).await;
+        }
+        // In this order, a sending either finds the verdict, or has looked its key up before the withdrawal.
+        log.withdraw_sendings(&self.name_with(fingerprint), self.verdict(refusal.status), self.deadline)
+            .await?;
+        log.withdraw_sendings(&self.name, 0, self.deadline).await
+    }
+
+    /// Fails as the request with this `fingerprint` did before, if it did.
+    async fn repeat_refusal(&self, server: &Server, fingerprint: u64) -> Result<(), Problem> {
+        let log = server.node.log();
+        for name in [fingerprint, UNREAD].map(|it| self.name_with(it)) {
+            let state = log.look_up_new_key(&name, log.known_commit(), self.deadline).await?;
+            if let KeyState::Refused { verdict, .. } = state
+                && let Ok(status) = StatusCode::from_u16(verdict as u16)
+                && verdict == self.verdict(status)
+            {
+                return Err(Problem::new(
+                    status,
+                    "this request was refused when it was first sent; to try it anew, use another Idempotency-Key",
+                ));
+            }
+        }
+        Ok(())
+    }
 }
 
 async fn hash_on(
@@ -207,7 +226,7 @@ fn key_name(head: &Parts) -> Result<Option<String>, Problem> {
 
 /// A key that is tied to a request, and what the log knew of it when that arrived.
 pub struct RequestKey {
-    name: String,
+    owned: OwnedKey,
     fingerprint: u64,
     state: KeyState,
 }
@@ -215,32 +234,16 @@ pub struct RequestKey {
 impl RequestKey {
     /// The key to commit with.
     pub fn for_log(&self, is_graph_absent: bool) -> IdempotencyKey {
-        let key =
-            IdempotencyKey::new(&self.name, self.fingerprint | if is_graph_absent { ABSENT_BIT } else { 0 });
+        let key = IdempotencyKey::new(
+            &self.owned.name,
+            self.fingerprint | if is_graph_absent { ABSENT_BIT } else { 0 },
+        );
         match self.state {
             KeyState::Unused { through } | KeyState::Refused { commit: through, .. } => {
                 key.unused_through(through)
             }
             KeyState::Used { .. } => key,
         }
-    }
-
-    /// What the log keeps of this request's refusal.
-    fn verdict(&self, status: StatusCode) -> u64 {
-        if LASTING_REFUSALS.contains(&status) {
-            self.fingerprint ^ u64::from(status.as_u16())
-        } else {
-            NO_VERDICT
-        }
-    }
-
-    fn earlier_refusal(&self) -> Option<Problem> {
-        let KeyState::Refused { verdict, .. } = self.state else { return None };
-        let status = LASTING_REFUSALS.into_iter().find(|&status| self.verdict(status) == verdict)?;
-        Some(Problem::new(
-            status,
-            "this request was refused when it was first sent; to try it anew, use another Idempotency-Key",
-        ))
     }
 
     /// What an earlier sending did, if `state` shows one. It is an error if another request has used the key.
@@ -257,15 +260,28 @@ impl RequestKey {
     }
 }
 
+/// As [`write_once`], for a write whose conflicts are all with concurrent ones. Those pass, and clients try again with the
+/// same key. So the refusal cannot be final, and with a key it is a 429, which says nothing of other sendings.
+pub fn contend_once(
+    server: &Server,
+    key: Option<&RequestKey>,
+    write: impl Future<Output = Result<Written, Problem>>,
+) -> impl Future<Output = Result<Written<CommitNumber>, Problem>> {
+    let ask_for_repeat = move |problem: Problem| match (key, problem.status) {
+        (Some(_), StatusCode::CONFLICT) => Problem::new(StatusCode::TOO_MANY_REQUESTS, problem.detail),
+        _ => problem,
+    };
+    write_once(server, key, write.map_err(ask_for_repeat))
+}
+
 /// Runs `write`, unless its `key` shows that it has been committed before. The result has the commit's number for clients.
 pub async fn write_once(
     server: &Server,
     key: Option<&RequestKey>,
-    deadline: Instant,
     write: impl Future<Output = Result<Written, Problem>>,
 ) -> Result<Written<CommitNumber>, Problem> {
     let Written { commit, was_graph_absent, counts, unmapped_keys } =
-        unless_committed(server, key, deadline, write).await?;
+        unless_committed(server, key, write).await?;
     Ok(Written {
         commit: server.node.log().number_of_appended(commit).await?,
         was_graph_absent,
@@ -277,25 +293,21 @@ pub async fn write_once(
 async fn unless_committed(
     server: &Server,
     key: Option<&RequestKey>,
-    deadline: Instant,
     write: impl Future<Output = Result<Written, Problem>>,
 ) -> Result<Written, Problem> {
     let Some(key) = key else { return write.await };
     if let Some(written) = key.earlier(server, key.state).await? {
         return Ok(written);
     }
-    if let Some(refusal) = key.earlier_refusal() {
-        return Err(refusal);
+    if let KeyState::Refused { .. } = key.state {
+        key.owned.repeat_refusal(server, key.fingerprint).await?;
     }
     match write.await {
         // Another sending may have committed meanwhile, and may even be why this one fails.
-        Err(problem) if problem.status.is_client_error() => key
-            .earlier(
-                server,
-                settle(server, &key.name, key.verdict(problem.status), &problem, deadline).await?,
-            )
-            .await?
-            .ok_or(problem),
+        Err(problem) if problem.status.is_client_error() => {
+            let state = key.owned.settle(server, key.fingerprint, &problem).await?;
+            key.earlier(server, state).await?.ok_or(problem)
+        }
         outcome => outcome,
     }
 }

@@ -83,7 +83,7 @@ pub struct Server {
     sparql_iri: String,
     hosts: Arc<hosts::Hosts>,
     connections: Arc<connections::Connections>,
-    known_commits: Arc<arrival::KnownCommits>,
+    known_commits: arrival::KnownCommits,
     clocks: clocks::Clocks,
     jwts: Arc<oidc::Verifier>,
     rooms: room::Rooms,
@@ -131,7 +131,7 @@ impl Server {
             hosts: hosts::Hosts::new(&settings, listener),
             connections: connections::Connections::new(capacity, &env.memory),
             // A start that was paused may have left old requests in the listener's backlog.
-            known_commits: Arc::new(arrival::KnownCommits::new(listener.is_new())),
+            known_commits: arrival::KnownCommits::new(listener.is_new()),
             clocks: clocks::Clocks::new(env),
             jwts: oidc::Verifier::new(env, settings.oidc_key_age_max),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),

@@ -73,6 +73,15 @@ impl Limits {
     }
 }
 
+impl Admitted<'_> {
+    /// Takes the request out of its client's rate again, since it only prepares another.
+    pub fn refund(&self) {
+        if let Some(usage) = self.limits.clients.lock().get_mut(&self.client) {
+            usage.debt = (usage.debt - 1.0).max(0.0);
+        }
+    }
+}
+
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
         if let Some(usage) = self.limits.clients.lock().get_mut(&self.client) {

@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::server::TlsStream;
 
-use crate::arrival::{Arrival, Date};
+use crate::arrival::Arrival;
 use crate::connections::{Capacity, Connection, Hold, Resource};
 use crate::patience::{BUFFER_BYTES_MAX, Patient, WatchedBody};
 use crate::unparsed::Exchanges;
@@ -187,7 +187,7 @@ impl Session {
     async fn open(self, mut socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let (arrival, server) = (Arrival::default(), self.server.clone());
-        let now = move || server.known_commits.date(server.node.log().known_commit());
+        let now = move || server.known_commits.sent_after(server.node.log().known_commit());
         let (reading, writing) = socket.split();
         let socket = tokio::io::join(arrival.watch(reading, now), writing);
         match tls {
@@ -203,14 +203,12 @@ impl Session {
     }
 
     /// When the client hangs up, hyper drops the handler's future, and that cancels the query on every node.
-    async fn serve(self, stream: Box<dyn Stream + '_>, arrival: Arrival<Date>) -> hyper::Result<()> {
+    async fn serve(self, stream: Box<dyn Stream + '_>, arrival: Arrival) -> hyper::Result<()> {
         let sent_bytes = self.server.metrics.sent_bytes.clone();
         let stream = Patient::new(stream, self.connection.clone(), self.server.settings.patience, sent_bytes);
         let exchanges = Exchanges::default();
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
-            let date = arrival.sent_after();
-            request.extensions_mut().insert(date);
-            request.extensions_mut().insert(date.sent_after);
+            request.extensions_mut().insert(arrival.sent_after());
             request.extensions_mut().insert(self.connection.clone());
             let url_bytes = request.uri().query().map_or(0, str::len) * BYTES_PER_URL_BYTE;
             let held =

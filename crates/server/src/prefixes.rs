@@ -10,12 +10,13 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::routing::{get, put};
 use axum::{Json, Router};
-use hexad_log::Record;
+use hexad_log::{OrderedName, Record};
 use hexad_model::{Error, Format, Prefixes, Result};
 use hexad_sparql::{Declarations, Reserve, check_prefix_name, undeclared_prefixes};
 use oxrdf::NamedNode;
 
 use crate::access::Client;
+use crate::admin::orders;
 use crate::parameters::Parameters;
 use crate::room::Room;
 use crate::{Problem, Server, body};
@@ -41,15 +42,16 @@ async fn set(State(server): State<Arc<Server>>, head: Parts) -> Result<StatusCod
     let iri = parameters.take("iri")?.ok_or_else(|| Problem::bad_request("`iri` is missing"))?;
     let iri = NamedNode::new(&iri)
         .map_err(|why| Error::Invalid(format!("{iri:.200?} is not an absolute IRI: {why}")))?;
-    change(&server, parameters, Some(iri.into_string())).await
+    change(&server, &head, parameters, Some(iri.into_string())).await
 }
 
 async fn delete(State(server): State<Arc<Server>>, head: Parts) -> Result<StatusCode, Problem> {
-    change(&server, Parameters::of_url(&head)?, None).await
+    change(&server, &head, Parameters::of_url(&head)?, None).await
 }
 
 async fn change(
     server: &Server,
+    head: &Parts,
     mut parameters: Parameters,
     iri: Option<String>,
 ) -> Result<StatusCode, Problem> {
@@ -58,7 +60,8 @@ async fn change(
     check_prefix_name(&name)?;
     // The leader checks this too, but one of an earlier version could not even read the record.
     server.confirmed_layout().await?.format.require(Format::V14, "changing a prefix")?;
-    server.commit(Record::SetPrefix { name, iri }).await?;
+    let order = server.commit(Record::SetPrefix { name: name.clone(), iri });
+    orders::carry_out(server, head, OrderedName::Prefix(&name), order).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

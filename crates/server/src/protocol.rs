@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
-use crate::idempotency::{ClientKey, Written, write_once};
+use crate::idempotency::{ClientKey, Written, contend_once};
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
@@ -101,7 +101,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     let Updated { commit, counts, .. } = server.node.update_graph(request, None).await?;
                     Ok(Written { commit, was_graph_absent: false, counts, unmapped_keys })
                 };
-                Ok(write_once(&server, key.as_ref(), deadline, write).await?.into_response())
+                Ok(contend_once(&server, key.as_ref(), write).await?.into_response())
             };
             Ok(Box::pin(answer::write(server, &job, work)).await)
         }

@@ -65,24 +65,23 @@ fn refuse_while_a_sending_is_held_up(has_arrived: bool) {
     first.write_all((raw_update("", &format!("LOAD <{slow}/slow.ttl>")) + early).as_bytes()).unwrap();
     let fetch = web.accept().unwrap();
     assert_eq!(raw_status(&cluster, &request, false), Some(403));
+    assert_eq!(cluster.update_request(1, "nonsense").header("Idempotency-Key", "once").send().status, 400);
     std::fs::rename(outside, file).unwrap();
     drop((web, fetch));
     first.write_all(late.as_bytes()).unwrap();
     let answers = std::io::read_to_string(first).unwrap();
     assert!(values(&cluster).is_empty(), "it was applied after its refusal");
-    assert!(answers.contains("HTTP/1.1 503"), "{answers}");
-    assert_eq!(raw_status(&cluster, &request, false), Some(204));
+    assert!(answers.contains("HTTP/1.1 403"), "{answers}");
+    assert_eq!(raw_status(&cluster, &request.replace("once", "anew"), false), Some(204));
 }
 
 #[test]
-fn a_refusal_that_may_be_tried_again_holds_for_a_sending_that_waits_in_a_node() {
+fn a_refusal_holds_for_a_sending_that_waits_in_a_node() {
     refuse_while_a_sending_is_held_up(true);
 }
 
-/// The node sees the same as in a new try, which must be taken.
 #[test]
-#[should_panic(expected = "it was applied after its refusal")]
-fn a_refusal_that_may_be_tried_again_holds_for_a_sending_that_has_reached_no_node() {
+fn a_refusal_holds_for_a_sending_that_has_reached_no_node() {
     refuse_while_a_sending_is_held_up(false);
 }
 
@@ -163,7 +162,14 @@ fn a_late_call_of_a_restore_does_not_bring_a_prefix_back() {
 
 #[test]
 fn an_order_without_an_answer_exits_with_3() {
-    let silent = web_server(drop);
+    let silent = web_server(|mut visit| {
+        if visit.path == "/admin/date" {
+            visit
+                .socket
+                .write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 1\r\n\r\n7")
+                .unwrap();
+        }
+    });
     for (args, code) in
         [(&["tag", "delete", "a"][..], 3), (&["token", "revoke", "a"], 3), (&["tag", "list"], 1)]
     {
@@ -172,20 +178,60 @@ fn an_order_without_an_answer_exits_with_3() {
     }
 }
 
-/// An order bears no date until its node gives it one.
+/// Runs `hexad tag` through a proxy, and gives the request that it sent with this `method`.
+fn recorded_order(node: &str, args: &[&str], method: &str) -> Vec<u8> {
+    let ((proxy, records), start) = (recording_proxy(node), format!("{method} /tags"));
+    tag(&proxy, args);
+    records.iter().find(|sent| sent.starts_with(start.as_bytes())).unwrap()
+}
+
+fn tag(endpoint: &str, args: &[&str]) -> bool {
+    hexad().arg("tag").args(args).args(["--endpoint", endpoint]).output().unwrap().status.success()
+}
+
+fn send_late(node: &str, request: &[u8]) -> String {
+    let mut late = connect(node);
+    late.write_all(request).unwrap();
+    status_of(late)
+}
+
 #[test]
-#[should_panic(expected = "the later tag went")]
 fn an_order_that_is_held_up_before_its_node_does_not_undo_a_later_one() {
     let cluster = Cluster::start(1);
-    let tag = |endpoint: &str, verb| {
-        hexad().args(["tag", verb, "release", "--endpoint", endpoint]).output().unwrap().status.success()
+    let node = cluster.url(1);
+    assert!(tag(node, &["create", "release"]));
+    let order = recorded_order(node, &["delete", "release"], "DELETE");
+    assert!(tag(node, &["create", "release"]));
+    assert_eq!(send_late(node, &order), "503", "the later tag went");
+}
+
+#[test]
+fn an_order_that_is_held_up_before_its_node_is_not_carried_out_after_its_refusal() {
+    let cluster = Cluster::start(1);
+    let node = cluster.url(1);
+    let order = recorded_order(node, &["create", "release", "--at", "draft"], "POST");
+    assert!(tag(node, &["create", "draft"]));
+    assert_eq!(send_late(node, &order), "503");
+}
+
+#[test]
+fn a_keyed_update_that_other_writes_keep_from_committing_is_asked_to_come_again() {
+    let cluster = Cluster::start(1);
+    let numbers = Vec::from_iter((0..40).map(|it| it.to_string())).join(",");
+    cluster.update(1, &format!("INSERT DATA {{ <urn:s> <urn:p> {numbers} }}")).ok();
+    let slow = "INSERT { <urn:t> <urn:q> ?n } WHERE { SELECT (SUM(?a * ?b + ?c) AS ?n) { <urn:s> <urn:p> ?a, ?b, ?c } }";
+    let send = |key: usize| {
+        cluster.update_request(1, slow).header("Idempotency-Key", &key.to_string()).send().status
     };
-    let (node, (proxy, records)) = (cluster.url(1), recording_proxy(cluster.url(1)));
-    assert!(tag(node, "create") && tag(&proxy, "delete") && tag(node, "create"));
-    let order = records
-        .iter()
-        .find_map(|sent| Some(sent[sent.windows(8).position(|it| it == b"DELETE /")?..].to_vec()));
-    let mut late = connect(node);
-    late.write_all(&order.unwrap()).unwrap();
-    assert!(!status_of(late).starts_with('2'), "the later tag went");
+    let refused = std::thread::scope(|scope| {
+        let refused = scope.spawn(|| (0..20).map(|key| (key, send(key))).find(|&(_, status)| status != 204));
+        while !refused.is_finished() {
+            cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 0 }").ok();
+        }
+        refused.join().unwrap()
+    });
+    if let Some((key, status)) = refused {
+        assert_ne!(status, 409, "it is final, but another sending with this key would commit");
+        assert_eq!(send(key), 204);
+    }
 }

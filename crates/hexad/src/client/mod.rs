@@ -20,6 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 pub use bulk::Bulk;
 use hexad_model::REFUSED_HEADER;
+use hexad_node::load::SENT_AFTER_HEADER;
 use hexad_runtime::Names;
 use hexad_server::ORDER_STUCK;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
@@ -148,9 +149,33 @@ impl Endpoint {
 
     /// A refusal is an error. So is an order that may have been carried out, and that error is [`InDoubt`].
     pub async fn call(&self, method: Method, path: &str) -> Result<Response> {
+        self.call_with(method, path, HeaderMap::new()).await
+    }
+
+    /// As [`Self::call`], for a tag, token or prefix. The order is dated first, so it cannot undo a later one, wherever it is held up.
+    async fn order(&self, method: Method, path: &str) -> Result<Response> {
+        self.check_scheme().await?;
+        let mut headers = HeaderMap::new();
+        let date = async {
+            let response = self.request(Method::GET, "/admin/date", Some(CALL_TIMEOUT))?.send().await?;
+            // A node that has yet to be upgraded gives none, and a token must be revocable through it too.
+            if response.status() != StatusCode::NOT_FOUND {
+                let date = checked(response, "").await?.json::<u64>().await;
+                headers.insert(
+                    SENT_AFTER_HEADER,
+                    date.context("the endpoint gave no date; is it hexad?")?.into(),
+                );
+            }
+            Ok(())
+        };
+        self.attend(date).await?;
+        self.call_with(method, path, headers).await
+    }
+
+    async fn call_with(&self, method: Method, path: &str, headers: HeaderMap) -> Result<Response> {
         self.check_scheme().await?;
         let mut is_in_doubt = !method.is_safe();
-        let request = self.request(method, path, Some(CALL_TIMEOUT))?;
+        let request = self.request(method, path, Some(CALL_TIMEOUT))?.headers(headers);
         let exchange = async {
             let response =
                 request.send().await.inspect_err(|it| is_in_doubt &= !it.is_connect() && !it.is_builder())?;

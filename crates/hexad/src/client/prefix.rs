@@ -42,7 +42,7 @@ impl Command {
             Self::Set { name, iri, endpoint } => {
                 let iri = iri.strip_prefix('<').and_then(|rest| rest.strip_suffix('>')).unwrap_or(&iri);
                 let path = format!("{}&iri={}", path_of(&name), utf8_percent_encode(iri, NON_ALPHANUMERIC));
-                confirmed(&endpoint.call(Method::PUT, &path).await?)?;
+                confirmed(&endpoint.order(Method::PUT, &path).await?)?;
             }
             Self::List(endpoint) => {
                 let Prefixes(prefixes) = endpoint.call(Method::GET, "/prefixes").await?.json().await?;
@@ -50,7 +50,7 @@ impl Command {
                 writeln!(stdout(), "{}", table(["prefix", "IRI"]).add_rows(rows))?;
             }
             Self::Delete { name, endpoint } => {
-                confirmed(&endpoint.call(Method::DELETE, &path_of(&name)).await?)?;
+                confirmed(&endpoint.order(Method::DELETE, &path_of(&name)).await?)?;
             }
         }
         Ok(())

@@ -44,7 +44,7 @@ impl Command {
             Self::Create { name, at, endpoint } => {
                 let at = at.map(|at| format!("?at={at}")).unwrap_or_default();
                 let tag: Tag =
-                    endpoint.call(Method::POST, &format!("/tags/{name}{at}")).await?.json().await?;
+                    endpoint.order(Method::POST, &format!("/tags/{name}{at}")).await?.json().await?;
                 println!("Tagged commit {} as {}.", tag.commit, tag.name);
             }
             Self::List(endpoint) => {
@@ -53,7 +53,7 @@ impl Command {
                 writeln!(stdout(), "{}", table(["name", "commit"]).add_rows(rows))?;
             }
             Self::Delete { name, endpoint } => {
-                confirmed(&endpoint.call(Method::DELETE, &format!("/tags/{name}")).await?)?;
+                confirmed(&endpoint.order(Method::DELETE, &format!("/tags/{name}")).await?)?;
             }
         }
         Ok(())

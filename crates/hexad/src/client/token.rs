@@ -103,11 +103,11 @@ impl Command {
             }
             Self::Create { name, role, limits, endpoint } => {
                 let path = limits.path(&name, &role);
-                let made: Value = endpoint.call(Method::POST, &path).await?.json().await?;
+                let made: Value = endpoint.order(Method::POST, &path).await?.json().await?;
                 let token = made["token"].as_str().context("the answer holds no token")?;
                 if let Err(error) = writeln!(stdout(), "{token}") {
                     // Nobody can use it, and it would keep its name from a second try.
-                    let revoked = endpoint.call(Method::DELETE, &format!("/admin/tokens/{name}")).await;
+                    let revoked = endpoint.order(Method::DELETE, &format!("/admin/tokens/{name}")).await;
                     revoked.with_context(|| format!("cannot print the token ({error}); revoke {name}"))?;
                     bail!("cannot print the token ({error}), so it has been revoked");
                 }
@@ -121,7 +121,7 @@ impl Command {
                 )?;
             }
             Self::Revoke { name, endpoint } => {
-                super::confirmed(&endpoint.call(Method::DELETE, &format!("/admin/tokens/{name}")).await?)?;
+                super::confirmed(&endpoint.order(Method::DELETE, &format!("/admin/tokens/{name}")).await?)?;
             }
         }
         Ok(())

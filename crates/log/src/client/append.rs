@@ -19,6 +19,7 @@ use hexad_runtime::RpcError::{Failed, NotSent};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Shared, detour};
+use crate::OrderDate;
 use crate::loads::LoadOutcome::{MayHaveGrown, OfferAgain, TooFewZones, Wait};
 use crate::record::{KeyState, Outcome, Record};
 use crate::sequencer::is_idempotent;
@@ -32,9 +33,6 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 /// A record that is held is given up this long before its deadline. A try that the deadline cut short would leave the
 /// outcome unknown, and the reason unsaid.
 const LAST_TRY_MARGIN: Duration = Duration::from_millis(500);
-
-/// An order that is older does not go after a later one for its name: its client may have given up unnoticed.
-const YOUNG_ORDER_AGE_MAX: Duration = Duration::from_secs(1);
 
 /// What all tries of one call have in common, through whichever node they come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -108,8 +106,12 @@ impl Delivery<'_> {
         let is_idempotent = is_idempotent(record.unwrapped().0);
         // The last term whose leader may yet take a copy that is astray.
         let mut open_term = None;
-        let is_order = record.unwrapped().0.ordered_name().is_some();
-        let keeps_date = || is_order && started.elapsed() > YOUNG_ORDER_AGE_MAX;
+        let date = record.unwrapped().0.ordered_name().map(|_| {
+            OrderDate::current()
+                .unwrap_or(OrderDate { sent_after, undated_since: owns_name.then_some(started) })
+        });
+        sent_after = date.map_or(sent_after, |date| date.sent_after);
+        let keeps_date = || date.is_some_and(|date| date.is_fixed());
         loop {
             let known = *shared.known_commit.borrow();
             if !self.is_astray && owns_name && !keeps_date() {

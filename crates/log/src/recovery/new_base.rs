@@ -40,6 +40,7 @@ impl NewBase {
         let opened = storage::open_through(disk, through)?;
         if let Some(old) = opened.state {
             (state.keys, state.time_ms, state.notes) = (old.keys, old.time_ms, old.notes);
+            state.refused_keys = old.refused_keys;
         }
         let unapplied = opened.store.cached(opened.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
         let mut base = Self { store: opened.store, snapshot: RaftSnapshot { position, state } };
@@ -61,6 +62,7 @@ impl NewBase {
         let Effect {
             time_ms,
             key,
+            refused_key,
             note,
             reverts,
             page_of_notes,
@@ -74,13 +76,21 @@ impl NewBase {
             // No append or load outlives its epoch.
             request: _,
             withdrawn: _,
-            refused_key: _,
             load: _,
             inserts_quads: _,
             // With only some of the entries, it would not be the last write.
             is_write: _,
         } = effect_of(entry)?;
-        let kept = Effect { time_ms, key, note, reverts, page_of_notes, graph_list, ..Effect::default() };
+        let kept = Effect {
+            time_ms,
+            key,
+            refused_key,
+            note,
+            reverts,
+            page_of_notes,
+            graph_list,
+            ..Effect::default()
+        };
         let state = &mut self.snapshot.state;
         let sealed = state.apply(entry.index, &kept);
         self.store.key_files.follow(&state.keys, sealed);
@@ -91,6 +101,7 @@ impl NewBase {
     pub fn give_up_other_keys(&mut self) {
         let RaftSnapshot { position, state } = &mut self.snapshot;
         state.keys.lose_some_through(position.index);
+        state.refused_keys.restart_time();
         state.time_ms = 0;
     }
 

@@ -246,7 +246,7 @@ impl Sequencer {
                 }
                 // No further than `sent_after`, since the latest proposals may never be committed.
                 let unused = KeyState::Unused { through: self.last.min(*sent_after) };
-                let refusal = self.state.refused_keys.get(key.name);
+                let refusal = self.state.refusal(key.name, time_ms);
                 Err(Outcome::Key(
                     refusal.map_or(unused, |it| KeyState::Refused {
                         commit: it.commit,

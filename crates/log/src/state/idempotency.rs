@@ -24,7 +24,7 @@ use crate::record::IdempotencyKey;
 /// The promise is ten minutes; the rest allows for a leader whose clock runs fast.
 const PROMISE_MS: u64 = 630_000;
 /// In the time that is left, every running node hears that the promise has ended, and looks up the keys that it holds.
-const KEY_LIFE_MS: u64 = 660_000;
+pub(super) const KEY_LIFE_MS: u64 = 660_000;
 
 /// A generation stays in the state for a while after it is filed, so that a write whose key was looked for in
 /// the files just before need not look again.

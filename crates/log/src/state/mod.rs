@@ -34,7 +34,7 @@ pub(crate) const FOUNDING_TERM: u64 = 1;
 
 /// So 16,384 appends are remembered, or those of four minutes. The outcome of one sent again later is unknown.
 const REQUEST_GENERATIONS: usize = 4;
-/// So 49,152 refused keys are remembered, or those of twelve minutes. A write that has taken longer must be sent again.
+/// So 24,576 refusals of two names each are remembered, or those of twelve minutes. A write that has taken longer must be sent again.
 const REFUSAL_GENERATIONS: usize = 12;
 /// The [`KeyUse::fingerprint`] of an append's name if it was taken, and if it was withdrawn.
 const TAKEN: u64 = 0;
@@ -141,6 +141,11 @@ impl State {
             self.refused_keys.keep(REFUSAL_GENERATIONS, 0);
         }
         self.keys.apply(effect.key, commit, self.time_ms)
+    }
+
+    /// The last refusal of a key, for as long as its use would be remembered.
+    pub fn refusal(&self, key: Key, time_ms: u64) -> Option<KeyUse> {
+        self.refused_keys.get_since(key, time_ms.saturating_sub(idempotency::KEY_LIFE_MS))
     }
 
     pub fn apply_load(&mut self, commit: Commit, record: LoadRecord) -> (LoadOutcome, LoadEffects) {

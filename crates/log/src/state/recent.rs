@@ -81,10 +81,15 @@ impl RecentKeys {
 
     /// What was last inserted for `key`.
     pub fn get(&self, key: Key) -> Option<KeyUse> {
-        self.open
-            .get(&key)
-            .copied()
-            .or_else(|| self.sealed.iter().rev().find_map(|generation| generation.get(key)))
+        self.get_since(key, 0)
+    }
+
+    /// As [`Self::get`], without the generations whose keys are all from before `time_ms`.
+    pub fn get_since(&self, key: Key, time_ms: u64) -> Option<KeyUse> {
+        let mut sealed = self.sealed.iter().rev().take_while(|it| it.newest_ms >= time_ms);
+        let found =
+            self.open.get(&key).copied().or_else(|| sealed.find_map(|generation| generation.get(key)));
+        found.filter(|_| self.newest_ms >= time_ms)
     }
 
     /// Gives the generation before `key`, if it is the first of a new one.

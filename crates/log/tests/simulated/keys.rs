@@ -36,6 +36,22 @@ fn a_key_holds_for_ten_minutes_across_restarts() {
 }
 
 #[test]
+fn a_refusal_holds_for_ten_minutes_and_no_longer_on_an_idle_log() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        cluster.upgrade().await;
+        let (log, soon) = (cluster.log(0), || Instant::now() + 10 * SECOND);
+        let refused = log.withdraw_sendings("key", 409, soon()).await;
+        sleep(600 * SECOND).await;
+        assert!(matches!(refused, Ok(KeyState::Refused { verdict: 409, .. })));
+        assert_eq!(log.look_up_key("key", log.known_commit(), soon()).await, refused);
+        sleep(120 * SECOND).await;
+        let state = log.look_up_key("key", log.known_commit(), soon()).await;
+        assert!(matches!(state, Ok(KeyState::Unused { .. })), "{state:?}");
+    });
+}
+
+#[test]
 fn keys_beyond_the_memory_budget_are_refused_and_not_forgotten() {
     sim::run(1, async |world| {
         let cluster = Cluster::start_with(world, LogConfig::new(placement(1, 1)), 8 << 20).await;

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod nodes;
+pub mod orders;
 mod purge;
 mod shards;
 pub mod tokens;
@@ -18,6 +19,7 @@ pub fn routes() -> Router<Arc<Server>> {
     nodes::routes()
         .merge(shards::routes())
         .merge(tokens::routes())
+        .merge(orders::routes())
         .merge(bulk::routes())
         .merge(purge::routes())
 }

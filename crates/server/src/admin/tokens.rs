@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use hexad_log::Record;
+use hexad_log::{OrderedName, Record};
 use hexad_model::{AllowedGraphs, Error, Format, GraphRights, GraphRule, Layout, Result, Role, Token};
 use humantime_serde::re::humantime;
 use ring::rand::{SecureRandom, SystemRandom};
@@ -111,7 +111,7 @@ async fn create(
     if token.has_limits() {
         server.confirmed_layout().await?.format.require(Format::V14, "a token with limits")?;
     }
-    server.commit(Record::SetToken { name, token: Some(token) }).await?;
+    set(&server, &head, &name, Some(token)).await?;
     Ok((StatusCode::CREATED, Json(json!({ "token": secret }))))
 }
 
@@ -140,7 +140,16 @@ pub fn parse_token_lifetime(text: &str) -> Result<Duration> {
 }
 
 /// Once it returns, no node accepts the token for a new request, and none under way commits.
-async fn revoke(State(server): State<Arc<Server>>, Path(name): Path<String>) -> Result<StatusCode, Problem> {
-    server.commit(Record::SetToken { name, token: None }).await?;
+async fn revoke(
+    State(server): State<Arc<Server>>,
+    Path(name): Path<String>,
+    head: Parts,
+) -> Result<StatusCode, Problem> {
+    set(&server, &head, &name, None).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+async fn set(server: &Server, head: &Parts, name: &str, token: Option<Token>) -> Result<(), Problem> {
+    let order = server.commit(Record::SetToken { name: name.into(), token });
+    super::orders::carry_out(server, head, OrderedName::Token(name), order).await
 }

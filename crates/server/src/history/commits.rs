@@ -98,7 +98,7 @@ pub async fn revert(
             deadline,
         };
         let write = async { Ok(Written::new(shared.node.revert(&request).await?, false)) };
-        Ok(write_once(&shared, key.as_ref(), deadline, write).await?.into_response())
+        Ok(write_once(&shared, key.as_ref(), write).await?.into_response())
     };
     Ok(answer::write(&server, &job, work).await)
 }

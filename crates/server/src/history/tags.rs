@@ -6,10 +6,12 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use hexad_log::OrderedName;
 use hexad_model::SnapshotName;
 use serde_json::{Value, json};
 
 use crate::access::Client;
+use crate::admin::orders;
 use crate::parameters::Parameters;
 use crate::{Problem, Server};
 
@@ -33,7 +35,8 @@ pub async fn create(
     let deadline = server.deadline(Client::of(&head).arrived, parameters.take_timeout()?);
     let at = parameters.take("at")?.map(|at| at.parse()).transpose()?;
     parameters.refuse_unknown("a new tag")?;
-    let commit = server.node.add_tag(tag_name(&name)?, at.as_ref(), deadline).await?;
+    let order = server.node.add_tag(tag_name(&name)?, at.as_ref(), deadline);
+    let commit = orders::carry_out(&server, &head, OrderedName::Tag(&name), order).await?;
     Ok((StatusCode::CREATED, Json(json!({ "name": name, "commit": server.node.number_of(commit) }))))
 }
 
@@ -45,7 +48,8 @@ pub async fn delete(
     let mut parameters = Parameters::of_url(&head)?;
     let deadline = server.deadline(Client::of(&head).arrived, parameters.take_timeout()?);
     parameters.refuse_unknown("the deletion of a tag")?;
-    server.node.delete_tag(tag_name(&name)?, deadline).await?;
+    let order = server.node.delete_tag(tag_name(&name)?, deadline);
+    orders::carry_out(&server, &head, OrderedName::Tag(&name), order).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
