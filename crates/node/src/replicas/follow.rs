@@ -100,11 +100,17 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
 }
 
 /// Whether the tick has to wait until the node has forgotten some clears. The leader limits those of one
-/// `query_time_max`, but a node that was away meets those of its whole absence at once.
+/// `history`, but a node that was away meets those of its whole absence at once.
+///
+/// Only a commit that the floor has passed waits. A later one would stop every replica until `history` is over.
 async fn must_forget_clears(shared: &Shared, replica: &Replica, tick: &Tick) -> bool {
+    let is_past = |commit| {
+        let layout = shared.log.layout();
+        layout.format < hexad_model::Timeline::SINCE || commit < layout.timeline.floor()
+    };
     // A retired replica forgets nothing, so it would wait for ever.
     !matches!(replica.role(), Role::Retired { .. })
-        && tick.events.iter().any(|(_, event)| keeps_memory(event))
+        && tick.events.iter().any(|(commit, event)| keeps_memory(event) && is_past(*commit))
         && clear_room::has_too_many_to_forget(shared).await
 }
 
