@@ -392,6 +392,26 @@ fn writes_to_a_hidden_graph_do_not_conflict_with_a_read_of_it() {
 }
 
 #[test]
+fn a_commit_of_many_graphs_does_not_tell_whether_a_hidden_graph_has_used_a_dropped_name() {
+    let site = Site::start(|builder| builder);
+    site.insert("GRAPH <urn:donors> { <urn:lab:ann> a <urn:Withdrawn> }");
+    let curator = site.token("curator", CURATOR);
+    let inserts =
+        String::from_iter((0..1024).map(|it| format!("GRAPH <urn:lab:{it}> {{ <urn:s> <urn:p> 1 }}")));
+    let drops = String::from_iter((0..1024).map(|it| format!("DROP SILENT GRAPH <urn:lab:{it}>;")));
+    for update in [
+        format!("DROP SILENT GRAPH <urn:lab:ann>; INSERT DATA {{ {inserts} }}"),
+        format!("DROP SILENT GRAPH <urn:lab:bob>; INSERT DATA {{ {inserts} }}"),
+        format!("{drops} DROP SILENT GRAPH <urn:lab:cy>"),
+    ] {
+        site.update(&curator, &update).ok();
+        let log: serde_json::Value =
+            serde_json::from_slice(&site.hexad(&curator, "log --json").stdout).unwrap();
+        assert_eq!(log[0]["more_graphs"], true, "{update:.40}");
+    }
+}
+
+#[test]
 fn the_log_lists_a_drop_whether_or_not_a_hidden_graph_has_used_the_name() {
     let site = Site::start(|builder| builder);
     site.insert("GRAPH <urn:donors> { <urn:lab:ann> a <urn:Withdrawn> }");

@@ -76,7 +76,7 @@ impl RecentClears {
         let kept = if count > FEW_CLEARS_MAX { capacity / KEPT_PARTS } else { 0 };
         if count > capacity - kept {
             return Err(Error::OverBudget(format!(
-                "the nodes have memory to clear or drop {} graphs at a time, and this names {count}; split it",
+                "the nodes have memory to clear or drop {} graphs at a time, and this names more; split it",
                 capacity - kept
             )));
         }
@@ -121,16 +121,11 @@ impl Sequencer {
         Ok(decision)
     }
 
-    /// How many clears the record gives each shard. That of a graph whose name has no id yet is left out of the entry.
+    /// How many clears the record gives each shard.
     fn count_clears(&self, record: &Record) -> usize {
         match record {
             Record::Write(write) | Record::BoundedWrite(write, _) | Record::LargeWrite(write, _) => {
-                let is_new_graph = |target: &&GraphTarget| {
-                    matches!(target, GraphTarget::One(id) if id.is_temporary()
-                        && id.counter() < write.terms.len() as u64
-                        && self.terms.get(write.terms.get(id.counter() as usize)).is_none())
-                };
-                write.clears.iter().filter(|target| !is_new_graph(target)).count()
+                self.delivered_clears(write).count()
             }
             Record::Load(LoadRecord::Step(_, LoadStep::ClearAtCommit(_))) => 1,
             _ => 0,

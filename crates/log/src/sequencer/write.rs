@@ -5,6 +5,7 @@ use hexad_model::{
 };
 
 use super::{Draft, Sequencer, Verdict};
+use crate::CommitNote;
 use crate::record::{Outcome, ShardEvent, SizeBound, Write};
 
 /// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
@@ -46,10 +47,7 @@ impl Sequencer {
             return Err(Outcome::Conflict);
         }
 
-        // A graph whose name has no id yet holds nothing. Every shard would keep its clear, and every snapshot
-        // pay for it, although most `PUT`s are of new graphs.
-        let is_new_graph = |target: &&GraphTarget| matches!(target, GraphTarget::One(id) if id.is_temporary() && known.get(id.counter() as usize) == Some(&None));
-        let clears: Vec<_> = write.clears.iter().filter(|target| !is_new_graph(target)).collect();
+        let clears = Vec::from_iter(self.delivered_clears(write));
 
         let mut new_terms = Vec::new();
         let mut ids = Vec::with_capacity(known.len());
@@ -85,12 +83,29 @@ impl Sequencer {
         self.deliver(slices, draft);
         draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
         draft.effect.inserts_quads = !inserts.is_empty();
-        draft.note_graphs(deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)));
-        // Those of new graphs too, or the list of commits would tell which names other graphs have used.
+        // First, and those of new graphs too, or the list of commits would tell which names other graphs have used.
         draft.note_clears(&Vec::from_iter(write.clears.iter().map(|target| target.map_ids(resolve))));
+        draft.note_graphs(deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)));
         self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })
+    }
+
+    /// The clears that the shards get.
+    ///
+    /// A graph whose name has no id yet holds nothing. Every shard would keep its clear, and every snapshot pay for it,
+    /// although most `PUT`s are of new graphs. So it is left out, unless the commit's note has no room to list it.
+    pub(super) fn delivered_clears(&self, write: &Write) -> impl Iterator<Item = GraphTarget> {
+        let is_new = |target: &GraphTarget| {
+            matches!(target, GraphTarget::One(id) if id.is_temporary()
+                && id.counter() < write.terms.len() as u64
+                && self.terms.get(write.terms.get(id.counter() as usize)).is_none())
+        };
+        write
+            .clears
+            .iter()
+            .copied()
+            .filter(move |it| write.clears.len() > CommitNote::GRAPHS_MAX || !is_new(it))
     }
 
     /// Whether anything may have changed that the write was computed from.
