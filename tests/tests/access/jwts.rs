@@ -169,6 +169,15 @@ fn a_jwt_gives_exactly_the_rights_of_its_claims() {
 }
 
 #[test]
+fn a_short_key_of_the_provider_is_left_out() {
+    let provider = Provider::start();
+    *provider.keys.lock() = Some(vec![json!({ "kty": "OKP", "crv": "Ed25519", "x": "A".repeat(40) })]);
+    let (cluster, _) = provider.trusting_cluster("1h");
+    // Its header is {"alg":"EdDSA"}.
+    assert_eq!(ask(&cluster, &format!("eyJhbGciOiJFZERTQSJ9.e30.{}", "A".repeat(86))).status, 401);
+}
+
+#[test]
 fn keys_rotate_and_a_provider_that_is_down_lets_nobody_in() {
     let provider = Provider::start();
     let (cluster, admin) = provider.trusting_cluster("4s");

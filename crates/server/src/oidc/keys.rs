@@ -7,6 +7,7 @@ use jsonwebtoken::jwk::{Jwk, KeyAlgorithm, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+use ring::signature::ED25519_PUBLIC_KEY_LEN;
 use tokio::time::Instant;
 
 use super::{claims, invalid};
@@ -47,12 +48,18 @@ struct Key {
 }
 
 impl Key {
-    /// `None` unless it is for signatures.
+    /// `None` unless it is sound, and for signatures.
     fn of(jwk: &Jwk) -> Option<Self> {
         let common = &jwk.common;
         let signs = common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature)
             && common.key_operations.as_ref().is_none_or(|it| it.contains(&KeyOperations::Verify));
         let public = DecodingKey::from_jwk(jwk).ok().filter(|_| signs)?;
+        // The library panics at a shorter one.
+        if public.family() == AlgorithmFamily::Ed
+            && public.try_get_as_bytes().ok()?.len() != ED25519_PUBLIC_KEY_LEN
+        {
+            return None;
+        }
         Some(Self { id: common.key_id.clone(), algorithm: common.key_algorithm, public })
     }
 
