@@ -288,7 +288,11 @@ impl Plan {
         guard.count_against(&bootstrap.env().memory);
         if self.founding_permit.is_some() && is_first_founder {
             let founder = bootstrap.clone();
-            bootstrap.env().tasks.spawn(async move { founder.found_when_possible().await }).detach();
+            bootstrap
+                .env()
+                .tasks
+                .spawn_essential(async move { founder.found_when_possible().await })
+                .detach();
         }
         let starting = hexad_server::start_node(&bootstrap, &self.http, &listener);
         let started = tokio::select! {

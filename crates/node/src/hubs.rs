@@ -36,6 +36,7 @@ pub(crate) async fn tend(node: Arc<Node>) {
     let mut failed_reads = BTreeMap::<ShardId, usize>::new();
     loop {
         let layout = layouts.borrow_and_update().clone();
+        let mut outcome = Ok(());
         for shard in layout.placement.shards_of(node.env().node) {
             let failed_before = failed_reads.remove(&shard.id).unwrap_or(0);
             let Err(error) = tend_shard(&node, &layout, shard).await else { continue };
@@ -47,7 +48,9 @@ pub(crate) async fn tend(node: Arc<Node>) {
                 Error::Disk(_) => node.replicas().report_unreadable(shard.id, &error),
                 _ => node.replicas().report_corrupt(shard.id, &error),
             }
+            outcome = Err(error);
         }
+        node.env().tasks.setbacks().note("spreading hubs", outcome);
         // A bulk load waits for the hubs that it starts, so a change of layout is looked at at once.
         let _ = timeout(node.settings().review_interval, layouts.changed()).await;
     }

@@ -126,22 +126,22 @@ impl Node {
             let is_ready = this.is_fit_to_serve();
             Health { is_ready, is_outrun: !is_ready && this.is_only_outrun(), lag }
         });
-        tasks.spawn(check_disk(node.env.clone(), node.replicas.clone())).detach();
-        tasks.spawn(watch_for_sick_disk(node.env.clone())).detach();
-        tasks.spawn(crate::neighbours::keep_connected(node.clone())).detach();
-        tasks.spawn(placement::control(node.clone())).detach();
+        tasks.spawn_essential(check_disk(node.env.clone(), node.replicas.clone())).detach();
+        tasks.spawn_essential(watch_for_sick_disk(node.env.clone())).detach();
+        tasks.spawn_essential(crate::neighbours::keep_connected(node.clone())).detach();
+        tasks.spawn_essential(placement::control(node.clone())).detach();
         crate::history::answer_peers(&node);
         crate::purge::start(&node);
         crate::load::answer_peers(&node);
         crate::load::report_backlog(&node);
         crate::load::give_turns(&node);
-        tasks.spawn(crate::load::let_loads_overtake(node.clone())).detach();
-        tasks.spawn(placement::keep_lease(node.clone())).detach();
-        tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
-        tasks.spawn(crate::load::expire_overlong(node.clone())).detach();
-        tasks.spawn(crate::load::remove_ended(node.clone())).detach();
-        tasks.spawn(crate::history::keep_raising_floor(node.clone())).detach();
-        tasks.spawn(hubs::tend(node.clone())).detach();
+        tasks.spawn_essential(crate::load::let_loads_overtake(node.clone())).detach();
+        tasks.spawn_essential(placement::keep_lease(node.clone())).detach();
+        tasks.spawn_essential(crate::load::expire_abandoned(node.clone())).detach();
+        tasks.spawn_essential(crate::load::expire_overlong(node.clone())).detach();
+        tasks.spawn_essential(crate::load::remove_ended(node.clone())).detach();
+        tasks.spawn_essential(crate::history::keep_raising_floor(node.clone())).detach();
+        tasks.spawn_essential(hubs::tend(node.clone())).detach();
         Ok(node)
     }
 

@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use hexad_model::{Error, NodeId, Result};
-use tokio::sync::watch;
 
 use crate::{Cpu, Disk, Memory, Network, PeerTls, Random, Tasks, ThreadPool, WallClock};
 
@@ -24,8 +23,6 @@ pub struct Env {
     pub clock: WallClock,
     /// When this process started, in microseconds since 1970 by a clock that may be wrong.
     pub started_at: u64,
-    /// Why the node has stopped itself, if it has. See [`Env::halt`].
-    pub fatal: watch::Sender<Option<Error>>,
 }
 
 #[derive(Debug, Clone)]
@@ -58,7 +55,6 @@ impl Env {
             random: Random::from_entropy(),
             clock: WallClock::System,
             started_at: micros_now(),
-            fatal: watch::Sender::default(),
         })
     }
 
@@ -76,7 +72,6 @@ impl Env {
             random: Random::from_entropy(),
             clock: WallClock::System,
             started_at: micros_now(),
-            fatal: watch::Sender::default(),
         })
     }
 
@@ -100,14 +95,13 @@ impl Env {
 
     /// Stops the node at once, because going on could harm what it has stored.
     pub fn halt(&self, error: Error) {
-        tracing::error!("stopping: {error}");
-        self.fatal.send_modify(|fatal| _ = fatal.get_or_insert(error));
+        self.tasks.halt(error);
         self.shutdown();
     }
 
     /// Completes with the reason if the node [halts](Env::halt).
     pub async fn halted(&self) -> Error {
-        let mut fatal = self.fatal.subscribe();
+        let mut fatal = self.tasks.watch_fatal();
         let fatal = fatal.wait_for(Option::is_some).await.expect("`self` holds the sender");
         fatal.clone().expect("it was waited for")
     }

@@ -15,6 +15,7 @@ mod prefetch;
 mod random;
 mod repoll;
 mod run_queue;
+mod setbacks;
 pub mod sim;
 pub mod stack;
 mod tasks;
@@ -34,6 +35,7 @@ pub use network::{
 pub use prefetch::{CACHE_LINE_BYTES, prefetch};
 pub use random::Random;
 pub use run_queue::share_waiting_tasks;
+pub use setbacks::Setbacks;
 pub use tasks::{Task, Tasks};
 pub use threads::{ThreadPool, ordinary_threads, prepare_threads_with, threads_bytes};
 pub use wall_clock::WallClock;

@@ -10,7 +10,7 @@
 use std::any::Any;
 use std::future::poll_fn;
 use std::marker::PhantomData;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::{AssertUnwindSafe, Location, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -19,13 +19,14 @@ use std::task::{Context, Poll, Waker, ready};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use hexad_model::NodeId;
+use hexad_model::{Error, NodeId};
 use parking_lot::Mutex;
 use slab::Slab;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinError;
 use tracing::Span;
 
+use crate::Setbacks;
 use crate::repoll::Repoller;
 use crate::sim::Delays;
 use crate::stack;
@@ -67,6 +68,9 @@ struct Shared {
     stopped: AtomicBool,
     paused: AtomicBool,
     panics: AtomicUsize,
+    /// Why the node has stopped itself, if it has.
+    fatal: watch::Sender<Option<Error>>,
+    setbacks: Setbacks,
     /// One for each task that has started, to make it check on its node.
     wakers: Mutex<Slab<Waker>>,
     blocking: Blocking,
@@ -122,6 +126,8 @@ impl Tasks {
             stopped: AtomicBool::new(false),
             paused: AtomicBool::new(false),
             panics: AtomicUsize::new(0),
+            fatal: watch::Sender::default(),
+            setbacks: Setbacks::default(),
             wakers: Mutex::default(),
             blocking,
             threads,
@@ -141,6 +147,35 @@ impl Tasks {
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         Task(Some(self.spawn_boxed(future.map(erase).boxed())), PhantomData)
+    }
+
+    /// Starts a task that nobody awaits, and without which the node would only seem to work. Its panic halts the node.
+    #[track_caller]
+    pub fn spawn_essential<F>(&self, future: F) -> Task<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let (tasks, place) = (self.clone(), Location::caller());
+        self.spawn(AssertUnwindSafe(future).catch_unwind().map(move |outcome| {
+            outcome.unwrap_or_else(|panic| {
+                tasks.halt(Error::Internal(format!("the task that was started at {place} has panicked")));
+                resume_unwind(panic)
+            })
+        }))
+    }
+
+    pub(crate) fn halt(&self, error: Error) {
+        tracing::error!("stopping: {error}");
+        self.0.fatal.send_modify(|fatal| _ = fatal.get_or_insert(error));
+        self.shutdown();
+    }
+
+    pub(crate) fn watch_fatal(&self) -> watch::Receiver<Option<Error>> {
+        self.0.fatal.subscribe()
+    }
+
+    pub fn setbacks(&self) -> &Setbacks {
+        &self.0.setbacks
     }
 
     fn spawn_boxed(&self, future: BoxFuture<'static, AnyOutput>) -> Spawned<Option<AnyOutput>> {

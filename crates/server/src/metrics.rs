@@ -216,6 +216,11 @@ fn add_resources(page: &mut Page, server: &Server) {
     page.counter("hexad_network_sent_bytes_total", "To other nodes.", traffic.bytes_sent as f64);
     page.counter("hexad_network_received_bytes_total", "From other nodes.", traffic.bytes_received as f64);
     page.counter("hexad_panics_total", "Tasks that met a bug.", env.tasks.panics() as f64);
+    page.gauge(
+        "hexad_failing_jobs",
+        "Background jobs that keep failing.",
+        env.tasks.setbacks().lasting() as u64,
+    );
     page.counter("process_cpu_seconds_total", "User and system time.", env.cpu.process_time().as_secs_f64());
 }
 

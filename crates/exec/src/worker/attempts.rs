@@ -92,7 +92,7 @@ impl Worker {
         let was_empty = unannounced.is_empty();
         heads.for_each(|(head, end)| unannounced.entry(head).or_default().push(end));
         if was_empty && !unannounced.is_empty() {
-            self.env.tasks.spawn(self.clone().announce_ends()).detach();
+            self.env.tasks.spawn_essential(self.clone().announce_ends()).detach();
         }
     }
 

@@ -197,7 +197,7 @@ impl Worker {
         });
         class_copies::serve(&worker);
         edge_copies::serve(env);
-        env.tasks.spawn(worker.clone().sweep()).detach();
+        env.tasks.spawn_essential(worker.clone().sweep()).detach();
         Ok(worker)
     }
 

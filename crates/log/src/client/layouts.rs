@@ -362,9 +362,9 @@ pub(super) fn start(shared: &Arc<Shared>) {
         let node = node.clone();
         async move { Ok(node.layouts.answer(ask).await) }
     });
-    shared.env.tasks.spawn(chase_rumours(shared.clone())).detach();
-    shared.env.tasks.spawn(keep_saved(shared.clone())).detach();
-    shared.env.tasks.spawn(scrub(shared.clone())).detach();
+    shared.env.tasks.spawn_essential(chase_rumours(shared.clone())).detach();
+    shared.env.tasks.spawn_essential(keep_saved(shared.clone())).detach();
+    shared.env.tasks.spawn_essential(scrub(shared.clone())).detach();
 }
 
 async fn chase_rumours(shared: Arc<Shared>) {

@@ -160,22 +160,22 @@ impl Log {
             sharing: Sharing::default(),
             durable: Mutex::default(),
         });
-        shared.env.tasks.spawn(history::give_way(shared.clone())).detach();
+        shared.env.tasks.spawn_essential(history::give_way(shared.clone())).detach();
         voter::start(&shared).await?;
         feed::serve(&shared);
         detour::serve(&shared);
         sharing::serve(&shared);
         layouts::start(&shared);
-        shared.env.tasks.spawn(read::run(shared.clone(), Lane::Control)).detach();
+        shared.env.tasks.spawn_essential(read::run(shared.clone(), Lane::Control)).detach();
         shared
             .env
             .tasks
             .in_pool(ThreadPool::Ordinary)
-            .spawn(read::run(shared.clone(), Lane::Queries))
+            .spawn_essential(read::run(shared.clone(), Lane::Queries))
             .detach();
-        shared.env.tasks.spawn(watch_for_freezes(shared.clone())).detach();
-        shared.env.tasks.spawn(keep_in_touch(shared.clone())).detach();
-        shared.env.tasks.spawn(report_durable(shared.clone())).detach();
+        shared.env.tasks.spawn_essential(watch_for_freezes(shared.clone())).detach();
+        shared.env.tasks.spawn_essential(keep_in_touch(shared.clone())).detach();
+        shared.env.tasks.spawn_essential(report_durable(shared.clone())).detach();
         Ok(Self(shared))
     }
 

@@ -157,7 +157,7 @@ struct LoneRound<'a> {
 impl Drop for LoneRound<'_> {
     fn drop(&mut self) {
         if let Some(round) = self.unfinished.take() {
-            self.shared.env.tasks.in_pool(ThreadPool::Ordinary).spawn(round).detach();
+            self.shared.env.tasks.in_pool(ThreadPool::Ordinary).spawn_essential(round).detach();
         }
     }
 }

@@ -88,7 +88,7 @@ pub(super) async fn answer(shared: &Arc<Shared>, group: ShardId, fetch: Fetch) -
         let relay = relays.entry(group).or_insert_with(|| {
             let news = News { commit: fetch.after, ..News::default() };
             let (sender, buffer) = watch::channel(Buffer { after: fetch.after, news, ..Buffer::default() });
-            shared.env.tasks.spawn(run(shared.clone(), group, sender)).detach();
+            shared.env.tasks.spawn_essential(run(shared.clone(), group, sender)).detach();
             Relay { buffer, asked_at: Instant::now() }
         });
         relay.asked_at = Instant::now();

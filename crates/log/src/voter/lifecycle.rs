@@ -51,7 +51,7 @@ pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
     let is_alone = shared.layouts.voters() == [shared.env.node];
     let open_alone = |disk: &Disk| storage::open(disk, OnDamage::Refuse);
     let opened = if is_alone { Some(shared.env.retry_io(open_alone).await?) } else { None };
-    shared.env.tasks.spawn(supervise(shared.clone(), opened)).detach();
+    shared.env.tasks.spawn_essential(supervise(shared.clone(), opened)).detach();
     Ok(())
 }
 
@@ -218,14 +218,14 @@ async fn run(
     shared.incarnations.renew();
     *shared.voter.lock() = Some(voter.handle());
     let helpers = [
-        shared.env.tasks.spawn(survey::run(shared.clone(), voter.handle())),
-        shared.env.tasks.spawn(watch_room(shared.clone(), voter.handle())),
-        shared.env.tasks.spawn(lateness::measure(shared.clone())),
-        shared.env.tasks.spawn(lateness::seek_successors(shared.clone(), voter.handle())),
-        shared.env.tasks.spawn(mending::watch(shared.clone(), voter.handle())),
-        shared.env.tasks.spawn(scrub::run(shared.clone(), voter.handle())),
-        shared.env.tasks.spawn(scrub::note_commit_index(shared.clone(), voter.handle())),
-        shared.env.tasks.spawn(scrub::remove_set_aside(shared.clone(), voter.handle(), set_aside)),
+        shared.env.tasks.spawn_essential(survey::run(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn_essential(watch_room(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn_essential(lateness::measure(shared.clone())),
+        shared.env.tasks.spawn_essential(lateness::seek_successors(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn_essential(mending::watch(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn_essential(scrub::run(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn_essential(scrub::note_commit_index(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn_essential(scrub::remove_set_aside(shared.clone(), voter.handle(), set_aside)),
     ];
     let stop = voter.run(&mut inputs).await;
 
@@ -243,7 +243,8 @@ async fn run(
 async fn watch_room(shared: Arc<Shared>, voter: Handle) {
     loop {
         let disk = shared.env.disk.clone();
-        if let Ok(bytes) = shared.env.tasks.urgent(move || disk.free_bytes()).await {
+        let free_bytes = shared.env.tasks.urgent(move || disk.free_bytes()).await;
+        if let Some(bytes) = shared.env.tasks.setbacks().note("measuring the log's room", free_bytes) {
             let _ = voter.inputs.send(Input::FreeBytes(bytes)).await;
         }
         sleep(ROOM_CHECK_INTERVAL).await;

@@ -61,7 +61,7 @@ impl Syncs {
         let (jobs, queue) = mpsc::channel(1);
         let mut writer = Writer::new(store, shared.config.segment_bytes);
         writer.free_bytes_min = shared.config.free_bytes_min;
-        let writer = shared.env.tasks.spawn(write_jobs(shared.clone(), writer, queue, inputs));
+        let writer = shared.env.tasks.spawn_essential(write_jobs(shared.clone(), writer, queue, inputs));
         let (next, next_job, room) = Default::default();
         Self {
             jobs,

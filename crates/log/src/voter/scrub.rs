@@ -98,7 +98,11 @@ pub(super) async fn remove_set_aside(shared: Arc<Shared>, mut voter: Handle, pat
     }
     for path in paths {
         let remove = move |disk: &hexad_runtime::Disk| disk.remove(&path);
-        while shared.env.retry_io(remove.clone()).await.is_err() {
+        let setbacks = shared.env.tasks.setbacks();
+        while setbacks
+            .note("removing a log that was set aside", shared.env.retry_io(remove.clone()).await)
+            .is_none()
+        {
             sleep(RETRY_GAP).await;
         }
     }

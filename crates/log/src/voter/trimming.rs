@@ -136,7 +136,7 @@ impl Voter {
         let through = through.filter(|&through| through > self.store.snapshot_index());
         let (Some(through), None) = (through, &self.trimming) else { return };
         let (store, inputs, tasks) = (self.store.clone(), self.inputs.clone(), self.shared.env.tasks.clone());
-        self.trimming = Some(self.shared.env.tasks.spawn(async move {
+        self.trimming = Some(self.shared.env.tasks.spawn_essential(async move {
             let result = tasks.blocking(move || store.advance_snapshot(through)).await;
             let _ = inputs.send(Input::SnapshotAdvanced(result.map(|()| through))).await;
         }));

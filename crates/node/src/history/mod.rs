@@ -87,7 +87,7 @@ pub(crate) fn answer_peers(node: &Arc<Node>) {
 /// Has the floor follow the writes, while this node leads the log. Ages go by the log's time, which never runs fast.
 pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
     let (settings, log, mut asked_at) = (node.settings(), node.log(), Instant::now());
-    let mut completed = 0;
+    let (setbacks, mut completed) = (node.env().tasks.setbacks(), 0);
     loop {
         sleep(settings.review_interval).await;
         let kept = settings.history;
@@ -97,7 +97,9 @@ pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
             && log.status().is_leader
             && log.layout().format >= Timeline::SINCE
             && let Ok(ReadPoint { commit: readable, .. }) = log.read_commit().await
-            && node.complete_notes(completed, readable).await.is_ok()
+            && setbacks
+                .note("listing commits' graphs", node.complete_notes(completed, readable).await)
+                .is_some()
         {
             completed = readable;
             if !is_due {
@@ -106,9 +108,10 @@ pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
             asked_at = Instant::now();
             let kept_ms = kept.as_millis().try_into().unwrap_or(u64::MAX);
             // The next turn makes up for a failure.
-            let _ = node
+            let outcome = node
                 .change_timeline(TimelineChange::Age { kept_ms, readable }, asked_at + APPEND_TIMEOUT)
                 .await;
+            setbacks.note("ageing the history", outcome);
         }
     }
 }

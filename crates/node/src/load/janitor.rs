@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord};
-use hexad_model::{Commit, Layout, Result};
+use hexad_model::{Commit, Error, Layout, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Call;
@@ -31,7 +31,13 @@ pub(crate) async fn expire_abandoned(node: Arc<Node>) {
         sleep(period).await;
         let is_needed = node.log().status().is_leader && !node.log().layout().loads.is_empty();
         // While the log was out of reach, a client that is alive could not say so either.
-        if !is_needed || !matches!(timeout(period, check(&node, &mut notes)).await, Ok(Ok(()))) {
+        let late = |_| Err(Error::Timeout("the commit log did not answer".into()));
+        let checked = if is_needed {
+            timeout(period, check(&node, &mut notes)).await.unwrap_or_else(late)
+        } else {
+            Ok(())
+        };
+        if node.env().tasks.setbacks().note("ending abandoned loads", checked).is_none() || !is_needed {
             notes.clear();
         }
     }
@@ -64,7 +70,8 @@ pub(crate) async fn expire_overlong(node: Arc<Node>) {
         if let Some((&opened_by, _)) = overlong
             && opened_by > expired_through
             && node.log().status().is_leader
-            && (LoadRecord::ExpireConfined { opened_by }).answer(&node).await.is_ok()
+            && let outcome = (LoadRecord::ExpireConfined { opened_by }).answer(&node).await
+            && node.env().tasks.setbacks().note("ending overlong loads", outcome).is_some()
         {
             expired_through = opened_by;
         }
@@ -91,7 +98,8 @@ pub(crate) async fn let_loads_overtake(node: Arc<Node>) {
         // This is repeated, since the record may fail, or the lead change hands.
         while timeout(wait, layouts.wait_for(has_made_way)).await.is_err() {
             if node.log().status().is_leader {
-                let _ = LoadRecord::AllowOvertaking(load).answer(&node).await;
+                let outcome = LoadRecord::AllowOvertaking(load).answer(&node).await;
+                node.env().tasks.setbacks().note("letting loads overtake a split", outcome);
             }
             // Or loads that each take longer than the patience could overlap for ever, and the split never come.
             patience = (wait * 2).min(SPLIT_PATIENCE_MAX);

@@ -91,7 +91,7 @@ impl LastCommit {
             writing: Mutex::default(),
             shown: ShownCommit::start(env, epoch),
         });
-        env.tasks.spawn(this.clone().keep_synced()).detach();
+        env.tasks.spawn_essential(this.clone().keep_synced()).detach();
         this
     }
 

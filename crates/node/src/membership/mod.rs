@@ -185,7 +185,7 @@ impl Bootstrap {
         node.log().hear_of_layout(roster.version, roster.node);
         census.tell_layouts(&node);
         self.0.log.get_or_init(|| node.log().clone());
-        env.tasks.spawn(self.clone().supervise(node.clone())).detach();
+        env.tasks.spawn_essential(self.clone().supervise(node.clone())).detach();
         Ok(node)
     }
 

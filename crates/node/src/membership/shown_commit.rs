@@ -61,7 +61,7 @@ impl ShownCommit {
     /// It writes nothing until it is asked to.
     pub fn start(env: &Env, epoch: Epoch) -> Arc<Self> {
         let this = Arc::new(Self { wanted: watch::Sender::new(0), released: watch::Sender::new(0) });
-        env.tasks.spawn(this.clone().keep_written(env.clone(), epoch)).detach();
+        env.tasks.spawn_essential(this.clone().keep_written(env.clone(), epoch)).detach();
         this
     }
 
@@ -91,8 +91,7 @@ impl ShownCommit {
                     writing.await
                 }
             };
-            if let Err(error) = outcome {
-                tracing::debug!(%error, "cannot note the commits that are shown");
+            if env.tasks.setbacks().note("noting the commits that are shown", outcome).is_none() {
                 self.released.send_replace(Commit::MAX);
                 sleep(RETRY_PAUSE).await;
             } else {

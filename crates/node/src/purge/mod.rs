@@ -50,8 +50,8 @@ pub(crate) struct Purging {
 pub(crate) fn start(node: &Arc<Node>) {
     remains::answer_peers(node);
     crate::id_scans::answer_peers(node);
-    node.env().tasks.spawn(remains::keep_cleaning(node.clone())).detach();
-    node.env().tasks.spawn(terms::keep_erasing(node.clone())).detach();
+    node.env().tasks.spawn_essential(remains::keep_cleaning(node.clone())).detach();
+    node.env().tasks.spawn_essential(terms::keep_erasing(node.clone())).detach();
 }
 
 impl Node {

@@ -87,14 +87,18 @@ pub(super) async fn keep_cleaning(node: Arc<Node>) {
         if layout.purge.is_erasing() {
             continue;
         }
-        let Ok(remains) = find(&node, layout.clone()).await else { continue };
+        let found = find(&node, layout.clone()).await;
+        let Some(remains) = node.env().tasks.setbacks().note("finding what a purge left", found) else {
+            continue;
+        };
         if remains.old.is_empty() {
             node.forget_cached_terms();
             cleaned_for.store(layout.purge.ended_at, Relaxed);
             trim_gap = TRIM_GAP_MIN;
         } else if remains.has_old_entries && log.has_base(needed) && Instant::now() >= next_trim {
             // A later turn makes up for a failure.
-            let _ = log.append(Record::Purge(PurgeStep::Trim), Instant::now() + APPEND_TIMEOUT).await;
+            let outcome = log.append(Record::Purge(PurgeStep::Trim), Instant::now() + APPEND_TIMEOUT).await;
+            node.env().tasks.setbacks().note("trimming the log after a purge", outcome);
             (next_trim, trim_gap) = (Instant::now() + trim_gap, TRIM_GAP_MAX.min(2 * trim_gap));
         }
     }

@@ -195,7 +195,7 @@ impl Lender {
         let now = Instant::now();
         let exclusive_until = self.ever_lent.lock().insert(key).then_some(now + EXCLUSIVE_IDLE_MAX);
         loans.insert(key, Loan { id, checkpoint, last_read: now, exclusive_until, waits_until: now });
-        shared.env.tasks.spawn(self.clone().end_when_idle(key, id)).detach();
+        shared.env.tasks.spawn_essential(self.clone().end_when_idle(key, id)).detach();
         Ok(lent)
     }
 

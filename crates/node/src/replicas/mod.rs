@@ -169,8 +169,8 @@ impl Replicas {
         lend::serve(&shared);
         missed_load::serve(&shared);
         recheck::serve(&shared);
-        env.tasks.spawn(assignment::follow_placement(shared.clone())).detach();
-        env.tasks.spawn(standing::keep_reporting(shared.clone())).detach();
+        env.tasks.spawn_essential(assignment::follow_placement(shared.clone())).detach();
+        env.tasks.spawn_essential(standing::keep_reporting(shared.clone())).detach();
         Ok(Self(shared))
     }
 
@@ -405,7 +405,7 @@ impl Shared {
 
     fn hold(self: &Arc<Self>, shard: ShardId, role: Role, folder: Option<folders::Folder>) {
         let replica = Arc::new(Replica::new(shard, role));
-        let life = self.env.tasks.spawn(life::live(self.clone(), replica.clone(), folder));
+        let life = self.env.tasks.spawn_essential(life::live(self.clone(), replica.clone(), folder));
         self.held.write().insert(shard, Held { replica, _life: life });
     }
 

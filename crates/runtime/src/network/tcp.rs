@@ -64,7 +64,7 @@ impl Network {
         let network = Self::new(config.node, &config.cluster, memory, tasks, tcp.clone());
         network.set_address(config.node, &address.to_string());
         let strangers = Strangers::new(config.memory_bytes);
-        control.spawn(network.clone().accept_from(listener, tcp, strangers)).detach();
+        control.spawn_essential(network.clone().accept_from(listener, tcp, strangers)).detach();
         Ok(network)
     }
 

@@ -57,7 +57,7 @@ impl Ticker {
         queue.due.push_back((Instant::now() + self.period, connection));
         if !std::mem::replace(&mut queue.has_task, true) {
             drop(queue);
-            self.tasks.spawn(self.clone().run()).detach();
+            self.tasks.spawn_essential(self.clone().run()).detach();
         }
     }
 

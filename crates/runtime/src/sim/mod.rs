@@ -115,7 +115,6 @@ impl World {
             random: self.0.random.fork(),
             clock: self.0.clock,
             started_at,
-            fatal: Default::default(),
         };
         self.0.machines.lock().running.insert(node, env.clone());
         env
