@@ -193,6 +193,8 @@ step_checker_disasters() {
 
 step_checker_slow_dials() { checker --seed 1 --nodes 9 --faults slow-dials:node,slow-dials:leader-zone; }
 
+step_checker_late_copies() { checker --seed 1 --nodes 3 --faults late-copies --writers 1 --readers 1; }
+
 # The quickest of crates/checker/old-seeds.sh.
 step_checker_tokens() {
   HEXAD_TOKEN=hexad_checker checker --seed 5008 --faults revoke:node,revoke:leader --also tokens

@@ -41,7 +41,7 @@ If a sender dies, or its deadline passes, its client has a broken connection or 
 
 The simulated network does hold bytes behind a cut, and delivers them later. But the log's fault test sends writes without conditions, and a conflict on `Reads` lasts for ever.
 V1 takes a verdict that turns from no to yes, during a cut of one link that leaves a detour, within one term. No test had that. The checker's `bridge` does leave a detour, but it cuts once, nine in ten of its Graph Store writes have a key, and one of the rest must meet a conflict at that very moment.
-It has no fault yet that cuts one link again and again. `plant-bugs.sh leave_a_stray_copy` takes the rule out, and the seeded run then finds refused writes in the log.
+Its new fault `late-copies` cuts one link again and again under such writes, and finds V1 in 1e4bca27. It is in no set, so every seed keeps its run. `plant-bugs.sh leave_a_stray_copy` takes the rule out, and the seeded run then finds refused writes in the log.
 
 **Tests.** `log/tests/simulated/late_copies.rs` has a case for each kind of answer, and a seeded run of short cuts and elections under writes whose verdict keeps turning. `tests/writes/late_sendings.rs` has the key.
 

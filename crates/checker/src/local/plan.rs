@@ -28,6 +28,8 @@ pub enum Kind {
     StalledLoaders,
     /// Cut off from one other zone, while the third hears both.
     Bridge,
+    /// One node's link to the leader is cut for 2 s, again and again, while graphs are replaced through it.
+    LateCopies,
     Wipe,
     RollBack,
     /// Back to the folder as it was when the run began.

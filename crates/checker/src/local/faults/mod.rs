@@ -9,6 +9,7 @@ mod crowd;
 mod damage;
 mod disks;
 mod flood;
+mod late_copies;
 mod lost_zones;
 mod mistakes;
 mod old_disks;
@@ -170,6 +171,7 @@ impl Nemesis<'_> {
                 let [a, b, _] = blow.zones(&mut self.random)?;
                 self.cut(blow, &[(&a, &b), (&b, &a)], Cut::Packets, Due::Detour)
             }
+            Kind::LateCopies => self.deliver_late_copies(blow),
             Kind::Wipe => self.restart(blow, Signal::KILL, |node| disk::wipe(&node.data_dir)),
             Kind::RollBack => {
                 self.take_images(struck, "recent")?;
