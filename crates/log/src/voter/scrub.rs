@@ -15,6 +15,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 const SCRUB_PAUSE: Duration = Duration::from_micros(62_500);
 /// A log that has committed nothing for this long is idle, and not merely between two rounds.
 const IDLE_AFTER: Duration = super::pacing::GATHERING.saturating_mul(2);
+/// A busy log's file of the commit index is no older than this.
+const BUSY_NOTE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
 /// Reads the whole log over and over. The store remembers any damage, and the voter looks at every tick.
@@ -60,14 +62,14 @@ async fn read_all(shared: &Shared, store: &Arc<Store>, view: &View) -> Result<()
     Ok(())
 }
 
-/// Writes the commit index whenever the log falls idle. While it is busy, each frame carries the index anyway, and the
-/// file is written only as often as the log is scrubbed, so that damage to it does not stay.
+/// Writes the commit index whenever the log falls idle. While it is busy, each frame carries the index too, but this
+/// file is the only witness once the log and its note have both lost their ends.
 pub(super) async fn note_commit_index(shared: Arc<Shared>, mut voter: Handle) {
     // Until then the folder may be another history's.
     if voter.view.wait_for(|view| view.has_surveyed).await.is_err() {
         return;
     }
-    let mut due = Instant::now() + SCRUB_INTERVAL;
+    let mut due = Instant::now() + BUSY_NOTE_INTERVAL;
     loop {
         // Until a new Raft snapshot is synced, the disk may hold other entries under the numbers that it commits.
         let commit = voter.view.borrow().synced_commit;
@@ -75,7 +77,7 @@ pub(super) async fn note_commit_index(shared: Arc<Shared>, mut voter: Handle) {
         if voter.view.borrow().synced_commit != commit && Instant::now() < due {
             continue;
         }
-        due = Instant::now() + SCRUB_INTERVAL;
+        due = Instant::now() + BUSY_NOTE_INTERVAL;
         let (store, disk) = (voter.store.clone(), shared.env.disk.clone());
         let write = move || match read_commit_index(&disk) {
             Ok(noted) if noted >= commit => {}

@@ -527,6 +527,30 @@ fn a_write_that_is_cut_off_two_voters_without_a_trace_comes_back_from_the_third(
     });
 }
 
+#[test]
+fn a_busy_log_that_loses_its_last_seconds_on_every_voter_does_not_go_on() {
+    sim::run(1, async |world| {
+        let (mut cluster, mut numbers) = (Cluster::start(world, 3, 3).await, 0..);
+        let mut write_for = async |cluster: &Cluster, time| {
+            let began = tokio::time::Instant::now();
+            for number in numbers.by_ref().take_while(|_| began.elapsed() < time) {
+                cluster.write(cluster.leader(), insert(number)).await;
+            }
+        };
+        write_for(&cluster, SECOND).await;
+        let before = [0, 1, 2].map(|node| (node, cluster.world.disk(node).contents()));
+        write_for(&cluster, 2 * SECOND).await;
+        (0..3).for_each(|node| cluster.world.kill(node));
+        for (node, files) in before {
+            for path in [last_segment(&cluster, node), NOTE.into()] {
+                cluster.world.disk(node).edit(&path, |bytes| bytes.truncate(files[&path].len()));
+            }
+        }
+        restart_all(&mut cluster).await;
+        assert_only_errors(&cluster, &[0]).await;
+    });
+}
+
 /// A known issue. Had the write never been made, the files would be the same, and the log would have to go on.
 #[test]
 #[should_panic(expected = "the log goes on without the write")]
