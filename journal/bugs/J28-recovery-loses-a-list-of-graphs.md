@@ -13,3 +13,6 @@ Found by: the developers, and shown by a tester of the known limits.
 **What remains.** A failure within that time, followed by such a recovery, and commits that the floor passed in format 14.
 
 **Test.** history: `the_graphs_of_a_commit_are_stored_long_before_its_snapshot_goes`.
+
+**Looked at again.** Below the floor, merges round stamps up and drop what was deleted, so a later scan would both miss commits and show hidden ones. For format 14 nothing else is left to go by.
+The seconds before a list is stored could be closed by holding the acknowledgement back until then, or by [a rebuilt side that keeps its history](J20-every-manifest-is-gone.md). Neither has been tried.

@@ -208,7 +208,7 @@ fn a_commit_of_many_graphs_is_listed_for_those_whose_graph_it_has_dropped() {
 fn a_commit_whose_graph_is_erased_stays_on_its_authors_list_and_passes_for_no_other_graph() {
     let mut cluster = start();
     let [ann, bob] =
-        ["ann", "bob"].map(|name| token(&cluster, name, &["--write-graph", &format!("urn:{name}")]));
+        ["ann", "bob"].map(|name| token(&cluster, name, &["--write-graph", &format!("urn:{name}*")]));
     let kept = insert(&cluster, ["urn:kept".into()]);
     let admin = std::mem::replace(&mut cluster.token, ann.clone());
     let [filled, dropped] = [insert(&cluster, ["urn:ann".into()]), update(&cluster, "DROP GRAPH <urn:ann>")];
@@ -221,6 +221,21 @@ fn a_commit_whose_graph_is_erased_stays_on_its_authors_list_and_passes_for_no_ot
     });
     assert_eq!(of_kept, json!([[kept, ["urn:kept"], false]]));
     assert_eq!(lists, [json!([[dropped, [], false], [filled, [], false]]), json!([])]);
+}
+
+#[test]
+fn a_purge_leaves_the_commits_of_others_on_the_list_of_a_token_that_names_their_graph() {
+    let mut cluster = start();
+    let ann = token(&cluster, "ann", &["--write-graph", "urn:ann"]);
+    let [filled, dropped] = [insert(&cluster, ["urn:ann".into()]), update(&cluster, "DROP GRAPH <urn:ann>")];
+    run(&cluster, &["purge"]).unwrap();
+    let admin = std::mem::replace(&mut cluster.token, ann);
+    assert_eq!(log(&cluster, &[]), json!([[dropped, ["urn:ann"], false], [filled, ["urn:ann"], false]]));
+
+    cluster.token = admin;
+    run(&cluster, &["token", "revoke", "ann"]).unwrap();
+    run(&cluster, &["purge"]).unwrap();
+    assert_eq!(log(&cluster, &["--graph", "urn:ann"]), json!([]));
 }
 
 #[test]

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_log::{Outcome, PurgeStep, Record};
-use hexad_model::{Commit, Error, Id, Purge, Result, ShardId};
+use hexad_model::{Commit, Error, GraphRule, Id, Purge, Result, ShardId, Term};
 use hexad_runtime::Reservation;
 use hexad_store::IdSet;
 use tokio::time::{Instant, sleep};
 
 use super::{APPEND_TIMEOUT, RETRY_GAP};
-use crate::Node;
 use crate::id_scans::{ReadIds, Wanted, read_all, read_page, reserve, set_words_max};
+use crate::{Node, WriteRequest};
 
 /// Runs on every node, and acts only on the leader.
 pub(super) async fn keep_erasing(node: Arc<Node>) {
@@ -91,6 +91,7 @@ impl<'a> Search<'a> {
         }
         // After the first time, this reads only what has been written since.
         let unused_through = node.read_commit(Instant::now() + APPEND_TIMEOUT).await?.newest;
+        self.batch.remove_all(&graphs_of_tokens(node, unused_through).await?);
         let wanted = Wanted::Used { among: Arc::new(self.batch.clone()), after: self.unused_through };
         read_all(node, unused_through, through, wanted, |used| self.batch.remove_all(used)).await?;
         if std::mem::replace(&mut self.unused_through, unused_through) == 0 {
@@ -126,6 +127,23 @@ impl<'a> Search<'a> {
             other => Err(Error::Internal(format!("the log answered a purge with {other:?}"))),
         }
     }
+}
+
+/// The graphs that stored tokens name in full. Erasing such a name would take commits off the token's list, and leave the
+/// text in the token.
+async fn graphs_of_tokens(node: &Node, at_least: Commit) -> Result<IdSet> {
+    let (layout, mut graphs) = (node.log().layout(), IdSet::default());
+    for rules in layout.tokens.values().filter_map(|token| token.graphs.read.rules()) {
+        let mut request = WriteRequest::new(Instant::now() + APPEND_TIMEOUT);
+        for rule in rules {
+            if let GraphRule::Iri(iri) = rule {
+                request.terms.id(Term::iri(iri).as_ref());
+            }
+        }
+        let found = node.dictionary.look_up(&request, at_least, layout.purge.erased_at).await?;
+        graphs.insert_all(&found.ids.into_iter().flatten().collect());
+    }
+    Ok(graphs)
 }
 
 impl Node {
