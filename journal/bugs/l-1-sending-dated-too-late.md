@@ -19,8 +19,8 @@ It also trusted a node to read its sockets within 0.2 s, and a second request wi
 | Keep the 409 for contention too | Clients, `hexad bench` among them, repeat after it with the same key, and would fail for ten minutes. |
 | A number for each try, from the client | No standard client sends one. |
 
-**Limit.** The log keeps 24,576 refusals. If more come within ten minutes, a sending that reaches its first node after those is a new try.
+A refusal is [stored like a used key](refusals-are-forgotten.md).
 
 **Tests.** writes: `a_refusal_holds_for_a_sending_that_…` (two) and `a_keyed_update_that_other_writes_keep_from_committing_is_asked_to_come_again`.
 
-**Cost.** Two commits for each final refusal of a keyed write, and two more look-ups for a request whose key has one. A new try after a 403, 410, 413 or 422, or a revert's 409, needs a new key.
+**Cost.** Two commits for each final refusal of a keyed write, and up to three more look-ups for a request whose key has one. A new try after a 403, 410, 413 or 422, or a revert's 409, needs a new key.

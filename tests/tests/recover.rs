@@ -969,3 +969,38 @@ fn only_the_folders_of_nodes_that_have_handed_over_are_said_to_be_spare() {
     let said = String::from_utf8(retire("3").stdout).unwrap();
     assert!(said.contains("only copy") && !said.contains("can be deleted"), "{said}");
 }
+
+#[test]
+fn a_refusal_holds_through_a_recovery_from_damaged_logs() {
+    let cluster = Cluster::builder().nodes(3).set("flush_interval", "1s").start();
+    let marks = ["Zq8xK2mWv7Lr", "Hn4Tb9yPc3Df"];
+    let fill = |graph, mark| {
+        cluster
+            .update(1, &format!("INSERT DATA {{ GRAPH <urn:{graph}> {{ <urn:s> <urn:q> '{mark}' }} }}"))
+            .ok()
+    };
+    let publish = || {
+        let request = cluster.update_request(1, "MOVE <urn:staging> TO <urn:live>");
+        request.header("Idempotency-Key", "publish").send().status
+    };
+    fill("live", marks[0]);
+    assert_eq!(publish(), 400);
+    fill("staging", marks[1]);
+    (0..5).for_each(|number| _ = write(&cluster, 1, number));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    cluster.kill_all(&cluster.ids());
+    fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    for (node, mark) in (1..).zip(marks) {
+        let folder = cluster.data_dir(node).join("log/voter");
+        for (path, mut bytes) in contents(&folder) {
+            if let Some(at) = bytes.windows(mark.len()).position(|it| it == mark.as_bytes()) {
+                bytes[at] ^= 1;
+                fs::write(folder.join(path), bytes).unwrap();
+            }
+        }
+    }
+    recover(&cluster, &["--give-up-absent"]).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.restart(node));
+    wait_until("the repeat is judged", || (200..500).contains(&publish()));
+    assert_eq!(publish(), 400);
+}

@@ -97,6 +97,7 @@ pub enum Record {
     /// [`Outcome::Withdrawn`], or [`Outcome::Repeated`] if one has been.
     Withdraw,
     /// Unless the key is used, no write with it is taken that looked it up before this commit. It is answered with [`Outcome::Key`].
+    /// With a fingerprint other than 0, it uses the key up instead.
     WithdrawSendings(IdempotencyKey),
     /// A client's record, which is refused once its rights have ended. It is always the outermost.
     Warranted(Warrant, Box<Record>),
@@ -450,9 +451,8 @@ pub enum KeyState {
     Unused { through: Commit },
     /// The request with this fingerprint made this commit.
     Used { commit: Commit, fingerprint: u64 },
-    /// It is unused up to this commit, which has [withdrawn](Record::WithdrawSendings) all earlier sendings.
-    /// `verdict` is the fingerprint in that record.
-    Refused { commit: Commit, verdict: u64 },
+    /// It is unused up to this commit, but its sendings may lately have been [withdrawn](Record::WithdrawSendings).
+    Refused { commit: Commit },
 }
 
 impl KeyState {

@@ -36,7 +36,7 @@ pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Resu
     head.extensions.insert(client);
     match under_way {
         Ok(under_way) => {
-            if head.uri().path() == orders::DATE_PATH {
+            if head.uri.path() == orders::DATE_PATH {
                 under_way.refund();
             }
             Ok(under_way)

@@ -21,7 +21,7 @@ use hexad_model::{Commit, CommitNumber, Error, GraphRights, NEW_KEY_HEADER, Role
 use hexad_node::ChangeCounts;
 use hexad_runtime::{Task, Tasks};
 use tokio::time::Instant;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::access::Client;
 use crate::arrival::SentAfter;
@@ -77,7 +77,8 @@ impl ClientKey {
                 node.write_steps.note("key", began);
                 state
             };
-            let key = OwnedKey { name, rights: Client::of(head).graphs.clone(), deadline };
+            let key =
+                OwnedKey { name, rights: Client::of(head).graphs.clone(), sent_after: commit, deadline };
             LookUp { key, state: server.node.env().tasks.spawn(state) }
         };
         Self(key_name(head).map(|name| name.map(start)))
@@ -126,18 +127,30 @@ impl ClientKey {
             }
             other => other,
         };
-        match state {
-            Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) => problem,
-            Ok(KeyState::Used { commit, .. }) => match server.node.log().number_of_appended(commit).await {
-                Ok(number) => Error::Timeout(format!(
-                    "a request with this Idempotency-Key made commit {number}, and this one could not be read to \
+        unless_used(server, state, problem).await
+    }
+
+    /// The answer to a request whose parameters are refused. An earlier version may have taken them.
+    pub async fn refuse_parameters(self, server: &Server, problem: Problem) -> Problem {
+        let Ok(Some(LookUp { state, .. })) = self.0 else { return problem };
+        unless_used(server, state.await, problem).await
+    }
+}
+
+/// The refusal of a request without a fingerprint, unless it may be what has used its key.
+async fn unless_used(server: &Server, state: Result<KeyState, Error>, problem: Problem) -> Problem {
+    match state {
+        Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) => problem,
+        Ok(KeyState::Used { commit, .. }) => match server.node.log().number_of_appended(commit).await {
+            Ok(number) => Error::Timeout(format!(
+                "a request with this Idempotency-Key made commit {number}, and this one could not be read to \
                      compare the two: {}",
-                    problem.detail
-                )).into(),
-                Err(error) => error.into(),
-            },
+                problem.detail
+            ))
+            .into(),
             Err(error) => error.into(),
-        }
+        },
+        Err(error) => error.into(),
     }
 }
 
@@ -146,20 +159,15 @@ struct OwnedKey {
     /// A cryptographic hash of the token and the key, so that nobody can aim at another token's key.
     name: String,
     rights: GraphRights,
+    sent_after: Commit,
     deadline: Instant,
 }
 
 impl OwnedKey {
-    /// Under this name the log keeps the refusal of one request.
-    fn name_with(&self, fingerprint: u64) -> String {
-        format!("{} {fingerprint}", self.name)
-    }
-
-    /// What the log keeps of a refusal. A 403 does not hold for a JWT of the same subject that has other rights.
-    fn verdict(&self, status: StatusCode) -> u64 {
-        let grounds = (status == StatusCode::FORBIDDEN).then_some(&self.rights);
-        let grounds = serde_json::to_vec(&grounds).expect("it is plain data");
-        xxh3_64(&grounds) << u16::BITS | u64::from(status.as_u16())
+    /// Under this name the log keeps the refusal of one request. One `for_rights` does not hold for a JWT of the same
+    /// subject that has others.
+    fn name_of_refusal(&self, fingerprint: u64, for_rights: bool) -> String {
+        serde_json::json!([self.name, fingerprint, for_rights.then_some(&self.rights)]).to_string()
     }
 
     /// What has become of the key, whose request with this `fingerprint` is about to get the `refusal`.
@@ -169,19 +177,19 @@ impl OwnedKey {
             return log.look_up_new_key(&self.name, log.known_commit(), self.deadline).await;
         }
         // In this order, a sending either finds the verdict, or has looked its key up before the withdrawal.
-        log.withdraw_sendings(&self.name_with(fingerprint), self.verdict(refusal.status), self.deadline)
-            .await?;
-        log.withdraw_sendings(&self.name, 0, self.deadline).await
+        let name = self.name_of_refusal(fingerprint, refusal.status == StatusCode::FORBIDDEN);
+        log.keep_verdict(&name, refusal.status.as_u16(), self.deadline).await?;
+        log.withdraw_sendings(&self.name, self.deadline).await
     }
 
     /// Fails as the request with this `fingerprint` did before, if it did.
     async fn repeat_refusal(&self, server: &Server, fingerprint: u64) -> Result<(), Problem> {
         let log = server.node.log();
-        for name in [fingerprint, UNREAD].map(|it| self.name_with(it)) {
-            let state = log.look_up_new_key(&name, log.known_commit(), self.deadline).await?;
-            if let KeyState::Refused { verdict, .. } = state
+        for (fingerprint, for_rights) in [(fingerprint, false), (fingerprint, true), (UNREAD, false)] {
+            let name = self.name_of_refusal(fingerprint, for_rights);
+            let state = log.look_up_new_key(&name, self.sent_after, self.deadline).await?;
+            if let KeyState::Used { fingerprint: verdict, .. } = state
                 && let Ok(status) = StatusCode::from_u16(verdict as u16)
-                && verdict == self.verdict(status)
             {
                 return Err(Problem::new(
                     status,

@@ -59,19 +59,26 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
         }
         (None, Some(text)) if head.method == Method::POST => {
             client.require(Role::Write)?;
-            let dataset = take_dataset(&mut parameters, "using-graph-uri", "using-named-graph-uri")?;
-            let is_union = match parameters.take_flag("union-default-graph")? {
-                Some(true) => {
-                    return Err(Problem::bad_request("an update cannot have union-default-graph=true"));
-                }
-                Some(false) => false,
-                None => server.settings.union_default_graph,
+            let mut check_parameters = || {
+                let dataset = take_dataset(&mut parameters, "using-graph-uri", "using-named-graph-uri")?;
+                let is_union = match parameters.take_flag("union-default-graph")? {
+                    Some(true) => {
+                        return Err(Problem::bad_request("an update cannot have union-default-graph=true"));
+                    }
+                    Some(false) => false,
+                    None => server.settings.union_default_graph,
+                };
+                // An update's answer has no body, so it is as good in any format.
+                parameters.take_formats();
+                parameters.refuse_unsupported_in_update()?;
+                conditions::refuse_unsupported(&head.headers)?;
+                conditions::refuse_conditional(&head.headers, "an update")?;
+                Ok((dataset, is_union))
             };
-            // An update's answer has no body, so it is as good in any format.
-            parameters.take_formats();
-            parameters.refuse_unsupported_in_update()?;
-            conditions::refuse_unsupported(&head.headers)?;
-            conditions::refuse_conditional(&head.headers, "an update")?;
+            let (dataset, is_union) = match check_parameters() {
+                Ok(checked) => checked,
+                Err(problem) => return Err(Box::pin(key.refuse_parameters(server, problem)).await),
+            };
             let job = job(Kind::Update, &text);
             let for_work = (server.clone(), job.clone(), client.clone());
             let work = async move {

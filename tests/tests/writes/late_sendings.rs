@@ -235,3 +235,14 @@ fn a_keyed_update_that_other_writes_keep_from_committing_is_asked_to_come_again(
         assert_eq!(send(key), 204);
     }
 }
+
+#[test]
+fn refused_parameters_do_not_say_that_a_used_key_has_changed_nothing() {
+    let cluster = Cluster::start(1);
+    let request = raw_update("Idempotency-Key: once\r\n", "INSERT DATA { <urn:s> <urn:p> 1 }");
+    let refused = request.replace("/sparql ", "/sparql?using-graph-uri= ");
+    assert_eq!(
+        [&refused, &request, &refused].map(|it| raw_status(&cluster, it, false)),
+        [400, 204, 504].map(Some)
+    );
+}

@@ -219,7 +219,16 @@ impl Log {
     }
 
     /// As [`Log::look_up_new_key`], before a request is refused: no sending of it that is under way commits afterwards.
-    pub async fn withdraw_sendings(&self, name: &str, verdict: u64, deadline: Instant) -> Result<KeyState> {
+    pub async fn withdraw_sendings(&self, name: &str, deadline: Instant) -> Result<KeyState> {
+        self.refuse(name, 0, deadline).await
+    }
+
+    /// Uses a key up without a write. Its fingerprint is the `verdict`, which is not 0. Before format 16 it does nothing.
+    pub async fn keep_verdict(&self, name: &str, verdict: u16, deadline: Instant) -> Result<()> {
+        self.refuse(name, verdict.into(), deadline).await.map(drop)
+    }
+
+    async fn refuse(&self, name: &str, verdict: u64, deadline: Instant) -> Result<KeyState> {
         if !self.has_withdrawals() {
             return self.look_up_new_key(name, self.known_commit(), deadline).await;
         }

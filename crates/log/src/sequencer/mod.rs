@@ -34,7 +34,7 @@ use self::window::Window;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::loads::LoadRecord;
-use crate::record::{KeyState, Outcome, Record, ShardEvent, Write};
+use crate::record::{IdempotencyKey, KeyState, Outcome, Record, ShardEvent, Write};
 use crate::state::{Key, KeyUse, State, WITHDRAWN, ZoneChange};
 
 pub(crate) struct Sequencer {
@@ -245,20 +245,21 @@ impl Sequencer {
                     )));
                 }
                 // No further than `sent_after`, since the latest proposals may never be committed.
-                let unused = KeyState::Unused { through: self.last.min(*sent_after) };
-                let refusal = self.state.refusal(key.name, time_ms);
-                Err(Outcome::Key(
-                    refusal.map_or(unused, |it| KeyState::Refused {
-                        commit: it.commit,
-                        verdict: it.fingerprint,
-                    }),
-                ))
+                let through = self.last.min(*sent_after);
+                Err(Outcome::Key(match self.state.last_withdrawal(key.name, time_ms) {
+                    Some(commit) => KeyState::Refused { commit: commit.max(through) },
+                    None => KeyState::Unused { through },
+                }))
             }
             Record::LookUpKey { .. } => Err(Outcome::KeyTooOld),
             Record::Load(record) => self.load(record, RandomId(request.bits()), &mut draft),
+            &Record::WithdrawSendings(IdempotencyKey { fingerprint: fingerprint @ 1.., .. }) => {
+                self.check_room_for_key(time_ms)?;
+                Ok(Outcome::Key(KeyState::Used { commit: draft.commit, fingerprint }))
+            }
             Record::WithdrawSendings(key) => {
                 (draft.effect.key, draft.effect.refused_key) = (None, Some(*key));
-                Ok(Outcome::Key(KeyState::Refused { commit: draft.commit, verdict: key.fingerprint }))
+                Ok(Outcome::Key(KeyState::Refused { commit: draft.commit }))
             }
             Record::Withdraw => {
                 draft.effect.withdrawn = draft.effect.request.take();
@@ -286,11 +287,15 @@ impl Sequencer {
         {
             return Ok(Some(Outcome::Refused(KeyState::WITHDRAWN.into())));
         }
-        if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.limits.filed_keys {
+        write.key.map_or(Ok(()), |_| self.check_room_for_key(time_ms)).map(|()| None)
+    }
+
+    fn check_room_for_key(&self, time_ms: u64) -> Result<()> {
+        if self.state.keys.filed_at(time_ms) > self.limits.filed_keys {
             let reason = "the commit log holds as many idempotency keys as its memory allows";
             return Err(Error::Exhausted(reason.into()));
         }
-        Ok(None)
+        Ok(())
     }
 
     /// An entry that lets every voter trim its log up to `through`.

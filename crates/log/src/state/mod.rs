@@ -34,7 +34,7 @@ pub(crate) const FOUNDING_TERM: u64 = 1;
 
 /// So 16,384 appends are remembered, or those of four minutes. The outcome of one sent again later is unknown.
 const REQUEST_GENERATIONS: usize = 4;
-/// So 24,576 refusals of two names each are remembered, or those of twelve minutes. A write that has taken longer must be sent again.
+/// So 49,152 refused keys are remembered, or those of twelve minutes. A write that has taken longer must be sent again.
 const REFUSAL_GENERATIONS: usize = 12;
 /// The [`KeyUse::fingerprint`] of an append's name if it was taken, and if it was withdrawn.
 const TAKEN: u64 = 0;
@@ -143,9 +143,9 @@ impl State {
         self.keys.apply(effect.key, commit, self.time_ms)
     }
 
-    /// The last refusal of a key, for as long as its use would be remembered.
-    pub fn refusal(&self, key: Key, time_ms: u64) -> Option<KeyUse> {
-        self.refused_keys.get_since(key, time_ms.saturating_sub(idempotency::KEY_LIFE_MS))
+    /// The last commit that may have withdrawn the sendings of a key, for as long as its use would be remembered.
+    pub fn last_withdrawal(&self, key: Key, time_ms: u64) -> Option<Commit> {
+        self.refused_keys.may_have_since(key, time_ms.saturating_sub(idempotency::KEY_LIFE_MS))
     }
 
     pub fn apply_load(&mut self, commit: Commit, record: LoadRecord) -> (LoadOutcome, LoadEffects) {

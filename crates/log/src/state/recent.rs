@@ -81,15 +81,20 @@ impl RecentKeys {
 
     /// What was last inserted for `key`.
     pub fn get(&self, key: Key) -> Option<KeyUse> {
-        self.get_since(key, 0)
+        self.open
+            .get(&key)
+            .copied()
+            .or_else(|| self.sealed.iter().rev().find_map(|generation| generation.get(key)))
     }
 
-    /// As [`Self::get`], without the generations whose keys are all from before `time_ms`.
-    pub fn get_since(&self, key: Key, time_ms: u64) -> Option<KeyUse> {
-        let mut sealed = self.sealed.iter().rev().take_while(|it| it.newest_ms >= time_ms);
-        let found =
-            self.open.get(&key).copied().or_else(|| sealed.find_map(|generation| generation.get(key)));
-        found.filter(|_| self.newest_ms >= time_ms)
+    /// The last commit that may have inserted `key`, unless that surely was before `time_ms`.
+    pub fn may_have_since(&self, key: Key, time_ms: u64) -> Option<Commit> {
+        let has_overflowed =
+            self.forgotten_through > 0 && self.sealed.front().is_some_and(|it| it.newest_ms >= time_ms);
+        let mut sealed = self.sealed.iter().rev().filter(|it| it.newest_ms >= time_ms);
+        let open = self.open.get(&key).copied().filter(|_| self.newest_ms >= time_ms);
+        let found = open.or_else(|| sealed.find_map(|generation| generation.get(key)));
+        found.map(|it| it.commit).or(has_overflowed.then_some(self.forgotten_through))
     }
 
     /// Gives the generation before `key`, if it is the first of a new one.

@@ -36,18 +36,24 @@ fn a_key_holds_for_ten_minutes_across_restarts() {
 }
 
 #[test]
-fn a_refusal_holds_for_ten_minutes_and_no_longer_on_an_idle_log() {
+fn a_refusal_holds_for_ten_minutes_however_many_follow() {
     sim::run(1, async |world| {
         let cluster = Cluster::start(world, 3, 3).await;
         cluster.upgrade().await;
         let (log, soon) = (cluster.log(0), || Instant::now() + 10 * SECOND);
-        let refused = log.withdraw_sendings("key", 409, soon()).await;
-        sleep(600 * SECOND).await;
-        assert!(matches!(refused, Ok(KeyState::Refused { verdict: 409, .. })));
-        assert_eq!(log.look_up_key("key", log.known_commit(), soon()).await, refused);
-        sleep(120 * SECOND).await;
-        let state = log.look_up_key("key", log.known_commit(), soon()).await;
-        assert!(matches!(state, Ok(KeyState::Unused { .. })), "{state:?}");
+        log.keep_verdict("request", 409, soon()).await.unwrap();
+        log.withdraw_sendings("key", soon()).await.unwrap();
+        for first in (0..54_000).step_by(100) {
+            let refuse =
+                async |number: u32| log.withdraw_sendings(&number.to_string(), soon()).await.unwrap();
+            join_all((first..first + 100).map(refuse)).await;
+        }
+        sleep(540 * SECOND).await;
+        let look_up = async |name| log.look_up_key(name, log.known_commit(), soon()).await.unwrap();
+        assert!(matches!(look_up("key").await, KeyState::Refused { .. }));
+        assert!(matches!(look_up("request").await, KeyState::Used { fingerprint: 409, .. }));
+        sleep(180 * SECOND).await;
+        assert!(matches!(look_up("key").await, KeyState::Unused { .. }));
     });
 }
 

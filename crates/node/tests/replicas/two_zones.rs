@@ -256,11 +256,11 @@ fn a_write_that_only_one_whole_zone_has_is_not_acknowledged_when_its_repeat_fail
         request.key = Some(IdempotencyKey::new("key", 0));
         B.into_iter().for_each(|node| world.isolate(node));
         assert!(matches!(node.write(request).await, Err(Error::Timeout(_))));
-        let early = node.log().withdraw_sendings("key", 0, deadline()).await;
+        let early = node.log().withdraw_sendings("key", deadline()).await;
         assert!(early.is_err(), "{early:?}");
         world.heal();
         cluster.wait_until("B is back", || B.iter().all(|&node| cluster.node(node).is_ready())).await;
-        let late = node.log().withdraw_sendings("key", 0, deadline()).await;
+        let late = node.log().withdraw_sendings("key", deadline()).await;
         assert!(matches!(late, Ok(KeyState::Used { .. })), "{late:?}");
     });
 }

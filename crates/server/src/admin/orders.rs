@@ -48,7 +48,7 @@ pub async fn carry_out<T>(
     let outcome = date_of(head)?.scope(order).await.map_err(Problem::from);
     if outcome.as_ref().is_err_and(|problem| problem.is_final()) {
         let deadline = server.deadline(Client::of(head).arrived, Parameters::of_url(head)?.take_timeout()?);
-        server.node.log().withdraw_sendings(&name.key(), 0, deadline).await?;
+        server.node.log().withdraw_sendings(&name.key(), deadline).await?;
     }
     outcome
 }
