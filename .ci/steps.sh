@@ -166,6 +166,13 @@ step_oracle() {
   suite varied several_seeds -- --ignored
 }
 
+# The benchmark's oracles, at the size of a large run.
+step_oracles_at_size() {
+  needs test-build
+  spare_cores
+  suite oracle --test varied two_billion -- --ignored
+}
+
 # Random JSON-LD, against jsonld.js and PyLD.
 step_json_ld() {
   needs packages test-build
@@ -244,6 +251,12 @@ step_large_updates() {
   needs test-build quick-build
   own_cores 4
   suite large_updates -- --ignored --test-threads 1
+}
+
+step_stalled_uploads() {
+  needs test-build quick-build
+  own_cores 2
+  suite cut_short -- --ignored
 }
 
 # Real clients, and the workbench in a browser.
