@@ -1,6 +1,6 @@
 //! Rights end for a request that has begun, and for what a token has made.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
 use hexad_tests::{Cluster, hexad, preloadable, wait_until};
@@ -121,4 +121,46 @@ fn an_update_reads_nothing_that_was_written_after_its_token_was_revoked() {
     let insert = "INSERT DATA { GRAPH <urn:new> { <urn:s> <urn:p> 1 } }";
     with(&admin, cluster.update_request(1, insert)).send().ok();
     assert_eq!(begun.map(|finish| finish()), [403; 2]);
+}
+
+/// Polls until the token is unknown, and gives all that was sent, even of streams that broke.
+fn mirror(url: &str, token: &str, after: u64) -> Vec<u8> {
+    let mut received = Vec::new();
+    loop {
+        let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        let headers = format!("Host: localhost\r\nAuthorization: Bearer {token}\r\nConnection: close");
+        write!(socket, "GET /changes?after={after}&stream=true HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        let start = received.len();
+        _ = socket.read_to_end(&mut received);
+        if received[start..].starts_with(b"HTTP/1.1 401") {
+            return received;
+        }
+    }
+}
+
+#[test]
+fn a_streamed_patch_has_nothing_that_was_written_after_its_token_was_revoked() {
+    let (builder, admin) = locked();
+    let cluster = builder.start();
+    // Each pause is likely to catch a request between its token's check and its snapshot.
+    for (paused, other) in [(1, 2), (2, 3), (3, 1)] {
+        let name = format!("mirror{paused}");
+        let token = create(&cluster, &admin, &name, "read");
+        let update = |text: &str| with(&admin, cluster.update_request(other, text)).send().ok().commit();
+        let after = update(&format!("INSERT DATA {{ <urn:a> <urn:b> {paused} }}"));
+        let secrets = (0..2000).map(|it| format!("<urn:p{it}> <urn:has> 'secret {paused:060}' . "));
+        let received = std::thread::scope(|scope| {
+            let mirrors = [(); 8].map(|()| scope.spawn(|| mirror(cluster.url(paused), &token, after)));
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            cluster.pause(paused);
+            wait_until("the others answer", || {
+                with(&admin, cluster.query_request(other, ANYTHING)).send().is_ok()
+            });
+            with(&admin, cluster.request(other, "DELETE", &format!("/admin/tokens/{name}"))).send().ok();
+            update(&format!("INSERT DATA {{ {} }}", String::from_iter(secrets)));
+            cluster.resume(paused);
+            mirrors.map(|it| it.join().unwrap()).concat()
+        });
+        assert!(!String::from_utf8_lossy(&received).contains("secret"));
+    }
 }

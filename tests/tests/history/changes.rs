@@ -1,6 +1,9 @@
 //! `hexad log`, `/changes` and `hexad revert`.
 
 use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
 
 use hexad_tests::Cluster;
 use serde_json::{Value, json};
@@ -163,6 +166,28 @@ fn a_patch_that_no_spool_holds_can_be_streamed() {
     assert_eq!((patch.commit(), patch.text().lines().count()), (commit, 60_002));
     assert!(patch.text().ends_with("\nTC .\n"));
     assert_eq!(changes("after=nothing&stream=true").status, changes("after=nothing").status);
+}
+
+#[test]
+fn slow_readers_of_streamed_patches_hold_up_no_revert_and_no_list() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    load(&cluster, 0..60_000, &[&format!("<urn:{}>", "g".repeat(1000))], &[]);
+    let mistake = update(&cluster, "INSERT DATA { <urn:a> <urn:p> 1 }");
+    let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+    write!(socket, "GET /changes?after=0&stream=true&timeout=600 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        .unwrap();
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+    std::thread::spawn(move || {
+        while socket.read(&mut [0; 16 << 10]).is_ok_and(|bytes| bytes > 0) {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
+    cluster.request(1, "GET", "/log?timeout=30").send().ok();
+    cluster.request(1, "POST", &format!("/log/{mistake}/revert?timeout=30")).send().ok();
+    let patch = cluster.request(1, "GET", &format!("/changes?after={mistake}&timeout=30")).send().ok();
+    assert_eq!(patch.text().lines().count(), 3);
 }
 
 #[test]

@@ -75,16 +75,29 @@ impl<'a> Changes<'a> {
 
     /// Those in `graphs` between the commits `after` and `through`, of which the first may be zero. Each says whether a
     /// commit up to `latest` has overwritten it. All three must be committed.
-    pub async fn open(
+    pub async fn open(node: &'a Node, commits: [Commit; 3], graphs: &'a AllowedGraphs) -> Result<Self> {
+        Ok(Self::new(node, commits, graphs, node.history_readers.turn().await?))
+    }
+
+    /// As [`Self::open`], for a reader that goes no faster than its client.
+    pub async fn open_stream(
         node: &'a Node,
-        [after, through, latest]: [Commit; 3],
+        commits: [Commit; 3],
         graphs: &'a AllowedGraphs,
     ) -> Result<Self> {
-        let _turn = node.history_readers.turn().await?;
+        Ok(Self::new(node, commits, graphs, node.history_readers.stream_turn().await?))
+    }
+
+    fn new(
+        node: &'a Node,
+        commits @ [after, through, _]: [Commit; 3],
+        graphs: &'a AllowedGraphs,
+        _turn: ReaderTurn<'a>,
+    ) -> Self {
         let placement = &node.log().layout().placement;
         let unread =
             placement.shards().iter().filter(|_| after < through).map(|shard| (shard.id, None)).collect();
-        Ok(Self { node, commits: [after, through, latest], graphs, unread, _turn })
+        Self { node, commits, graphs, unread, _turn }
     }
 
     /// `None` at the end.

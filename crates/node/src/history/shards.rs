@@ -28,10 +28,14 @@ pub(super) const ASKED_AT_ONCE: usize = 8;
 const READER_BYTES: usize = 8 << 20;
 /// Readers may take one part in this many of the memory for queries. The replicas that they wait for need the same pool.
 const READERS_PARTS: usize = 4;
+/// As [`READERS_PARTS`], and beside it, for the readers that wait for their clients.
+const STREAMS_PARTS: usize = 8;
 
 /// Turns for the requests that read changes, or the list of commits, through this node.
 pub(crate) struct Readers {
     turns: Semaphore,
+    /// Apart, so that no other reader waits for a slow client.
+    stream_turns: Semaphore,
     memory: Memory,
 }
 
@@ -42,12 +46,20 @@ pub(super) struct ReaderTurn<'a> {
 
 impl Readers {
     pub fn new(memory: &Memory) -> Self {
-        let turns = Semaphore::new((memory.limit(Pool::Query) / READERS_PARTS / READER_BYTES).max(1));
-        Self { turns, memory: memory.clone() }
+        let turns = |parts: usize| Semaphore::new((memory.limit(Pool::Query) / parts / READER_BYTES).max(1));
+        Self { turns: turns(READERS_PARTS), stream_turns: turns(STREAMS_PARTS), memory: memory.clone() }
     }
 
     pub(super) async fn turn(&self) -> Result<ReaderTurn<'_>> {
-        let _turn = self.turns.acquire().await.expect("it is never closed");
+        self.one_of(&self.turns).await
+    }
+
+    pub(super) async fn stream_turn(&self) -> Result<ReaderTurn<'_>> {
+        self.one_of(&self.stream_turns).await
+    }
+
+    async fn one_of<'a>(&self, turns: &'a Semaphore) -> Result<ReaderTurn<'a>> {
+        let _turn = turns.acquire().await.expect("it is never closed");
         Ok(ReaderTurn { _turn, _memory: self.memory.reserve(Pool::Query, READER_BYTES).await? })
     }
 }

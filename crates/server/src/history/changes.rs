@@ -9,7 +9,7 @@ use axum::http::header;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures::TryFutureExt;
-use hexad_model::{AllowedGraphs, Commit, CommitNumber, Id, Result, SnapshotName, Term, TermRef};
+use hexad_model::{Commit, CommitNumber, Id, Result, SnapshotName, Term, TermRef};
 use hexad_node::{Change, Changes, Node};
 use hexad_runtime::Pool;
 use rustc_hash::FxHashMap;
@@ -43,16 +43,20 @@ pub async fn get(State(server): State<Arc<Server>>, head: Parts) -> Result<Respo
 
     let text = format!("GET /changes?after={after}");
     let job = Job::new(&server, Kind::Query, &client.name, &text, client.arrived, deadline);
-    job.check_may_begin(&server)?;
     let (node, graphs) = (server.node.clone(), client.graphs.read.clone());
     let connection = Connection::of(&head);
     let number = Arc::new(OnceLock::new());
     let (shared, found) = (server.clone(), number.clone());
     let write = |mut destination: Destination| async move {
         let work = async move {
-            let commits @ [_, through] = find_commits(&node, after, through, deadline).await?;
+            let [after, through] = find_commits(&node, after, through, deadline).await?;
             found.get_or_init(|| node.number_of(through));
-            Ok((write_patch(&node, commits, &graphs, &mut destination).await?, destination))
+            let commits = [after, through, through];
+            let changes = match streams {
+                true => Changes::open_stream(&node, commits, &graphs).await?,
+                false => Changes::open(&node, commits, &graphs).await?,
+            };
+            Ok((write_patch(&node, changes, through, &mut destination).await?, destination))
         };
         // Only the changes are under the deadline: the end of a whole patch may wait for its client.
         let (end, mut destination) = job.supervise(&shared, work).await?;
@@ -81,7 +85,7 @@ async fn find_commits(
     through: Option<SnapshotName>,
     deadline: Instant,
 ) -> Result<[Commit; 2], Problem> {
-    let latest = node.read_commit(deadline).await?;
+    let latest = node.permitted_snapshot(deadline).await?;
     let timeline = &node.layout_with_history(latest).await?.timeline;
     let through = through.map_or(Ok(latest.commit), |name| timeline.snapshot_of(&name, latest.commit))?;
     let after = if after == SnapshotName::Number(CommitNumber(0)) {
@@ -98,12 +102,11 @@ async fn find_commits(
 /// Gives the last chunk, which it has not passed on.
 async fn write_patch(
     node: &Node,
-    [after, through]: [Commit; 2],
-    graphs: &AllowedGraphs,
+    mut changes: Changes<'_>,
+    through: Commit,
     destination: &mut Destination,
 ) -> Result<Vec<u8>> {
-    let (mut changes, mut chunk) =
-        (Changes::open(node, [after, through, through], graphs).await?, b"TX .\n".to_vec());
+    let mut chunk = b"TX .\n".to_vec();
     while let Some(batch) = changes.next().await? {
         let (mut rest, mut step) = (&batch[..], batch.len());
         while !rest.is_empty() {
