@@ -5,7 +5,7 @@ Status: beyond any fix
 Found by: not recorded. It came up while the listed bugs were fixed and checked.
 
 **How it showed.** A zone is recovered while the others are only out of reach, and they take a write. The recovered zone answers reads without it [while the cut lasts](l3-recovery-beside-a-running-cluster.md). It also does if one of its nodes
-[has heard of that write](recovered-voters-never-hear.md), until that node has reached the voter. That takes a moment, or for as long as the node is down or cut off. A voter that is killed between hearing and noting it is not told again by that process.
+[has heard of that write](recovered-voters-never-hear.md), until that node has reached the voter. That takes a moment, or for as long as the node is down or cut off.
 
 **Why no fix can keep the promise.** All that the voter can read or hear is what it would be had the other zones been destroyed, as the operator said, and had its neighbour merely failed. It must serve then.
 A voter that *starts* does wait, since it must hear from every member that could have got a vote (replicas: `a_recovered_voter_that_starts_waits_for_a_neighbour_that_has_heard_of_later_writes`).

@@ -20,6 +20,7 @@ use hexad_model::{Commit, Epoch, Error, Member, NodeId, Result};
 use hexad_runtime::{Disk, Message, TrafficClass};
 use hexad_stored::{Stored, Syntax};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::{Bootstrap, Identity};
@@ -134,6 +135,12 @@ impl Superseded {
 fn remove_untold(disk: &Disk) -> Result<()> {
     disk.remove(UNTOLD_FILE)?;
     disk.sync_dir("")
+}
+
+fn note_contested(disk: &Disk, lacks: Commits) -> Result<()> {
+    disk.write_record(CONTESTED_FILE, &Contested { lacks })?;
+    // An operator who keeps the recovery deletes only the one file, and the voters must then go on.
+    remove_untold(disk)
 }
 
 fn contested_error(own: Epoch, (first, last): Commits) -> Error {
@@ -267,17 +274,47 @@ impl Bootstrap {
         let own = self.standing().await?;
         if own.epoch.supersedes(theirs.epoch) {
             self.0.informed.lock().insert(from);
+            // In a task, since the caller may not wait for it.
+            let (this, (reply, answer)) = (self.clone(), oneshot::channel());
+            let hear = async move {
+                let noted = this.note_if_contested(&own, &theirs).await;
+                this.keep_caller(theirs);
+                let _ = reply.send(noted.is_ok().then_some(own));
+            };
+            self.env().tasks.spawn(hear).detach();
+            return answer.await.ok()?;
         }
         // A caller from a later epoch may be a drill, and so never stops a node that serves, or that lacks later writes.
         let meeting =
             Meeting { old: own.epoch, new: theirs.epoch, standings: vec![own.clone(), theirs.clone()] };
-        if own.epoch.supersedes(theirs.epoch) || (meeting.is_contested() && !self.is_serving()) {
-            self.0.caller.send_modify(|kept| {
-                let earlier = kept.take().filter(|it| it.epoch == theirs.epoch);
-                *kept = earlier.into_iter().chain([theirs]).max_by_key(Standing::last_commit);
-            });
+        if meeting.is_contested() && !self.is_serving() {
+            self.keep_caller(theirs);
         }
         Some(own)
+    }
+
+    fn keep_caller(&self, theirs: Standing) {
+        self.0.caller.send_modify(|kept| {
+            let earlier = kept.take().filter(|it| it.epoch == theirs.epoch);
+            *kept = earlier.into_iter().chain([theirs]).max_by_key(Standing::last_commit);
+        });
+    }
+
+    /// A recovered voter that has answered is not told again. So if `old` is a reason to stop, it first notes that.
+    async fn note_if_contested(&self, own: &Standing, old: &Standing) -> Result<()> {
+        let mut meeting =
+            Meeting { old: old.epoch, new: own.epoch, standings: vec![own.clone(), old.clone()] };
+        let ask = |voter| timeout(TELL_TIMEOUT / 2, self.env().net.call(voter, own.clone()));
+        let voters = self.members(|member| member.voter && member.id != self.env().node);
+        let mut calls: FuturesUnordered<_> = voters.into_iter().map(ask).collect();
+        while own.last_write.is_some() && meeting.is_contested() {
+            if let Some(lacks) = meeting.reason_to_go_back() {
+                return self.note(move |disk| note_contested(disk, lacks)).await;
+            }
+            let Some(answer) = calls.next().await else { break };
+            meeting.standings.extend(answer.ok().and_then(Result::ok).flatten());
+        }
+        Ok(())
     }
 
     fn is_serving(&self) -> bool {
@@ -320,11 +357,8 @@ impl Bootstrap {
                 Err(tokio::join!(biased; give_way, self.tell_of_later_writes(meeting.contesting(), survivors)).0)
             }
             (false, Some(lacks), _) => {
-                // An operator who keeps the recovery deletes only the one file, and the voters must then go on.
-                let write = move |disk: &Disk| {
-                    disk.write_record(CONTESTED_FILE, &Contested { lacks }).and_then(|()| remove_untold(disk))
-                };
-                let give_way = self.give_way(contested_error(new, lacks), write);
+                let give_way =
+                    self.give_way(contested_error(new, lacks), move |disk| note_contested(disk, lacks));
                 // The old nodes may know nothing of those that have joined since the recovery.
                 let tell = self.tell_of_later_writes(meeting.contesting(), self.members(|_| true));
                 Err(tokio::join!(biased; give_way, tell).0)
@@ -397,11 +431,19 @@ impl Bootstrap {
         reason: Error,
         note: impl FnOnce(&Disk) -> Result<()> + Send + 'static,
     ) -> Error {
-        let disk = self.env().disk.clone();
-        if let Err(error) = self.env().tasks.blocking(move || note(&disk)).await {
+        if let Err(error) = self.note(note).await {
             tracing::warn!(%error, "cannot note why this node stops");
         }
         reason
+    }
+
+    async fn note(&self, write: impl FnOnce(&Disk) -> Result<()> + Send + 'static) -> Result<()> {
+        let (disk, turn) = (self.env().disk.clone(), self.0.noting.clone().lock_owned().await);
+        let write_in_turn = move || {
+            let _turn = turn;
+            write(&disk)
+        };
+        self.env().tasks.blocking(write_in_turn).await
     }
 
     /// Meets each other epoch that shows itself to the running node. Returns only if the node is to stop.

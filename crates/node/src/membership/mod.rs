@@ -79,6 +79,8 @@ struct Shared {
     untold: watch::Sender<Option<Standing>>,
     /// The nodes that have been told of such writes, or have told this one.
     informed: parking_lot::Mutex<BTreeSet<NodeId>>,
+    /// Held while the reason to stop is written, which several callers may bring at once.
+    noting: Arc<tokio::sync::Mutex<()>>,
     /// Why the node cannot start yet.
     obstacle: watch::Sender<Option<String>>,
     /// Why the running node has been stopped.
@@ -107,6 +109,7 @@ impl Bootstrap {
             saved_last_write: OnceCell::new(),
             caller: watch::Sender::default(),
             untold: watch::Sender::default(),
+            noting: Arc::default(),
             informed: parking_lot::Mutex::default(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),

@@ -543,6 +543,24 @@ fn a_recovered_voter_that_starts_waits_for_a_neighbour_that_has_heard_of_later_w
     });
 }
 
+#[test]
+fn a_recovered_voter_that_dies_before_it_has_noted_later_writes_is_told_again() {
+    for_each_seed(async |world| {
+        let cluster = only_a_neighbour_has_heard(world).await;
+        world.disk(1).stall(true);
+        world.heal();
+        sleep(LONG).await;
+        world.crash(1);
+        world.disk(1).stall(false);
+        let _ = cluster.launch(1).await;
+        sleep(LONG).await;
+        if world.is_running(1) {
+            let rows = try_count_rows(&cluster.node(1), "?s <p> ?o").await;
+            assert!(rows.is_err(), "it answers without the later write");
+        }
+    });
+}
+
 /// A known issue. All that the voter can read or hear is what it would be had the other zones been destroyed.
 #[test]
 #[should_panic(expected = "it answers without the later write")]
