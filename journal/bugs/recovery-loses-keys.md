@@ -21,6 +21,6 @@ A recovery without any log did the same, and did not even warn of the keys.
 
 An idle log makes one commit when the time is over, or each new leader would begin it again.
 
-**What is left.** A proxy that holds a first sending with the header across a whole stop, recovery and start can still apply it twice. A build of format 13 that leads such a log does not refuse.
+**What is left.** A proxy that holds a first sending with the header across a whole stop, recovery and start [could still apply it twice](J26-first-sending-after-a-recovery.md), until the header named the recovery. A build of format 13 that leads such a log does not refuse.
 
 **Tests.** recover: `a_write_whose_key_a_recovery_has_lost_is_not_applied_again_and_new_writes_go_on`. In the simulation, `for_ten_minutes_after_a_recovery_no_key_of_a_kept_write_is_taken_for_new`.

@@ -14,7 +14,9 @@ fn write(cluster: &Cluster, node: NodeId, number: usize) -> u64 {
 
 /// As [`write`], after a recovery that has lost keys.
 fn write_with_new_key(cluster: &Cluster, node: NodeId, number: usize) -> u64 {
-    keyed_write(cluster, node, number).header("Hexad-New-Key", "true").send().ok().commit()
+    let reply = keyed_write(cluster, node, number).send();
+    let Some(recovery) = reply.header("hexad-new-key") else { return reply.ok().commit() };
+    keyed_write(cluster, node, number).header("Hexad-New-Key", recovery).send().ok().commit()
 }
 
 fn keyed_write(cluster: &Cluster, node: NodeId, number: usize) -> Request {
@@ -483,6 +485,8 @@ fn a_write_whose_key_a_recovery_has_lost_is_not_applied_again_and_new_writes_go_
     let said = recover(&cluster, &[]).unwrap();
     cluster.up();
     let repeat = keyed_write(&cluster, 2, 0).send();
+    // A first sending that a proxy has held cannot name the recovery.
+    assert_eq!(keyed_write(&cluster, 2, 0).header("Hexad-New-Key", "true").send().status, 503);
     assert_eq!(writes(&cluster, 1), [1]);
     assert!(repeat.status == 503 && repeat.text().contains("Hexad-New-Key"), "{}", repeat.text());
     assert!(said.contains("keys are lost"), "{said}");

@@ -69,6 +69,11 @@ pub async fn handle(server: &Arc<Server>, router: &Router, request: Request) -> 
     };
     // A cache may otherwise keep an answer for as long as it likes, and give it out after a later write.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE
+        && let Some(recovery) = crate::idempotency::last_recovery(server)
+    {
+        response.headers_mut().insert(hexad_model::NEW_KEY_HEADER, recovery);
+    }
     origins::isolate(response.headers_mut());
     server.metrics.count_response(response.status());
     response

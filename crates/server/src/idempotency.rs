@@ -13,8 +13,8 @@
 
 use std::io::Read;
 
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
 use futures::TryFutureExt;
 use hexad_log::{IdempotencyKey, KeyState};
 use hexad_model::{Commit, CommitNumber, Error, GraphRights, NEW_KEY_HEADER, Role};
@@ -53,6 +53,12 @@ impl Written {
     }
 }
 
+/// The value of `Hexad-New-Key` for a key that the last recovery cannot have lost. No earlier sending can know it.
+pub fn last_recovery(server: &Server) -> Option<HeaderValue> {
+    let epoch = Some(server.node.identity().epoch).filter(|epoch| epoch.is_recovered())?;
+    epoch.recovery_id.to_string().try_into().ok()
+}
+
 /// The key of a request that has yet to be read, if it has one.
 pub struct ClientKey(Result<Option<LookUp>, Problem>);
 
@@ -67,7 +73,8 @@ impl ClientKey {
         let start = |name: String| {
             let SentAfter(commit) = *head.extensions.get().expect("the listener dates every request");
             let (node, asked) = (server.node.clone(), name.clone());
-            let is_new = head.headers.get(NEW_KEY_HEADER).is_some_and(|value| value == "true");
+            let is_new =
+                head.headers.get(NEW_KEY_HEADER).is_some_and(|it| Some(it) == last_recovery(server).as_ref());
             let state = async move {
                 let (log, began) = (node.log(), Instant::now());
                 let state = match is_new {

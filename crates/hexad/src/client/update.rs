@@ -77,9 +77,8 @@ async fn write(
     let may_be_repeat = key.is_some();
     let has_no_time = timeout.is_some_and(|seconds| seconds <= 0.0 || seconds.is_nan());
     let key = key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-    let request = request.header(NEW_KEY_HEADER, (!may_be_repeat).to_string());
     let outcome = match endpoint.check_scheme().await {
-        Ok(()) => endpoint.attend(send(request.header("Idempotency-Key", &key), text)).await,
+        Ok(()) => endpoint.attend(send(request.header("Idempotency-Key", &key), text, !may_be_repeat)).await,
         Err(error) => Ok(Outcome::TurnedAway(error)),
     };
     let doubt = match outcome {
@@ -122,7 +121,8 @@ const JUDGEMENTS: [StatusCode; 5] = [
 ];
 
 /// After an error the outcome is unknown.
-async fn send(request: RequestBuilder, text: &str) -> Result<Outcome> {
+async fn send(request: RequestBuilder, text: &str, is_key_new: bool) -> Result<Outcome> {
+    let again = request.try_clone().filter(|_| is_key_new);
     let response = match request.send().await {
         Err(error) if error.is_builder() => return Ok(Outcome::NothingChanged(error.into())),
         Err(error) if error.is_connect() => return Ok(Outcome::TurnedAway(error.into())),
@@ -131,9 +131,18 @@ async fn send(request: RequestBuilder, text: &str) -> Result<Outcome> {
     // A proxy may answer with any status after it has passed the update on, so only a node's own word counts.
     let is_refusal = response.headers().contains_key(REFUSED_HEADER);
     let is_judgement = JUDGEMENTS.contains(&response.status());
+    let again = again.zip(response.headers().get(NEW_KEY_HEADER).cloned());
     let response = match checked(response, text).await {
         Err(error) if is_refusal && is_judgement => return Ok(Outcome::NothingChanged(error)),
-        Err(error) if is_refusal => return Ok(Outcome::TurnedAway(error)),
+        Err(error) if is_refusal => {
+            let is_asked_for = format!("{error:#}").to_lowercase().contains(NEW_KEY_HEADER);
+            return match again.filter(|_| is_asked_for) {
+                Some((request, recovery)) => {
+                    Box::pin(send(request.header(NEW_KEY_HEADER, recovery), text, false)).await
+                }
+                None => Ok(Outcome::TurnedAway(error)),
+            };
+        }
         other => other?,
     };
     if let Some(keys) = response.headers().get(hexad_server::UNMAPPED_KEYS_HEADER) {

@@ -239,7 +239,7 @@ impl Sequencer {
                 if let (Some(left), None) = (self.state.keys.loss_left(time_ms), key.unused_through) {
                     return Err(Error::Unavailable(format!(
                         "a recovery has lost some idempotency keys, so for {} s more the log cannot tell whether this \
-                         one was used. If it was not sent before the recovery, add the header `Hexad-New-Key: true`. \
+                         one was used. If it was not sent before the recovery, add this answer's header `Hexad-New-Key`. \
                          If it was, do not wait and repeat it: query the data to see whether the write is there",
                         left.as_secs() + 1
                     )));
