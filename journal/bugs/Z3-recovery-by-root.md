@@ -8,6 +8,8 @@ Found by: the tester of packages.
 
 **Cause.** The command never looked at whose folder it was.
 
-**Fix.** Root reads the cluster's file and the reports, and then acts as the folder's owner, also for `--undo`. Changing owners afterwards would miss a run that is cut short. That user must be able to read `--log-from`.
+**Fix.** Root makes its files as the owner of the node's identity file, also for `--undo`. Changing owners afterwards would miss a run that is cut short.
 
-**Test.** recover: `a_recovery_by_root_leaves_every_file_to_the_folders_owner`, which does nothing unless it is run as root.
+**A first attempt** became the owner of `--dir`, with that user's rights. A tester showed that a folder may be anybody's, as a mount point is, and that a `--log-from` in root's home was called missing. Root now keeps its right to reach any file.
+
+**Test.** recover: `a_recovery_by_root_leaves_every_file_to_the_folders_owner` and `a_recovery_by_root_goes_by_the_owner_of_the_nodes_files_and_reads_roots_own`, which do nothing unless they are run as root.

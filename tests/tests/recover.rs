@@ -962,6 +962,58 @@ fn a_recovery_by_root_leaves_every_file_to_the_folders_owner() {
 }
 
 #[test]
+fn a_recovery_by_root_goes_by_the_owner_of_the_nodes_files_and_reads_roots_own() {
+    use std::os::unix::fs::{DirBuilderExt, MetadataExt, chown};
+    for (user, folders_owner) in [(0, 65534), (65534, 0)] {
+        let cluster = Cluster::start(1);
+        write(&cluster, 1, 0);
+        let data_dir = cluster.status().remove(0).data_dir;
+        cluster.down();
+        if chown(cluster.dir(), Some(65534), None).is_err() {
+            return eprintln!("skipped, since only root can give files away");
+        }
+        Command::new("chown").args(["-R", &user.to_string()]).arg(cluster.dir()).status().unwrap();
+        [cluster.dir(), &data_dir].iter().for_each(|dir| chown(dir, Some(folders_owner), None).unwrap());
+        let private = cluster.dir().join("private");
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(private.join("log")).unwrap();
+
+        recover(&cluster, &["--log-from", private.to_str().unwrap()]).unwrap();
+        for path in contents(&data_dir).into_keys() {
+            assert_eq!(path.metadata().unwrap().uid(), user, "{}", path.display());
+        }
+    }
+}
+
+#[test]
+fn a_recovery_that_loses_the_history_with_a_side_needs_the_flag() {
+    let cluster = Cluster::builder().nodes(1).set("flush_interval", "100ms").start();
+    write(&cluster, 1, 0);
+    let commit = write(&cluster, 1, 1);
+    wait_until("it has synced", || cluster.metric(1, "hexad_replica_durable_commit") >= commit as f64);
+    let shards = cluster.status().remove(0).data_dir.join("shards");
+    cluster.down();
+    // The manifest is MessagePack, and gives each file's number and then its ordering.
+    for (path, manifest) in contents(&shards).into_iter().filter(|it| it.0.ends_with("manifest")) {
+        let mut number = 0;
+        for field in manifest.windows(10) {
+            match field {
+                [0xa6, b'n', b'u', b'm', b'b', b'e', b'r', value, ..] => number = *value,
+                b"\xa5order\xa3Ops" | b"\xa5order\xa3Osp" | b"\xa5order\xa3Pos" => {
+                    fs::write(path.with_file_name(format!("{number:08}.run")), "damaged").unwrap()
+                }
+                _ => {}
+            }
+        }
+    }
+
+    let refusal = recover(&cluster, &[]).unwrap_err();
+    assert!(refusal.contains("snapshots before commit") && refusal.contains("--roll-back"), "{refusal}");
+    recover(&cluster, &["--roll-back"]).unwrap();
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0, 1]);
+}
+
+#[test]
 fn only_the_folders_of_nodes_that_have_handed_over_are_said_to_be_spare() {
     let cluster = Cluster::start(3);
     let retire = |node| cluster.hexad(&["cluster", "retire", "--endpoint", cluster.url(1), node]);

@@ -96,9 +96,9 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(args.dir.is_dir(), "there is no folder {}", args.dir.display());
     let folder = Folder::new(&args.dir)?;
     let config = args.config.as_deref().map_or_else(|| folder.config(), Config::read)?;
-    // While they can be read, wherever root has put them.
     let reports = args.reports.iter().map(|path| read_reports(path)).collect::<Result<Vec<_>>>()?.concat();
-    owner::act_as_owner_of(&args.dir)?;
+    let data_dirs = config.entries().into_iter().map(|entry| folder.data_dir(entry.member.id));
+    owner::act_as_user_of(&Vec::from_iter(data_dirs.chain([args.dir.clone()])))?;
     let _launcher = (args.config.is_none() && !args.report).then(|| folder.lock()).transpose()?;
     let (paths, lost) = sort_folders(&args, &folder, &config)?;
     if let Some(number) = args.undo {
@@ -109,8 +109,9 @@ pub fn run(args: Args) -> Result<()> {
     let envs = envs.collect::<Result<Vec<Env>>>()?;
     let mut at_hand: Vec<Disk> = envs.iter().map(|env| env.disk.read_only()).collect();
     for path in &args.log_from {
-        let is_copy = ["log", "shards"].iter().any(|name| path.join(name).is_dir());
-        ensure!(is_copy, "there is no folder `log` in {}", path.display());
+        let has =
+            |name| path.join(name).try_exists().with_context(|| format!("cannot read {}", path.display()));
+        ensure!(has("log")? || has("shards")?, "there is no folder `log` in {}", path.display());
         at_hand.push(Disk::new(path)?.read_only());
     }
     let mut survivors = Vec::new();
@@ -140,7 +141,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     survivors.iter().try_for_each(|survivor| plan.check(&survivor.report)).context("nothing was changed")?;
 
-    let silent = check_stopped(&config, plan.given_up(&listed), &plan)?;
+    let silent = check_stopped(&config, &listed, &plan)?;
     // Only now, so that nobody is offered a flag that drops writes while the cluster still runs.
     let withdrawn = consent::check(&args, &folder, &listed, &plan)?;
 
@@ -155,7 +156,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     for Survivor { path, env, report } in &survivors {
         for damage in report.repairable_damage() {
-            eprintln!("In {}: {damage}. Other files hold the same, so nothing is lost.", path.display());
+            eprintln!("In {}: {damage}. Other files hold the same, so no write is lost.", path.display());
         }
         withdrawn.note_in(&env.disk).with_context(|| format!("in {}; run this again", path.display()))?;
         let kept = plan
@@ -188,10 +189,13 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(first) = plan.shortens_history_to() {
         println!("The surviving stores no longer hold the snapshots before commit {first} that have no tag.");
     }
+    for node in plan.cancelled_retirements() {
+        println!("Node {node} is no longer being retired, since no other node of its zone would be left.");
+    }
     if !plan.keeps_keys() {
         println!(
             "Some idempotency keys are lost. So that no write applies twice, the cluster refuses keys that it does not \
-             know for its first eleven minutes, unless they come with the header `Hexad-New-Key: true`."
+             know for its first eleven minutes, unless they come with the header `Hexad-New-Key`."
         );
     }
     if plan.awaits_second_zone() {
@@ -203,18 +207,25 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a node that the plan gives up still runs in the cluster. Gives those that do not answer.
-fn check_stopped<'a>(config: &Config, given_up: Vec<&'a Member>, plan: &Plan) -> Result<Vec<&'a Member>> {
+/// Those of `members` that run in the plan's cluster, and those that do not answer.
+fn probe<'a>(config: &Config, members: Vec<&'a Member>, plan: &Plan) -> Result<[Vec<&'a Member>; 2]> {
     let answers =
-        crate::block_on(async { anyhow::Ok(Prober::new(config)?.ask(given_up.iter().copied()).await) })?;
+        crate::block_on(async { anyhow::Ok(Prober::new(config)?.ask(members.iter().copied()).await) })?;
     let (mut running, mut silent) = (Vec::new(), Vec::new());
-    for (member, answer) in given_up.into_iter().zip(answers) {
+    for (member, answer) in members.into_iter().zip(answers) {
         match answer.map(|answer| answer.epoch) {
             Some(Some(epoch)) if epoch.cluster_id == plan.epoch.cluster_id => running.push(member),
             Some(_) => {}
             None => silent.push(member),
         }
     }
+    Ok([running, silent])
+}
+
+/// Fails if a node that the plan gives up still runs in the cluster. Gives those that do not answer.
+fn check_stopped<'a>(config: &Config, listed: &'a [Member], plan: &'a Plan) -> Result<Vec<&'a Member>> {
+    let [originals, _] = probe(config, plan.possible_originals(listed), plan)?;
+    let [running, silent] = probe(config, plan.given_up(listed, !originals.is_empty()), plan)?;
     ensure!(
         running.is_empty(),
         "these still run, and may hold writes that the recovery would drop: {}. If the cluster answers there, it needs \

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
+use crate::membership::shown_commit::Shown;
 
 const WAIT_MAX: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -36,7 +37,8 @@ impl Node {
 
     /// Call it before an answer leaves. The node then remembers every commit which that can show, even after a crash.
     pub async fn note_shown_commits(&self) {
-        let read = self.env().net.forks().with_history(hexad_model::History::through);
-        self.last_commit.shown.note(read.max(self.log().commit_of_appends())).await;
+        let read = self.env().net.forks().with_history(Shown::end_of);
+        let (commit, term) = self.log().commit_of_appends();
+        self.last_commit.shown.note(read.max(Shown { commit, term })).await;
     }
 }

@@ -64,11 +64,13 @@ impl Node {
             && env.retry_io(crate::recovery::was_recovered).await?;
         let epoch = identity.epoch;
         // As with `last-commit`, the rest of the folder speaks if this cannot be read.
-        let shown =
-            env.retry_io(move |disk| crate::membership::shown_commit::read(disk, epoch)).await.unwrap_or(0);
+        let shown = env
+            .retry_io(move |disk| crate::membership::shown_commit::read(disk, epoch))
+            .await
+            .unwrap_or_default();
         let log_config = LogConfig {
             known_commit: identity.known_commit,
-            shown_commit: shown,
+            shown_commit: shown.commit,
             is_folder_new: identity.has_lost_log || is_newcomer,
             is_folder_empty: is_newcomer && !was_recovered,
             replaces_lost_disk: config.replaces_lost_disk,

@@ -145,8 +145,14 @@ fn a_recovery_finds_running_nodes_that_its_file_does_not_list() {
     original.stop(&[1]);
     let report = original.path("report.json");
     fs::write(&report, original.run(1, &["recover", "--report"]).unwrap()).unwrap();
-    let refusal = original
-        .run(1, &["recover", "--give-up-absent", "--roll-back", report.to_str().unwrap()])
-        .unwrap_err();
-    assert!(refusal.contains("these still run"), "{refusal}");
+    // The second time, its disk is in a spare machine.
+    for _ in 0..2 {
+        let refusal = original
+            .run(1, &["recover", "--give-up-absent", "--roll-back", report.to_str().unwrap()])
+            .unwrap_err();
+        assert!(refusal.contains("these still run"), "{refusal}");
+        let file = original.path("machine-1/cluster.toml");
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(file, text.replace("127.0.0.1", "127.0.0.21")).unwrap();
+    }
 }

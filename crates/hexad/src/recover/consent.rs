@@ -41,8 +41,10 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
         .map(|(node, reason)| format!("the folder of node {node}, which is set aside, {reason}"));
     let later = (plan.newest_seen > plan.commit)
         .then(|| format!("some know of commit {}", plan.number_of(plan.newest_seen)));
-    let losses =
-        later.into_iter().chain(plan.doubts.clone()).chain(plan.losses_in(&set_aside)?).chain(unknown);
+    let history = (plan.shortens_history_to())
+        .map(|first| format!("the snapshots before commit {first} that have no tag would be lost"));
+    let of_survivors = later.into_iter().chain(plan.doubts.clone()).chain(history);
+    let losses = of_survivors.chain(plan.losses_in(&set_aside)?).chain(unknown);
     let losses: String = losses.map(|loss| format!("\n  {loss}")).collect();
 
     let (mut reasons, mut flags) = (Vec::new(), Vec::new());

@@ -81,7 +81,7 @@ pub(crate) struct Shared {
     pub limits: Limits,
     pub layouts: Layouts,
     layout_of_appends: std::sync::atomic::AtomicU64,
-    commit_of_appends: AtomicU64,
+    commit_of_appends: Mutex<(Commit, u64)>,
     pub incarnations: Incarnations,
     pub voter: Mutex<Option<Handle>>,
     /// Why the voter could not open its log when it last tried.
@@ -128,7 +128,7 @@ impl Log {
     pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
         let shared = Arc::new(Shared {
             layout_of_appends: Default::default(),
-            commit_of_appends: AtomicU64::new(0),
+            commit_of_appends: Mutex::default(),
             layouts: Layouts::open(&env, config.founding_layout()).await?,
             incarnations: Incarnations::open(&env).await?,
             limits: Limits::of(&env.memory),
@@ -329,8 +329,9 @@ impl Log {
     }
 
     /// No append through this node has returned a later commit.
-    pub fn commit_of_appends(&self) -> Commit {
-        self.0.commit_of_appends.load(Ordering::Relaxed)
+    /// It comes with a Raft term whose leader had it.
+    pub fn commit_of_appends(&self) -> (Commit, u64) {
+        *self.0.commit_of_appends.lock()
     }
 
     /// What clients call a commit that an append through this node has returned. It waits for a layout that can tell.
@@ -480,6 +481,11 @@ impl Shared {
     pub fn hear_from(&self, node: NodeId, news: News) {
         self.hear(news);
         self.layouts.hear_of(news.layout_version, node);
+    }
+
+    fn note_commit_of_append(&self, news: News) {
+        let mut newest = self.commit_of_appends.lock();
+        *newest = (news.commit, news.term).max(*newest);
     }
 
     /// Notes that a feed's source is keeping up with a leader.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::IDENTITY_FILE;
-use super::shown_commit::ShownCommit;
+use super::shown_commit::{Shown, ShownCommit};
 
 /// Outside `log`, so that it also speaks for a voter which has lost that folder, or has an old copy of it.
 pub(crate) const FILE: &str = "last-commit";
@@ -132,11 +132,11 @@ impl LastCommit {
     }
 
     async fn sync_if_behind(self: &Arc<Self>) -> Result<()> {
-        let commit = self.env.net.forks().with_history(History::through);
-        if commit <= self.synced.load(Ordering::Relaxed) {
+        let end = self.env.net.forks().with_history(Shown::end_of);
+        if end.commit <= self.synced.load(Ordering::Relaxed) {
             return Ok(());
         }
-        self.shown.want(commit);
+        self.shown.want(end);
         let this = self.clone();
         self.env.tasks.blocking(move || this.write()).await
     }

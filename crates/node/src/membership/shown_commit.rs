@@ -1,14 +1,15 @@
 //! The file that has each commit before the node shows it to a client.
 //!
 //! [`last-commit`](super::last_commit) is replaced whole, which costs too much for an answer to wait for. This one is
-//! appended to. It has only numbers, since the answer to a write comes without its term. That is enough to keep voters
-//! on old disks from going on, and either file speaks for the node if the other is lost.
+//! appended to. It keeps voters on old disks from going on, and shows a recovery that a log's last entries were committed.
+//! Either file speaks for the node if the other is lost.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Epoch, Result};
+use hexad_model::{Commit, Epoch, History, Result};
 use hexad_runtime::{Disk, Env};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,27 +17,42 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::IDENTITY_FILE;
 
 pub(crate) const FILE: &str = "shown-commits";
-/// A commit, and a checksum of it and the epoch.
-const ENTRY_BYTES: usize = 16;
+/// A [`Shown`], and a checksum of it and the epoch.
+const ENTRY_BYTES: usize = 24;
 /// A longer file begins again.
 const FILE_BYTES_MAX: u64 = 256 << 10;
 /// A disk that takes longer holds up no further answer until it has caught up, since reads must outlast it.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-fn entry(epoch: Epoch, commit: Commit) -> Vec<u8> {
-    let checked =
-        [&epoch.recovery_id.0.to_le_bytes()[..], &epoch.number.to_le_bytes(), &commit.to_le_bytes()];
-    [commit, xxh3_64(&checked.concat())].map(u64::to_le_bytes).concat()
+/// The last commit that a client may have had from a node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Shown {
+    pub commit: Commit,
+    /// A Raft term whose leader had that commit.
+    pub term: u64,
+}
+
+impl Shown {
+    pub fn end_of(history: &History) -> Self {
+        Self { commit: history.through(), term: history.last_term() }
+    }
+}
+
+fn entry(epoch: Epoch, Shown { commit, term }: Shown) -> Vec<u8> {
+    let shown = [commit, term].map(u64::to_le_bytes).concat();
+    let checked = [&epoch.recovery_id.0.to_le_bytes()[..], &epoch.number.to_le_bytes(), &shown];
+    [commit, term, xxh3_64(&checked.concat())].map(u64::to_le_bytes).concat()
 }
 
 /// The last commit that the folder has noted in `epoch`, or 0. Damaged entries are passed over. This blocks.
-pub(crate) fn read(disk: &Disk, epoch: Epoch) -> Result<Commit> {
+pub(crate) fn read(disk: &Disk, epoch: Epoch) -> Result<Shown> {
     let bytes = disk.read(FILE)?.unwrap_or_default();
-    let commits = bytes.chunks_exact(ENTRY_BYTES).filter_map(|found| {
-        Some(Commit::from_le_bytes(*found.first_chunk()?)).filter(|&commit| entry(epoch, commit) == found)
+    let intact = bytes.chunks_exact(ENTRY_BYTES).filter_map(|found| {
+        let [commit, term] = [0, 1].map(|field| u64::from_le_bytes(found.as_chunks().0[field]));
+        Some(Shown { commit, term }).filter(|&shown| entry(epoch, shown) == found)
     });
-    Ok(commits.max().unwrap_or(0))
+    Ok(intact.max().unwrap_or_default())
 }
 
 fn write(disk: &Disk, entry: &[u8]) -> Result<()> {
@@ -52,7 +68,7 @@ fn write(disk: &Disk, entry: &[u8]) -> Result<()> {
 
 /// Writes the file of a running node, once for all the answers that wait.
 pub(crate) struct ShownCommit {
-    wanted: watch::Sender<Commit>,
+    wanted: watch::Sender<Shown>,
     /// No answer waits for the commits up to this one: they are noted, or the disk is failing.
     released: watch::Sender<Commit>,
 }
@@ -60,20 +76,20 @@ pub(crate) struct ShownCommit {
 impl ShownCommit {
     /// It writes nothing until it is asked to.
     pub fn start(env: &Env, epoch: Epoch) -> Arc<Self> {
-        let this = Arc::new(Self { wanted: watch::Sender::new(0), released: watch::Sender::new(0) });
+        let this = Arc::new(Self { wanted: watch::Sender::default(), released: watch::Sender::new(0) });
         env.tasks.spawn_essential(this.clone().keep_written(env.clone(), epoch)).detach();
         this
     }
 
-    /// Has `commit` noted soon.
-    pub fn want(&self, commit: Commit) {
-        self.wanted.send_if_modified(|wanted| commit > std::mem::replace(wanted, commit.max(*wanted)));
+    /// Has `shown` noted soon.
+    pub fn want(&self, shown: Shown) {
+        self.wanted.send_if_modified(|wanted| shown > std::mem::replace(wanted, shown.max(*wanted)));
     }
 
-    /// Returns once `commit` is noted, unless the disk is failing.
-    pub async fn note(&self, commit: Commit) {
+    /// Returns once `shown` is noted, unless the disk is failing.
+    pub async fn note(&self, shown @ Shown { commit, .. }: Shown) {
         if *self.released.borrow() < commit {
-            self.want(commit);
+            self.want(shown);
             let _ = self.released.subscribe().wait_for(|&released| released >= commit).await;
         }
     }
@@ -81,9 +97,10 @@ impl ShownCommit {
     async fn keep_written(self: Arc<Self>, env: Env, epoch: Epoch) {
         let (mut wanted, mut noted) = (self.wanted.subscribe(), 0);
         loop {
-            let commit = *wanted.wait_for(|&wanted| wanted > noted).await.expect("this holds the sender");
+            let shown =
+                *wanted.wait_for(|wanted| wanted.commit > noted).await.expect("this holds the sender");
             let disk = env.disk.clone();
-            let mut writing = std::pin::pin!(env.tasks.blocking(move || write(&disk, &entry(epoch, commit))));
+            let mut writing = std::pin::pin!(env.tasks.blocking(move || write(&disk, &entry(epoch, shown))));
             let outcome = match timeout(WRITE_TIMEOUT, &mut writing).await {
                 Ok(outcome) => outcome,
                 Err(_) => {
@@ -95,8 +112,8 @@ impl ShownCommit {
                 self.released.send_replace(Commit::MAX);
                 sleep(RETRY_PAUSE).await;
             } else {
-                noted = commit;
-                self.released.send_replace(commit);
+                noted = shown.commit;
+                self.released.send_replace(noted);
             }
         }
     }

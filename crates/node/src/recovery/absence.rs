@@ -80,15 +80,19 @@ impl Plan {
     }
 
     /// The machines that the plan gives up, at each address where they may still run. The file that has `listed` them may
-    /// be older than the survivors' layout.
-    pub fn given_up<'a>(&'a self, listed: &'a [Member]) -> Vec<&'a Member> {
-        let is_listed =
-            |member: &&Member| listed.iter().any(|it| it.id == member.id && it.http == member.http);
-        let (known, others): (Vec<_>, Vec<_>) =
-            self.last_layout.placement.members().iter().partition(is_listed);
-        // With no address in common this is a copy, as in a drill, and the layout has the original's.
-        let others = others.into_iter().filter(|_| !known.is_empty());
+    /// be older than the survivors' layout. But if this `is_copy`, as in a drill, the layout has the original's addresses.
+    pub fn given_up<'a>(&'a self, listed: &'a [Member], is_copy: bool) -> Vec<&'a Member> {
+        let others =
+            self.last_layout.placement.members().iter().filter(|it| !is_copy && !is_listed(it, listed));
         listed.iter().chain(others).filter(|it| !self.survivors().contains(&it.id)).collect()
+    }
+
+    /// Where the survivors themselves still run, if these folders are copies. A copy has no address in common with its
+    /// original. That alone shows nothing, since every machine may have moved.
+    pub fn possible_originals(&self, listed: &[Member]) -> Vec<&Member> {
+        let members = self.last_layout.placement.members();
+        let is_apart = !members.iter().any(|it| is_listed(it, listed));
+        members.iter().filter(|it| is_apart && self.survivors().contains(&it.id)).collect()
     }
 
     /// Whether `folder` is the one that its node has used in the survivors' epoch, and its log is no longer sound.
@@ -97,4 +101,8 @@ impl Plan {
         identity.epoch == self.recovery.from
             && (identity.has_lost_log || (identity.has_joined && !log.has_note))
     }
+}
+
+fn is_listed(member: &Member, listed: &[Member]) -> bool {
+    listed.iter().any(|it| it.id == member.id && it.http == member.http)
 }

@@ -15,6 +15,7 @@ use hexad_log::recovery::{Entries, LogReport};
 use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
 
 use super::Report;
+use crate::membership::shown_commit::Shown;
 
 /// A store, the committed part of a log, or what a node has noted as its last commit.
 #[derive(Clone, Copy)]
@@ -53,7 +54,7 @@ pub(super) fn committed_histories<'a>(
         let stores = report.stores.iter().map(|store| (&store.lineage.terms, store.durable));
         let damaged = report.damaged_stores.iter().filter_map(|store| store.lineage.as_ref());
         let stores = stores.chain(damaged.map(|(lineage, durable)| (&lineage.terms, *durable)));
-        let stores = stores.chain([(report.seen.terms(), report.seen.through())]);
+        let stores = stores.chain([(report.noted.seen.terms(), report.noted.seen.through())]);
         histories.extend(Committed::all_in(node, stores, &report.log));
     }
     for one in &histories {
@@ -87,25 +88,28 @@ pub(super) fn usable_part(
 ) -> Usable {
     let Usable { confirmed, last } = uncontradicted_part(entries, histories);
     let logs = || reports.values().map(|report| &report.log);
-    let noted = logs().map(|log| confirmed_by(log, entries)).chain(own.map(|own| own.confirmed));
+    let shown = reports.values().map(|report| report.noted.shown);
+    let shown = shown.map(|Shown { commit, term }| shared(entries, (term, commit), commit));
+    let noted = logs().map(|log| confirmed_by(log, entries)).chain(own.map(|own| own.confirmed)).chain(shown);
     let confirmed = confirmed.max(noted.fold(0, Commit::max).min(last));
     let doubted = own.map_or_else(|| logs().map(unproven_commit).fold(0, Commit::max), |own| own.doubted);
     Usable { confirmed, last: confirmed.max(doubted.min(last)) }
 }
 
+/// The commits up to `committed` of the log that the leader of `term` had up to `end`, as far as `entries` are part of it.
+fn shared(entries: &Entries, (term, end): (u64, Commit), committed: Commit) -> Commit {
+    let shared_end = end.min(entries.last);
+    if entries.terms.term_at(shared_end) == Some(term) { committed.min(shared_end) } else { 0 }
+}
+
 /// How far the small files of `log` show `entries` to be committed. They speak even if its own entries are lost.
 fn confirmed_by(log: &LogReport, entries: &Entries) -> Commit {
-    // The commits up to `committed` of the log that ends with the entry `end`, as far as `entries` are part of it.
-    let shared = |(term, end): (u64, Commit), committed: Commit| {
-        let shared_end = end.min(entries.last);
-        if entries.terms.term_at(shared_end) == Some(term) { committed.min(shared_end) } else { 0 }
-    };
     // A node may save a layout a moment before its zone's voter notes that commit.
     let saved = &log.saved_history;
-    let by_layout = shared((saved.last_term(), saved.through()), saved.through());
+    let by_layout = shared(entries, (saved.last_term(), saved.through()), saved.through());
     // A commit beyond the note's end is from another witness, and may be about other entries.
     let end = log.acknowledged_at_most.filter(|&(_, end)| log.known_committed <= end);
-    end.map_or(0, |end| shared(end, log.known_committed)).max(by_layout)
+    end.map_or(0, |end| shared(entries, end, log.known_committed)).max(by_layout)
 }
 
 /// The last commit that `log` may have helped to acknowledge, if damage keeps it from showing which entry that was.

@@ -19,6 +19,7 @@ mod catch_up;
 mod history;
 mod holders;
 mod mending;
+mod noted_commits;
 mod orders;
 mod plan;
 mod report;

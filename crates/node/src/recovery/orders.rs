@@ -15,6 +15,7 @@ pub(super) fn dropped_orders(kept: &Layout, dropped: &Layout, shared: Commit) ->
         prefixes,
         bands,
         purge,
+        format,
         // The cluster's own bookkeeping, and its shape, which a recovery is there to change.
         version: _,
         placement: _,
@@ -23,8 +24,6 @@ pub(super) fn dropped_orders(kept: &Layout, dropped: &Layout, shared: Commit) ->
         retired: _,
         // No open load has been acknowledged.
         loads: _,
-        // It holds no data, and whatever needs the upgrade asks for it again.
-        format: _,
         // These are carried over: see `rights`.
         revoked: _,
     } = dropped;
@@ -51,6 +50,9 @@ pub(super) fn dropped_orders(kept: &Layout, dropped: &Layout, shared: Commit) ->
     if purge.began_at > shared && purge.began_at != kept.purge.recovered(shared).began_at {
         orders.push("a purge".to_owned());
     }
+    if *format > kept.format {
+        orders.push(format!("the upgrade to format {format} (run `hexad cluster upgrade` again afterwards)"));
+    }
     orders
 }
 
@@ -65,4 +67,20 @@ fn changed<'a, V: PartialEq>(
         (_, None) => Some((name, "removal")),
         (before, after) => (before != after).then_some((name, "change")),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_model::{BUCKETS, Format, Placement, Shard, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn an_upgrade_that_is_taken_back_is_named() {
+        let shard = Shard { id: ShardId { start: 0, end: BUCKETS as u16 }, replicas: Vec::new() };
+        let layout = Layout::new(1, Placement::new(Vec::new(), vec![shard]));
+        let [old, new] = [Format::V15, Format::V16].map(|format| Layout { format, ..layout.clone() });
+        assert!(dropped_orders(&old, &new, 1)[0].contains("format 16"));
+        assert!(dropped_orders(&new, &old, 1).is_empty());
+    }
 }

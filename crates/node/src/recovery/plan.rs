@@ -130,6 +130,7 @@ impl Plan {
             harmless_damage.extend(harmless.iter().map(|store| format!("node {node}: {}", store.damage)));
             let of_log = report.log.damage.iter().filter(|_| may_hide_writes);
             let damage = of_log.chain(harmful.iter().map(|store| &store.damage)).chain(&report.damage);
+            let damage = damage.chain(&report.noted.unreadable);
             doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
         }
         let (newest, outcome) =
@@ -175,9 +176,7 @@ impl Plan {
         let committed =
             committed.chain(reports.values().map(|it| it.log.known_committed.max(it.identity.known_commit)));
         let last_layout = survivors.committed_layouts()[0].clone();
-        // It has no term, so it proves nothing of an entry that some log has under that number.
-        let log_end = survivors.logs.iter().map(|(_, log, _)| log.last).max().unwrap_or(0);
-        let shown = reports.values().map(|it| it.shown).filter(|&shown| shown > log_end);
+        let shown = reports.values().map(|it| it.noted.shown.commit);
         let newest_seen = committed.chain(shown).chain([last_layout.version]).fold(cut.commit, Commit::max);
         if layout.format >= Timeline::SINCE {
             let holds = |commit| !spreads_hubs && holders.iter().all(|it| it.retained.contains(commit));
@@ -266,6 +265,13 @@ impl Plan {
     pub fn shortens_history_to(&self) -> Option<CommitNumber> {
         let timeline = &self.restart.layout.timeline;
         (timeline.floor() > self.last_layout.timeline.floor()).then(|| timeline.number_of(timeline.floor()))
+    }
+
+    /// The survivors that were being retired, and stay members because their zones have no others left.
+    pub fn cancelled_retirements(&self) -> Vec<NodeId> {
+        let placement = &self.restart.layout.placement;
+        let cancelled = self.last_layout.placement.draining.difference(&placement.draining);
+        cancelled.copied().filter(|&node| placement.member(node).is_some()).collect()
     }
 
     /// Whether the idempotency key of every commit that is kept is kept too.
@@ -510,6 +516,11 @@ impl<'a> Survivors<'a> {
         }
         let mut placement = Placement::new(members, shards);
         placement.copies = copies;
+        // No zone is given up by an order from a time when there were more.
+        let draining = &latest.placement.draining;
+        let staying = Vec::from_iter(placement.members().iter().filter(|it| !draining.contains(&it.id)));
+        let has_heir = |&node: &NodeId| staying.iter().any(|it| placement.zone_of(node) == Some(&it.zone));
+        placement.draining = draining.iter().copied().filter(has_heir).collect();
         let layout = Layout {
             version: cut.commit + 1,
             awaits_second_zone: placement.is_one_zone()

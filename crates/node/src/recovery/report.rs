@@ -4,15 +4,16 @@ use std::time::UNIX_EPOCH;
 
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, History, Id, RandomId, Result, ShardId};
+use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, Lineage, Retained, ShardStore, highest_ids_in};
 use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
 use super::mending::Mending;
+use super::noted_commits::NotedCommits;
 use crate::Identity;
-use crate::membership::{FOUNDING_VERSION, last_commit, shown_commit};
+use crate::membership::FOUNDING_VERSION;
 use crate::replicas::folders::{self, Folder};
 
 /// What one folder holds.
@@ -27,11 +28,7 @@ pub struct Report {
     /// The later epoch that the folder's node has met, if any.
     pub(super) superseded_by: Option<Epoch>,
     pub(super) log: LogReport,
-    /// The latest commits that the node has seen, whether or not it holds them.
-    pub(super) seen: History,
-    /// The last commit that a client may have had from it.
-    #[serde(default)]
-    pub(super) shown: Commit,
+    pub(super) noted: NotedCommits,
     /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
     /// The others, and those that a repair takes back to an earlier commit or leaves with misplaced hubs.
@@ -146,8 +143,7 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
     damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
     Ok(Some(Report {
-        seen: last_commit::read(&env.disk, identity.epoch)?,
-        shown: shown_commit::read(&env.disk, identity.epoch)?,
+        noted: NotedCommits::read(&env.disk, identity.epoch)?,
         identity,
         nonce: RandomId(env.random.u128()),
         unix_us: env.clock.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64),

@@ -6,16 +6,16 @@
 
 use hexad_log::LastWrite;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, History, Layout, NodeId, Result, ShardId};
+use hexad_model::{Commit, Epoch, Error, Layout, NodeId, Result, ShardId};
 use hexad_runtime::Disk;
 use hexad_store::Lineage;
 
 use super::Plan;
 use super::history::{Committed, committed_histories};
+use super::noted_commits::NotedCommits;
 use super::orders::dropped_orders;
 use super::report::{before_recovery, read_identity};
 use crate::Identity;
-use crate::membership::last_commit;
 use crate::replicas::folders;
 
 /// What a folder that is left out knows of the cluster's commits.
@@ -26,8 +26,7 @@ pub struct SetAside {
     /// Its own epoch, or a later one that its node has met.
     latest_epoch: Epoch,
     last_write: Option<LastWrite>,
-    /// The latest commits that its node has seen, whether or not it holds them.
-    seen: History,
+    noted: NotedCommits,
     /// Each with the last commit that its store has synced.
     lineages: Vec<(Lineage, Commit)>,
     /// Those of its stores.
@@ -49,7 +48,7 @@ impl SetAside {
         }
         Ok(Some(Self {
             latest_epoch: identity.superseded_by(disk)?.unwrap_or(identity.epoch),
-            seen: last_commit::read(disk, identity.epoch)?,
+            noted: NotedCommits::read(disk, identity.epoch)?,
             identity,
             log: log::inspect(disk)?,
             last_write: LastWrite::read(disk)?,
@@ -71,13 +70,14 @@ impl SetAside {
         let of_layout = self.newest_layout().map(|layout| layout.version);
         (self.histories().map(|history| history.through))
             .chain(of_layout)
+            .chain([self.noted.shown.commit])
             .chain(self.last_write.map(|write| write.commit))
             .fold(self.log.known_committed.max(self.identity.known_commit), Commit::max)
     }
 
     fn histories(&self) -> impl Iterator<Item = Committed<'_>> {
         let stores = self.lineages.iter().map(|(lineage, durable)| (&lineage.terms, *durable));
-        let stores = stores.chain([(self.seen.terms(), self.seen.through())]);
+        let stores = stores.chain([(self.noted.seen.terms(), self.noted.seen.through())]);
         Committed::all_in(self.node(), stores, &self.log)
     }
 
@@ -145,7 +145,8 @@ impl Plan {
                 Some("holds other commits than the survivors do, under the same numbers".to_owned())
             } else {
                 let [first, last] = [self.commit + 1, newest].map(|commit| self.number_of(commit));
-                (newest > idle_through).then(|| format!("has the commits from {first} to {last}"))
+                let unknown = folder.noted.unreadable.first().map(|doubt| format!("is damaged: {doubt}"));
+                (newest > idle_through).then(|| format!("has the commits from {first} to {last}")).or(unknown)
             };
             let loss = commits.into_iter().chain(orders_in(folder)).reduce(|a, b| format!("{a}, and {b}"))?;
             Some(format!(

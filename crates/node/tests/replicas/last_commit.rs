@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use hexad_model::NodeId;
 use hexad_node::recovery::undo::Undo;
-use hexad_node::recovery::{self, Plan, Report};
+use hexad_node::recovery::{self, Plan, Report, SetAside};
 use hexad_node::testing::{TestCluster, TestConfig};
-use hexad_runtime::sim::{DiskImage, World};
+use hexad_runtime::sim::{DiskImage, ReadFaults, World};
 use tokio::time::{Instant, sleep};
 
 use crate::absent::{assert_everywhere, insert, restart_all};
 use crate::for_each_seed;
+use crate::lagging_zone::{recover, reports};
 use crate::lost_disks::refusal;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -187,4 +188,59 @@ fn old_voters_wait_for_the_unmounted_disks_of_the_members_that_know_better() {
         let snapshot = cluster.node(1).log().read_commit().await;
         assert!(snapshot.is_err(), "old voters went on beside empty members");
     });
+}
+
+#[test]
+fn a_recovery_keeps_a_write_that_a_member_acknowledged_and_its_voter_only_holds() {
+    for_each_seed(async |world| {
+        let (cluster, _) = write_after_copying(world).await;
+        sleep(3 * SECOND).await;
+        let voter = cluster.leader().unwrap() % 3 + 1;
+        let (member, note) = (voter + 3, "log/voter/synced");
+        let before = world.disk(voter).contents().remove(note).unwrap();
+        let commit = cluster.insert(member, &[["<late", "<p", "<o"]]).await.unwrap();
+        cluster.node(member).note_shown_commits().await;
+        let notes = [voter, member].map(|node| (node, world.disk(node).contents().remove(FILE).unwrap()));
+        sleep(SECOND / 20).await;
+        ALL.into_iter().for_each(|node| world.kill(node));
+        // As if the voter had died between syncing the entry and noting it, and the member just after its answer.
+        world.disk(voter).edit(note, |bytes| *bytes = before);
+        for (node, noted) in notes {
+            world.disk(node).edit(FILE, |bytes| *bytes = noted);
+        }
+
+        let plan = Plan::new(&reports(&cluster, &[voter, member]).unwrap()).unwrap();
+        assert!(plan.commit >= commit && plan.keeps_everything(), "{} of {commit}", plan.commit);
+    });
+}
+
+#[test]
+fn a_member_that_is_set_aside_shows_the_write_that_it_acknowledged() {
+    for_each_seed(async |world| {
+        let (cluster, old) = write_after_copying(world).await;
+        cluster.node(4).note_shown_commits().await;
+        swap_disks(world, &[1, 2, 3, 5, 6], &old);
+        let disk = world.start(4).disk;
+        disk.remove(FILE).unwrap();
+        let plan = Plan::new(&reports(&cluster, &[2, 5]).unwrap()).unwrap();
+        assert_eq!(plan.losses_in(&[SetAside::read(&disk).unwrap().unwrap()]).unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_note_that_cannot_be_read_is_a_doubt_and_stops_no_recovery() {
+    for file in [FILE, "shown-commits"] {
+        for_each_seed(async |world| {
+            let (cluster, _) = write_after_copying(world).await;
+            ALL.into_iter().for_each(|node| world.crash(node));
+            world.disk(4).fail_reads(ReadFaults::File(file.into()));
+            let plan = recover(&cluster, &ALL);
+            assert!(plan.doubts.iter().any(|doubt| doubt.contains(file)), "{:?}", plan.doubts);
+            for node in ALL {
+                cluster.launch(node).await.unwrap();
+            }
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 5]).await;
+        });
+    }
 }

@@ -173,6 +173,26 @@ fn a_member_without_a_vote_that_has_only_seen_a_later_write_is_not_set_aside_una
         };
         assert!(last_named() >= Some(commit));
         world.start(4).disk.remove("last-commit").unwrap();
+        world.start(4).disk.remove("shown-commits").unwrap();
         assert!(last_named() < Some(commit), "nothing else shows the write");
+    });
+}
+
+#[test]
+fn a_retirement_goes_on_after_a_recovery_unless_it_would_cost_a_zone() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        write(&cluster, 0..2).await;
+        let deadline = Instant::now() + Duration::from_secs(30);
+        cluster.node(1).order(&PlacementOrder::Drain(4), deadline).await.unwrap();
+        let all = Vec::from_iter(1..=6);
+        all.iter().for_each(|&node| world.crash(node));
+        assert_eq!(plan(&cluster, &all[1..]).cancelled_retirements(), [4]);
+
+        assert!(recover(&cluster, &all).cancelled_retirements().is_empty());
+        for node in all {
+            cluster.launch(node).await.unwrap();
+        }
+        cluster.wait_until("it has left", || cluster.layout().placement.member(4).is_none()).await;
     });
 }
