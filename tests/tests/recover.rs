@@ -1014,6 +1014,18 @@ fn a_recovery_that_loses_the_history_with_a_side_needs_the_flag() {
 }
 
 #[test]
+fn the_empty_folders_of_lost_zones_need_no_roll_back() {
+    let cluster = Cluster::start(3);
+    let (_, lost) = zones(&cluster);
+    cluster.down();
+    for node in lost {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::create_dir(&node.data_dir).unwrap();
+    }
+    recover(&cluster, &["--give-up-absent"]).unwrap();
+}
+
+#[test]
 fn only_the_folders_of_nodes_that_have_handed_over_are_said_to_be_spare() {
     let cluster = Cluster::start(3);
     let retire = |node| cluster.hexad(&["cluster", "retire", "--endpoint", cluster.url(1), node]);

@@ -107,13 +107,13 @@ pub fn run(args: Args) -> Result<()> {
     let in_folder = |path: &Path| format!("in {}; nothing was changed", path.display());
     let envs = paths.iter().map(|path| lock_folder(path).with_context(|| in_folder(path)));
     let envs = envs.collect::<Result<Vec<Env>>>()?;
-    let mut at_hand: Vec<Disk> = envs.iter().map(|env| env.disk.read_only()).collect();
     for path in &args.log_from {
         let has =
             |name| path.join(name).try_exists().with_context(|| format!("cannot read {}", path.display()));
         ensure!(has("log")? || has("shards")?, "there is no folder `log` in {}", path.display());
-        at_hand.push(Disk::new(path)?.read_only());
     }
+    let at_hand = paths.iter().chain(&args.log_from).map(|path| Ok(Disk::new(path)?.read_only()));
+    let at_hand = at_hand.collect::<Result<Vec<Disk>>>()?;
     let mut survivors = Vec::new();
     for (path, env) in paths.into_iter().zip(envs) {
         let report = inspect_beside(&env, &at_hand).with_context(|| in_folder(&path))?;
