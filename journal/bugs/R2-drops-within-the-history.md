@@ -14,6 +14,6 @@ A commit that the log has just made is always applied, and a cluster that is stu
 
 **What is left.** A split still copies the clears without asking for room. Formats without a floor wait as before, for `query_time_max` at most.
 
-**Test.** replicas: `no_replica_waits_to_forget_the_clears_that_the_history_holds`.
+**Test.** memory: `a_put_beyond_the_room_that_splits_have_left_stops_no_read`. Two smaller tests, one simulated and one of a single node, passed without the fix and were dropped.
 
 **Cost.** A node that returns may hold the clears of one `history` on top of its limit for older ones.

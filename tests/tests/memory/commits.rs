@@ -261,3 +261,40 @@ fn a_node_with_many_shards_catches_up_with_long_terms_within_its_budget() {
     let update = |n| format!("INSERT DATA {{ <urn:s> <urn:p> \"{n}{}\" }}", "x".repeat(1_200_000));
     assert_eq!(catch_up_within_budget((0..100).map(update)), "100");
 }
+
+/// Splits multiply the drops that `history` holds, and a new leader lets a few more in.
+#[test]
+fn a_put_beyond_the_room_that_splits_have_left_stops_no_read() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=1").memory("128MiB").start();
+    let run = |args: &[&str]| {
+        let output = cluster.hexad(&[args, &["--endpoint", cluster.url(1)]].concat());
+        assert!(output.status.success(), "{output:?}");
+    };
+    let file = tempfile::Builder::new().suffix(".nq").tempfile().unwrap();
+    let quads = (0..160_000).map(|n| format!("<urn:s{n}> <urn:p> \"{n}\" <urn:g{n}> .\n"));
+    std::fs::write(&file, String::from_iter(quads)).unwrap();
+    run(&["load", file.path().to_str().unwrap()]);
+    let mut dropped = 0;
+    wait_until("the room is used up", || {
+        let reply =
+            cluster.update(1, &pieces(2_000, |n| format!("DROP SILENT GRAPH <urn:g{}> ;", dropped + n)));
+        dropped += if reply.is_ok() { 2_000 } else { 0 };
+        reply.text().contains("as many cleared")
+    });
+    for width in [4096, 2048, 1024] {
+        for start in (0..4096).step_by(width) {
+            run(&["cluster", "split", &format!("{start:04}-{:04}", start + width)]);
+        }
+    }
+    let leader = cluster.leader();
+    let entry = leader % 3 + 1;
+    cluster.kill(leader);
+    // On a slow machine the members may report first, and it is rightly refused.
+    wait_until("the PUT is judged", || {
+        let put = cluster.request(entry, "PUT", "/store?graph=urn:g159999");
+        [204, 429].contains(&put.body("text/turtle", "<urn:s> <urn:p> 1 .").send().status)
+    });
+    wait_until("a query is answered", || {
+        cluster.query_request(entry, "ASK { GRAPH <urn:g159000> { ?s ?p ?o } }").send().is_ok()
+    });
+}

@@ -51,7 +51,8 @@ fn a_node_that_returns_does_not_hold_the_clears_of_its_whole_absence_at_once() {
 }
 
 /// The node was away, and comes back with less memory than the leader has reckoned with.
-fn catch_up_beside_clears_that_must_stay(has_tag: bool) {
+#[test]
+fn no_replica_waits_to_forget_the_clears_that_a_tag_holds() {
     hexad_runtime::sim::run(0, async |world| {
         let mut config = TestConfig { shards: Some(32), memory_bytes: 4 << 30, ..TestConfig::new(3) };
         config.settings.query_time_max = Duration::from_secs(60);
@@ -66,9 +67,7 @@ fn catch_up_beside_clears_that_must_stay(has_tag: bool) {
         for_each_graph(|it| format!("INSERT DATA {{ GRAPH <g{it}> {{ <s{it}> <p> <o{it}> }} }}")).await;
         let commit = cluster.node(1).log().read_commit().await.unwrap().commit;
         let tag = Record::Timeline(TimelineChange::AddTag { name: "release".into(), commit });
-        if has_tag {
-            cluster.node(1).log().append(tag, deadline()).await.unwrap();
-        }
+        cluster.node(1).log().append(tag, deadline()).await.unwrap();
         for_each_graph(|it| format!("DROP SILENT GRAPH <g{it}>")).await;
         sleep(Duration::from_secs(120)).await;
         world.kill(3);
@@ -82,14 +81,4 @@ fn catch_up_beside_clears_that_must_stay(has_tag: bool) {
         cluster.wait_until("the node has caught up", has_caught_up).await;
         assert_eq!(count_rows(&node, "GRAPH <g0> { ?s ?p ?o }").await, 0);
     });
-}
-
-#[test]
-fn no_replica_waits_to_forget_the_clears_that_a_tag_holds() {
-    catch_up_beside_clears_that_must_stay(true);
-}
-
-#[test]
-fn no_replica_waits_to_forget_the_clears_that_the_history_holds() {
-    catch_up_beside_clears_that_must_stay(false);
 }
