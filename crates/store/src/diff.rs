@@ -48,21 +48,30 @@ struct Candidate {
 /// Without `old`, that is all of `new`.
 ///
 /// `latest` is no older than `new`, and must have been taken first, so that its runs can still tell the other two apart.
+/// The `ignored` commits do not count as having overwritten a change.
 pub fn diff(
     old: Option<&Snapshot>,
     new: &Snapshot,
     latest: &Snapshot,
+    ignored: &[Commit],
     start: Option<Quad>,
     max_changes: usize,
 ) -> Result<DiffPage> {
     let start = start.map_or([0; 4], |quad| ORDER.key(quad).map(|id| id.0));
-    let (candidates, next) = find_candidates(old.map_or(0, Snapshot::at), new, latest, start, max_changes)?;
+    let (candidates, next) =
+        find_candidates(old.map_or(0, Snapshot::at), new, latest, ignored, start, max_changes)?;
     let in_old = old.map_or_else(|| Ok(vec![false; candidates.len()]), |old| holds(old, &candidates))?;
+    let clears_before =
+        Vec::from_iter(ignored.iter().map(|&commit| (commit, latest.0.layers.clears.up_to(commit - 1))));
     let mut changes = Vec::new();
     for ((candidate, was_there), is_there) in candidates.iter().zip(in_old).zip(holds(new, &candidates)?) {
         if was_there != is_there {
             let quad = ORDER.quad(candidate.columns.map(Id));
-            let cleared_by = Some(latest.0.clears.cleared_at(quad.graph)).filter(|&commit| commit > new.at());
+            let mut cleared_at = latest.0.clears.cleared_at(quad.graph);
+            while let Some((_, earlier)) = clears_before.iter().find(|(commit, _)| *commit == cleared_at) {
+                cleared_at = earlier.cleared_at(quad.graph);
+            }
+            let cleared_by = Some(cleared_at).filter(|&commit| commit > new.at());
             let overwritten_by = candidate.written_by.or(cleared_by);
             changes.push(Change { quad, is_insert: is_there, overwritten_by });
         }
@@ -75,6 +84,7 @@ fn find_candidates(
     after: Commit,
     new: &Snapshot,
     latest: &Snapshot,
+    ignored: &[Commit],
     start: [u64; 4],
     max_candidates: usize,
 ) -> Result<(Vec<Candidate>, Option<[u64; 4]>)> {
@@ -109,7 +119,7 @@ fn find_candidates(
             let (candidate, commit) =
                 (candidates.last_mut().expect("there is one for each quad"), entry.commit());
             candidate.may_differ |= between.contains(&commit) || clears.hide(entry, &mut last_graph);
-            if commit > new.at() && commit <= view.at {
+            if commit > new.at() && commit <= view.at && !ignored.contains(&commit) {
                 candidate.written_by = Some(candidate.written_by.map_or(commit, |it| it.min(commit)));
             }
             seen += 1;

@@ -52,3 +52,21 @@ fn a_delete_that_found_no_graph_is_no_later_write() {
     assert_eq!(delete("Idempotency-Key", "second").status, 404);
     assert_eq!(cluster.select(1, "SELECT * { GRAPH <urn:g> { ?s ?p ?o } }").len(), 1);
 }
+
+#[test]
+fn a_removal_that_was_sent_again_is_reverted_after_its_repeats() {
+    let cluster = Cluster::start(1);
+    for removal in ["DELETE DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }", "DROP GRAPH <urn:g>", "DROP ALL"] {
+        update(&cluster, "INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }");
+        let [first, second, third] = [(); 3].map(|()| update(&cluster, removal));
+        assert_eq!(
+            [first, third, first, second].map(|it| revert(&cluster, it)),
+            [409, 204, 409, 204],
+            "{removal}"
+        );
+        // Their notes go to a page.
+        (0..400).for_each(|n| _ = update(&cluster, &format!("INSERT DATA {{ <urn:other> <urn:p> {n} }}")));
+        assert_eq!(revert(&cluster, first), 204, "{removal}");
+        assert_eq!(cluster.select(1, "SELECT * { GRAPH ?g { ?s ?p ?o } }").len(), 1);
+    }
+}

@@ -35,9 +35,21 @@ impl Message for ReadDiff {
     type Reply = DiffPage;
 }
 
+/// With the commits that do not count as having overwritten a change.
+#[derive(Clone, Serialize, Deserialize)]
+struct ReadDiffIgnoring(ReadDiff, Vec<Commit>);
+
+impl Message for ReadDiffIgnoring {
+    const NAME: &'static str = "node.read_diff_ignoring";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
+    const SINCE: Format = Changes::IGNORING_SINCE;
+    const CANCELLABLE: bool = true;
+    type Reply = DiffPage;
+}
+
 pub(super) fn answer_peers(node: &Arc<Node>) {
     let shared = (node.clone(), Arc::new(Semaphore::new(PAGES_AT_ONCE)));
-    node.env().net.handle(move |_, ReadDiff { shard, commits: [after, through, latest], start }| {
+    let answer = move |ReadDiff { shard, commits: [after, through, latest], start }, ignored: Vec<Commit>| {
         let (node, turns) = shared.clone();
         async move {
             // Before the turn, which a replica that is behind must not hold.
@@ -51,12 +63,15 @@ pub(super) fn answer_peers(node: &Arc<Node>) {
             let old = if after > 0 { Some(node.replicas().snapshot(shard, after).await?) } else { None };
             let read = move || {
                 let _held = (turn, memory);
-                diff(old.as_ref(), &new, &latest, start, PAGE_CHANGES)
+                diff(old.as_ref(), &new, &latest, &ignored, start, PAGE_CHANGES)
             };
             let page = node.env().tasks.blocking_in_background(read).await;
             page.inspect_err(|error| node.replicas().report_corrupt(shard, error))
         }
-    });
+    };
+    let answer_plainly = answer.clone();
+    node.env().net.handle(move |_, read: ReadDiff| answer_plainly(read, Vec::new()));
+    node.env().net.handle(move |_, ReadDiffIgnoring(read, ignored)| answer(read, ignored));
 }
 
 /// The changes between two snapshots, some at a time and in no order.
@@ -64,6 +79,7 @@ pub struct Changes<'a> {
     node: &'a Node,
     commits: [Commit; 3],
     graphs: &'a AllowedGraphs,
+    ignored: &'a [Commit],
     /// The shards that have more, and where that begins.
     unread: Vec<(ShardId, Option<Quad>)>,
     _turn: ReaderTurn<'a>,
@@ -72,6 +88,7 @@ pub struct Changes<'a> {
 impl<'a> Changes<'a> {
     /// The most text that a reader may hold for them, unless that is of one quad.
     pub const TEXT_BYTES_MAX: usize = 2 << 20;
+    pub(super) const IGNORING_SINCE: Format = Format::V16;
 
     /// Those in `graphs` between the commits `after` and `through`, of which the first may be zero. Each says whether a
     /// commit up to `latest` has overwritten it. All three must be committed.
@@ -97,7 +114,12 @@ impl<'a> Changes<'a> {
         let placement = &node.log().layout().placement;
         let unread =
             placement.shards().iter().filter(|_| after < through).map(|shard| (shard.id, None)).collect();
-        Self { node, commits, graphs, unread, _turn }
+        Self { node, commits, graphs, ignored: &[], unread, _turn }
+    }
+
+    /// These commits do not count as having overwritten a change.
+    pub(super) fn ignoring(self, ignored: &'a [Commit]) -> Self {
+        Self { ignored, ..self }
     }
 
     /// `None` at the end.
@@ -110,7 +132,14 @@ impl<'a> Changes<'a> {
         // Their text takes a call to every shard, however few they are.
         while !self.unread.is_empty() && changes.len() < ASKED_AT_ONCE * PAGE_CHANGES / 2 {
             let asked = self.unread.split_off(self.unread.len().saturating_sub(ASKED_AT_ONCE));
-            let ask = |&(shard, start): &_| node.ask_shard(shard, ReadDiff { shard, commits, start });
+            let ignored = self.ignored;
+            let ask = |&(shard, start): &_| async move {
+                let read = ReadDiff { shard, commits, start };
+                match ignored {
+                    [] => node.ask_shard(shard, read).await,
+                    _ => node.ask_shard(shard, ReadDiffIgnoring(read, ignored.to_vec())).await,
+                }
+            };
             let pages = join_all(Vec::from_iter(asked.iter().map(ask))).await;
             for ((shard, start), page) in asked.into_iter().zip(pages) {
                 let layout = node.log().layout();

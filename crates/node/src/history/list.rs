@@ -145,6 +145,31 @@ impl Node {
         Ok(noted.or(paged).unwrap_or(through))
     }
 
+    /// The commits after `commit` that changed nothing, and have been reverted by `latest`.
+    pub(super) async fn voided_after(
+        &self,
+        commit: Commit,
+        latest: Commit,
+        deadline: Instant,
+    ) -> Result<Vec<Commit>> {
+        let ((through, mut notes), mut voided) = (self.latest_notes(latest, deadline).await?, Vec::new());
+        loop {
+            let is_empty = |revert| {
+                notes
+                    .latest()
+                    .iter()
+                    .any(|(noted, note)| *noted == revert && note.graphs.is_empty() && !note.has_more_graphs)
+            };
+            let found =
+                notes.reverts.iter().filter(|&&(by, undone)| undone > commit && by <= latest && is_empty(by));
+            voided.extend(found.map(|&(_, undone)| undone));
+            match notes.page_towards(Commit::MAX).filter(|&(stored_at, _)| stored_at > commit) {
+                Some((_, page)) => notes = self.read_page(page, through, Notes::of_page).await?,
+                None => return Ok(voided),
+            }
+        }
+    }
+
     /// Adds the `readable` graphs that the note lacks, until it has as many as a note holds.
     async fn add_readable(
         &self,

@@ -5,11 +5,14 @@
 //! the same predicates and graphs count as read.
 //!
 //! A limited token reverts only the graphs that it can read. A later revert passes over those, as long as they stay so.
+//!
+//! A commit that changed nothing, such as a removal that was sent twice, stands in the way too. Its revert is an empty
+//! commit, which makes it *void*.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hexad_log::{IdempotencyKey, ReadPattern, Reads};
+use hexad_log::{IdempotencyKey, ReadPattern, ReadPoint, Reads};
 use hexad_model::{Commit, CommitNumber, Error, GraphRights, GraphTarget, Id, Quad, Result, SnapshotName};
 use hexad_runtime::Pool;
 use hexad_store::Change;
@@ -56,13 +59,23 @@ impl Undone {
 impl Node {
     /// Only after [`Error::Timeout`] may a failed revert have taken effect.
     pub async fn revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Commit> {
+        let mut voided = Vec::new();
         for _ in 0..ATTEMPTS_MAX {
-            match self.try_revert(request).await {
+            match self.try_revert(request, &voided).await {
                 Ok(Some(commit)) => return Ok(commit),
                 Ok(None) => {}
                 // Its own first sending may be the later commit.
                 Err(error @ (Error::Conflict(_) | Error::Gone(_))) => {
-                    return self.earlier_commit(request.key, request.deadline).await?.ok_or(error);
+                    if let Some(commit) = self.earlier_commit(request.key, request.deadline).await? {
+                        return Ok(commit);
+                    }
+                    // Only now, since it reads the notes of all later commits.
+                    let (commit, latest) = self.commit_to_revert(request).await?;
+                    let known = voided.len();
+                    voided = self.voided_after(commit, latest.commit, request.deadline).await?;
+                    if voided.len() == known {
+                        return Err(error);
+                    }
                 }
                 Err(error) => return Err(error),
             }
@@ -70,18 +83,28 @@ impl Node {
         Err(Error::Conflict("other writes kept coming close to these triples; nothing was changed".into()))
     }
 
-    /// `None` if a write that came meanwhile may have changed the same quads.
-    async fn try_revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Option<Commit>> {
-        let RevertRequest { commit: number, key, ref rights, ref client, deadline } = *request;
-        let latest = self.permitted_snapshot(deadline).await?;
+    /// Also gives the latest snapshot.
+    async fn commit_to_revert(&self, request: &RevertRequest) -> Result<(Commit, ReadPoint)> {
+        let (number, latest) = (request.commit, self.permitted_snapshot(request.deadline).await?);
         let timeline = &self.layout_with_history(latest).await?.timeline;
         let commit = timeline.commit_of(&SnapshotName::Number(number), latest.commit)?;
         // Tags would not do: only the commits since the floor can still be told apart.
         if commit <= timeline.floor() {
             return Err(Error::Gone(format!("commit {number} is older than the history that is kept")));
         }
+        Ok((commit, latest))
+    }
 
-        let mut changes = Changes::open(self, [commit - 1, commit, latest.commit], &rights.read).await?;
+    /// `None` if a write that came meanwhile may have changed the same quads.
+    async fn try_revert(
+        self: &Arc<Self>,
+        request: &RevertRequest,
+        voided: &[Commit],
+    ) -> Result<Option<Commit>> {
+        let RevertRequest { commit: number, key, ref rights, ref client, deadline } = *request;
+        let (commit, latest) = self.commit_to_revert(request).await?;
+        let mut changes =
+            Changes::open(self, [commit - 1, commit, latest.commit], &rights.read).await?.ignoring(voided);
         let mut undone = Undone::default();
         let (mut part, mut memory) = (Part::default(), self.env().memory.empty(Pool::Query));
         let (mut spooled, mut kinds) = (None::<(Spool, Step)>, BTreeSet::new());
@@ -111,8 +134,9 @@ impl Node {
         drop(changes);
         // A change names only one of the later commits that have touched its quad.
         for &earlier in &undone.by {
-            let mut changes =
-                Changes::open(self, [earlier - 1, earlier, latest.commit], &rights.read).await?;
+            let mut changes = Changes::open(self, [earlier - 1, earlier, latest.commit], &rights.read)
+                .await?
+                .ignoring(voided);
             while let Some(batch) = changes.next().await? {
                 self.check_not_overwritten(&batch, number)?;
             }
@@ -124,6 +148,22 @@ impl Node {
             )));
         }
         if kinds.is_empty() {
+            // A limited token cannot tell that it changed nothing, nor which graphs it speaks for.
+            if rights.read.is_all()
+                && rights.write.is_all()
+                && self.log().layout().format >= Changes::IGNORING_SINCE
+                && self.last_write_through(commit, deadline).await? == commit
+            {
+                // The log commits an empty write only for its key.
+                let key = key.or_else(|| Some(IdempotencyKey::new(&self.env().random.u128().to_string(), 0)));
+                let write = WriteRequest {
+                    key,
+                    author: Some(client.clone()),
+                    reverts: Some(commit),
+                    ..WriteRequest::new(deadline)
+                };
+                return self.write(write).await.map(Some);
+            }
             // The same whether or not it has changed a hidden graph.
             let scope = match rights.read.is_all() {
                 true => "",

@@ -293,7 +293,7 @@ impl History {
         let (mut start, mut found, page_changes) =
             (None, Vec::new(), [7, 500][self.random.random_range(0..2)]);
         loop {
-            let page = diff(Some(&old), &new, &latest, start, page_changes).unwrap();
+            let page = diff(Some(&old), &new, &latest, &[], start, page_changes).unwrap();
             found.extend(page.changes);
             start = page.next;
             if start.is_none() {
