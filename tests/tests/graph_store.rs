@@ -242,3 +242,22 @@ fn a_streamed_graph_that_comes_and_goes_is_whole_or_not_found() {
         }
     });
 }
+
+#[test]
+fn a_post_whose_key_is_forgotten_makes_a_new_graph_and_its_repeat_names_that() {
+    let [first, second] = [(); 2].map(|()| Cluster::start(1));
+    let post = |cluster: &Cluster| {
+        let request = cluster.request(1, "POST", "/store").header("Idempotency-Key", "hash");
+        let reply = request.body("text/turtle", "[] <urn:p> 1 .").send();
+        assert_eq!(reply.status, 201);
+        reply.header("location").unwrap().to_owned()
+    };
+    // The second has the graph and not the key, as the first will in a quarter of an hour.
+    let taken = post(&first);
+    second.update(1, &format!("INSERT DATA {{ GRAPH <{taken}> {{ [] <urn:p> 1 }} }}")).ok();
+    let new = post(&second);
+    assert_ne!(new, taken);
+    assert_eq!([post(&first), post(&second)], [taken, new.clone()]);
+    assert_eq!(second.select(1, &format!("SELECT * {{ GRAPH <{new}> {{ ?s ?p ?o }} }}")).len(), 1);
+    assert_eq!(second.select(1, "SELECT * { GRAPH ?g { ?s ?p ?o } }").len(), 2);
+}

@@ -30,6 +30,7 @@ use crate::body::Received;
 use crate::documents::{Parsed, Stored};
 use crate::idempotency::{ClientKey, RequestKey, Written, contend_once};
 use crate::long_documents::{self, LongDocument};
+use crate::minted;
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
@@ -135,17 +136,18 @@ async fn run_write(
     let is_minted = named.is_none();
     let graph = match named {
         Some(graph) => graph,
-        None if head.method == Method::POST => {
-            // Made from the key, so that a request that is sent again is told the same name.
-            let number =
-                key.map_or_else(|| server.node.env().random.u128(), |key| key.for_log(true).unique_number());
-            NamedNode::new_unchecked(format!("urn:hexad:graph:{number:032x}")).into()
-        }
+        None if head.method == Method::POST => minted::name(server, key).into(),
         None => return Err(no_graph_named()),
     };
     Client::of(head).graphs.require_write(graph_name(&graph))?;
-    let operation = Operation { server, head, job: job.clone(), graph };
+    let mut operation = Operation { server, head, job: job.clone(), graph };
+    let may_rename =
+        is_minted && key.is_some() && server.node.log().layout().format >= minted::RENAMING_SINCE;
     let write = async {
+        if may_rename && (!operation.is_readable() || operation.has_triples().await?) {
+            operation.graph = minted::name(server, None).into();
+            operation.rights().require_write(graph_name(&operation.graph))?;
+        }
         if head.method == Method::DELETE {
             return operation.delete(key).await;
         }
@@ -169,6 +171,10 @@ async fn run_write(
     let written = contend_once(server, key, write).await?;
     if head.method == Method::DELETE && written.was_graph_absent {
         return Err(operation.not_found());
+    }
+    if may_rename {
+        let name = Box::pin(minted::written_by(server, written.commit, job.deadline)).await?;
+        operation.graph = name.unwrap_or_else(|| minted::name(server, key)).into();
     }
     let mut response = written.into_response();
     if let (true, GraphName::NamedNode(iri)) = (is_minted, &operation.graph) {

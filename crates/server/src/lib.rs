@@ -26,6 +26,7 @@ mod limits;
 mod listen;
 mod long_documents;
 mod metrics;
+mod minted;
 mod negotiation;
 mod oidc;
 mod origins;
