@@ -172,3 +172,18 @@ fn updates_of_a_few_entities_get_through_a_stream_of_writes_to_the_same_predicat
     println!("beside {rate:.0} triples/s");
     assert_eq!(cluster.select(3, "SELECT ?n { <urn:a> <urn:count> ?n }").concat(), ["420"]);
 }
+
+#[test]
+fn a_template_with_a_blank_node_commits_at_every_size() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let numbers = |count| String::from_iter((0..count).map(|n| format!("{n} ")));
+    for thousands in (24..100).step_by(6) {
+        let [a, b] = [1000, thousands].map(numbers);
+        cluster
+            .update(
+                1,
+                &format!("INSERT {{ [] <urn:p> ?a }} WHERE {{ VALUES ?a {{ {a} }} VALUES ?b {{ {b} }} }}"),
+            )
+            .ok();
+    }
+}

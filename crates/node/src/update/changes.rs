@@ -183,6 +183,9 @@ pub(super) struct BlankNodes {
 }
 
 impl BlankNodes {
+    /// What one takes in a list of terms.
+    pub const BYTES_MAX: usize = 56;
+
     pub fn new(random: u128) -> Self {
         Self { prefix: format!("u{random:032x}n"), count: 0 }
     }

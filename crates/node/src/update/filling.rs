@@ -77,7 +77,9 @@ impl AnswerSink for Filling<'_> {
     async fn rows(&mut self, rows: AnswerRows) -> Result<()> {
         let Fill { node, request, templates, room_bytes, ref spool } = *self.fill;
         if self.streamed.is_none() {
-            self.changes_bytes += Changes::bytes_for(rows.rows * templates.len(), rows.terms.size_bytes());
+            let blank_bytes = rows.rows * templates.blank_node_count() * BlankNodes::BYTES_MAX;
+            self.changes_bytes +=
+                Changes::bytes_for(rows.rows * templates.len(), rows.terms.size_bytes() + blank_bytes);
             if self.changes_bytes <= room_bytes || node.log().layout().format < StagedChanges::SINCE {
                 return AnswerSink::rows(&mut self.held, rows).await;
             }

@@ -138,6 +138,11 @@ impl Templates {
         self.deletes.len() + self.inserts.len()
     }
 
+    /// How many are made for each solution.
+    pub fn blank_node_count(&self) -> usize {
+        self.blank_nodes.len()
+    }
+
     pub fn has_deletes(&self) -> bool {
         !self.deletes.is_empty()
     }
