@@ -40,11 +40,27 @@ const checks = {
 
   async anUpdateInDoubtOutlastsAnother(page) {
     await loseAnswer(page);
-    for (const [name, expected] of [["first", /may or may not/], ["second", /Committed/], ["first", /Committed/]]) {
+    for (const [name, expected] of [["first", /may or may not/], ["second", /Committed/], ["first", /applied already/]]) {
       await run(page, insertTube(name));
       await outcome(page, expected);
     }
     assert.equal(await tubes("first"), 1);
+  },
+
+  async aRepeatAfterItsUndoingDoesNotSayCommitted(page) {
+    await loseAnswer(page);
+    for (const [text, expected, count] of [
+      [insertTube("undone"), /may or may not/, 1],
+      ["DELETE WHERE { GRAPH <urn:w:tubes> { <urn:w:undone> ?p ?o } }", /Committed/, 0],
+      [insertTube("undone"), /This run changed nothing/, 0],
+      [insertTube("undone"), /Committed/, 1],
+    ]) {
+      await run(page, text);
+      await outcome(page, expected);
+      assert.equal(await tubes("undone"), count);
+      // Longer than a double click.
+      await page.waitForTimeout(600);
+    }
   },
 
   async aRepeatThatComesTooLateIsHeldBack(page) {

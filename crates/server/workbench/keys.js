@@ -22,6 +22,20 @@ const noteName = (text) => `hexad-update-${fingerprint(text)}`;
 /** Whether it was sent, and no window has learnt what became of it. @param {string} text */
 export const isInDoubt = (text) => localStorage.getItem(noteName(text)) !== null;
 
+const LAST_COMMIT_NOTE = "hexad-last-commit";
+
+/** @param {string} commit */
+export function noteCommit(commit) {
+  try {
+    localStorage.setItem(LAST_COMMIT_NOTE, commit);
+  } catch {
+    // The storage is full, so a repeat is only said to be one.
+  }
+}
+
+/** Whether another update from this browser has committed after it. @param {string} commit */
+export const isOvertaken = (commit) => Number(commit) < Number(localStorage.getItem(LAST_COMMIT_NOTE));
+
 /** The updates that one tab has sent. */
 export class SentUpdates {
   /** @type {Map<string, Sending>} */

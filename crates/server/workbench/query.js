@@ -6,7 +6,7 @@ import { readAnswer, ROWS_IN_PAGE_MAX } from "./answer.js";
 import { drawCellsAsText } from "./cells.js";
 import { completeFromTheStore } from "./completion.js";
 import { keepDrafts } from "./drafts.js";
-import { isInDoubt, SentUpdates } from "./keys.js";
+import { isInDoubt, SentUpdates, isOvertaken, noteCommit } from "./keys.js";
 import { showLongAnswers } from "./long-answer.js";
 import { byId, count, currentToken, element, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
@@ -18,6 +18,9 @@ const { Yasqe, Yasr } = Yasgui;
 const IN_DOUBT =
   "The update may or may not have been committed. Run it again unchanged, in this browser and within ten minutes, " +
   "and it is applied only once.";
+const OVERTAKEN =
+  "This run changed nothing: it repeated one that had been applied already.\n" +
+  "You have run other updates since, which may have undone it. Run it again to apply it anew.";
 const KEY_IS_VOID =
   "The update was not sent. An earlier run may or may not have been committed, over ten minutes ago or with another token, " +
   "so another could apply it twice. Query whether it is there, and run it again if it is not.";
@@ -222,6 +225,8 @@ async function sendUpdate({ text, parameters, signal }, updates) {
     const commit = (await sparql(text, { kind: "update", key, signal })).headers.get("Hexad-Commit");
     if (commit === null) throw new Error("The answer names no commit, so it is not from hexad.");
     settle();
+    if (isRepeat && isOvertaken(commit)) return { commit, ...notice(OVERTAKEN) };
+    noteCommit(commit);
     const remark = isRepeat ? "\nThis run repeated an earlier one, so the update was applied only once. Another run would apply it again." : "";
     const scope = shownParameter() ? "\n“All graphs” is for queries: where an update names no graph, it means the default graph alone." : "";
     return { commit, ...notice(`Committed.${remark}${scope}`) };
