@@ -13,15 +13,17 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use hexad_model::{Error, Result};
 use hexad_runtime::Tasks;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::{self, Path};
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError};
+use object_store::{
+    ClientOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
+};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::share;
 
@@ -33,6 +35,10 @@ const FIRST_CONNECTION_TIME_MAX: Duration = Duration::from_secs(10);
 const SECRET_BYTES_MIN: usize = 8;
 const PAUSE_FIRST: Duration = Duration::from_millis(100);
 const PAUSE_LONGEST: Duration = Duration::from_secs(4);
+/// How long a request may go without a sign of life.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// An upload gives none until its end, so it also has the time that it takes at this speed.
+const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 16 << 10;
 
 thread_local! {
     /// The place that the nodes of a simulation share, which all run on one thread.
@@ -68,7 +74,8 @@ impl PlaceAddress {
         let is_bucket = self.name.contains("://");
         let open = move || Place::open_with(&self.name, self.variables, |prefix| Path::parse(prefix));
         if is_bucket {
-            return tasks.blocking(open).await;
+            // The client has reached it.
+            return Ok(Place { has_connected: true.into(), ..tasks.blocking(open).await? });
         }
         let place = share::blocking(open).await.map_err(|error| Error::Invalid(error.to_string()))??;
         Ok(Place { is_share: true, ..place })
@@ -85,6 +92,8 @@ fn aws_variables() -> Vec<(String, String)> {
 pub struct Place {
     pub name: String,
     store: Box<dyn ObjectStore>,
+    /// The same bucket, without the limit on silence.
+    uploads: Option<Box<dyn ObjectStore>>,
     /// Its path, unless it is in a bucket.
     folder: Option<PathBuf>,
     /// Whether it is a folder that a node has opened.
@@ -117,17 +126,26 @@ impl Place {
         variables: Vec<(String, String)>,
         path_of: fn(&str) -> Result<Path, path::Error>,
     ) -> Result<Self> {
-        let failed = |error| Error::Invalid(format!("{name}: {error}"));
+        let failed = |error: object_store::Error| match cause::<reqwest::Error>(&error)
+            .and_then(std::error::Error::source)
+        {
+            Some(reason) => Error::Invalid(format!("{name}: {error}: {reason}")),
+            None => Error::Invalid(format!("{name}: {error}")),
+        };
+        let mut uploads = None;
         let store: Box<dyn ObjectStore> = match name.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 let prefix = path_of(prefix).map_err(|error| failed(error.into()))?;
-                let options = variables
-                    .iter()
-                    .filter_map(|(name, value)| Some((name.to_lowercase().parse().ok()?, value)));
-                let s3 = options.fold(AmazonS3Builder::new(), |s3, (key, value)| s3.with_config(key, value));
-                let s3 = s3.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-                Box::new(PrefixStore::new(s3.with_bucket_name(bucket).build().map_err(failed)?, prefix))
+                let open = |limits| {
+                    Ok::<_, Error>(Box::new(PrefixStore::new(
+                        open_bucket(bucket, &variables, limits).map_err(failed)?,
+                        prefix.clone(),
+                    )))
+                };
+                let unlimited = ClientOptions::new().with_timeout_disabled();
+                uploads = Some(open(unlimited.clone())? as Box<dyn ObjectStore>);
+                open(unlimited.with_read_timeout(SILENCE_MAX))?
             }
             Some(_) => {
                 return Err(Error::Invalid(format!("{name} is neither a folder nor s3://BUCKET/PREFIX")));
@@ -138,6 +156,7 @@ impl Place {
         let secrets =
             variables.into_iter().filter(|(name, value)| is_secret(name) && value.len() >= SECRET_BYTES_MIN);
         Ok(Self {
+            uploads,
             secrets: secrets.map(|(_, value)| value).collect(),
             folder: (!name.contains("://")).then(|| name.into()),
             ..Self::in_store(name, store)
@@ -157,6 +176,7 @@ impl Place {
         Self {
             name: name.trim_end_matches('/').to_owned(),
             store,
+            uploads: None,
             folder: None,
             is_share: false,
             has_connected: false.into(),
@@ -186,19 +206,32 @@ impl Place {
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let path = &Path::from(name);
-        let put = self.retrying(|| self.store.put(path, bytes.clone().into())).await;
-        put.map(drop).map_err(|error| self.failed("write", name, error))
+        let put = self.retrying(|| self.upload(path, &bytes, PutMode::Overwrite)).await;
+        put.map_err(|error| self.failed("write", name, error))
     }
 
     /// Writes a file if it is absent, and says whether it was. A request that is repeated may find its own file.
     pub async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         let path = &Path::from(name);
-        match self.retrying(|| self.store.put_opts(path, bytes.clone().into(), PutMode::Create.into())).await
-        {
-            Ok(_) => Ok(true),
+        match self.retrying(|| self.upload(path, &bytes, PutMode::Create)).await {
+            Ok(()) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(self.failed("write", name, error)),
         }
+    }
+
+    async fn upload(&self, path: &Path, bytes: &Bytes, mode: PutMode) -> object_store::Result<()> {
+        let put =
+            self.uploads.as_ref().unwrap_or(&self.store).put_opts(path, bytes.clone().into(), mode.into());
+        if self.uploads.is_none() {
+            return put.await.map(drop);
+        }
+        let time_max = SILENCE_MAX + Duration::from_secs(bytes.len() as u64 / UPLOAD_BYTES_PER_SECOND_MIN);
+        let timed_out = |elapsed| object_store::Error::Generic {
+            store: "S3",
+            source: HttpError::new(HttpErrorKind::Timeout, elapsed).into(),
+        };
+        timeout(time_max, put).await.map_err(timed_out)?.map(drop)
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {
@@ -254,12 +287,36 @@ impl Place {
     }
 }
 
+/// The `variables` come before the `defaults`.
+fn open_bucket(
+    bucket: &str,
+    variables: &[(String, String)],
+    defaults: ClientOptions,
+) -> object_store::Result<AmazonS3> {
+    let build = |defaults| {
+        let options =
+            variables.iter().filter_map(|(name, value)| Some((name.to_lowercase().parse().ok()?, value)));
+        let s3 = AmazonS3Builder::new().with_client_options(defaults);
+        let s3 = options.fold(s3, |s3, (key, value)| s3.with_config(key, value));
+        s3.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_bucket_name(bucket)
+            .build()
+    };
+    let is_plain =
+        variables.iter().any(|(name, url)| name.contains("ENDPOINT") && url.starts_with("http://"));
+    match build(defaults.clone()) {
+        // The machine may have no certificate authorities.
+        Err(_) if is_plain => build(defaults.with_no_system_certificates(true)),
+        built => built,
+    }
+}
+
 /// Whether the same request may succeed later. S3 gives some such errors the status 400 or 409.
 fn may_pass(error: &object_store::Error) -> bool {
     const CODES: [&str; 4] =
         ["RequestTimeout", "IncompleteBody", "ConditionalRequestConflict", "OperationAborted"];
     match cause::<RetryError>(error).and_then(|reply| Some((reply.status()?.as_u16(), reply.body()))) {
-        Some((408 | 429 | 500 | 502..=504, _)) => true,
+        Some((408 | 429 | 500 | 502..=599, _)) => true,
         Some((_, body)) => {
             CODES.iter().any(|code| body.unwrap_or_default().contains(&format!("<Code>{code}<")))
         }
