@@ -187,3 +187,15 @@ fn a_template_with_a_blank_node_commits_at_every_size() {
             .ok();
     }
 }
+
+#[test]
+fn a_revert_may_take_more_disk_than_an_update() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").set("spill_bytes_max", "65536").start();
+    for batch in 0..10 {
+        let triples = String::from_iter((0..5000).map(|n| format!("<urn:s{batch}-{n}> <urn:p> {n} . ")));
+        cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    }
+    let dropped = cluster.update(1, "DROP ALL").ok().commit();
+    cluster.request(1, "POST", &format!("/log/{dropped}/revert")).send().ok();
+    assert_eq!(cluster.select(1, "SELECT * { ?s ?p 4999 }").len(), 10);
+}

@@ -115,7 +115,7 @@ impl Node {
             if spooled.is_none()
                 && !(quads <= self.logged_quads_max() && memory.try_resize(quads * QUAD_BYTES))
             {
-                let spool = Spool::open(self, deadline).await?;
+                let spool = Spool::open_indivisible(self, deadline).await?;
                 let step = spool.new_step();
                 spooled = Some((spool, step));
             }

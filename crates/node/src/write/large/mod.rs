@@ -39,6 +39,8 @@ const PART_COPIES: usize = 8;
 const PART_BYTES_MAX: usize = 2 << 20;
 /// In a record, a term takes its text and about this much.
 const TERM_BYTES: usize = 16;
+/// Beside the lists, there must be room to sort them, for the shards' files, and for other writes.
+const FREE_DISK_PARTS: u64 = 5;
 
 /// A large write on its way to this node's disk. It is a sequence of steps and clears, of which later ones win.
 pub struct Spool {
@@ -73,9 +75,23 @@ impl Spool {
 
     /// As [`Spool::open`], for a request that holds so much of the query memory. To wait for that would be in vain.
     pub async fn open_beside(node: &Arc<Node>, held_bytes: usize, deadline: Instant) -> Result<Self> {
+        Self::open_within(node, held_bytes, node.settings().spill_bytes_max, deadline).await
+    }
+
+    /// As [`Spool::open`], for a write that its sender cannot split. It may take a part of the free disk.
+    pub async fn open_indivisible(node: &Arc<Node>, deadline: Instant) -> Result<Self> {
+        let share_bytes = node.env().disk.checked_free_bytes() / FREE_DISK_PARTS;
+        Self::open_within(node, 0, share_bytes.max(node.settings().spill_bytes_max), deadline).await
+    }
+
+    async fn open_within(
+        node: &Arc<Node>,
+        held_bytes: usize,
+        bytes_max: u64,
+        deadline: Instant,
+    ) -> Result<Self> {
         let session = AbortOnDrop(Arc::new(Session::open(node, held_bytes, deadline).await?));
         let (disk, path) = (node.env().disk.clone(), load_folder(session.0.load).join("lists"));
-        let bytes_max = node.settings().spill_bytes_max;
         let create = move || ListFile::create(&disk, path, bytes_max);
         let file = Arc::new(node.env().tasks.blocking(create).await.map_err(blame_node)?);
         Ok(Self { session, file, steps: Vec::new(), clears: Vec::new() })
