@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use hexad_model::{
     Commit, CommitNumber, Error, Id, Inline, Placement, Quad, Result, ShardId, TermList, TermRef,
 };
-use hexad_node::load::QuadsAfter;
+use hexad_node::load::{QuadsAfter, ReadCommit};
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
 
@@ -81,9 +81,16 @@ pub(crate) fn export(
     sink: impl Fn(&str) -> Result<()> + Sync,
 ) -> Result<Exported> {
     let progress = progress_bar("export", Amount::Quads, options.quiet);
-    let session = Session::open(cluster, &progress)?;
+    let read = |at| export_at(cluster, at, options.threads.max(1), &progress, &sink);
+    let session = match Session::open(cluster, &progress) {
+        // A log on full disks still serves reads. A replica that has forgotten the snapshot by then says so.
+        Err(error @ (Error::Unavailable(_) | Error::Disk(_))) => {
+            return read(cluster.ask_anyone_briefly(&ReadCommit).map_err(|_| error)?);
+        }
+        session => session?,
+    };
     session.while_alive(|| {
-        let exported = export_at(cluster, session.load, options.threads.max(1), &progress, &sink);
+        let exported = read(session.load);
         session.abandon();
         exported
     })
