@@ -160,7 +160,8 @@ pub(super) async fn open_shared(address: &PlaceAddress, env: &Env) -> Result<Pla
 fn not_shared(node: NodeId, place: &str, reason: impl std::fmt::Display) -> Error {
     Error::Invalid(format!(
         "node {node} does not share {place} ({reason}). Use a bucket that every node reaches, or a folder that they have at \
-         that path and may use. Otherwise back up without --files, or restore with --on-client"
+         that path and may use: run the command as their user, and under systemd name the folder in ReadWritePaths. \
+         Otherwise back up without --files, or restore with --on-client"
     ))
 }
 

@@ -83,6 +83,7 @@ pub struct RestoreArgs {
 /// Writes one snapshot of the store to a place.
 pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     let cluster = Cluster::connect(connection).await?;
+    let is_new = !Path::new(&args.place).exists();
     if !args.place.contains("://") {
         // As private as the nodes' own folders.
         (DirBuilder::new().recursive(true).mode(0o700).create(&args.place))
@@ -92,7 +93,9 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     let place = Place::open(&args.place)?;
     interruptibly(cluster, move |cluster| {
         if args.files {
-            return files::save(cluster, &place, args.options.quiet);
+            return files::save(cluster, &place, args.options.quiet).inspect_err(|_| {
+                _ = place.folder().filter(|_| is_new).map(private::remove_unused);
+            });
         }
         let claim = cluster.runtime.block_on(Claim::take(&place))?;
         private::make_private(&place)?;

@@ -4,7 +4,7 @@ use std::fs::Permissions;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use hexad_model::{Error, Result};
-use hexad_node::backup::Place;
+use hexad_node::backup::{MARKER, Place};
 
 const GROUP_MAY_ALL: u32 = 0o070;
 const OTHERS_MAY_ALL: u32 = 0o007;
@@ -30,5 +30,14 @@ pub(super) fn make_private(place: &Place) -> Result<()> {
     }
     // It is ours, so its file system has no permissions, and no folder there would do better.
     eprintln!("warning: {problem}.");
+    Ok(())
+}
+
+/// Removes a folder to which no node has written. The nodes may run as another user, whom it would keep out.
+pub(super) fn remove_unused(folder: &std::path::Path) -> std::io::Result<()> {
+    if folder.read_dir()?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == MARKER)) {
+        std::fs::remove_file(folder.join(MARKER))?;
+        std::fs::remove_dir(folder)?;
+    }
     Ok(())
 }
