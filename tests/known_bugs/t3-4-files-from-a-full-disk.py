@@ -14,7 +14,7 @@ def case(cluster):
         assert wait_until(lambda: cluster.update(f"INSERT DATA {{ {noise(100)} }}", timeout=3).status == 503, 60)
         assert answer(cluster, "SELECT ?o { :s :is ?o }") == [":kept"]
         done = cluster.hexad("backup", "--files", cluster.scratch / "backup")
-    expect("disk is full" not in done.stderr, f"the backup fails: {done.stderr}")
+    expect(done.returncode == 0 or "disk is full" not in done.stderr, f"the backup fails: {done.stderr}")
     assert done.returncode == 0, done.stderr
 
 

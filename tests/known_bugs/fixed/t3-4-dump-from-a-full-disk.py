@@ -14,8 +14,8 @@ def case(cluster):
         assert wait_until(lambda: cluster.update(f"INSERT DATA {{ {noise(100)} }}", timeout=3).status == 503, 60)
         assert answer(cluster, "SELECT ?o { :s :is ?o }") == [":kept"]
         done = cluster.hexad("dump", cluster.scratch / "dump.nq")
-    expect("disk is full" not in done.stderr, f"the dump fails: {done.stderr}")
-    assert done.returncode == 0, done.stderr
+    expect(done.returncode == 0, f"the dump fails: {done.stderr}")
+    assert "kept" in (cluster.scratch / "dump.nq").read_text()
 
 
 main(case)

@@ -65,7 +65,7 @@ fn a_removal_that_was_sent_again_is_reverted_after_its_repeats() {
             "{removal}"
         );
         // Their notes go to a page.
-        (0..400).for_each(|n| _ = update(&cluster, &format!("INSERT DATA {{ <urn:other> <urn:p> {n} }}")));
+        (0..400).for_each(|n| _ = update(&cluster, &format!("INSERT DATA {{ <urn:{first}> <urn:p> {n} }}")));
         assert_eq!(revert(&cluster, first), 204, "{removal}");
         assert_eq!(cluster.select(1, "SELECT * { GRAPH ?g { ?s ?p ?o } }").len(), 1);
     }

@@ -155,7 +155,7 @@ impl Node {
                 && self.last_write_through(commit, deadline).await? == commit
             {
                 // The log commits an empty write only for its key.
-                let key = key.or_else(|| Some(IdempotencyKey::new(&self.env().random.u128().to_string(), 0)));
+                let key = key.or_else(|| Some(IdempotencyKey::new(self.env().random.u128().to_string(), 0)));
                 let write = WriteRequest {
                     key,
                     author: Some(client.clone()),
