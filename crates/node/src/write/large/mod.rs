@@ -19,6 +19,7 @@ mod staged;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use hexad_model::{Error, GraphTarget, Id, Quad, Result, TermList};
 use hexad_runtime::Task;
 use parking_lot::Mutex;
@@ -90,7 +91,8 @@ impl Spool {
         bytes_max: u64,
         deadline: Instant,
     ) -> Result<Self> {
-        let session = AbortOnDrop(Arc::new(Session::open(node, held_bytes, deadline).await?));
+        // Boxed, or the server's futures are nested too deeply for the compiler.
+        let session = AbortOnDrop(Arc::new(Session::open(node, held_bytes, deadline).boxed().await?));
         let (disk, path) = (node.env().disk.clone(), load_folder(session.0.load).join("lists"));
         let create = move || ListFile::create(&disk, path, bytes_max);
         let file = Arc::new(node.env().tasks.blocking(create).await.map_err(blame_node)?);
