@@ -8,7 +8,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hexad_model::{Member, NodeId};
+use hexad_model::{Format, Member, NodeId};
 use hexad_node::recovery::{Plan, Report, inspect_beside};
 use hexad_runtime::{Disk, Env};
 
@@ -191,6 +191,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     for node in plan.cancelled_retirements() {
         println!("Node {node} is no longer being retired, since no other node of its zone would be left.");
+    }
+    if plan.format() < Format::NEWEST {
+        println!(
+            "It is in format {}. If the cluster had been upgraded, the survivors missed that: run `hexad cluster upgrade` again.",
+            plan.format()
+        );
     }
     if !plan.keeps_keys() {
         println!(

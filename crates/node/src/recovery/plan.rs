@@ -294,6 +294,11 @@ impl Plan {
         layout.awaits_second_zone = awaits_second_zone;
     }
 
+    /// The format that the recovered cluster runs in.
+    pub fn format(&self) -> hexad_model::Format {
+        self.restart.layout.format
+    }
+
     /// The Raft term of the last commit that is kept.
     pub fn term(&self) -> u64 {
         self.recovery.term
