@@ -26,8 +26,15 @@ A page can be ordered by an aggregate, so a total order was not enough.
 
 `OFFSET 0` was lost in the algebra, whose slice has only a number, so the parser now gives it a slice of its own. A `LIMIT` alone gets the same order if it has to read everything anyway.
 
-Otherwise it keeps its early stop. The first plan left it quite alone. But on a short answer `LIMIT 10` and `LIMIT 10 OFFSET 10` often agreed before, by luck, and would then never have.
-So each task stops after the batch that fills the limit, as before, and what has been found is ordered. If no task had more, the page agrees.
+Otherwise it at first kept its early stop, and [lost rows](bugs/J22-first-page-without-offset.md). The order now begins with a subject that every solution has, the lead, whether or not it is projected.
+The solutions of the first few subjects are then a prefix of the answer, and the indexes list subjects in that order (`planner/first_rows.rs`).
+
+| option | |
+| --- | --- |
+| Treat a `LIMIT` alone as `OFFSET 0`, and evaluate everything | Exact, but `LIMIT 10` is no longer answered on a huge store. |
+| Evaluate everything up to a budget | Any pattern, but wrong above the budget. Kept for patterns without a lead, up to 128 pages for each task. |
+| Keep the first k rows after each triple pattern | It bounds products too, but fixes the order of joins by the query's text. Not built. |
+| Evaluate for the first subjects, and for more until they suffice (chosen) | Exact under any plan. A short answer still takes one try, and a long one a few more stages. |
 
 ## Late pages
 
@@ -56,5 +63,4 @@ The first three are the main job's top-k queries, with 20 constants each. Other 
 | `LIMIT 10000 OFFSET 100000` | 38 | 231 | 1,123,000 | 4,087,000 |
 | `LIMIT 10000 OFFSET 2000000` | 232 | 2,607 | 13,814,000 | 53,566,000 |
 
-The main job's differences are within the noise. A page now costs about 50 ns for each solution of its pattern, however early it is. A single scan whose index is already in the page's order
-could stop early again. That is not built.
+The main job's differences are within the noise. A page now costs about 50 ns for each solution of its pattern, however early it is. That was before early pages had a lead.

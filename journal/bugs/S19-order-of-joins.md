@@ -14,7 +14,7 @@ And its queries are lowered with `RowOrder::ByTerms`: the tie-breakers of [pagin
 **Other options.** By reading, guesses alone leave hubs, ids and the ends of batches, which all follow hidden entries and decide the rows of a `LIMIT`. One order alone leaves plans that run out of memory or not.
 Counting only the token's graphs would take a scan for each pattern, since no index begins with the graph.
 
-**Cost.** Such a token's answers are all sorted, its `LIMIT` does not stop early, its joins may start at the wrong end, and it has no cache of plans. On a million triples, in a development build on a busy machine, `LIMIT 10` took 0.8 s where an administrator's took 7 ms, and all rows took 6.2 s against 1.3 s. A look-up took the same.
+**Cost.** Such a token's answers are all sorted, its `LIMIT` does not stop early, its joins may start at the wrong end, and it has no cache of plans. On a million triples, in a development build on a busy machine, `LIMIT 10` took 0.8 s where an administrator's took 7 ms, and all rows took 6.2 s against 1.3 s. A look-up took the same. [Its joins and limits were mended later](limited-tokens-joins-time-out.md).
 
 **What is left.** Rows still travel by hubs, and operators still choose by their indexes, which shows in time and memory. The order of evaluation shows in the values that a `SERVICE` is sent, and among rows that differ only in new blank nodes.
 

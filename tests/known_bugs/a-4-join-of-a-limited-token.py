@@ -4,7 +4,7 @@ from cases import load, must, start_small
 from harness import expect, main
 from sign_in import ADMIN_TOKEN, TOKENS, bearer
 
-QUERY = "SELECT * { GRAPH :g { ?a :type ?t . ?b :type ?t } } LIMIT 10"
+QUERY = "SELECT * { GRAPH :g { ?a :type ?t . ?b :type ?t . ?c :type ?t } } LIMIT 10"
 
 
 def case(cluster):

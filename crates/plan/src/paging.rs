@@ -4,12 +4,14 @@
 //! order each time, so pages would overlap and leave rows out. A sliced query therefore sorts by its columns after its own
 //! keys. Rows that still tie look the same, so it does not matter which of them a page gets.
 //!
+//! Without keys of its own it sorts by a subject first, its [lead](Select::lead), so an early page needs only the first subjects.
+//!
 //! What the query itself leaves to chance stays so: `ORDER BY RAND()`, or an endpoint that answers differently.
 
 use hexad_sparql::{AggregateKind, Expr, Function};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Kind, Plan, Var, VarSet};
+use crate::{Aggregate, Kind, Plan, Select, Slot, Triple, Var, VarSet};
 
 /// What may decide all that SPARQL leaves open: the order of rows, those that a slice takes, `SAMPLE` and `GROUP_CONCAT`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -66,6 +68,30 @@ impl Origins {
         let (computed, by_id): (Vec<Var>, _) = bound.partition(|&&var| self.is_computed(&Expr::Column(var)));
         let (by_volatile_term, by_term) = computed.iter().partition(|&&var| self.volatile.contains(var));
         TieBreakers { by_id, by_term, by_volatile_term }
+    }
+
+    /// Puts a subject before the other tie-breakers, if one is in every solution.
+    pub fn choose_lead(&self, select: &mut Select) {
+        let Select { input, tie_breakers: ties, columns, distinct, .. } = select;
+        let suits = |var: &Var| {
+            !self.computed.contains(*var)
+                && (!*distinct || columns.contains(var))
+                && input.subject_patterns(*var).is_some()
+        };
+        let Some(lead) = input.certain.iter().filter(|_| !ties.is_empty()).find(suits) else { return };
+        match self.order {
+            RowOrder::Any => {
+                ties.by_id.retain(|&var| var != lead);
+                ties.by_id.insert(0, lead);
+            }
+            // Each list gives one hash, and the lead needs its own.
+            RowOrder::ByTerms if ties.by_volatile_term.is_empty() => {
+                ties.by_volatile_term = std::mem::replace(&mut ties.by_term, vec![lead]);
+                ties.by_volatile_term.retain(|&var| var != lead);
+            }
+            RowOrder::ByTerms => return,
+        }
+        select.lead = Some(lead);
     }
 
     /// The variables by which a row with these `columns` is known again in the next run. If a column is volatile, that
@@ -145,6 +171,21 @@ impl Origins {
 }
 
 impl Plan {
+    /// Triple patterns whose subjects include every value that its solutions have for `var`.
+    pub fn subject_patterns(&self, var: Var) -> Option<Vec<&Triple>> {
+        match &self.kind {
+            Kind::Group(group) => {
+                let own = group.triples.iter().filter(|triple| triple.subject == Slot::Var(var));
+                let narrowest = own.min_by_key(|triple| triple.vars().count()).map(|triple| vec![triple]);
+                narrowest.or_else(|| group.members.iter().find_map(|member| member.subject_patterns(var)))
+            }
+            Kind::Union(branches) => {
+                Some(branches.iter().map(|it| it.subject_patterns(var)).collect::<Option<Vec<_>>>()?.concat())
+            }
+            _ => self.row_input()?.subject_patterns(var),
+        }
+    }
+
     /// Whether its work is all but done once its first solution is known, so that a `LIMIT` has nothing to save.
     pub(crate) fn is_blocking(&self) -> bool {
         match &self.kind {

@@ -269,7 +269,9 @@ pub struct Select {
     pub input: Plan,
     pub order: Vec<SortKey>,
     pub tie_breakers: TieBreakers,
-    /// Whether it stops once it has found enough solutions for its `LIMIT`, and orders only those.
+    /// The variable that it is ordered by first, if its first solutions can be found from the first values of that.
+    pub lead: Option<Var>,
+    /// Whether it takes any solutions for its `LIMIT`, if the first in its order are too costly to find.
     pub stops_early: bool,
     pub columns: Vec<Var>,
     pub distinct: bool,

@@ -422,3 +422,20 @@ fn the_log_lists_a_drop_whether_or_not_a_hidden_graph_has_used_the_name() {
         assert!(log.contains(graph), "{log}");
     }
 }
+
+#[test]
+fn a_limited_tokens_joins_start_small_and_stop_early() {
+    let site = Site::start(|builder| builder);
+    let curator = site.token("curator", CURATOR);
+    let digits =
+        String::from_iter("abcde".chars().map(|name| format!("VALUES ?{name} {{ 0 1 2 3 4 5 6 7 8 9 }} ")));
+    let patients = "GRAPH <urn:lab:1> { [] <urn:status> 'active patient' ; <urn:kind> <urn:human> }";
+    site.update(&site.admin, &format!("INSERT {{ {patients} }} WHERE {{ {digits} }}")).ok();
+    let pairs =
+        "?a <urn:kind> ?k ; <urn:status> 'active patient' . ?b <urn:kind> ?k ; <urn:status> 'active patient'";
+    for (rest, cells) in [(". ?m <urn:p> ?a . ?n <urn:p> ?b } }", 0), ("} } LIMIT 10", 20)] {
+        let answer =
+            site.select(&curator, 1, &format!("SELECT ?a ?b {{ GRAPH <urn:lab:1> {{ {pairs} {rest}"));
+        assert_eq!(answer.split_whitespace().count(), cells);
+    }
+}

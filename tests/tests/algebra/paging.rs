@@ -121,6 +121,40 @@ fn a_short_answers_first_page_needs_no_offset() {
 
 /// Without a slice these may give any of several answers, but all pages must be of the same one.
 #[test]
+fn a_long_answers_first_page_needs_no_offset() {
+    for cluster in [start(Cluster::builder(), 6_000), start(scrambled(), 1_000)] {
+        let joins = [
+            "SELECT ?u { ?s <next> ?t . ?t <next> ?u }",
+            "SELECT * { ?s <kind> <k1> ; ?p 3 }",
+            "SELECT * { ?s ?p ?o }",
+        ];
+        for query in STREAMING.iter().chain(&joins).filter(|query| query.starts_with("SELECT")) {
+            let all = lines(&cluster, 1, &format!("{query} OFFSET 1"));
+            for rows in [2, 40] {
+                assert_eq!(
+                    lines(&cluster, 2, &format!("{query} LIMIT {rows}"))[1..],
+                    all[..rows - 1],
+                    "{query}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn an_early_page_of_a_huge_join_is_answered() {
+    let cluster = start(Cluster::builder(), 20_000);
+    let huge = "SELECT * { ?a ?p ?x . ?b ?q ?y } LIMIT 10";
+    for query in [
+        format!("{huge} OFFSET 10"),
+        format!("SELECT * {{ {{ {huge} }} FILTER(BOUND(?b)) }} ORDER BY ?a LIMIT 10"),
+        "SELECT * { ?a ?p ?x . ?b ?q ?y . ?c ?r ?z } LIMIT 10".into(),
+    ] {
+        assert_eq!(lines(&cluster, 1, &query).len(), 10, "{query}");
+    }
+}
+
+#[test]
 fn pages_agree_on_what_the_standard_leaves_open() {
     let cluster = start(scrambled(), ITEMS);
     for query in [

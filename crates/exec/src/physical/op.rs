@@ -76,7 +76,7 @@ pub(crate) enum Op {
     Number(Var),
     /// Stops after about this many rows, and reports that it did.
     Truncate(u64),
-    /// Stops once it has passed on this many rows. It does not cut the last batch, whose rows are found already.
+    /// Stops once it has passed on this many rows. It does not cut the last batch. Only a node of an earlier release sends this.
     Enough(u64),
     /// Sorts by notes, and keeps this many of the first rows, with their notes. Unlike a `top`, it can spill.
     Least(u64),

@@ -141,6 +141,9 @@ impl Planner<'_> {
         }
 
         let mut atoms = self.atoms(group, &members, required.ranked_by, !input.vars.is_empty()).await?;
+        if self.must_guess() && atoms.len() > 1 {
+            Box::pin(self.count_readable(&group.triples, &mut atoms)).await?;
+        }
         let seeks = if input.is_unit() && !group.filters.is_empty() {
             Box::pin(self.count_ranges(group, &mut atoms)).await?
         } else {

@@ -20,6 +20,7 @@ mod describe;
 mod equality;
 mod evaluate;
 mod explain;
+mod first_rows;
 mod fragment;
 mod graphs;
 mod group;
@@ -145,7 +146,7 @@ impl<'a> Planner<'a> {
         {
             return Ok((rows, summary::final_ops(select)));
         }
-        if select.limit.is_some() && select.is_sorted() && !select.stops_early {
+        if select.limit.is_some() && select.is_sorted() && !select.stops_early && select.lead.is_none() {
             return Ok((Box::pin(self.top(select)).await?, summary::final_ops(select)));
         }
         let fragment = self.select_at(select, ENTRY).await?;

@@ -8,7 +8,6 @@ use hexad_model::Result;
 use hexad_plan::{Aggregate, ConcatOrder, Plan, Select, SortKey, Var, VarSet, rank_order};
 use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
-use super::fragment::FILTER_CAP_FACTOR;
 use super::{Fragment, Location, Planner, RequiredProperties};
 use crate::dispatch::Start;
 use crate::physical::{ENTRY, Fold, Function, Op, Reduce, Route, ShardIndex};
@@ -19,10 +18,6 @@ use crate::rows::Batch;
 pub(super) const TOP_ROWS_MAX: f64 = 10_000.0;
 /// Up to this many rows are ranked where they are, even if that leaves `DISTINCT` with copies to remove at the end.
 const SCATTERED_TOP_ROWS_MAX: f64 = 2_000.0;
-/// Under a `LIMIT` without an order, the tasks of a stage first stop after about this many rows in all. If that leaves too few, the
-/// pattern is evaluated again with a larger cap; the caps grow so fast that the last try outweighs the rest.
-const FIRST_CAP_ROWS: f64 = 512.0;
-const CAP_GROWTH: u64 = 64;
 
 impl Planner<'_> {
     pub(super) async fn aggregate(
@@ -200,28 +195,6 @@ impl Planner<'_> {
         Ok(fragment.binds(&VarSet::of(rank), &VarSet::of(rank)).then(Op::Number(rank)))
     }
 
-    /// Sends the solutions to one place, where [`final_ops`] are still to be applied.
-    pub(super) async fn select_at(&mut self, select: &Select, place: ShardIndex) -> Result<Fragment> {
-        let needed = select.rows_needed();
-        let first_cap = self.tuned(FIRST_CAP_ROWS) / (self.shards() as f64).sqrt()
-            * if select.distinct { FILTER_CAP_FACTOR } else { 1.0 };
-        let mut cap = needed
-            .filter(|_| select.stops_early || !select.is_sorted())
-            .map(|needed| needed.saturating_mul(2).max(first_cap as u64).max(1));
-        let enclosing = self.truncated;
-        loop {
-            self.truncated = false;
-            let fragment = self.solutions(Fragment::unit(), select, cap, &VarSet::default()).await?;
-            let fragment = self.send_solutions(fragment, select, place).await?;
-            if !self.truncated || needed.is_some_and(|needed| fragment.rows >= needed as f64) {
-                self.truncated = enclosing;
-                let location = if place == ENTRY { Location::Scattered } else { Location::Shard(place) };
-                return Ok(Fragment { location, may_repeat: false, ..fragment });
-            }
-            cap = cap.and_then(|cap| cap.checked_mul(CAP_GROWTH));
-        }
-    }
-
     pub(super) async fn send_solutions(
         &mut self,
         rows: Fragment,
@@ -292,8 +265,8 @@ impl Planner<'_> {
         }
 
         // `DISTINCT` has been stopped by the cap already.
-        if let Some(needed) = needed.filter(|_| select.stops_early && !select.distinct) {
-            fragment = fragment.then(Op::Enough(needed));
+        if let Some(cap) = cap.filter(|_| !select.distinct) {
+            fragment = fragment.then(Op::Truncate(cap));
         }
         required
             .vars
@@ -319,7 +292,7 @@ impl Planner<'_> {
         // A long task is cut into slices that have a `top` each, which for a later page would be much to ship.
         let has_surplus = top.is_none() || (select.offset > 0 && !distinct_in_top);
         Ok(match needed {
-            Some(needed) if has_surplus && !select.stops_early => fragment.then(Op::Least(needed)),
+            Some(needed) if has_surplus => fragment.then(Op::Least(needed)),
             _ => fragment,
         })
     }

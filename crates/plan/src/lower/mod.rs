@@ -185,6 +185,7 @@ fn plain_select(input: Plan, columns: Vec<Var>) -> Select {
         input,
         order: Vec::new(),
         tie_breakers: TieBreakers::default(),
+        lead: None,
         stops_early: true,
         columns,
         distinct: false,
@@ -364,11 +365,14 @@ impl Lowering {
         let are_alike = self.row_order == RowOrder::ByTerms && select.columns.is_empty();
         let takes_any_rows = select.order.is_empty() && (self.slicing == Slicing::Limited || are_alike);
         select.stops_early = (takes_any_rows && !select.input.is_blocking()) || select.limit == Some(0);
+        if select.stops_early && select.limit > Some(FIRST_PAGE_ROWS_MAX) {
+            return;
+        }
         let origins = Origins::of(&select.input, self.row_order);
-        if !select.stops_early {
-            select.tie_breakers = origins.tie_breakers(&origins.identifying(&select.columns));
-        } else if select.limit <= Some(FIRST_PAGE_ROWS_MAX) {
-            select.tie_breakers = origins.tie_breakers(&select.columns);
+        select.tie_breakers = origins.tie_breakers(&origins.identifying(&select.columns));
+        // Each try would call the endpoint again.
+        if select.order.is_empty() && select.is_sliced() && !self.has_service {
+            origins.choose_lead(select);
         }
     }
 

@@ -1,0 +1,11 @@
+# J22: a first page without `OFFSET 0` was of another order than the rest
+
+Status: fixed, but for pages that are very costly to find
+
+- **Found by** reading, and reproduced by the independent test of known issues.
+- **How it showed.** Of a join's 60,000 rows, 3,285 were on no page. And since Q4's fix, a limited subquery under `ORDER BY … LIMIT` timed out.
+- **Cause.** A `LIMIT` alone took the first rows to arrive, since the order of pages needed every row.
+- **Fix.** [An order that an early stop can follow](../paging.md#the-first-page).
+- **Test.** `paging::a_long_answers_first_page_needs_no_offset` and `an_early_page_of_a_huge_join_is_answered`.
+- **Cost.** `LIMIT 10` over a join of 16 billion rows went from 2 ms to 7 ms, in one run of a development build. Without a lead, each task finds 64 times as many rows as before.
+- **What remains.** A `LIMIT` alone still takes any rows in the four cases that the manual lists. `tests/known_bugs` has one.
