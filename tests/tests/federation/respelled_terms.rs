@@ -41,3 +41,30 @@ fn a_join_keeps_the_rows_of_terms_that_we_have_respelled() {
         );
     }
 }
+
+#[test]
+fn each_mixture_of_spellings_has_its_own_request_and_a_solution_counts_once() {
+    for wanted in [["@en-GB", "@zh-hans"], ["@en-", "@zh-"]] {
+        let web = web_server(move |Visit { body, mut socket, .. }| {
+            let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap();
+            // As Virtuoso, it finds nothing if it is sent one tag in two spellings.
+            let is_found = wanted.iter().all(|tag| query.contains(tag)) && query.matches("@en-").count() == 1;
+            let row = serde_json::json!({
+                "a": {"type": "literal", "value": "a", "xml:lang": "en-GB"},
+                "b": {"type": "literal", "value": "b", "xml:lang": "zh-hans"},
+                "hexad_row_number": {"type": "literal", "value": "0", "datatype": "http://www.w3.org/2001/XMLSchema#integer"},
+            });
+            let (vars, rows) = (["a", "b", "hexad_row_number"], Vec::from_iter(is_found.then_some(row)));
+            let answer = serde_json::json!({"head": {"vars": vars}, "results": {"bindings": rows}});
+            write!(
+                socket,
+                "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n{answer}"
+            )
+            .unwrap();
+        });
+        let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+        let values = "VALUES (?a ?b) { ('a'@en-GB 'b'@zh-Hans) }";
+        let query = format!("SELECT * {{ {values} SERVICE <{web}/> {{ <urn:s> <urn:p> ?a, ?b }} }}");
+        assert_eq!(cluster.select(1, &query).len(), 1, "{wanted:?}");
+    }
+}

@@ -29,6 +29,7 @@ mod site;
 mod sort;
 mod sort_keys;
 mod step;
+mod tag_spellings;
 mod test_here;
 mod text;
 mod ties;

@@ -13,6 +13,7 @@ use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
 
+use super::tag_spellings::{Seen, capitalise_tag, has_two_spellings};
 use super::{Rows, Site, Terms, once, paced, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
 use crate::physical::Call;
@@ -29,6 +30,8 @@ const STAND_IN: &str = "<urn:hexad:blank-node>";
 const XSD_STRING: &str = "<http://www.w3.org/2001/XMLSchema#string>";
 /// Each string doubles its row, since it has two spellings. Further ones are not sent.
 const ROW_STRINGS_MAX: usize = 2;
+/// Each variable with a tag such as `en-GB` doubles the requests. Further ones are not sent.
+const RESPELLED_KEYS_MAX: usize = 2;
 /// From this length on, Virtuoso matches a string under both spellings in a block of several rows.
 const LONG_STRING_BYTES: usize = 256;
 /// About what a row takes for a `VALUES` block of its own, besides the names of its variables.
@@ -257,7 +260,7 @@ async fn fail_if_caused_by_values(
     for (keys, limit) in [(&keys[..], ""), (&[], " LIMIT 1")] {
         let mut grant = site.grant();
         let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
-        let (query, names) = query(site, &call.remote, keys, rows, terms, &[]);
+        let (query, names) = query(site, &call.remote, keys, rows, terms, &[], &[]);
         let answer = site.federation()?.select(endpoint, query + limit, names, reserve);
         match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
             Ok(()) => {
@@ -286,11 +289,12 @@ fn query(
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
+    capitalised: &[Var],
 ) -> (String, Vec<String>) {
     let base =
         site.scope().expressions.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     let row_number = row_number_name(&remote.pattern);
-    let (values, has_typed_strings) = values_block(&row_number, keys, rows, terms, numbers);
+    let (values, has_typed_strings) = values_block(&row_number, keys, rows, terms, numbers, capitalised);
     // An endpoint for which both spellings are one term would give each solution twice.
     let filter = match has_typed_strings {
         true => format!("FILTER(?{row_number} >= 0 || !sameTerm(\"a\", \"a\"^^{XSD_STRING})) "),
@@ -324,11 +328,51 @@ async fn request_in_turn(
 /// Joins the rows with these `numbers`, which share an endpoint, with its solutions. The result can spill.
 async fn request(
     site: &dyn Site,
-    Call { endpoint, remote, .. }: &Call,
+    call: &Call,
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
 ) -> Result<Buffer> {
+    let varies = |var: Var, row: u32| terms.get(var, row as usize).is_some_and(has_two_spellings);
+    let mut keys = sent_keys(&call.remote, rows, terms, numbers);
+    let mut varying = Vec::from_iter(
+        keys.iter().map(|key| key.var).filter(|&var| numbers.iter().any(|&row| varies(var, row))),
+    );
+    let unsent =
+        varying.split_off(if call.is_single_request { 0 } else { varying.len().min(RESPELLED_KEYS_MAX) });
+    keys.retain(|key| !unsent.contains(&key.var));
+    let mut found =
+        Found { rows: site.buffer(), seen: (!varying.is_empty()).then(|| Seen::new(site.grant())) };
+    for subset in 0..1 << varying.len() {
+        let capitalised =
+            Vec::from_iter((0..varying.len()).filter(|bit| subset >> bit & 1 == 1).map(|bit| varying[bit]));
+        let numbers = Vec::from_iter(
+            numbers.iter().copied().filter(|&row| capitalised.iter().all(|&var| varies(var, row))),
+        );
+        if !numbers.is_empty() {
+            request_spelling(site, call, rows, terms, &numbers, (&keys, &capitalised), &mut found).await?;
+            found.seen.iter_mut().for_each(Seen::end_answer);
+        }
+    }
+    site.count_spill(&found.rows);
+    Ok(found.rows)
+}
+
+/// What the requests for the [spellings of some rows](super::tag_spellings) have given so far.
+struct Found {
+    rows: Buffer,
+    seen: Option<Seen>,
+}
+
+async fn request_spelling(
+    site: &dyn Site,
+    Call { endpoint, remote, .. }: &Call,
+    rows: &Batch,
+    terms: &RequestTerms,
+    numbers: &[u32],
+    (keys, capitalised): (&[&RemoteColumn], &[Var]),
+    found: &mut Found,
+) -> Result<()> {
     let mut answer_grant = site.grant();
     let reserve = &mut |bytes| answer_grant.reserve_required(bytes, "the answer of a SERVICE");
     let Some(TermParts::Iri(endpoint)) = terms.get(*endpoint, numbers[0] as usize).map(|term| term.parts())
@@ -337,15 +381,14 @@ async fn request(
             "the variable after SERVICE is bound to something other than an IRI".into(),
         ));
     };
-    let keys = sent_keys(remote, rows, terms, numbers);
     // A term is fetched once, but written out for each row that has it.
     let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
     let mut grant = site.grant();
     grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
-    let (query, names) = query(site, remote, &keys, rows, terms, numbers);
+    let (query, names) = query(site, remote, keys, rows, terms, numbers, capitalised);
     let mut pieces = site.federation()?.select(endpoint, query, names, reserve);
 
-    let (mut joined, mut piece_grant, batch_rows) = (site.buffer(), site.grant(), site.batch_rows(0));
+    let (mut piece_grant, batch_rows) = (site.grant(), site.batch_rows(0));
     while let Some(answer) = pieces.try_next().await? {
         piece_grant.reserve_required(
             3 * answer.terms.size_bytes() + 32 * answer.cells.len(),
@@ -361,21 +404,24 @@ async fn request(
         for solution in 0..answer.rows {
             let owners = if keys.is_empty() { Some(numbers) } else { owner(&answer, solution, numbers) };
             let stray = || Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent"));
-            ours.extend_from_slice(owners.ok_or_else(stray)?);
+            let (owners, ids) =
+                (owners.ok_or_else(stray)?, (0..remote.columns.len()).map(|it| id(solution, it)));
+            if found.seen.as_mut().map_or(Ok(true), |seen| seen.is_new(owners, ids))? {
+                ours.extend_from_slice(owners);
+            }
             theirs.resize(ours.len(), solution);
             if ours.len() >= batch_rows || solution + 1 == answer.rows {
                 let columns = remote.columns.iter().enumerate().map(|(position, column)| {
                     (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
                 });
-                joined.push(rows.take(&ours).bind(columns))?;
+                found.rows.push(rows.take(&ours).bind(columns))?;
                 site.pace(ours.len()).await?;
                 ours.clear();
                 theirs.clear();
             }
         }
     }
-    site.count_spill(&joined);
-    Ok(joined)
+    Ok(())
 }
 
 /// A variable that `pattern` does not have: it ends in more underscores than any that is spelled like it there.
@@ -408,6 +454,7 @@ fn values_block(
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
+    capitalised: &[Var],
 ) -> (String, bool) {
     if keys.is_empty() {
         return (String::new(), false);
@@ -426,15 +473,13 @@ fn values_block(
                 Some(value) => cells.push(Some(value.to_term().as_ref())),
                 None => cells.push(terms.get(key.var, row as usize)),
             }
+            if let Some(text) = cells.texts.last_mut().filter(|_| capitalised.contains(&key.var)) {
+                capitalise_tag(text);
+            }
         }
         has_typed_strings |= !cells.strings.is_empty();
-        let conventional = cells.with_conventional_tags();
-        for (line, other) in cells.spellings(position).zip(conventional.spellings(position)) {
+        for line in cells.spellings(position) {
             match cells.is_apart {
-                // Some engines tell our `en-gb` from their `en-GB`. The others must not give each solution twice.
-                true if line != other => blocks.push(format!(
-                    "{{ SELECT DISTINCT * {{ {{ {head}{line}}} }} UNION {{ {head}{other}}} }} }} }}\n"
-                )),
                 true => blocks.push(format!("{head}{line}}}\n")),
                 false => shared += &line,
             }
@@ -461,13 +506,11 @@ fn values_block(
 }
 
 /// One row's values, as a query writes them.
-#[derive(Default, Clone)]
+#[derive(Default)]
 struct Cells {
     texts: Vec<String>,
     /// The positions of the plain strings.
     strings: Vec<usize>,
-    /// And of those with a language.
-    tagged: Vec<usize>,
     /// Whether any [needs a block of its own](needs_own_block).
     is_apart: bool,
 }
@@ -487,32 +530,9 @@ impl Cells {
         let text = text.filter(|text| !text.contains(char::REPLACEMENT_CHARACTER));
         if let Some(term) = sent.filter(|_| text.is_some()) {
             self.strings.extend(matches!(term.parts(), TermParts::Simple(_)).then_some(self.texts.len()));
-            self.tagged.extend(matches!(term.parts(), TermParts::Tagged { .. }).then_some(self.texts.len()));
             self.is_apart |= needs_own_block(term);
         }
         self.texts.push(text.unwrap_or_else(|| "UNDEF".to_owned()));
-    }
-
-    /// With the capitals of [RFC 5646](https://www.rfc-editor.org/rfc/rfc5646#section-2.1.1), as in `zh-Hant-TW`.
-    fn with_conventional_tags(&self) -> Self {
-        let mut cells = self.clone();
-        for &column in &self.tagged {
-            let text = &mut cells.texts[column];
-            let tag = text.split_off(text.rfind('@').unwrap_or(text.len()));
-            let mut is_extension = false;
-            for (index, subtag) in tag.split_inclusive('-').enumerate() {
-                let len = subtag.trim_matches(['@', '-']).len();
-                let capitals = match len {
-                    _ if index == 0 || is_extension => 0,
-                    2 => 2,
-                    4 => 1,
-                    _ => 0,
-                };
-                is_extension |= len == 1;
-                text.extend([&subtag[..capitals].to_ascii_uppercase(), &subtag[capitals..]]);
-            }
-        }
-        cells
     }
 
     /// A line of a `VALUES` block for each way to write the strings with or without their datatype.
