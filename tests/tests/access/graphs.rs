@@ -427,10 +427,12 @@ fn the_log_lists_a_drop_whether_or_not_a_hidden_graph_has_used_the_name() {
 fn a_limited_tokens_joins_start_small_and_stop_early() {
     let site = Site::start(|builder| builder);
     let curator = site.token("curator", CURATOR);
-    let digits =
-        String::from_iter("abcde".chars().map(|name| format!("VALUES ?{name} {{ 0 1 2 3 4 5 6 7 8 9 }} ")));
-    let patients = "GRAPH <urn:lab:1> { [] <urn:status> 'active patient' ; <urn:kind> <urn:human> }";
-    site.update(&site.admin, &format!("INSERT {{ {patients} }} WHERE {{ {digits} }}")).ok();
+    let patient =
+        |n| format!("<urn:p{n}> <urn:status> \"active patient\" .\n<urn:p{n}> <urn:kind> <urn:human> .\n");
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("patients.nt");
+    std::fs::write(&file, String::from_iter((0..100_000).map(patient))).unwrap();
+    assert!(site.hexad(&site.admin, &format!("load --graph urn:lab:1 {}", file.display())).status.success());
     let pairs =
         "?a <urn:kind> ?k ; <urn:status> 'active patient' . ?b <urn:kind> ?k ; <urn:status> 'active patient'";
     for (rest, cells) in [(". ?m <urn:p> ?a . ?n <urn:p> ?b } }", 0), ("} } LIMIT 10", 20)] {
