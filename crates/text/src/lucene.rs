@@ -52,7 +52,7 @@ fn operator_between(before: &str, rest: &str) -> Option<&'static str> {
         '!' if after.contains(char::is_alphanumeric) => Some("!word"),
         // Leaving a number out of nothing would find nothing.
         '-' if before.is_empty() && after.chars().all(|it| it.is_ascii_digit() || it == '.') => None,
-        '-' if !is_in_term && has_operand => Some("-word"),
+        '-' if !is_in_term && begins_term(after) && !ends_with_part_of_name(before) => Some("-word"),
         '^' if after.trim_start().starts_with(|it: char| it.is_ascii_digit()) => Some("^"),
         '/' if !before.ends_with(|it: char| it.is_alphanumeric() || "+-)".contains(it)) && has_operand => {
             after.contains('/').then_some("/pattern/")
@@ -62,13 +62,34 @@ fn operator_between(before: &str, rest: &str) -> Option<&'static str> {
     }
 }
 
-/// Whether a colon between these names a field. Those of `MONDO:0010030`, `NCIT:C3262` and `1:100` do not.
+/// Signs alone, as in `Trp53 -/-`, have no word to leave out.
+fn begins_term(text: &str) -> bool {
+    let mut piece = text.chars().take_while(|it| !it.is_whitespace() && *it != ')');
+    piece.any(|it| it.is_alphanumeric() || it == '(')
+}
+
+/// Whether it ends with brackets that group nothing, as in `Ca(2+)` and `(R)`.
+fn ends_with_part_of_name(text: &str) -> bool {
+    let Some((before, inside)) = text.strip_suffix(')').and_then(|it| it.rsplit_once('(')) else {
+        return false;
+    };
+    let is_attached = before.ends_with(char::is_alphanumeric) && !before.ends_with("AND");
+    !inside.contains(char::is_whitespace) && (is_attached || !inside.contains(char::is_lowercase))
+}
+
+/// Whether a colon between these names a field. Those of `MONDO:0010030`, `NCIT:C3262`, `1:100`, `NADH:ubiquinone` and
+/// `Asthma: a review` do not.
 fn is_field(before: &str, after: &str) -> bool {
     let name = before.trim_end().rsplit(|it: char| !it.is_alphanumeric()).next().unwrap_or_default();
     let Some(value) = after.split_whitespace().next() else { return false };
     let is_identifier = value.starts_with(char::is_numeric)
         || (name.starts_with(char::is_uppercase) && value.contains(char::is_numeric));
-    name.starts_with(char::is_alphabetic) && !is_identifier
+    let is_title = after.starts_with(char::is_whitespace)
+        && (name.starts_with(char::is_uppercase) || before.trim().contains(char::is_whitespace));
+    name.starts_with(char::is_alphabetic)
+        && !name.ends_with(char::is_uppercase)
+        && !is_identifier
+        && !is_title
 }
 
 #[cfg(test)]
@@ -80,7 +101,7 @@ mod tests {
     fn what_lucene_would_read_differently_is_refused() {
         let refused = r#"a OR b; (a)OR(b); a||b; NOT a; a NOT(b); a AND (NOT b); a -b; (-a b); a -(b); a(-b); (a)-b; a -5q; a -5
             ; a !b; a!b; a ! b; "a b"; a~2; a~; l?mph; a^2; (a b)^2; [a TO b]; {a TO b}; /a.b/; label:a; label:(a b)
-            ; label:BRCA1; prefLabel:a; \u0041"#;
+            ; label:BRCA1; prefLabel:a; label: a; (A B)-c; \u0041"#;
         for query in refused.split(';').map(str::trim) {
             assert!(matches!(plain_words(query), Err(SearchError::Operator(_))), "{query}");
         }
@@ -95,6 +116,9 @@ mod tests {
             ("[18F]FDG Rh(-) a - b!", "18f fdg rh a b"),
             ("+a && +(b)AND(c*)", "a b c*"),
             (r"\(R\)\-a \-80 b\* c\? \OR", "r a 80 b c or"),
+            ("Ca(2+)-ATPase (R)-warfarin poly(dA)-binding", "ca 2 atpase r warfarin poly da binding"),
+            ("NAD(P)H:quinone Trp53 -/-", "nad p h quinone trp53"),
+            ("Asthma: a review of cases: part 1", "asthma a review of cases part 1"),
             ("or not", "or not"),
             ("-5", "5"),
         ] {
