@@ -15,7 +15,7 @@ use unicode_segmentation::UnicodeSegmentation;
 /// Tells one definition of words from another. A library's new tables change it, and stored indexes are then built again.
 pub const WORDS_VERSION: u64 = 14_618_073_156_317_051_393;
 
-/// Folding can make a text many times as long, so a run of letters is cut once it has this much.
+/// Folding can make a text many times as long, so only this much of a word is sure to be kept.
 const FOLDED_BYTES_MAX: usize = 4 << 10;
 const ZERO_WIDTH_SPACE: char = '\u{200B}';
 pub(crate) const WORD_CATEGORIES: GeneralCategoryGroup =
@@ -53,8 +53,8 @@ impl Words {
                 self.folded.push(character.to_ascii_lowercase());
                 continue;
             }
-            if self.folded.len() > FOLDED_BYTES_MAX {
-                self.flush(visit);
+            if self.folded.len() > 2 * FOLDED_BYTES_MAX {
+                self.make_room(visit);
             }
             match category(character) {
                 // A soft hyphen or a joiner.
@@ -85,6 +85,14 @@ impl Words {
                 None => self.folded.push(folded),
             }
         }
+    }
+
+    /// The last word may go on, and its rest must not count as another.
+    fn make_room(&mut self, visit: &mut dyn FnMut(&[u8])) {
+        let start = self.folded.split_word_bound_indices().next_back().map_or(0, |(start, _)| start);
+        let last = self.folded.split_off(start);
+        self.flush(visit);
+        self.folded.push_str(&last[..last.ceil_char_boundary(FOLDED_BYTES_MAX + 1)]);
     }
 
     fn flush(&mut self, visit: &mut dyn FnMut(&[u8])) {
@@ -122,6 +130,14 @@ mod tests {
         Words::default()
             .for_each(text, |word| words.push(String::from_utf8(word.to_ascii_lowercase()).unwrap()));
         words.join(" ")
+    }
+
+    #[test]
+    fn a_long_run_of_letters_is_cut_only_between_words() {
+        for len in [FOLDED_BYTES_MAX + 1, 2 * FOLDED_BYTES_MAX + 1] {
+            assert!(!words(&("é".repeat(len) + "été")).contains(' '));
+            assert!(words(&("製".repeat(len / 3) + "sjögréné")).ends_with("製 sjogrene"));
+        }
     }
 
     #[test]
