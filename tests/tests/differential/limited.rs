@@ -239,18 +239,16 @@ impl Trial<'_> {
         // spargebra leaves out a transfer of a graph to itself, and the source of any may have to be readable.
         let is_refused = self.is_refused(update).filter(|&is_refused| is_refused || !text.contains(" TO "));
         ensure!(is_refused.is_none_or(|is_refused| is_refused == (outcome.0 == 403)), "{outcome:?}");
+        let modelled = reference::spell_out_self_transfers(&text.replace("DROP SILENT ", "CLEAR SILENT "));
+        let modelled = SparqlParser::new().parse_update(&modelled)?;
+        let fails_to_refill = reference::fails_to_refill(&modelled, &visible, &visible, &mut visible.clone());
+        ensure!(!fails_to_refill || outcome.0 != 204, "it left a graph emptied");
         match outcome.0 {
             204 if updated == visible => self.count("updates without effect"),
             204 => self.count("updates that changed a graph"),
             403 => self.count("forbidden updates"),
-            _ => {
-                let modelled =
-                    reference::spell_out_self_transfers(&text.replace("DROP SILENT ", "CLEAR SILENT "));
-                let update = SparqlParser::new().parse_update(&modelled)?;
-                ensure!(
-                    reference::fails_to_refill(&update, &visible, &visible, &mut visible.clone()),
-                    "{outcome:?}"
-                );
+            status => {
+                ensure!(fails_to_refill && status == 400 && outcome.1.contains("has emptied"), "{outcome:?}")
             }
         }
         if outcome.0 != 204 {
