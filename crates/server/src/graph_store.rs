@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -219,11 +219,17 @@ async fn request_key(
     for name in ["if-match", "if-none-match"] {
         parts.extend(head.headers.get_all(name).iter().flat_map(|value| [name.as_bytes(), value.as_bytes()]));
     }
-    parts.extend(documents.iter().flat_map(|Stored { format, charset, bytes }| {
-        [format.media_type().as_bytes(), charset.as_deref().unwrap_or_default().as_bytes(), bytes]
+    let copy = |text: &str| Bytes::copy_from_slice(text.as_bytes());
+    let texts = Vec::from_iter(documents.iter().flat_map(|Stored { format, charset, bytes }| {
+        [copy(format.media_type()), copy(charset.as_deref().unwrap_or_default()), bytes.clone()]
     }));
-    parts.truncate(parts.len() - usize::from(long.is_some()));
-    key.for_request_with(&parts, long.map(|text| (text, &server.node.env().tasks))).await
+    if long.is_none() && !texts.iter().any(|text| hexad_formats::is_compressed(text)) {
+        parts.extend(texts.iter().map(|text| &text[..]));
+        return key.for_request(&parts).await;
+    }
+    let in_memory = texts.len() - usize::from(long.is_some());
+    let last = texts.into_iter().take(in_memory).map(Contents::from).chain(long).collect();
+    key.for_request_with(&parts, Some((last, server))).await
 }
 
 impl Operation<'_> {

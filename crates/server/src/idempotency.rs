@@ -11,15 +11,13 @@
 //! A sending that was held up on its way is byte for byte a new try. So a refusal is final only if the log keeps it, and
 //! every later sending of that request gets it again. The key stays free for other requests.
 
-use std::io::Read;
-
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use futures::TryFutureExt;
 use hexad_log::{IdempotencyKey, KeyState};
 use hexad_model::{Commit, CommitNumber, Error, GraphRights, NEW_KEY_HEADER, Role};
 use hexad_node::ChangeCounts;
-use hexad_runtime::{Task, Tasks};
+use hexad_runtime::Task;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -28,7 +26,6 @@ use crate::arrival::SentAfter;
 use crate::spool::Contents;
 use crate::{Problem, Server, token_hash};
 
-const HASHED_BYTES_AT_ONCE: usize = 64 << 10;
 const KEY_BYTES_MAX: usize = 255;
 /// This bit of a fingerprint is no part of the hash. It keeps [`Written::was_graph_absent`] for a repeat.
 const ABSENT_BIT: u64 = 1;
@@ -96,11 +93,11 @@ impl ClientKey {
         self.for_request_with(parts, None).await
     }
 
-    /// As [`ClientKey::for_request`], with a `last` part that is not in memory, and the threads on which to read it.
+    /// As [`ClientKey::for_request`], with `last` parts that are long or compressed, and the server that reads them.
     pub async fn for_request_with(
         self,
         parts: &[&[u8]],
-        last: Option<(Contents, &Tasks)>,
+        last: Option<(Vec<Contents>, &Server)>,
     ) -> Result<Option<RequestKey>, Problem> {
         let Some(LookUp { key, state }) = self.0? else { return Ok(None) };
         let mut hasher = Xxh3Default::new();
@@ -108,9 +105,8 @@ impl ClientKey {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part);
         }
-        if let Some((text, tasks)) = last {
-            hasher.update(&text.len_bytes().to_le_bytes());
-            hasher = *Box::pin(hash_on(tasks, Box::new(hasher), text)).await?;
+        if let Some((parts, server)) = last {
+            hasher = *Box::pin(crate::fingerprint::with_parts(server, Box::new(hasher), parts)).await?;
         }
         Ok(Some(RequestKey { owned: key, fingerprint: hasher.digest() & !ABSENT_BIT, state: state.await? }))
     }
@@ -206,21 +202,6 @@ impl OwnedKey {
         }
         Ok(())
     }
-}
-
-async fn hash_on(
-    tasks: &Tasks,
-    mut hasher: Box<Xxh3Default>,
-    mut text: Contents,
-) -> Result<Box<Xxh3Default>, Error> {
-    let hash = move || {
-        let mut buffer = vec![0; HASHED_BYTES_AT_ONCE];
-        while let len @ 1.. = text.read(&mut buffer).map_err(|error| Error::Exhausted(error.to_string()))? {
-            hasher.update(&buffer[..len]);
-        }
-        Ok(hasher)
-    };
-    tasks.blocking(hash).await
 }
 
 fn key_name(head: &Parts) -> Result<Option<String>, Problem> {

@@ -16,6 +16,7 @@ mod conditions;
 mod connections;
 mod description;
 mod documents;
+mod fingerprint;
 mod graph_store;
 mod guard;
 mod gzip;

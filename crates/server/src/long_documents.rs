@@ -72,7 +72,7 @@ pub async fn stage(
     let held_bytes = held_bytes + (parsers - 1) * PARSER_PARTS * part_bytes;
     room.cover(held_bytes)?;
     let (abandoned, _abandon) = (room.abandoned.clone(), room.abandoned.clone().drop_guard());
-    let text_bytes_left = text.len_bytes() * EXPANSION_MAX + EXPANDED_BYTES_ALLOWED;
+    let text_bytes_left = text_bytes_max(text.len_bytes());
     // The spool has a part of that pool, and the text may have another.
     let (reader_bytes_max, room) = (env.memory.limit(Pool::Query) / 4, Arc::new(Mutex::new(room)));
     let mut parters =
@@ -221,6 +221,10 @@ impl Sink for Parter {
         }
         self.room.lock().cover(self.held_bytes + bytes)
     }
+}
+
+pub fn text_bytes_max(stored_bytes: u64) -> u64 {
+    stored_bytes * EXPANSION_MAX + EXPANDED_BYTES_ALLOWED
 }
 
 fn expands_too_much() -> Error {

@@ -198,6 +198,10 @@ pub fn stable_iri(server: &Server, path: &str) -> Result<NamedNode, Problem> {
 
 /// The URL of `path` as the client knows this node, for descriptions of the service.
 pub fn own_url(server: &Server, headers: &HeaderMap, path: &str) -> Result<NamedNode, Problem> {
-    let host = header_text(headers, header::HOST).unwrap_or("localhost");
-    iri("the request's URL", format!("{}://{host}{path}", server.scheme))
+    // Each proxy on the way may add a value, so the first is the client's.
+    let forwarded = |name: &str| Some(headers.get(name)?.to_str().ok()?.split(',').next()?.trim());
+    let scheme = forwarded("x-forwarded-proto").unwrap_or(server.scheme);
+    let host = forwarded("x-forwarded-host").or(header_text(headers, header::HOST)).unwrap_or("localhost");
+    let prefix = forwarded("x-forwarded-prefix").unwrap_or_default().trim_end_matches('/');
+    iri("the request's URL", format!("{scheme}://{host}{prefix}{path}"))
 }

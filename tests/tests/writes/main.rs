@@ -3,6 +3,7 @@
 mod emptied_by_accident;
 mod late_sendings;
 mod other_stores;
+mod proxies_and_repeats;
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
