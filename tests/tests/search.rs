@@ -359,3 +359,15 @@ fn every_spelling_works_and_a_malformed_one_is_refused() {
     );
     assert_eq!(select(&cluster, "SELECT (COUNT(*) AS ?n) { ?s :note ?l }"), ["0"]);
 }
+
+#[test]
+fn a_limit_takes_the_same_rows_inside_exists() {
+    let cluster = Cluster::start(3);
+    update(&cluster, "INSERT DATA { :a a :T; :name 'x' . :b a :T; :name 'x y' . :c a :T; :name 'x y z' }");
+    let found = |test| {
+        select(&cluster, &format!("SELECT ?s {{ ?s a :T {test} {{ ?s text:query ('x' 1) }} }} ORDER BY ?s"))
+    };
+    assert_eq!(found(""), ["<urn:x:a>"]);
+    assert_eq!(found("FILTER EXISTS"), ["<urn:x:a>"]);
+    assert_eq!(found("FILTER NOT EXISTS"), ["<urn:x:b>", "<urn:x:c>"]);
+}

@@ -263,7 +263,9 @@ impl<'a> Parser<'a, '_> {
     }
 
     fn exists(&mut self) -> Result<Expression> {
+        let enclosing = replace(&mut self.is_in_exists, true);
         let pattern = self.group()?;
+        self.is_in_exists = enclosing;
         self.limits.stack_operator()?;
         Ok(Expression::Exists(Box::new(pattern)))
     }

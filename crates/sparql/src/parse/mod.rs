@@ -117,6 +117,7 @@ struct Parser<'a, 'r> {
     volatile_calls: usize,
     /// Whether the pattern that is being read is for another endpoint.
     is_in_service: bool,
+    is_in_exists: bool,
     /// Whether the text is that of a [`Parameterised`] query.
     takes_placeholders: bool,
     graph_variables: GraphVariables,
@@ -138,6 +139,7 @@ impl<'a, 'r> Parser<'a, 'r> {
             hidden_variables: 0,
             volatile_calls: 0,
             is_in_service: false,
+            is_in_exists: false,
             takes_placeholders: false,
             graph_variables: GraphVariables::default(),
         })

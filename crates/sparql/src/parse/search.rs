@@ -185,13 +185,28 @@ impl Parser<'_, '_> {
         }
         let subject =
             if let TermPattern::Variable(variable) = results.subject { Some(variable) } else { None };
-        let variables = subject.into_iter().chain(results.score).chain([literal]).collect();
+        let mut variables = Vec::from_iter(subject.into_iter().chain(results.score).chain([literal]));
+        let alias = |inner, from: Variable, variable| GraphPattern::Extend {
+            inner: Box::new(inner),
+            variable,
+            expression: from.into(),
+        };
+        // A tested row's values go into what a subquery projects, and each row would then have a limit of its own.
+        let mut aliases = Vec::new();
+        if self.is_in_exists {
+            for variable in &mut variables {
+                let hidden = self.hidden_variable("best");
+                pattern = alias(pattern, variable.clone(), hidden.clone());
+                aliases.push((hidden.clone(), std::mem::replace(variable, hidden)));
+            }
+        }
         let inner = GraphPattern::OrderBy {
             inner: Box::new(pattern),
             expression: vec![OrderExpression::Desc(score)],
         };
         let inner = GraphPattern::Project { inner: Box::new(inner), variables };
-        GraphPattern::Slice { inner: Box::new(inner), start: 0, length: limit }
+        let best = GraphPattern::Slice { inner: Box::new(inner), start: 0, length: limit };
+        aliases.into_iter().fold(best, |best, (hidden, variable)| alias(best, hidden, variable))
     }
 }
 
