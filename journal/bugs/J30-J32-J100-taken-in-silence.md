@@ -1,0 +1,12 @@
+# J30 to J32 and J100: options and bad input that are taken in silence
+
+Status: J30 and J32 are reproduced and open. J31 was not run again. J100 is not reproduced.
+
+Found by: reading the journal.
+
+| | what was tried | outcome |
+| --- | --- | --- |
+| J30 | `GRAPH ?g` with `IRI("urn:x-arq:UnionGraph")`, `#pragma reasoning on`, and a prefix `franzOption_…` | Each gets a 200, with the meaning that the standard gives it and not the other store's. |
+| J31 | Nothing new | A source that cuts its answer without a sign [cannot be told from a whole one](c4-cut-off-load.md). |
+| J32 | A load that only adds, of WebDAV's `multistatus`; 4,096 zero bytes in a literal; with `--lenient`, lines after an unclosed literal | Each exits with 0. The first two are valid RDF, and the last gives its warning. |
+| J100 | One search for the top rate with the varied mix, on three nodes with 100,000 triples, in a development build | It exited with 0, and the last report had 2,842 answers checked and none wrong. The lost run had fifty times the data, so this does not disprove it. |
