@@ -111,6 +111,9 @@ pub(crate) async fn keep_raising_floor(node: Arc<Node>) {
             let outcome = node
                 .change_timeline(TimelineChange::Age { kept_ms, readable }, asked_at + APPEND_TIMEOUT)
                 .await;
+            // The log refuses if there is nothing to do.
+            let outcome =
+                outcome.or_else(|error| matches!(error, Error::Invalid(_)).then_some(()).ok_or(error));
             setbacks.note("ageing the history", outcome);
         }
     }
