@@ -9,3 +9,21 @@ Status: fixed
 **Fix.** Among lenders that are equally near and alive, a node prefers the one from which it has fewest copies under way. Different nodes still do not agree on their lenders.
 
 **Test.** That seed passes on that commit with this change alone, and its first two copies take 20 s. The change alters the rest of its history too, so that is weak evidence. There is no test of the choice itself.
+
+## Two nodes chose the same lender (J77)
+
+Status: partly fixed
+
+**Found by** CI. On 6a97ffe0, seed 45 of `bulk_loads_reach_all_copies` was still copying 90 s after its last fault, also at 2 KiB/s. Nothing was lost.
+
+**Cause.** A node whose zone had no replica chose the one lender that a new node of another zone depended on, while two others lent nothing.
+
+**Fix.** The layout shows which replicas are being built, and those ask their own zone first. A borrower now counts them against each lender. Nothing new is sent.
+
+**Result.** With the same history up to that choice, the two copies take 23 s and 29 s, where they took 44 s and 55 s.
+The seed still fails on that commit, with one of five copies left: the new node takes its shards one after another from its zone's only lender, which at that pace needs over 90 s.
+The test is unchanged. Later commits redraw the seed, which proves nothing about this.
+
+**Test.** `a_lender_counts_as_busy_while_another_node_of_its_zone_builds_one_of_its_shards`, of the count only.
+
+**Cost.** None.

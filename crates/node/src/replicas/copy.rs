@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use hexad_model::{Cause, Commit, Error, NodeId, Result, ShardId};
+use hexad_model::{Cause, Commit, Error, NodeId, Placement, Result, ShardId};
 use hexad_runtime::{Message, Pool};
 use hexad_store::{Damage, MANIFEST_FILE, ShardStore, verify_file};
 use tokio::time::{Instant, timeout};
@@ -69,13 +69,23 @@ pub(super) fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
     let mut lenders = serving.unwrap_or_default();
     // Each lender has one pace for all that it lends, so copies that run at once go faster from several.
     lenders.sort_by_cached_key(|node| {
-        let copies = shared.lenders_in_use.lock().get(node).map_or(1, Arc::strong_count) - 1;
+        let own_copies = shared.lenders_in_use.lock().get(node).map_or(1, Arc::strong_count) - 1;
+        let copies = own_copies + copies_by_neighbours(&placement, *node, shared.env.node);
         (shared.peers.is_down(*node), placement.zone_of(*node) != Some(&shared.zone), copies)
     });
     let other = shared.env.random.choose(placement.members()).map(|member| member.id);
     lenders.extend(other.filter(|other| !lenders.contains(other)));
     lenders.retain(|&node| node != shared.env.node);
     lenders
+}
+
+/// How many replicas that `lender` serves are being built in its zone, other than by `borrower`. Those ask it first.
+fn copies_by_neighbours(placement: &Placement, lender: NodeId, borrower: NodeId) -> usize {
+    let is_neighbour =
+        |node: NodeId| node != borrower && placement.zone_of(node) == placement.zone_of(lender);
+    let replicas = placement.shards().iter().map(|shard| &shard.replicas);
+    let served = replicas.filter(|replicas| replicas.iter().any(|it| it.node == lender && it.serving));
+    served.flatten().filter(|it| !it.serving && is_neighbour(it.node)).count()
 }
 
 /// Fills `folder`, under its unfinished name, from `lender`, and returns the commit that it then holds.
@@ -242,5 +252,31 @@ pub(super) async fn call<M: Message>(shared: &Shared, lender: NodeId, message: M
         }
         Ok(reply) => reply,
         Err(_) => Err(silent()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_model::{Member, Shard};
+
+    use super::*;
+
+    #[test]
+    fn a_lender_counts_as_busy_while_another_node_of_its_zone_builds_one_of_its_shards() {
+        let member = |(id, zone): (NodeId, &str)| Member {
+            id,
+            zone: zone.into(),
+            peer_address: format!("node{id}:1"),
+            http: format!("http://node{id}"),
+            voter: true,
+            memory_bytes: 1 << 30,
+        };
+        let replicas = [(1, true), (2, true), (3, false), (4, false)];
+        let replicas = replicas.map(|(node, serving)| hexad_model::Replica { node, serving }).into();
+        let members = [(1, "a"), (2, "b"), (3, "c"), (4, "a")].map(member).into();
+        let placement =
+            Placement::new(members, vec![Shard { id: ShardId { start: 0, end: 4096 }, replicas }]);
+        let copies = |(lender, borrower)| copies_by_neighbours(&placement, lender, borrower);
+        assert_eq!([(1, 3), (2, 3), (1, 4)].map(copies), [1, 0, 0]);
     }
 }
