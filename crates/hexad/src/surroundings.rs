@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use hexad_model::{CommitNumber, Result};
+use hexad_model::{CommitNumber, NodeId, Placement, Result};
 use hexad_node::Surroundings;
 
 pub struct NodeFiles {
@@ -35,9 +35,24 @@ impl Surroundings for NodeFiles {
         Ok(paths)
     }
 
-    fn empty_log(&self, purge: CommitNumber) -> Result<()> {
-        Ok(self.log.as_deref().map_or(Ok(()), |log| empty_once(log, &purge.to_string()))?)
+    fn empty_logs(&self, purge: CommitNumber, members: &Placement) -> Result<()> {
+        let Some(own) = &self.log else { return Ok(()) };
+        empty_once(own, &purge.to_string())?;
+        if node_of(own).is_some() {
+            for entry in fs::read_dir(std::path::absolute(own)?.with_file_name(""))? {
+                let log = entry?.path();
+                if node_of(&log).is_some_and(|node| members.member(node).is_none()) {
+                    empty_once(&log, &purge.to_string())?;
+                }
+            }
+        }
+        Ok(())
     }
+}
+
+/// Whose log this is, if it has a name that the launcher gives.
+fn node_of(log: &Path) -> Option<NodeId> {
+    log.file_name()?.to_str()?.strip_suffix(".log")?.parse().ok()
 }
 
 /// The note beside the log keeps a restart from emptying it again.

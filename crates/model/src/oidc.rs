@@ -27,3 +27,8 @@ impl Default for OidcProvider {
         }
     }
 }
+
+impl OidcProvider {
+    /// A client with a JWT is named by this and its subject.
+    pub const NAME_PREFIX: &str = "oidc:";
+}

@@ -17,6 +17,7 @@ use crate::access::Client;
 use crate::admin::orders;
 use crate::idempotency::ClientKey;
 use crate::limits::Admitted;
+use crate::parameters::Parameters;
 use crate::{Problem, Role, Server, body, hosts, origins, routes};
 
 /// How long a request that is over its client's limits waits to hear whether it repeats a write. No limit counts it.
@@ -31,6 +32,10 @@ pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Resu
     // Waiting clients pile up during an outage, which is when an operator must get through.
     if role < Role::Admin {
         server.connections.refuse_if_saturated()?;
+        if server.node.is_purging_itself() && head.uri.path() != "/metrics" {
+            let deadline = server.deadline(client.arrived, Parameters::of_url(head)?.take_timeout()?);
+            Box::pin(server.node.wait_until_purged(deadline)).await?;
+        }
     }
     let under_way = server.limits.admit(&client.name, &server.settings);
     head.extensions.insert(client);

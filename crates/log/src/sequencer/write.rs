@@ -1,7 +1,8 @@
 //! Records that change quads: numbering their terms, checking their reads, and cutting them by shard.
 
 use hexad_model::{
-    Commit, Error, Format, GraphTarget, HubState, Id, Inline, Quad, Result, ShardChanges, Side,
+    Commit, Error, Format, GraphTarget, HubState, Id, Inline, OidcProvider, Quad, Result, ShardChanges, Side,
+    TermRef,
 };
 
 use super::{Draft, Sequencer, Verdict};
@@ -11,7 +12,7 @@ use crate::record::{Outcome, ShardEvent, SizeBound, Write};
 /// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
 pub(super) fn check(write: &Write) -> Result<()> {
     let quads = write.deletes.iter().chain(&write.inserts);
-    let mut ids = quads.flat_map(|quad| [quad.subject, quad.predicate, quad.object, quad.graph]);
+    let mut ids = quads.flat_map(columns);
     if ids.any(|id| id.is_temporary() && id.counter() >= write.terms.len() as u64) {
         return Err(Error::Internal("a write refers to a term that it does not hold".into()));
     }
@@ -19,6 +20,15 @@ pub(super) fn check(write: &Write) -> Result<()> {
         return Err(Error::Internal("a write asks for the id of an inline term".into()));
     }
     Ok(())
+}
+
+fn columns(quad: &Quad) -> [Id; 4] {
+    [quad.subject, quad.predicate, quad.object, quad.graph]
+}
+
+/// Stands for a term without an id. It is the same in every write, so that conflicts do not tell which terms are stored.
+fn unstored(term: TermRef<'_>) -> Id {
+    Id::temporary(term.kind(), 0, term.stable_hash() & Id::nameless(term.kind()).counter())
 }
 
 impl Sequencer {
@@ -33,9 +43,11 @@ impl Sequencer {
         }
 
         let known: Vec<Option<Id>> = write.terms.iter().map(|term| self.terms.get(term)).collect();
-        // A slot that is still unknown stays a temporary id, which no written quad matches.
+        // A slot that is still unknown stays a temporary id, which no stored quad matches.
         let resolve = |id: Id| match known.get(id.counter() as usize) {
-            Some(&Some(known)) if id.is_temporary() => known,
+            Some(known) if id.is_temporary() => {
+                known.unwrap_or_else(|| unstored(write.terms.get(id.counter() as usize)))
+            }
             _ => id,
         };
         if self.has_conflict(write, resolve) {
@@ -51,9 +63,13 @@ impl Sequencer {
 
         let mut new_terms = Vec::new();
         let mut ids = Vec::with_capacity(known.len());
-        for ((term, known), bucket) in write.terms.iter().zip(known).zip(buckets) {
+        let needed = self.terms_to_store(write, draft.effect.note.as_ref().map(|note| &*note.author));
+        for (((term, known), bucket), is_needed) in write.terms.iter().zip(known).zip(buckets).zip(needed) {
             // Asked again, in case the write lists a term twice.
             ids.push(known.or_else(|| self.terms.get(term)).unwrap_or_else(|| {
+                if !is_needed {
+                    return unstored(term);
+                }
                 let kind = term.kind();
                 let counter = self.state.counters.get_mut(kind, bucket);
                 let id = Id::stored(kind, bucket, *counter);
@@ -72,20 +88,24 @@ impl Sequencer {
         let clears: Vec<_> = clears.iter().map(|target| target.map_ids(resolve)).collect();
 
         let layout = &self.state.layout;
+        let may_be_stored = |quad: &Quad| !columns(quad).iter().any(|id| id.is_temporary());
+        let tombstones = Vec::from_iter(deletes.iter().copied().filter(may_be_stored));
         let mut slices =
-            ShardChanges::split(&layout.placement, &layout.hubs, draft.commit, &deletes, &inserts);
+            ShardChanges::split(&layout.placement, &layout.hubs, draft.commit, &tombstones, &inserts);
         for &(term, id) in &new_terms {
             let slice = &mut slices[layout.placement.index_of(id.bucket())];
             slice.term_ids.push(id);
             slice.terms.push(term);
         }
+        let has_name = |target: &GraphTarget| !matches!(target, GraphTarget::One(id) if id.is_temporary());
+        let clears = Vec::from_iter(clears.into_iter().filter(has_name));
         slices.iter_mut().for_each(|slice| slice.clears.clone_from(&clears));
         self.deliver(slices, draft);
         draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
         draft.effect.inserts_quads = !inserts.is_empty();
         // First, and those of new graphs too, or the list of commits would tell which names other graphs have used.
-        draft.note_clears(&Vec::from_iter(write.clears.iter().map(|target| target.map_ids(resolve))));
-        draft.note_graphs(deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)));
+        draft.note_clears(&Vec::from_iter(write.clears.iter().map(|target| target.map_ids(resolve)).filter(has_name)));
+        draft.note_graphs(deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)).filter(has_name));
         self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })
@@ -106,6 +126,31 @@ impl Sequencer {
             .iter()
             .copied()
             .filter(move |it| write.clears.len() > CommitNote::GRAPHS_MAX || !is_new(it))
+    }
+
+    /// For each term of `write`, whether it gets an id if it is new. After a purge any new term may be an erased one, and
+    /// a write that merely deletes or reads it must not bring it back.
+    fn terms_to_store(&self, write: &Write, author: Option<&str>) -> Vec<bool> {
+        let Write { terms, key, clears, deletes, inserts, reads, seen_graph, looked_up_at: _ } = write;
+        let layout = &self.state.layout;
+        let only_asks_for_ids = (clears.is_empty() && deletes.is_empty() && inserts.is_empty())
+            && (author.is_none() && key.is_none() && reads.is_none() && seen_graph.is_none());
+        if only_asks_for_ids || layout.purge.is_blank() || layout.format < Format::V16 {
+            return vec![true; terms.len()];
+        }
+        let cleared =
+            clears.iter().filter_map(|it| if let GraphTarget::One(id) = *it { Some(id) } else { None });
+        // The list of commits would otherwise tell a limited token which names hidden graphs use.
+        let hides_graphs = layout.tokens.values().any(|token| !token.graphs.read.is_all())
+            || layout.access.as_ref().is_some_and(|policy| policy.oidc.is_some())
+            // The layout lacks the policy that the cluster was founded with.
+            || author.is_some_and(|name| name.starts_with(OidcProvider::NAME_PREFIX));
+        let listed = cleared.chain(deletes.iter().map(|quad| quad.graph)).filter(|_| hides_graphs);
+        let mut needed = vec![false; terms.len()];
+        for slot in inserts.iter().flat_map(columns).chain(listed).filter(|id| id.is_temporary()) {
+            needed[slot.counter() as usize] = true;
+        }
+        needed
     }
 
     /// Whether anything may have changed that the write was computed from.

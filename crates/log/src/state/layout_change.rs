@@ -46,6 +46,9 @@ pub(crate) struct LayoutChange {
     /// The first commit of a new leader, and the number that it has drawn.
     #[serde(default, skip_serializing_if = "is_default")]
     first_number: Option<(Commit, CommitNumber)>,
+    /// Whether `hubs` are all that there are. To name those that go would keep what a purge erases.
+    #[serde(default, skip_serializing_if = "is_default")]
+    replaces_hubs: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,11 +85,16 @@ impl LayoutChange {
             purge: Purge::default(),
             revoked: Vec::new(),
             first_number: None,
+            replaces_hubs: false,
         }
     }
 
     pub fn with_hubs(self, hubs: Vec<(Id, Hub)>) -> Self {
         Self { hubs, ..self }
+    }
+
+    pub fn with_only_hubs(self, hubs: Vec<(Id, Hub)>) -> Self {
+        Self { hubs, replaces_hubs: true, ..self }
     }
 
     pub fn with_loads(self, loads: Vec<Commit>) -> Self {
@@ -158,6 +166,9 @@ impl LayoutChange {
         let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
         layout.awaits_second_zone = self.awaits_second_zone;
         layout.retired.clone_from(&self.retired);
+        if self.replaces_hubs {
+            layout.hubs = Arc::default();
+        }
         for &(object, hub) in &self.hubs {
             Arc::make_mut(&mut layout.hubs).insert(object, hub);
         }

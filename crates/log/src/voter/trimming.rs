@@ -124,7 +124,7 @@ impl Voter {
     /// Starts to move this voter's snapshot up to where the leader allows.
     pub(super) fn trim(&mut self) {
         let trimmable = self.state.as_ref().map_or(0, |state| state.trimmable.min(self.applied));
-        let purged = self.state.as_ref().map_or(0, |state| state.layout.purge.through);
+        let purged = self.state.as_ref().map_or(0, |state| state.layout.last_purged_commit());
         self.store.purged_through.store(purged, Ordering::Relaxed);
         let (config, reporter) = (&self.shared.config, &self.shared.reporter);
         let base = if config.has_replicas { reporter.base() } else { Commit::MAX };

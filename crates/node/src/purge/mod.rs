@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_log::{Outcome, PurgeStep, Record};
-use hexad_model::{AllowedGraphs, Commit, Error, Layout, Purge, Result};
+use hexad_model::{AllowedGraphs, Commit, Error, Layout, Placement, Purge, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -33,8 +33,9 @@ const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 pub trait Surroundings: Send + Sync + 'static {
     /// The paths of whole folders that a recovery has set aside. This blocks.
     fn set_aside(&self) -> Result<Vec<String>>;
-    /// Empties its log, unless it has done so for the purge with this number. This blocks.
-    fn empty_log(&self, purge: hexad_model::CommitNumber) -> Result<()>;
+    /// Empties its log, and those beside it of nodes that are not among the `members`. It does so once for the purge with
+    /// this number. This blocks.
+    fn empty_logs(&self, purge: hexad_model::CommitNumber, members: &Placement) -> Result<()>;
 }
 
 #[derive(Default)]

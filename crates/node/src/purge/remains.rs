@@ -16,6 +16,9 @@ use crate::recovery::{KEPT_FOLDER, undo::UNDONE_FOLDER};
 use crate::{Node, load};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node that has missed nothing needs a look at its files to know that, and its clients wait so long.
+const HOLD_TIME_MAX: Duration = Duration::from_secs(3);
+const HOLD_GAP: Duration = Duration::from_millis(20);
 /// Each request to trim the log is a commit, and makes every store flush. The gap doubles up to the maximum.
 const TRIM_GAP_MIN: Duration = Duration::from_secs(2);
 const TRIM_GAP_MAX: Duration = Duration::from_secs(30);
@@ -108,8 +111,27 @@ impl Node {
     /// Whether it has started after the end of `purge`, and may still have files from before. It is not ready then.
     pub(crate) fn has_missed_purge(&self, purge: Purge) -> bool {
         purge.has_ended()
-            && self.arrival.get().is_some_and(|arrival| arrival.newest >= purge.ended_at)
+            && self.arrival.get().is_none_or(|arrival| arrival.newest >= purge.ended_at)
             && self.purging.cleaned_for.load(Relaxed) < purge.ended_at
+    }
+
+    /// Holds a client's request back while this node [has missed a purge](Self::has_missed_purge).
+    pub async fn wait_until_purged(&self, deadline: Instant) -> Result<()> {
+        let give_up = deadline.min(Instant::now() + HOLD_TIME_MAX);
+        while self.is_purging_itself() {
+            if Instant::now() + HOLD_GAP >= give_up {
+                return Err(Error::Unavailable(
+                    "this node has missed a purge, and is erasing its own files; try another".into(),
+                ));
+            }
+            sleep(HOLD_GAP).await;
+        }
+        Ok(())
+    }
+
+    /// A full disk may keep every node from finishing, and reads must go on then.
+    pub fn is_purging_itself(&self) -> bool {
+        self.has_missed_purge(self.log().layout().purge) && !self.replicas().cannot_write()
     }
 
     /// Asks every member.
@@ -134,7 +156,7 @@ impl Node {
 
         let LogFiles { first_commit, set_aside } = LogFiles::find(disk)?;
         remains.set_aside.extend(set_aside);
-        remains.has_old_entries = first_commit.is_some_and(|first| first <= purge.through);
+        remains.has_old_entries = first_commit.is_some_and(|first| first <= layout.last_purged_commit());
         remains.old.extend(remains.has_old_entries.then(|| "the commit log has yet to be trimmed".into()));
         let is_old = |name: &String| name.parse().is_ok_and(|load: Commit| load <= purge.through);
         let staged = disk.list(load::STAGING_FOLDER)?.into_iter().find(is_old);
@@ -152,7 +174,7 @@ impl Node {
         if let Some(surroundings) = self.purging.surroundings.get() {
             remains.set_aside.extend(surroundings.set_aside()?);
             if purge.has_ended() {
-                surroundings.empty_log(layout.timeline.number_of(purge.ended_at))?;
+                surroundings.empty_logs(layout.timeline.number_of(purge.ended_at), &layout.placement)?;
             }
         }
         Ok(remains)

@@ -292,6 +292,15 @@ impl Replicas {
         Ok((replica.lag().mul_f64(PAUSE_PER_LAG) + PAUSE_PER_BACKLOG * backlog * backlog).min(PAUSE_MAX))
     }
 
+    /// Whether the log cannot write, or a replica cannot make its erasure durable, as on a full disk.
+    pub(crate) fn cannot_write(&self) -> bool {
+        self.0.log.disk_problem().is_some()
+            || self.0.held.read().values().any(|held| {
+                held.replica.store().is_some_and(|store| store.has_hidden_terms())
+                    && held.replica.problem().is_some()
+            })
+    }
+
     /// The stores that loads may have to wait for. One that cannot write is not waited for.
     pub(crate) fn writable_stores(&self) -> Vec<Arc<ShardStore>> {
         let is_sick = self.0.env.disk.sickness().is_some();

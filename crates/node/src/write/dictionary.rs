@@ -199,7 +199,13 @@ impl Dictionary {
             return found.ids.into_iter().filter_map(|id| id.or_else(|| numbered.next())).collect();
         }
         let ids = terms.iter().zip(found.ids).filter_map(|(term, id)| {
-            id.or_else(|| numbered.next().inspect(|&id| self.cache.insert(term, id, erased_at)))
+            // The log leaves a term that it need not store with a temporary id.
+            let remember = |&id: &Id| {
+                if id.is_stored() {
+                    self.cache.insert(term, id, erased_at);
+                }
+            };
+            id.or_else(|| numbered.next().inspect(remember))
         });
         ids.collect()
     }

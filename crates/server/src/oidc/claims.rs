@@ -29,7 +29,10 @@ pub fn subject(provider: &OidcProvider, claims: &Value) -> Result<Subject, Probl
     })?;
     // A subject is unique only within its issuer, whose URL has no line break.
     let sha256 = token_hash(&format!("{}\n{subject}", provider.issuer));
-    Ok(Subject { name: format!("oidc:{subject}"), token: Token { sha256, role, graphs, expires_at } })
+    Ok(Subject {
+        name: format!("{}{subject}", OidcProvider::NAME_PREFIX),
+        token: Token { sha256, role, graphs, expires_at },
+    })
 }
 
 fn rights(provider: &OidcProvider, claims: &Value) -> Result<(Role, GraphRights)> {
