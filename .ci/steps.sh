@@ -224,6 +224,8 @@ step_beside_format_12() {
   needs test-build quick-build format-12-build
   own_cores 2
   HEXAD_OLD_BINARY=$PWD/target/format-12/debug/hexad suite old_folders old_binary -- --ignored
+  needs format-15-build
+  HEXAD_FORMAT_15_BINARY=$PWD/target/format-15/debug/hexad suite old_folders access:: -- --ignored
 }
 
 # HEXAD_RDF_TESTS is a checkout of w3c/rdf-tests.

@@ -18,7 +18,7 @@ proven peer tells it that the cluster is older. `hexad cluster upgrade` is refus
 
 None of these was built.
 
-**Tests.** `tests/tests/access/peers.rs`, and `nodes_with_different_keys_work_together_but_are_not_upgraded`.
+**Tests.** `tests/tests/access/peers.rs`, and `nodes_with_different_keys_work_together_and_get_one_key_by_the_upgrade`.
 
 **Cost.** Such clusters now pay for TLS between nodes, which was not measured. Turning tokens on breaks the connections between nodes once. Machines need the file copied.
 The hole stays open until `hexad cluster upgrade`, since old builds can prove nothing. Clients still speak plain HTTP.

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::PidFile;
 use crate::config::{self, Config, Entry, Machine};
-use crate::peer_key::{self, PeerKey};
+use crate::peer_key::{self, KeyInUse};
 use crate::surroundings::NodeFiles;
 use crate::{allocator, certificates, process};
 
@@ -167,7 +167,7 @@ pub fn run(args: Args) -> Result<()> {
             std::future::pending().await
         };
         let running = OnceLock::new();
-        let files = NodeFiles { dir: args.dir.clone(), log: args.rotate_log.clone() };
+        let files = NodeFiles { dir: args.dir.clone(), log: args.rotate_log.clone(), key: None };
         tokio::select! {
             outcome = plan.serve(stop.clone(), &guard, &running, files) => return outcome,
             never = drain_on_signal => never,
@@ -201,6 +201,7 @@ struct Plan {
     /// Whether many nodes share this machine with a voter.
     is_crowded: bool,
     is_voter: bool,
+    key: Option<KeyInUse>,
     /// The launcher's permission to found a cluster, if it has given one.
     founding_permit: Option<PathBuf>,
 }
@@ -238,8 +239,11 @@ impl Plan {
         let memory_bytes = config.memory_bytes(me.member.voter)?;
         let tls = config.certificates.as_ref().map(|folder| certificates::load(folder, &me.machine.host));
         let (http_tls, peer_tls) = tls.transpose()?.unzip();
-        let peer_tls = peer_tls.map_or_else(|| peer_key::tls(shared_key(args, &config)?), Ok)?;
+        let key = if peer_tls.is_none() { shared_key(args, &config)? } else { None };
+        let peer_tls =
+            peer_tls.map_or_else(|| peer_key::tls(key.as_ref().map(KeyInUse::pem).as_deref()), Ok)?;
         Ok(Self {
+            key,
             env: EnvConfig {
                 node: id,
                 cluster: config.cluster.clone(),
@@ -284,8 +288,10 @@ impl Plan {
             tracing::warn!("there is one zone, so this cluster keeps a single copy of its data");
         }
         let is_first_founder = self.node.founders.first().is_some_and(|founder| founder.id == me.id);
+        let others = self.node.seeds.iter().map(|seed| seed.id).filter(|&id| id != me.id).collect();
         let bootstrap = Bootstrap::new(Env::start(self.env).await?, self.node);
         guard.count_against(&bootstrap.env().memory);
+        bootstrap.env().tasks.spawn(bootstrap.env().net.clone().look_for_old_builds(others)).detach();
         if self.founding_permit.is_some() && is_first_founder {
             let founder = bootstrap.clone();
             bootstrap
@@ -301,7 +307,7 @@ impl Plan {
             started = stop.run_until_cancelled(starting) => started,
         };
         let Some(node) = started.transpose()? else { return Ok(()) };
-        node.set_surroundings(files);
+        node.set_surroundings(NodeFiles { key: self.key, ..files });
         running.get_or_init(|| node.clone());
         // Before any write is taken. From then on, empty folders mean that data has been lost.
         if let Some(path) = &self.founding_permit {
@@ -322,11 +328,11 @@ impl Plan {
 }
 
 /// A node runs without one too, since its cluster may have no tokens, or be in the middle of its upgrade.
-fn shared_key(args: &Args, config: &Config) -> Result<Option<rcgen::KeyPair>> {
+fn shared_key(args: &Args, config: &Config) -> Result<Option<KeyInUse>> {
     if args.config.is_none() && args.peers.is_empty() {
         return Ok(None);
     }
-    let key = PeerKey::beside(args.config.as_ref().unwrap_or(&args.dir))?.read();
+    let key = KeyInUse::find(args.config.as_deref(), &args.dir);
     if let (Err(error), Some(_)) = (&key, config.http_settings()?.admin_token_sha256) {
         eprintln!(
             "warning: this node cannot prove to others that it belongs: {error:#}. Put the cluster's key there, owned by \

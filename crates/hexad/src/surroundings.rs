@@ -1,16 +1,20 @@
-//! What a purge must see to outside a node's folder.
+//! What a purge or an upgrade must see to outside a node's folder.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use hexad_model::{CommitNumber, NodeId, Placement, Result};
+use hexad_model::{CommitNumber, Error, NodeId, Placement, Result};
 use hexad_node::Surroundings;
+use hexad_runtime::PeerTls;
+
+use crate::peer_key::KeyInUse;
 
 pub struct NodeFiles {
     pub dir: PathBuf,
     /// The launcher's log of this node, which has the text of slow queries.
     pub log: Option<PathBuf>,
+    pub key: Option<KeyInUse>,
 }
 
 impl Surroundings for NodeFiles {
@@ -33,6 +37,18 @@ impl Surroundings for NodeFiles {
             }
         }
         Ok(paths)
+    }
+
+    fn peer_key(&self) -> Option<String> {
+        self.key.as_ref().map(KeyInUse::pem)
+    }
+
+    fn replace_peer_key(&self, key: &str) -> Result<PeerTls> {
+        let own = self
+            .key
+            .as_ref()
+            .ok_or_else(|| Error::Invalid("the node has no place for a peers.key".into()))?;
+        own.replace(key).map_err(|error| Error::Invalid(format!("{error:#}")))
     }
 
     fn empty_logs(&self, purge: CommitNumber, members: &Placement) -> Result<()> {

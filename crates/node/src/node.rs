@@ -135,6 +135,7 @@ impl Node {
         crate::history::answer_peers(&node);
         crate::purge::start(&node);
         crate::load::answer_peers(&node);
+        crate::membership::key_sharing::answer_peers(&node);
         crate::load::report_backlog(&node);
         crate::load::give_turns(&node);
         tasks.spawn_essential(crate::load::let_loads_overtake(node.clone())).detach();

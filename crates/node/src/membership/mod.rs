@@ -23,6 +23,7 @@ mod discovery;
 mod epochs;
 mod founding;
 mod identity;
+pub(crate) mod key_sharing;
 pub(crate) mod last_commit;
 pub(crate) mod shown_commit;
 mod supervision;
@@ -284,8 +285,8 @@ impl Bootstrap {
         let census = Census::of_sample(self).await;
         let Some((member, epoch)) = census.member_to_join() else {
             let proof = self.0.config.access.admin_token_sha256.as_ref().map_or("", |_| {
-                ". With tokens and no certificates, that node needs the same peers.key and a version later than 0.2.0, \
-                 so upgrade it first"
+                ". With tokens and no certificates, that node needs the same peers.key, unless most nodes are up and \
+                 still run 0.2.0"
             });
             return Err(Error::Unavailable(format!(
                 "this node's folder is empty, and it can reach no member of the cluster, and so no commit log. If the \

@@ -69,9 +69,11 @@ impl Node {
             return Ok(upgrade);
         }
         let keyless = self.would_be_shut_out(members.iter().copied()).await;
+        self.share_peer_key(&keyless).await;
+        let keyless = self.would_be_shut_out(keyless).await;
         if !keyless.is_empty() {
             return Err(Error::Conflict(format!(
-                "nodes {keyless:?} have not shown the peers.key of node {}, which a cluster with tokens and no \
+                "nodes {keyless:?} could not be given the peers.key of node {}, which a cluster with tokens and no \
                  certificates needs. Copy that file to their machines, restart them, and run this again. If there is no \
                  such file, the node could not write it, and the warning at its start says how to make one",
                 self.env().node

@@ -36,6 +36,10 @@ pub trait Surroundings: Send + Sync + 'static {
     /// Empties its log, and those beside it of nodes that are not among the `members`. It does so once for the purge with
     /// this number. This blocks.
     fn empty_logs(&self, purge: hexad_model::CommitNumber, members: &Placement) -> Result<()>;
+    /// The `peers.key` that it runs with, if that is in a file.
+    fn peer_key(&self) -> Option<String>;
+    /// Keeps `key` in its place, durably. This blocks.
+    fn replace_peer_key(&self, key: &str) -> Result<hexad_runtime::PeerTls>;
 }
 
 #[derive(Default)]
@@ -59,6 +63,11 @@ impl Node {
     /// Only the first call counts.
     pub fn set_surroundings(&self, surroundings: impl Surroundings) {
         let _ = self.purging.surroundings.set(Box::new(surroundings));
+    }
+
+    pub(crate) fn surroundings(&self) -> Result<&dyn Surroundings> {
+        let found = self.purging.surroundings.get().map(Box::as_ref);
+        found.ok_or_else(|| Error::Unavailable("the node is starting".into()))
     }
 
     /// How often this node has had the whole store read for unused terms.

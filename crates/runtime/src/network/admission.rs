@@ -3,7 +3,8 @@
 //! Such a cluster's nodes share a key, and the proof is a TLS handshake with it. Without tokens, whoever reaches a node
 //! is its administrator anyway, so nobody pays for TLS. With tokens, a node offers the proof. It also demands it, in both
 //! directions, unless it *knows* that the cluster is in a format whose builds cannot give it. It takes that only from
-//! its own folder or from a proven peer, so a stranger cannot talk an empty node into it.
+//! its own folder, from a proven peer or from [most of the others](super::old_builds), so a stranger cannot talk an empty
+//! node into it.
 
 use std::future::pending;
 use std::io;
@@ -15,7 +16,7 @@ use tokio::sync::SetOnce;
 
 use crate::ActiveFormat;
 
-const LAST_FORMAT_WITHOUT_PROOF: Format = Format::V15;
+pub(super) const LAST_FORMAT_WITHOUT_PROOF: Format = Format::V15;
 /// The reason in a refusal. The greeting has the same fields in every format, so a caller knows it by these words.
 pub(super) const UNPROVEN: &str = "this cluster asks for tokens, so all its nodes need the same peers.key";
 
@@ -65,7 +66,12 @@ impl Admission {
         self.is_format_known.load(Relaxed) && self.format.get() <= LAST_FORMAT_WITHOUT_PROOF
     }
 
-    pub(super) fn demands_proof(&self) -> bool {
+    /// Whether it demands the proof only because it does not know the format.
+    pub(super) fn is_undecided(&self) -> bool {
+        self.demands_proof() && self.format.get() <= LAST_FORMAT_WITHOUT_PROOF
+    }
+
+    pub fn demands_proof(&self) -> bool {
         self.has_tokens() && !self.may_have_old_builds()
     }
 

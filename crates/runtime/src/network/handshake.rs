@@ -113,6 +113,18 @@ pub(super) async fn greet(
     Err(malformed(format!("refused: {}", refusal.reason)))
 }
 
+/// The newest format of the build at the other end, if that is the node `to` of this cluster. Nothing else is believed.
+pub(super) async fn newest_format_of(
+    network: &Shared,
+    to: NodeId,
+    mut stream: super::Stream,
+) -> Option<Format> {
+    write(&mut stream.writer, &hello(network, to, TrafficClass::Discovery, false)).await.ok()?;
+    let frame = read(&mut FrameReader::new(stream.reader, &network.arriving)).await.ok()?;
+    decode::<Verdict>(frame.payload()).ok()?.ok()?;
+    Some(formats_in(&frame)?.newest)
+}
+
 /// Gives the peer, and the history that it claims unless that is of another epoch.
 pub(super) async fn answer(
     network: &Shared,

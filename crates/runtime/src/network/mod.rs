@@ -22,6 +22,7 @@ mod handshake;
 mod inbound;
 mod metered;
 mod names;
+mod old_builds;
 mod opening;
 mod outbound;
 mod outbox;
@@ -181,6 +182,14 @@ pub(crate) trait Dialer: Send + Sync {
 
     /// Says that `address` may be dialled later.
     fn expect(&self, _address: &str) {}
+
+    /// For the connections that are made from now on.
+    fn set_tls(&self, _tls: PeerTls) {}
+
+    /// A connection for a greeting alone, to a node that may be unable to give the [proof](Admission).
+    fn dial_unproven(&self, _address: String) -> BoxFuture<'_, io::Result<Stream>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
 
     /// What it goes by. The network asks once.
     fn admission(&self) -> Arc<Admission> {
@@ -464,6 +473,11 @@ impl Network {
     /// Whether peers must prove that they belong.
     pub fn admission(&self) -> &Admission {
         &self.0.admission
+    }
+
+    /// Proves itself with another key from now on. Open connections stay.
+    pub fn set_tls(&self, tls: PeerTls) {
+        self.0.dialer.set_tls(tls);
     }
 
     /// Whether `node` would still be a peer in a format that demands the [proof](Admission).

@@ -56,7 +56,7 @@ impl Network {
         let address = listener.local_addr().map_err(cannot_listen)?;
         let tcp = Tcp {
             own_address: address.ip(),
-            tls: config.tls.clone(),
+            tls: Arc::new(config.tls.clone().into()),
             names: Names::default(),
             admission: Arc::default(),
             sockets: Sockets::new(memory),
@@ -111,15 +111,15 @@ impl Network {
 #[derive(Clone)]
 struct Tcp {
     own_address: IpAddr,
-    tls: Option<PeerTls>,
+    tls: Arc<parking_lot::Mutex<Option<PeerTls>>>,
     sockets: Arc<Sockets>,
     names: Names,
     admission: Arc<Admission>,
 }
 
 impl Tcp {
-    fn offered_tls(&self) -> Option<&PeerTls> {
-        self.tls.as_ref().filter(|tls| !tls.is_only_for_tokens || self.admission.offers_proof())
+    fn offered_tls(&self) -> Option<PeerTls> {
+        self.tls.lock().clone().filter(|tls| !tls.is_only_for_tokens || self.admission.offers_proof())
     }
 
     async fn connect(&self, peer: SocketAddr, first_byte: u8) -> io::Result<TcpStream> {
@@ -183,6 +183,19 @@ impl Dialer for Tcp {
         self.admission.clone()
     }
 
+    fn set_tls(&self, tls: PeerTls) {
+        *self.tls.lock() = Some(tls);
+    }
+
+    fn dial_unproven(&self, address: String) -> BoxFuture<'_, io::Result<Stream>> {
+        Box::pin(async move {
+            self.offered_tls().filter(|tls| tls.is_only_for_tokens).ok_or(io::ErrorKind::Unsupported)?;
+            let socket =
+                self.connect(self.resolve(&address).await?, TrafficClass::Discovery.number()).await?;
+            Ok(plain(socket, &self.sockets))
+        })
+    }
+
     fn expect(&self, address: &str) {
         if let (Err(_), Some((host, _))) = (address.parse::<SocketAddr>(), host_and_port(address)) {
             self.names.prefetch(host);
@@ -199,7 +212,7 @@ impl Dialer for Tcp {
             let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
             let peer = self.resolve(&address).await?;
             if let Some(tls) = self.offered_tls() {
-                match Box::pin(self.dial_with(tls, &address, peer, traffic_class)).await {
+                match Box::pin(self.dial_with(&tls, &address, peer, traffic_class)).await {
                     // It may be an old build, or have yet to be given the key.
                     Err(_) if tls.is_only_for_tokens && !self.admission.demands_proof() => {}
                     outcome => return outcome,
@@ -235,7 +248,7 @@ fn host_name(address: &str) -> io::Result<ServerName<'static>> {
 async fn accepted(socket: std::net::TcpStream, has_proof: bool, tcp: Tcp) -> io::Result<Stream> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
-    let Some(tls) = tcp.tls.filter(|tls| has_proof || !tls.is_only_for_tokens) else {
+    let Some(tls) = tcp.tls.lock().clone().filter(|tls| has_proof || !tls.is_only_for_tokens) else {
         return Ok(plain(socket, &tcp.sockets));
     };
     let mut stream = Box::pin(TlsAcceptor::from(tls.server).accept(Metered::tls(socket))).await?;

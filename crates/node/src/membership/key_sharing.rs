@@ -1,0 +1,67 @@
+//! Gives all members one `peers.key`, just before the upgrade from which they need it.
+//!
+//! Until then the cluster trusts whoever has a member's address. So a key is only ever sent to such an address, and is
+//! taken only if the member at such an address says that it is its own. Afterwards no key is taken at all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::{Error, NodeId, Result};
+use hexad_runtime::{Message, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::Node;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// It is sent only once every member is known to run a build that has it.
+#[derive(Serialize, Deserialize)]
+enum KeyCall {
+    Take(String),
+    ConfirmOwn(String),
+}
+
+impl Message for KeyCall {
+    const NAME: &'static str = "node.peer-key";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Reply = ();
+}
+
+pub(crate) fn answer_peers(node: &Arc<Node>) {
+    let this = node.clone();
+    node.env().net.handle(move |from, call| answer(this.clone(), from, call));
+}
+
+async fn answer(node: Arc<Node>, from: NodeId, call: KeyCall) -> Result<()> {
+    let net = &node.env().net;
+    let is_member = node.log().layout().placement.member(from).is_some();
+    match call {
+        KeyCall::ConfirmOwn(key) if node.surroundings()?.peer_key().as_ref() == Some(&key) => Ok(()),
+        KeyCall::Take(key) if is_member && !net.admission().demands_proof() => {
+            net.call(from, KeyCall::ConfirmOwn(key.clone())).await?;
+            let own = node.clone();
+            let replace =
+                move || own.surroundings()?.replace_peer_key(&key).map(|tls| own.env().net.set_tls(tls));
+            node.env().tasks.blocking(replace).await?;
+            tracing::info!("took the peers.key of node {from}");
+            Ok(())
+        }
+        KeyCall::ConfirmOwn(_) | KeyCall::Take(_) => Err(Error::Invalid("that key is refused".into())),
+    }
+}
+
+impl Node {
+    /// The caller checks which of the `members` have it afterwards.
+    pub(super) async fn share_peer_key(&self, members: &[NodeId]) {
+        let Some(key) = self.surroundings().ok().and_then(|it| it.peer_key()) else { return };
+        let give = async |&member: &NodeId| {
+            let call = self.env().net.call(member, KeyCall::Take(key.clone()));
+            if let Ok(Err(error)) = timeout(ANSWER_TIMEOUT, call).await {
+                tracing::warn!(%error, "node {member} has not taken this node's peers.key");
+            }
+        };
+        join_all(members.iter().map(give)).await;
+    }
+}
