@@ -21,7 +21,7 @@ use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -76,12 +76,17 @@ pub fn issue(folder: &Path, mut machines: Vec<Vec<String>>) -> Result<usize> {
         return Ok(0);
     }
     let authority = authority(folder)?;
+    let roots = roots_of(read_all(&folder.join("ca.pem"))?)?;
+    let peer = WebPkiClientVerifier::builder_with_provider(roots, cryptography()).build()?;
     for names in &machines {
         let mut params = valid_for(MACHINE_DAYS, &names[0], CertificateParams::new(names.clone())?);
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
         params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
-        save(folder, &names[0], &key, &params.signed_by(&key, &authority)?)?;
+        let certificate = params.signed_by(&key, &authority)?;
+        peer.verify_client_cert(certificate.der(), &[], UnixTime::now())
+            .with_context(|| format!("the authority in ca.pem cannot vouch for {}", names[0]))?;
+        save(folder, &names[0], &key, &certificate)?;
     }
     Ok(machines.len())
 }
@@ -102,13 +107,21 @@ fn authority(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     if folder.join("ca.pem").try_exists()? {
         let key = fs::read_to_string(folder.join("ca.key")).context("new certificates need ca.key")?;
-        return Ok(Issuer::new(params, KeyPair::from_pem(&key)?));
+        return issuer_among(&read_all(&folder.join("ca.pem"))?, &key);
     }
     ensure!(!folder.join("ca.key").try_exists()?, "{} has a ca.key but no ca.pem", folder.display());
     fs::create_dir_all(folder)?;
     let key = new_key()?;
     save(folder, "ca", &key, &params.self_signed(&key)?)?;
     Ok(Issuer::new(params, key))
+}
+
+/// The one of the `authorities` whose key this is. A rotation lists several.
+fn issuer_among(authorities: &[CertificateDer<'_>], key: &str) -> Result<Issuer<'static, KeyPair>> {
+    let key = KeyPair::from_pem(key).context("ca.key must be in PKCS #8, which `openssl pkey` writes")?;
+    let public = rcgen::PublicKeyData::der_bytes(&key);
+    let own = authorities.iter().find(|it| it.windows(public.len()).any(|bytes| bytes == public));
+    Ok(Issuer::from_ca_cert_der(own.context("ca.key is not the key of any authority in ca.pem")?, key)?)
 }
 
 /// The library's default is P-384, whose handshakes are so slow that hundreds of nodes can starve each other with them
@@ -141,29 +154,40 @@ pub fn load(folder: &Path, host: &str) -> Result<(Arc<ServerConfig>, PeerTls)> {
         T::from_pem_file(&path).with_context(|| format!("cannot read {}", path.display()))
     }
     check_file_name(host)?;
-    let authority = read(folder.join("ca.pem"))?;
-    let own: CertificateDer<'_> = read(folder.join(format!("{host}.pem")))?;
+    let authorities = read_all(&folder.join("ca.pem"))?;
+    let own = read_all(&folder.join(format!("{host}.pem")))?;
     let key: PrivateKeyDer<'_> = read(folder.join(format!("{host}.key")))?;
     let server = ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
-    let for_clients = server.with_no_client_auth().with_single_cert(vec![own.clone()], key.clone_key())?;
-    Ok((for_clients.into(), mutual_tls(authority, own, key)?))
+    let for_clients = server.with_no_client_auth().with_single_cert(own.clone(), key.clone_key())?;
+    Ok((for_clients.into(), mutual_tls(authorities, own, key)?))
 }
 
-/// Shows `own`, and accepts only peers whose certificates `authority` has signed.
+fn read_all(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let all = all.with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(!all.is_empty(), "{} holds no certificate", path.display());
+    Ok(all)
+}
+
+fn roots_of(authorities: Vec<CertificateDer<'static>>) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+    Ok(roots.into())
+}
+
+/// Shows the chain `own`, and accepts only peers whose chains lead to one of the `authorities`.
 pub fn mutual_tls(
-    authority: CertificateDer<'static>,
-    own: CertificateDer<'static>,
+    authorities: Vec<CertificateDer<'static>>,
+    own: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<PeerTls> {
-    let mut roots = RootCertStore::empty();
-    roots.add(authority)?;
-    let peers_only =
-        WebPkiClientVerifier::builder_with_provider(Arc::new(roots.clone()), cryptography()).build()?;
+    let roots = roots_of(authorities)?;
+    let peers_only = WebPkiClientVerifier::builder_with_provider(roots.clone(), cryptography()).build()?;
     let server = ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
     let server =
-        server.with_client_cert_verifier(peers_only).with_single_cert(vec![own.clone()], key.clone_key())?;
+        server.with_client_cert_verifier(peers_only).with_single_cert(own.clone(), key.clone_key())?;
     let client = ClientConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
-    let client = client.with_root_certificates(roots).with_client_auth_cert(vec![own], key)?;
+    let client = client.with_root_certificates(roots).with_client_auth_cert(own, key)?;
     Ok(PeerTls { server: server.into(), client: client.into(), name: None, is_only_for_tokens: false })
 }
 
@@ -172,4 +196,57 @@ pub fn cryptography() -> Arc<CryptoProvider> {
     #[expect(deprecated, reason = "it lacks post-quantum key exchange, but needs no more than a C compiler")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     CryptoProvider::get_default().expect("one has just been installed").clone()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn organisation(name: &str) -> (CertificateParams, KeyPair) {
+        let mut params = valid_for(10, name, CertificateParams::default());
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        (params, new_key().unwrap())
+    }
+
+    /// Has the machine `host` dial itself, in memory.
+    fn shake_hands(folder: &Path) -> Result<()> {
+        let (_, tls) = load(folder, "host")?;
+        let mut ends: [rustls::Connection; 2] = [
+            rustls::ClientConnection::new(tls.client, "host".try_into()?)?.into(),
+            rustls::ServerConnection::new(tls.server)?.into(),
+        ];
+        while ends.iter().any(|end| end.is_handshaking()) {
+            let mut bytes = Vec::new();
+            ends[0].write_tls(&mut bytes)?;
+            let mut rest = &bytes[..];
+            while !rest.is_empty() {
+                ends[1].read_tls(&mut rest)?;
+                ends[1].process_new_packets()?;
+            }
+            ends.reverse();
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn an_organisations_intermediate_authority_issues_a_chain_that_peers_accept() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, host) = (folder.path(), || vec![vec!["host".to_owned()]]);
+        let [(former, former_key), (root, root_key), (middle, key)] =
+            ["former", "root", "middle"].map(organisation);
+        let roots =
+            former.self_signed(&former_key).unwrap().pem() + &root.self_signed(&root_key).unwrap().pem();
+        let middle = middle.signed_by(&key, &Issuer::new(root, root_key)).unwrap();
+        save(folder, "ca", &former_key, &middle).unwrap();
+        assert!(issue(folder, host()).is_err(), "the key is another authority's");
+        fs::write(folder.join("ca.key"), key.serialize_pem()).unwrap();
+        issue(folder, host()).unwrap();
+        shake_hands(folder).unwrap();
+
+        fs::write(folder.join("ca.pem"), roots).unwrap();
+        assert!(shake_hands(folder).is_err());
+        let own = fs::read_to_string(folder.join("host.pem")).unwrap();
+        fs::write(folder.join("host.pem"), own + &middle.pem()).unwrap();
+        shake_hands(folder).unwrap();
+    }
 }

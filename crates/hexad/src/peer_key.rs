@@ -125,8 +125,11 @@ impl KeyInUse {
 pub fn tls(pem: Option<&str>) -> Result<PeerTls> {
     let key = pem.map_or_else(certificates::new_key, |pem| Ok(KeyPair::from_pem(pem)?))?;
     let own = CertificateParams::new([NAME_IN_CERTIFICATE.into()])?.self_signed(&key)?.der().clone();
-    let tls =
-        certificates::mutual_tls(own.clone(), own, PrivatePkcs8KeyDer::from(key.serialize_der()).into())?;
+    let tls = certificates::mutual_tls(
+        vec![own.clone()],
+        vec![own],
+        PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
+    )?;
     Ok(PeerTls { name: Some(NAME_IN_CERTIFICATE.try_into()?), is_only_for_tokens: true, ..tls })
 }
 

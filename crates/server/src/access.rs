@@ -130,7 +130,10 @@ impl Client {
             // The log is asked every time, so that a revocation holds on every node from the moment of its commit.
             false => {
                 let (layout, confirmation) = confirmed_layout(server, head, arrived).await?;
-                (bearer_of(server, &layout, &token, &hash).await?.ok_or_else(unknown)?, Some(confirmation))
+                (
+                    bearer_of(server, (head, arrived), &layout, &token, &hash).await?.ok_or_else(unknown)?,
+                    Some(confirmation),
+                )
             }
         };
         // Read after the wait for the log, which may have been long.
@@ -219,6 +222,7 @@ impl Client {
 
 async fn bearer_of(
     server: &Server,
+    (head, arrived): (&Parts, Instant),
     layout: &Layout,
     token: &str,
     sha256: &str,
@@ -226,7 +230,8 @@ async fn bearer_of(
     match &server.node.access_policy(layout).oidc {
         // Nodes of an earlier format would not keep to a JWT's graphs.
         Some(provider) if oidc::is_jwt(token) && layout.format >= Format::V14 => {
-            Box::pin(server.jwts.verify(provider, token, sha256)).await.map(Some)
+            let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
+            Box::pin(server.jwts.verify(provider, token, sha256, deadline)).await.map(Some)
         }
         _ => Ok(tokens::find(layout, sha256).filter(|found| !server.node.is_withdrawn(&found.token))),
     }

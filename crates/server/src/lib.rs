@@ -6,6 +6,9 @@
 //! into a `spool` that is complete before the status line is sent. Whatever goes wrong becomes a `problem`.
 //! When sockets or buffers run short, `connections` closes those whose clients are slowest.
 
+// The proof that a connection's future is `Send` goes down through the client that `LOAD` uses.
+#![recursion_limit = "256"]
+
 mod access;
 mod admin;
 mod answer;

@@ -126,6 +126,11 @@ fn a_jwt_gives_exactly_the_rights_of_its_claims() {
     for (changes, status, rows) in [
         (json!({ "hexad_read_graphs": ["*", "default"] }), 200, 3),
         (json!({ "hexad_role": "admin", "hexad_read_graphs": null, "hexad_write_graphs": null }), 200, 3),
+        (
+            json!({ "hexad_role": "admin", "hexad_read_graphs": ["*", "default"], "hexad_write_graphs": [] }),
+            200,
+            3,
+        ),
         (json!({ "hexad_read_graphs": [] }), 200, 0),
         (json!({ "hexad_read_graphs": null }), 200, 0),
         (json!({ "hexad_read_graphs": null, "hexad_write_graphs": null }), 403, 0),
@@ -215,4 +220,14 @@ fn a_narrower_jwt_cannot_go_on_with_a_load_of_its_subject() {
     let LoadOutcome::Done(load) = postcard::from_bytes(&opened.body).unwrap() else { panic!() };
     let step = |graph| append(graph, LoadRecord::Step(load, LoadStep::PinHubs(Vec::new()))).status;
     assert_eq!(["urn:notes", "urn:donors"].map(step), [403, 200]);
+}
+
+#[test]
+fn a_timeout_bounds_the_wait_for_a_silent_provider() {
+    let (provider, key) = (Provider::start(), Key::new("1", Algorithm::ES256));
+    let (cluster, _) = provider.trusting_cluster("10m");
+    let (jwt, _silent) = (provider.jwt(&key, json!({})), provider.keys.lock());
+    let began = std::time::Instant::now();
+    assert!(!with(&jwt, cluster.request(1, "GET", "/sparql?query=ASK%7B%7D&timeout=1")).send().is_ok());
+    assert!(began.elapsed().as_secs() < 5, "it has waited for the whole fetch");
 }

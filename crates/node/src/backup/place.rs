@@ -72,13 +72,28 @@ impl PlaceAddress {
             !["FILE", "CONTAINER", "METADATA"].iter().any(|it| name.to_uppercase().contains(it))
         });
         let is_bucket = self.name.contains("://");
-        let open = move || Place::open_with(&self.name, self.variables, |prefix| Path::parse(prefix));
+        let open = move || self.open_as_client();
         if is_bucket {
             // The client has reached it.
             return Ok(Place { has_connected: true.into(), ..tasks.blocking(open).await? });
         }
         let place = share::blocking(open).await.map_err(|error| Error::Invalid(error.to_string()))??;
         Ok(Place { is_share: true, ..place })
+    }
+
+    /// Without keys, the library would ask this machine for its own role, which is not the client's to use.
+    fn open_as_client(self) -> Result<Place> {
+        let value =
+            |wanted: &str| self.variables.iter().rfind(|(name, _)| name == wanted).map(|(_, value)| &**value);
+        let has_keys = value("AWS_ACCESS_KEY_ID").is_some();
+        if self.name.starts_with("s3://") && !has_keys && value("AWS_SKIP_SIGNATURE") != Some("true") {
+            return Err(Error::Invalid(format!(
+                "the nodes need keys for {}: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, as `aws configure \
+                 export-credentials --format env` does for a role",
+                self.name
+            )));
+        }
+        Place::open_with(&self.name, self.variables, |prefix| Path::parse(prefix))
     }
 }
 
@@ -353,4 +368,11 @@ fn files_in(folder: &std::path::Path) -> std::io::Result<Vec<(String, u64)>> {
 /// S3's consoles and tools create a folder as an empty object that is named for the prefix itself.
 fn is_file(object: &ObjectMeta) -> bool {
     object.size > 0 || !object.location.as_ref().is_empty()
+}
+
+#[test]
+fn a_node_opens_no_bucket_under_its_machines_own_role() {
+    let address = PlaceAddress { name: "s3://bucket/prefix".into(), variables: Vec::new() };
+    // Opening sends no request.
+    assert!(address.open_as_client().is_err_and(|error| error.to_string().contains("the nodes need keys")));
 }

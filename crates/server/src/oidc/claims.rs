@@ -50,7 +50,14 @@ fn rights(provider: &OidcProvider, claims: &Value) -> Result<(Role, GraphRights)
         values(claims, name).iter().map(|rule| rule.as_str().ok_or_else(no_text)?.parse()).collect()
     };
     let graphs = match (role, claim(claims, read_graphs_claim).or(claim(claims, write_graphs_claim))) {
-        (Role::Admin, None) => GraphRights::all(),
+        // Providers merge the claims of a user's groups. One that lists no graph, or all, limits nothing.
+        (Role::Admin, _) => {
+            let or_all = |name| match rules(name)? {
+                rules if rules.is_empty() => ["*", "default"].into_iter().map(str::parse).collect(),
+                rules => Ok::<_, Error>(rules),
+            };
+            GraphRights::limited(role, or_all(read_graphs_claim)?, or_all(write_graphs_claim)?)?
+        }
         (_, None) => {
             return Err(Error::Invalid(format!(
                 "`{read_graphs_claim}` or `{write_graphs_claim}` must list its graphs; all are [\"*\", \"default\"]"

@@ -17,7 +17,7 @@ use axum::http::StatusCode;
 use hexad_model::{Error, OidcProvider, Result};
 use hexad_runtime::Env;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 pub use self::discovery::check_provider;
 use self::keys::KeySet;
@@ -64,6 +64,7 @@ impl Verifier {
         provider: &OidcProvider,
         jwt: &str,
         sha256: &str,
+        deadline: Instant,
     ) -> Result<Subject, Problem> {
         if jwt.len() > JWT_BYTES_MAX {
             return Err(invalid(format_args!("it has over {JWT_BYTES_MAX} bytes")));
@@ -74,7 +75,22 @@ impl Verifier {
                 self.refresh_if_due(&keys);
                 keys
             }
-            None => self.fetched_since(arrived, provider, &mut *self.last_fetch.lock().await).await?,
+            None => {
+                let fetch = async {
+                    let (this, provider, mut last) =
+                        (self.clone(), provider.clone(), self.last_fetch.clone().lock_owned().await);
+                    // It outlives the request, or clients with short timeouts would never get a slow provider's keys.
+                    let (send, fetched) = tokio::sync::oneshot::channel();
+                    let fetch =
+                        async move { _ = send.send(this.fetched_since(arrived, &provider, &mut last).await) };
+                    self.env.tasks.spawn(fetch).detach();
+                    fetched.await.ok()
+                };
+                let late = || {
+                    Error::Unavailable("the OpenID Connect provider has not given its keys in time".into())
+                };
+                timeout_at(deadline, fetch).await.ok().flatten().ok_or_else(late)??
+            }
         };
         keys.verify(&signer, jwt, sha256)
     }

@@ -1,0 +1,13 @@
+# J44: a node without S3 keys would act under its machine's role
+
+**Found by** reading the code. It was never run against a metadata service.
+
+**Cause.** The library falls back on the instance's credentials if it is given none.
+
+**Fix.** A node opens a bucket only with the client's keys, or with `AWS_SKIP_SIGNATURE=true`.
+
+**What is left.** A write token's open load still holds up splits and purges, until `confined_load_time_max`.
+
+**Test.** `a_node_opens_no_bucket_under_its_machines_own_role`.
+
+**Cost.** Whoever relied on the nodes' role must export keys for the command.
