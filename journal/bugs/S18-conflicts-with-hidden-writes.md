@@ -12,6 +12,10 @@ Found by: the tester of access.
 
 **Cost.** None.
 
-**What is left.** With a prefix, a read of `GRAPH ?g` still conflicts with hidden writes (J37): the log knows graphs only by their ids.
+**With a prefix,** a read of `GRAPH ?g` still conflicted, since the log knows graphs only by their ids. Narrowing it to the graphs that exist would miss a new one.
+From format 16 on, the log answers such a write with the graphs that conflict. The node looks their names up, and if all are hidden, sends the same write again with that list.
+That costs a round trip for each new set of them. The test is `with_a_prefix_a_read_of_any_graph_conflicts_only_with_writes_that_it_could_see`.
+
+**What is left.** A doubt still counts as a conflict: a bulk load, or writes that the leader no longer has exactly. An update that is too large for one record conflicts as before.
 
 **Test.** access: `writes_to_a_hidden_graph_do_not_conflict_with_a_read_of_it`.

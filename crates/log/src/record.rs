@@ -101,6 +101,9 @@ pub enum Record {
     WithdrawSendings(IdempotencyKey),
     /// A client's record, which is refused once its rights have ended. It is always the outermost.
     Warranted(Warrant, Box<Record>),
+    /// A write whose client cannot see these graphs, and maybe others. Changes to them do not conflict with its reads.
+    /// The outcome may be [`Outcome::ConflictIn`].
+    WriteBeside(Write, Vec<Id>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -219,6 +222,7 @@ impl Record {
             Self::Revert(..) | Self::ListGraphs { .. } => Format::V15,
             Self::Withdraw | Self::WithdrawSendings(_) => Self::WITHDRAW_SINCE,
             Self::SetPrefix { .. } => Format::V14,
+            Self::WriteBeside(..) => Format::V16,
             Self::Warranted(..) => Warrant::SINCE,
             Self::Revoke(_) => Revoked::SINCE,
             Self::Timeline(_) | Self::ReadNotes | Self::Authored(..) => hexad_model::Timeline::SINCE,
@@ -271,7 +275,10 @@ impl Record {
     /// The client's idempotency key.
     pub(crate) fn key(&self) -> Option<IdempotencyKey> {
         match self {
-            Self::Write(write) | Self::BoundedWrite(write, _) | Self::LargeWrite(write, _) => write.key,
+            Self::Write(write)
+            | Self::BoundedWrite(write, _)
+            | Self::WriteBeside(write, _)
+            | Self::LargeWrite(write, _) => write.key,
             Self::LookUpKey { key, .. } | Self::WithdrawSendings(key) => Some(*key),
             Self::Authored(_, record)
             | Self::Revert(.., record)
@@ -306,7 +313,7 @@ impl Record {
     /// none of those steps.
     pub(crate) fn adds_data(&self) -> bool {
         match self {
-            Self::Write(_) | Self::BoundedWrite(..) | Self::LargeWrite(..) => true,
+            Self::Write(_) | Self::BoundedWrite(..) | Self::WriteBeside(..) | Self::LargeWrite(..) => true,
             Self::Load(LoadRecord::Step(_, step)) => {
                 matches!(
                     step,
@@ -326,7 +333,7 @@ impl Record {
         const FIXED_BYTES: usize = 256;
         FIXED_BYTES
             + match self {
-                Self::Write(write) | Self::BoundedWrite(write, _) => {
+                Self::Write(write) | Self::BoundedWrite(write, _) | Self::WriteBeside(write, _) => {
                     let patterns = write.reads.as_ref().map_or(0, |reads| size_of_val(&*reads.patterns));
                     let quads = size_of_val(&*write.deletes) + size_of_val(&*write.inserts);
                     write.terms.size_bytes() + size_of_val(&*write.clears) + quads + patterns
@@ -367,7 +374,7 @@ impl Record {
         // An entry holds a quad up to three times, each with its side.
         const QUAD_BYTES: usize = 3 * (1 + 4 * ID_BYTES);
         let bytes = match self {
-            Self::Write(write) | Self::BoundedWrite(write, _) => {
+            Self::Write(write) | Self::BoundedWrite(write, _) | Self::WriteBeside(write, _) => {
                 let Write { terms, clears, deletes, inserts, .. } = write;
                 // A new term's id is there twice, beside its length.
                 let terms_bytes = terms.size_bytes() + terms.len() * 3 * ID_BYTES;
@@ -629,6 +636,11 @@ pub enum Outcome {
     /// As [`Outcome::Repeated`], if it was committed by another record with the same key.
     KeyRepeated {
         commit: Commit,
+    },
+    /// A conflict, unless all these graphs are hidden from the client too. They had their ids by the commit `through`.
+    ConflictIn {
+        graphs: Vec<Id>,
+        through: Commit,
     },
 }
 

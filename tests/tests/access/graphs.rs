@@ -441,3 +441,33 @@ fn a_limited_tokens_joins_start_small_and_stop_early() {
         assert_eq!(answer.split_whitespace().count(), cells);
     }
 }
+
+#[test]
+fn with_a_prefix_a_read_of_any_graph_conflicts_only_with_writes_that_it_could_see() {
+    let site = Site::start(|builder| builder);
+    let curator = site.token("curator", CURATOR);
+    let numbers = String::from_iter((0..300).map(|n| format!("{n} ")));
+    let slow = format!(
+        "VALUES ?a {{ {numbers} }} VALUES ?b {{ {numbers} }} FILTER(MD5(CONCAT(STR(?a), STR(?b))) = '')"
+    );
+    let probe = format!(
+        "INSERT {{ GRAPH <urn:lab:1> {{ ?g <urn:seen> 1 }} }} WHERE {{ {{ {slow} }} UNION {{ GRAPH ?g {{ <urn:ann> a 1 }} }} }}"
+    );
+    let beside = |graph: &dyn Fn(usize) -> String, writes| {
+        std::thread::scope(|scope| {
+            let probing = scope.spawn(|| site.update(&curator, &probe));
+            for n in (0..writes).take_while(|_| !probing.is_finished()) {
+                site.insert(&format!("GRAPH <{}> {{ <urn:ann> a 1 }}", graph(n)));
+            }
+            probing.join().unwrap()
+        })
+    };
+    assert_eq!(beside(&|n| format!("urn:hidden:{}", n % 3), usize::MAX).status, 204);
+
+    let commit = beside(&|n| format!("urn:lab:new{n}"), 10).commit();
+    let unseen = "SELECT ?g { GRAPH ?g { <urn:ann> a 1 } FILTER(STRSTARTS(STR(?g), 'urn:lab:')) \
+                  FILTER NOT EXISTS { GRAPH <urn:lab:1> { ?g <urn:seen> 1 } } }";
+    let request = site.cluster.query_request(1, unseen).parameter("at", &commit.to_string());
+    let reply = with(&site.admin, request).header("Accept", "text/tab-separated-values").send();
+    assert!(reply.ok().rows().is_empty());
+}

@@ -104,7 +104,8 @@ impl Sequencer {
     ) -> Result<Decision> {
         let (placement, clears) = (&self.state.layout.placement, self.count_clears(record));
         self.limits.check_commit(placement, record.size_bytes(), "use `hexad load`")?;
-        if let Record::Write(write) | Record::BoundedWrite(write, _) = record {
+        if let Record::Write(write) | Record::BoundedWrite(write, _) | Record::WriteBeside(write, _) = record
+        {
             write.terms.iter().try_for_each(|term| term.parts().check_length())?;
         }
         if clears == 0 {
@@ -124,9 +125,10 @@ impl Sequencer {
     /// How many clears the record gives each shard.
     fn count_clears(&self, record: &Record) -> usize {
         match record {
-            Record::Write(write) | Record::BoundedWrite(write, _) | Record::LargeWrite(write, _) => {
-                self.delivered_clears(write).count()
-            }
+            Record::Write(write)
+            | Record::BoundedWrite(write, _)
+            | Record::WriteBeside(write, _)
+            | Record::LargeWrite(write, _) => self.delivered_clears(write).count(),
             Record::Load(LoadRecord::Step(_, LoadStep::ClearAtCommit(_))) => 1,
             _ => 0,
         }

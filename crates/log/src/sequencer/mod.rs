@@ -196,14 +196,15 @@ impl Sequencer {
         draft.effect.reverts = provenance.as_ref().and_then(|it| it.reverts);
         (draft.effect.key, draft.effect.note) = (record.key(), provenance.map(|it| it.note));
         let verdict = match record {
-            Record::Write(write) | Record::BoundedWrite(write, _) => {
+            Record::Write(write) | Record::BoundedWrite(write, _) | Record::WriteBeside(write, _) => {
                 if let Some(refusal) = self.refusal_of_key(write, time_ms)? {
                     return Ok(Decision::Answer(refusal));
                 }
                 write::check(write)?;
                 draft.effect.is_write = !is_idempotent(record);
                 let bound = if let Record::BoundedWrite(_, bound) = record { Some(*bound) } else { None };
-                self.write(write, bound, &mut draft)
+                let hidden = if let Record::WriteBeside(_, hidden) = record { Some(&**hidden) } else { None };
+                self.write(write, bound, hidden, &mut draft)
             }
             Record::LargeWrite(write, changes) => match self.refusal_of_key(write, time_ms)? {
                 Some(refusal) => Err(refusal),
@@ -338,7 +339,7 @@ impl Draft {
 /// Whether committing the record twice does no harm. Its sender then needs the whole outcome each time.
 pub(crate) fn is_idempotent(record: &Record) -> bool {
     match record {
-        Record::Write(write) | Record::BoundedWrite(write, _) => {
+        Record::Write(write) | Record::BoundedWrite(write, _) | Record::WriteBeside(write, _) => {
             write.key.is_none()
                 && write.clears.is_empty()
                 && write.deletes.is_empty()

@@ -80,7 +80,12 @@ impl Sequencer {
 
     fn store_new_term(&mut self, term: &Term, draft: &mut Draft) -> Result<Id, Outcome> {
         let terms = [term.as_ref()].into_iter().collect();
-        match self.write(&Write { terms, looked_up_at: Commit::MAX, ..Write::default() }, None, draft)? {
+        match self.write(
+            &Write { terms, looked_up_at: Commit::MAX, ..Write::default() },
+            None,
+            None,
+            draft,
+        )? {
             Outcome::Committed { ids, .. } => Ok(ids[0]),
             other => Err(other),
         }

@@ -4,7 +4,7 @@
 //! last written, so a slow update still commits under heavy traffic if that traffic is about others. Every
 //! doubt counts as a conflict.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hexad_model::{Commit, GraphTarget, Id, Quad};
 use rustc_hash::FxHashSet;
@@ -150,6 +150,37 @@ impl Window {
 
     /// Whether a quad that matches one of `patterns` may have been inserted or removed after `snapshot`.
     pub fn may_have_changed(&self, snapshot: Commit, patterns: impl Iterator<Item = ReadPattern>) -> bool {
+        let Some(index) = self.index_if_exact(snapshot, patterns) else { return true };
+        self.since(snapshot).any(|written| {
+            written.clears.iter().any(|&target| index.reads_graph(target))
+                || written.deletes.iter().chain(&written.inserts).any(|&quad| index.matches(quad))
+        })
+    }
+
+    /// The graphs for which [`Self::may_have_changed`] holds, if they are known.
+    pub fn changed_graphs(
+        &self,
+        snapshot: Commit,
+        patterns: impl Iterator<Item = ReadPattern>,
+    ) -> Option<BTreeSet<Id>> {
+        let (index, mut graphs) = (self.index_if_exact(snapshot, patterns)?, BTreeSet::new());
+        for written in self.since(snapshot) {
+            for &target in written.clears.iter().filter(|&&target| index.reads_graph(target)) {
+                let GraphTarget::One(graph) = target else { return None };
+                graphs.insert(graph);
+            }
+            let quads = written.deletes.iter().chain(&written.inserts);
+            graphs.extend(quads.filter(|&&quad| index.matches(quad)).map(|quad| quad.graph));
+        }
+        Some(graphs)
+    }
+
+    /// `None` if a commit after `snapshot` that is not kept exactly may concern the `patterns`.
+    fn index_if_exact(
+        &self,
+        snapshot: Commit,
+        patterns: impl Iterator<Item = ReadPattern>,
+    ) -> Option<PatternIndex> {
         let mut index = PatternIndex::default();
         for pattern in patterns {
             let of_predicate = pattern
@@ -163,14 +194,11 @@ impl Window {
             };
             let forgotten = of_predicate.max(self.forgotten_clear).min(of_graph);
             if snapshot < forgotten.max(self.last_load).max(self.unknown_through) {
-                return true;
+                return None;
             }
             index.insert(pattern);
         }
-        self.since(snapshot).any(|written| {
-            written.clears.iter().any(|&target| index.reads_graph(target))
-                || written.deletes.iter().chain(&written.inserts).any(|&quad| index.matches(quad))
-        })
+        Some(index)
     }
 
     /// Whether the graph is certain to hold a triple now if it held one when it was `seen`, and to be empty if it was.

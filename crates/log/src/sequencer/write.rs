@@ -32,7 +32,13 @@ fn unstored(term: TermRef<'_>) -> Id {
 }
 
 impl Sequencer {
-    pub(super) fn write(&mut self, write: &Write, bound: Option<SizeBound>, draft: &mut Draft) -> Verdict {
+    pub(super) fn write(
+        &mut self,
+        write: &Write,
+        bound: Option<SizeBound>,
+        hidden: Option<&[Id]>,
+        draft: &mut Draft,
+    ) -> Verdict {
         let buckets = Vec::from_iter(write.terms.iter().map(|term| self.state.layout.bands.bucket(term)));
         let adoptions = buckets.iter().map(|&bucket| self.state.loads.terms_adopted_at(bucket));
         if let Some(adopted_at) = adoptions.max() {
@@ -51,7 +57,7 @@ impl Sequencer {
             _ => id,
         };
         if self.has_conflict(write, resolve) {
-            return Err(Outcome::Conflict);
+            self.check_conflicts_are_hidden(write, resolve, hidden.ok_or(Outcome::Conflict)?)?;
         }
         if let Some(bound) = bound
             && !matches!(*write.clears, [GraphTarget::One(graph)] if self.growth.is_within(resolve(graph), bound))
@@ -104,8 +110,12 @@ impl Sequencer {
         draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
         draft.effect.inserts_quads = !inserts.is_empty();
         // First, and those of new graphs too, or the list of commits would tell which names other graphs have used.
-        draft.note_clears(&Vec::from_iter(write.clears.iter().map(|target| target.map_ids(resolve)).filter(has_name)));
-        draft.note_graphs(deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)).filter(has_name));
+        draft.note_clears(&Vec::from_iter(
+            write.clears.iter().map(|target| target.map_ids(resolve)).filter(has_name),
+        ));
+        draft.note_graphs(
+            deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)).filter(has_name),
+        );
         self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })
@@ -160,6 +170,24 @@ impl Sequencer {
                 let patterns = reads.patterns.iter().map(|pattern| pattern.map_ids(resolve));
                 self.window.may_have_changed(reads.snapshot, patterns)
             })
+    }
+
+    /// The log knows graphs only by their ids, so the writer must say which of them its client cannot see.
+    fn check_conflicts_are_hidden(
+        &self,
+        write: &Write,
+        resolve: impl Fn(Id) -> Id + Copy,
+        hidden: &[Id],
+    ) -> Result<(), Outcome> {
+        let is_as_seen =
+            write.seen_graph.is_none_or(|seen| self.window.is_still_as_seen(seen.map_ids(resolve)));
+        let reads = write.reads.as_ref().filter(|_| is_as_seen).ok_or(Outcome::Conflict)?;
+        let patterns = reads.patterns.iter().map(|pattern| pattern.map_ids(resolve));
+        let mut changed = self.window.changed_graphs(reads.snapshot, patterns).ok_or(Outcome::Conflict)?;
+        hidden.iter().for_each(|graph| _ = changed.remove(graph));
+        // A graph without an id has never held anything.
+        let graphs = Vec::from_iter(changed.into_iter().filter(|graph| !graph.is_temporary()));
+        if graphs.is_empty() { Ok(()) } else { Err(Outcome::ConflictIn { graphs, through: self.last }) }
     }
 
     /// Inserting a quad of a spreading hub again is what moves it. No snapshot's contents change.

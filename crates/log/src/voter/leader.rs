@@ -258,7 +258,9 @@ impl Voter {
             warrant.check(&sequencer.state().layout)?;
         }
         let erased_at = sequencer.state().layout.purge.erased_at;
-        if found_since < erased_at && matches!(record, Record::Write(_) | Record::BoundedWrite(..)) {
+        if found_since < erased_at
+            && matches!(record, Record::Write(_) | Record::BoundedWrite(..) | Record::WriteBeside(..))
+        {
             // Only once that is committed, since the writer waits for the shards to apply it.
             return Ok(Answer::After(erased_at, Outcome::Erased { at: erased_at }));
         }
@@ -338,8 +340,13 @@ impl Voter {
         if let Some(problem) = self.disk_problem() {
             return Err(Error::Unavailable(problem));
         }
-        let is_bulky =
-            matches!(record, Record::Write(_) | Record::BoundedWrite(..) | Record::MoveHubEntries { .. });
+        let is_bulky = matches!(
+            record,
+            Record::Write(_)
+                | Record::BoundedWrite(..)
+                | Record::WriteBeside(..)
+                | Record::MoveHubEntries { .. }
+        );
         if is_bulky || matches!(record, Record::Load(_) | Record::LargeWrite(..)) {
             self.check_followers_disks()?;
         }

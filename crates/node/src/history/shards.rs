@@ -169,7 +169,7 @@ impl Node {
     }
 
     /// Those of `graphs` that are not `allowed`.
-    pub(super) async fn other_graphs(
+    pub(crate) async fn other_graphs(
         &self,
         graphs: Vec<Id>,
         allowed: &AllowedGraphs,

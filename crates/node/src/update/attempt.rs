@@ -95,7 +95,7 @@ pub(super) async fn run(
             Err(error) => {
                 if matches!(error, Error::Invalid(_) | Error::OverBudget(_) | Error::Forbidden(_)) {
                     seen.patterns.truncate(earlier_patterns);
-                    confirm_reads(node, seen, &changes, request.deadline).await?;
+                    confirm_reads(node, seen, &changes, request).await?;
                 }
                 return Err(error);
             }
@@ -113,6 +113,7 @@ pub(super) async fn run(
         inserts: inserts.into_iter().collect(),
         reads: seen.snapshot.map(|snapshot| Reads { snapshot, patterns: seen.patterns }),
         seen_graph,
+        readable: request.rights.read.clone(),
         size_bound: None,
         author: Some(request.client.clone()),
         deadline: request.deadline,
@@ -397,10 +398,11 @@ async fn clear_readable_named_graphs(
 ///
 /// An operation reads a snapshot of its own, under changes that were computed from older ones. Unless those agree, it may
 /// have failed on a state that never existed.
-async fn confirm_reads(node: &Node, seen: Seen, changes: &Changes, deadline: Instant) -> Result<()> {
+async fn confirm_reads(node: &Node, seen: Seen, changes: &Changes, request: &UpdateRequest) -> Result<()> {
     let may_be_stale = |&snapshot: &Commit| !seen.patterns.is_empty() && snapshot < node.log().known_commit();
     let Some(snapshot) = seen.snapshot.filter(may_be_stale) else { return Ok(()) };
-    let mut write = WriteRequest::new(deadline);
+    let mut write =
+        WriteRequest { readable: request.rights.read.clone(), ..WriteRequest::new(request.deadline) };
     let mut patterns = seen.patterns;
     for ReadPattern { subject, predicate, object, graph } in &mut patterns {
         let graph = if let GraphTarget::One(id) = graph { Some(id) } else { None };

@@ -18,9 +18,9 @@ use std::collections::BTreeMap;
 
 use futures::future::{BoxFuture, try_join_all};
 use hexad_log::{Outcome, Record, Write};
-use hexad_model::{Commit, Error, Id, Quad, Result, TermList};
+use hexad_model::{Commit, Error, Format, Id, Quad, Result, TermList};
 use hexad_runtime::Pool;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub(crate) use self::dictionary::Dictionary;
 use self::dictionary::Found;
@@ -36,6 +36,13 @@ const PARTS: usize = 8;
 const STALE_LOOK_UPS_WITH_GRAPH: usize = STALE_LOOK_UPS_MAX + 2;
 /// A write's terms may take one part in this many of the query memory, which is what a node allows its own updates.
 const LOOK_UP_PARTS: usize = 8;
+/// A proposal is waited for so often, and so long each time.
+const COMMIT_WAITS_MAX: usize = 200;
+const COMMIT_WAIT: std::time::Duration = std::time::Duration::from_millis(5);
+
+fn conflict() -> Error {
+    Error::Conflict("what the update read has changed".into())
+}
 
 impl Node {
     /// Commits `request`. Only after [`Error::Timeout`] may a failed write have taken effect.
@@ -63,6 +70,8 @@ impl Node {
         self.check_look_up_fits(terms)?;
         let (mut at_least, mut stale_look_ups) = (0, 0);
         let mut erased_at = self.log().layout().purge.erased_at;
+        let may_hide = request.reads.is_some() && !request.readable.allows_all_named();
+        let mut hidden = (may_hide && self.log().layout().format >= Format::V16).then(Vec::new);
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
             let began = Instant::now();
@@ -77,7 +86,7 @@ impl Node {
                 sleep(found.pause.min(request.deadline.saturating_duration_since(began) / 2)).await;
                 self.write_steps.note("pause", began);
             }
-            let record = record(request, &found).found_since(erased_at);
+            let record = record(request, &found, hidden.clone()).found_since(erased_at);
             let record = self.write_by(record, request, Some(Vec::new()));
             let began = Instant::now();
             let outcome = self.log().append(record, request.deadline).await?;
@@ -97,11 +106,34 @@ impl Node {
                     (at_least, stale_look_ups) = (commit, stale_look_ups + 1)
                 }
                 Outcome::Erased { at } => erased_at = at,
-                Outcome::Conflict => return Err(Error::Conflict("what the update read has changed".into())),
+                Outcome::Conflict => return Err(conflict()),
+                Outcome::ConflictIn { graphs, through } => {
+                    Box::pin(self.check_hidden(request, &graphs, through)).await.map_err(|_| conflict())?;
+                    hidden.get_or_insert_default().extend(graphs);
+                }
                 Outcome::Refused(reason) => return Err(Error::Unavailable(reason)),
                 other => return Err(Error::Internal(format!("the log answered a write with {other:?}"))),
             }
         }
+    }
+
+    /// Fails if the client may read any of the `graphs`, whose names the commit `through` has.
+    async fn check_hidden(&self, request: &WriteRequest, graphs: &[Id], through: Commit) -> Result<()> {
+        // The leader had only proposed that commit.
+        for _ in 0..COMMIT_WAITS_MAX {
+            let at = self.read_commit(request.deadline).await?.commit;
+            if at >= through {
+                let hidden = self.other_graphs(graphs.to_vec(), &request.readable, at);
+                let hidden = timeout_at(request.deadline, hidden).await.map_err(|_| conflict())??;
+                return if graphs.iter().all(|graph| hidden.contains(graph)) {
+                    Ok(())
+                } else {
+                    Err(conflict())
+                };
+            }
+            sleep(COMMIT_WAIT).await;
+        }
+        Err(conflict())
     }
 
     /// Whether [`Outcome::Repeated`] can only mean that this very `request` was committed.
@@ -174,7 +206,7 @@ fn parts(
 }
 
 /// Replaces each placeholder by its term's id, or by a slot for the log to fill.
-fn record(request: &WriteRequest, found: &Found) -> Record {
+fn record(request: &WriteRequest, found: &Found, hidden: Option<Vec<Id>>) -> Record {
     let mut unknown = TermList::default();
     let id_or_slot = |(term, id): (hexad_model::TermRef<'_>, &Option<Id>)| {
         id.unwrap_or_else(|| {
@@ -184,9 +216,10 @@ fn record(request: &WriteRequest, found: &Found) -> Record {
     };
     let ids: Vec<Id> = request.terms.terms().iter().zip(&found.ids).map(id_or_slot).collect();
     let write = Write { looked_up_at: found.absent_at, terms: unknown, ..resolved_write(request, &ids) };
-    match request.size_bound {
-        Some(bound) => Record::BoundedWrite(write, bound),
-        None => Record::Write(write),
+    match (request.size_bound, hidden) {
+        (Some(bound), _) => Record::BoundedWrite(write, bound),
+        (None, Some(hidden)) => Record::WriteBeside(write, hidden),
+        (None, None) => Record::Write(write),
     }
 }
 

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
 use hexad_log::{IdempotencyKey, Reads, SeenGraph, SizeBound};
-use hexad_model::{GraphTarget, Id, Inline, Quad, TermList, TermParts, TermRef};
+use hexad_model::{AllowedGraphs, GraphTarget, Id, Inline, Quad, TermList, TermParts, TermRef};
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 
@@ -22,6 +22,8 @@ pub struct WriteRequest {
     pub inserts: Vec<Quad>,
     /// What the changes were computed from; the write fails with a conflict if that was overwritten.
     pub reads: Option<Reads>,
+    /// The graphs in which those reads could find anything.
+    pub readable: AllowedGraphs,
     /// It also fails with a conflict if this graph may have come or gone.
     pub seen_graph: Option<SeenGraph>,
     /// And if the one graph that it clears may not be within this bound.
@@ -43,6 +45,7 @@ impl WriteRequest {
             deletes: Vec::new(),
             inserts: Vec::new(),
             reads: None,
+            readable: AllowedGraphs::ALL,
             seen_graph: None,
             size_bound: None,
             author: None,
