@@ -54,7 +54,7 @@ erase_what_was_just_written() {
 }
 
 take_ids_from_before_an_erasure() {
-    replace crates/log/src/voter/leader.rs 'found_since < erased_at &&' 'found_since > erased_at &&'
+    replace crates/log/src/voter/leader.rs 'if found_since < erased_at' 'if found_since > erased_at'
 }
 
 keep_erased_ids_for_writes() {
