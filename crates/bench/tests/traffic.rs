@@ -4,6 +4,7 @@ mod reference;
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use axum::extract::{ConnectInfo, Path, State};
@@ -37,6 +38,8 @@ enum Quirk {
     RefusesTriangles,
     /// Says the opposite to every `ASK`.
     NegatesAsk,
+    /// One query holds up all others until well after the run's end.
+    Stalls,
 }
 
 struct Store {
@@ -46,7 +49,6 @@ struct Store {
     /// For each idempotency key: its commit, and how often it has come.
     keys: HashMap<String, (u64, u32)>,
     has_dropped_a_row: bool,
-    scrapes: u64,
     tokens: HashSet<String>,
     /// The token of each that has sent a request, or else its address.
     clients: HashSet<String>,
@@ -64,6 +66,10 @@ impl Store {
         let mut json = self.data.query(text);
         match self.quirk {
             Quirk::ServesAnOldSnapshot => return self.reply(0, LOADED.query(text)),
+            Quirk::Stalls if self.commit > 0 => {
+                self.quirk = Quirk::None;
+                std::thread::sleep(std::time::Duration::from_secs(7));
+            }
             Quirk::RefusesTriangles if text.contains("?a, ?b") => {
                 return StatusCode::TOO_MANY_REQUESTS.into_response();
             }
@@ -112,13 +118,18 @@ async fn sparql(
     headers: HeaderMap,
     text: String,
 ) -> Response {
-    let mut store = store.lock().unwrap();
-    let token = headers.get("authorization").map(|value| value.to_str().unwrap().to_owned());
-    store.clients.insert(token.unwrap_or(from.ip().to_string()));
-    match headers.get("idempotency-key") {
-        Some(key) => store.update(&text, key.to_str().unwrap()),
-        None => store.query(&text),
-    }
+    // On the only blocking thread, so that requests keep their order, and no reading of the metrics waits behind them.
+    #[expect(clippy::disallowed_methods, reason = "this store is no node, and has a runtime of its own")]
+    let answer = tokio::task::spawn_blocking(move || {
+        let mut store = store.lock().unwrap();
+        let token = headers.get("authorization").map(|value| value.to_str().unwrap().to_owned());
+        store.clients.insert(token.unwrap_or(from.ip().to_string()));
+        match headers.get("idempotency-key") {
+            Some(key) => store.update(&text, key.to_str().unwrap()),
+            None => store.query(&text),
+        }
+    });
+    answer.await.unwrap()
 }
 
 async fn make_token(State(store): Shared, Path(name): Path<String>) -> String {
@@ -130,10 +141,8 @@ async fn revoke_token(State(store): Shared, Path(name): Path<String>) {
     store.lock().unwrap().tokens.remove(&name);
 }
 
-async fn metrics(State(store): Shared) -> String {
-    let mut store = store.lock().unwrap();
-    store.scrapes += 1;
-    let count = store.scrapes;
+async fn metrics(State(scrapes): State<Arc<AtomicU64>>) -> String {
+    let count = scrapes.fetch_add(1, Relaxed) + 1;
     format!(
         "process_cpu_seconds_total {count}\nhexad_memory_peak_bytes 1e6\n\
          hexad_network_sent_bytes_total{{lane=\"a\"}} {count}0\n\
@@ -165,19 +174,22 @@ impl Rig {
             commit: 0,
             keys: HashMap::new(),
             has_dropped_a_row: false,
-            scrapes: 0,
             tokens: HashSet::new(),
             clients: HashSet::new(),
         };
         let store = Arc::new(Mutex::new(store));
         let routes = axum::Router::new()
             .route("/sparql", post(sparql))
-            .route("/metrics", get(metrics))
+            .route("/metrics", get(metrics).with_state(Arc::default()))
             .route("/admin/tokens/{name}", post(make_token).delete(revoke_token))
             .with_state(store.clone())
             .into_make_service_with_connect_info::<SocketAddr>();
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .max_blocking_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         runtime.spawn(axum::serve(listener, routes).into_future());
@@ -247,6 +259,12 @@ fn an_honest_store_passes_again_and_again_with_its_record() {
     assert!(rig.run("").unwrap_err().contains("does not hold this graph"));
     assert!(rig.run("--record DIR/writes --seed 2").unwrap_err().contains("belongs to a graph"));
     assert!(rig.run("--record DIR/report.json").unwrap_err().contains("some other file"));
+}
+
+#[test]
+fn the_report_has_the_metrics_of_a_store_that_is_behind_with_its_queries() {
+    let report = Rig::start(Quirk::Stalls).run("--only lookup").unwrap();
+    assert!(number(&report, "/nodes/0/cpu_s") > 0.0);
 }
 
 #[test]
