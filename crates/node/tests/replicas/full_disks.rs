@@ -11,14 +11,15 @@ use tokio::time::sleep;
 use crate::for_each_seed;
 use crate::purge::{deadline, update};
 
-const FREE_BYTES_MAX: u64 = 256 << 10;
+/// With the first, one replica may still have room. With the second none has, so none can serve for the others.
+const FREE_BYTES_MAX: [u64; 2] = [256 << 10, 64 << 10];
 const TEXTS: usize = 400;
 /// They hold one of the two shards, and no log, which would ask for more room.
 const NODES: [NodeId; 3] = [4, 5, 6];
 const GHOSTS: &str = "<s0> <haunts> <g0>, <g1>, <g2>, <g3>, <g4>, <g5>, <g6>, <g7>";
 
 /// Its disks take writes, but have no room to write the dictionary's largest piece again.
-async fn purging_without_room(world: &World) -> TestCluster {
+async fn purging_without_room(world: &World, free_bytes_max: u64) -> TestCluster {
     let cluster =
         TestCluster::start_with(world, TestConfig { shards: Some(2), ..TestConfig::with_three_voters(6) })
             .await;
@@ -33,7 +34,7 @@ async fn purging_without_room(world: &World) -> TestCluster {
     // An erasure needs room for only one piece at a time, and their sizes depend on how the merges fell.
     let free_bytes = NODES.map(|node| {
         let runs = world.disk(node).contents().into_iter().filter(|(path, _)| path.ends_with(".run"));
-        FREE_BYTES_MAX.min(runs.map(|(_, bytes)| bytes.len() as u64).max().unwrap())
+        free_bytes_max.min(runs.map(|(_, bytes)| bytes.len() as u64).max().unwrap())
     });
     node.begin_purge(deadline()).await.unwrap();
     // What the purge frees is taken by others.
@@ -46,6 +47,12 @@ async fn purging_without_room(world: &World) -> TestCluster {
     cluster
 }
 
+fn for_each_purge_without_room(test: impl AsyncFn(&World, TestCluster)) {
+    for bytes in FREE_BYTES_MAX {
+        for_each_seed(async |world| test(world, purging_without_room(world, bytes).await).await);
+    }
+}
+
 async fn assert_ends_with_room(world: &World, cluster: &TestCluster) {
     NODES.into_iter().for_each(|node| world.disk(node).set_capacity(None));
     sleep(Duration::from_secs(120)).await;
@@ -56,8 +63,7 @@ async fn assert_ends_with_room(world: &World, cluster: &TestCluster) {
 
 #[test]
 fn a_purge_waits_for_room_and_says_so_while_writes_and_clears_go_on() {
-    for_each_seed(async |world| {
-        let cluster = purging_without_room(world).await;
+    for_each_purge_without_room(async |world, cluster| {
         let node = cluster.node(1);
         for (text, rows) in [("INSERT DATA { GRAPH <g> { <a> <b> <c> } }", 1), ("DROP GRAPH <g>", 0)] {
             update(&node, text).await.unwrap();
@@ -72,8 +78,7 @@ fn a_purge_waits_for_room_and_says_so_while_writes_and_clears_go_on() {
 /// As when the disks fill up just after the leader has asked for their room.
 #[test]
 fn an_erasure_that_commits_without_room_stops_no_read_even_after_a_crash() {
-    for_each_seed(async |world| {
-        let cluster = purging_without_room(world).await;
+    for_each_purge_without_room(async |world, cluster| {
         let node = cluster.node(1);
         let base = node.log().read_commit().await.unwrap().commit;
         let ghosts = Vec::from_iter((0..8).map(|number| Term::iri(&format!("x:/g{number}"))));

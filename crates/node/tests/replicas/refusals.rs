@@ -155,9 +155,17 @@ fn a_load_that_was_aborted_is_not_recovered() {
 
 /// With node 3 down, nodes 1 and 2 acknowledge ten writes on slow disks, and the power fails at once.
 async fn power_cut_after_writes(world: &World) -> (TestCluster, Commit) {
+    write_and_cut_power(world, without_node_3(world).await).await
+}
+
+async fn without_node_3(world: &World) -> TestCluster {
     let cluster = TestCluster::start(world, 3).await;
     world.kill(3);
     sleep(5 * SECOND).await;
+    cluster
+}
+
+async fn write_and_cut_power(world: &World, cluster: TestCluster) -> (TestCluster, Commit) {
     (1..=2).for_each(|node| world.disk(node).slow_down(Some(SECOND / 100)));
     let mut commit = 0;
     for round in 0..10 {
@@ -187,20 +195,30 @@ fn damage_to_the_note_of_commits_costs_no_acknowledged_write_even_after_a_restar
         |note| *note.last_mut().unwrap() ^= 1,
     ];
     for (damage, is_restarted) in damages.into_iter().flat_map(|damage| [(damage, false), (damage, true)]) {
-        for_each_seed(async |world| {
-            let (cluster, commit) = power_cut_after_writes(world).await;
-            assert!(world.disk(1).edit(NOTE, damage));
-            if is_restarted {
-                cluster.restart(1).await.unwrap();
-                sleep(5 * SECOND).await;
-            }
-            let plan = recover(&cluster, &[1]);
-            assert!(plan.commit >= commit);
-            // Which of the two it is depends on whether `last-commit` was written just before the cut.
-            let of_the_note = ["may also be writes that were refused", "is missing or damaged on nodes [1],"];
-            assert!(plan.doubts.iter().all(|doubt| of_the_note.iter().any(|it| doubt.contains(it))));
-            assert_eq!(start_and_read(&cluster, &[1]).await, written(0..10));
-        });
+        for is_last_commit_old in [true, false] {
+            for_each_seed(async |world| {
+                let cluster = without_node_3(world).await;
+                let old = world.disk(1).contents().remove("last-commit").unwrap();
+                let (cluster, commit) = write_and_cut_power(world, cluster).await;
+                if is_last_commit_old {
+                    assert!(world.disk(1).edit("last-commit", |bytes| bytes.clone_from(&old)));
+                }
+                assert!(world.disk(1).edit(NOTE, damage));
+                if is_restarted {
+                    cluster.restart(1).await.unwrap();
+                    sleep(5 * SECOND).await;
+                }
+                let plan = recover(&cluster, &[1]);
+                assert!(plan.commit >= commit);
+                // Only a `last-commit` that was written just before the cut can vouch for the last entries.
+                let is_expected = |doubt: &String| {
+                    doubt.contains("may also be writes that were refused")
+                        || (!is_last_commit_old && doubt.contains("is missing or damaged on nodes [1],"))
+                };
+                assert!(plan.doubts.len() <= 1 && plan.doubts.iter().all(is_expected), "{:?}", plan.doubts);
+                assert_eq!(start_and_read(&cluster, &[1]).await, written(0..10));
+            });
+        }
     }
 }
 
