@@ -144,9 +144,9 @@ step_tests() {
 
 step_simulated_faults() {
   HEXAD_THREADS=$(nproc) simulate 0..300 --skip an_operator --skip a_graph_is_replaced --skip copies --skip retiring_down \
-    --skip commit_as_loads --skip a_backup_by_files
+    --skip commit_as_loads --skip a_backup_by_files --skip default_history
 }
-step_simulated_bulk() { simulate 0..60 commit_as_loads a_backup_by_files; }
+step_simulated_bulk() { simulate 0..60 commit_as_loads a_backup_by_files default_history; }
 step_simulated_releases() { simulate 0..80 a_graph_is_replaced; }
 step_simulated_copies() { simulate 0..60 copies; }
 step_simulated_operator() { simulate 0..150 an_operator; }

@@ -37,7 +37,10 @@ pub fn errors_are_allowed(history: &History) -> Result<Tally, String> {
     for write in &history.writes {
         for sending in &write.sendings {
             match (write.reverted(), &sending.outcome) {
-                (Some(_), Err(Error::Gone(_))) => tally.count("reverts came too late", 1),
+                // Only age excuses it. The number of an acknowledged write is never unknown.
+                (Some(_), Err(Error::Gone(reason))) if !reason.contains("if there was a commit") => {
+                    tally.count("reverts came too late", 1)
+                }
                 (Some(_), _) => error_is_allowed("reverts", &write.text, sending, &mut tally)?,
                 (None, _) => error_is_allowed("updates", &write.text, sending, &mut tally)?,
             }

@@ -48,27 +48,35 @@ pub fn new_write(cluster: &Cluster) -> usize {
 pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
     let text = cluster.history.borrow().writes[number].text.clone();
     let reverted = cluster.history.borrow().writes[number].reverted();
+    let numbers = cluster.numbers.clone();
+    let reverted = reverted.map(|commit| numbers.as_ref().expect("reverts need numbers").lock()[&commit]);
     let exchange = exchange(cluster, id, async move |node| {
         let key = Some(hexad_log::IdempotencyKey::new(number.to_string(), 0));
-        if let Some(commit) = reverted.map(|it| node.number_of(it)) {
-            let (rights, deadline) = (GraphRights::all(), Instant::now() + TIMEOUT);
-            return node
-                .revert(&RevertRequest { commit, key, rights, client: "writer".into(), deadline })
-                .await;
+        let (rights, client, deadline) = (GraphRights::all(), "writer".into(), Instant::now() + TIMEOUT);
+        let commit = match reverted {
+            Some(commit) => node.revert(&RevertRequest { commit, key, rights, client, deadline }).await?,
+            None => {
+                node.update(UpdateRequest {
+                    id: 0,
+                    update: hexad_sparql::parse_update(&text, Some(BASE))?,
+                    key,
+                    precondition: None,
+                    rights,
+                    union_default_graph: false,
+                    client,
+                    deadline,
+                    held_bytes: 0,
+                })
+                .await?
+            }
+        };
+        if let Some(numbers) = numbers {
+            let given = node.log().number_of_appended(commit).await?;
+            if let Some(other) = numbers.lock().insert(commit, given).filter(|&other| other != given) {
+                return Err(Error::Internal(format!("commit {commit} was called {other}, and now {given}")));
+            }
         }
-        let update = hexad_sparql::parse_update(&text, Some(BASE))?;
-        node.update(UpdateRequest {
-            id: 0,
-            update,
-            key,
-            precondition: None,
-            rights: GraphRights::all(),
-            union_default_graph: false,
-            client: "writer".into(),
-            deadline: Instant::now() + TIMEOUT,
-            held_bytes: 0,
-        })
-        .await
+        Ok(commit)
     })
     .await;
     tracing::info!(number, ?exchange, "update");

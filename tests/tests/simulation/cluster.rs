@@ -1,13 +1,13 @@
 //! The simulated machines and the nodes that run on them.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use hexad_model::{Error, Layout, Member, NodeId, Result};
+use hexad_model::{Commit, CommitNumber, Error, Layout, Member, NodeId, Result};
 use hexad_node::testing::TestConfig;
 use hexad_node::{Bootstrap, Identity, Node, NodeConfig, Settings};
 use hexad_runtime::sim::{DiskImage, World};
@@ -29,6 +29,8 @@ pub struct Cluster {
     pub random: Random,
     pub history: RefCell<History>,
     pub site: RefCell<Site>,
+    /// The number that came with each write's answer, in runs whose clients name commits.
+    pub numbers: Option<Arc<Mutex<BTreeMap<Commit, CommitNumber>>>>,
     config: TestConfig,
     is_founded: Arc<AtomicBool>,
     /// What a node that has just started holds of the memory for requests.
@@ -38,7 +40,16 @@ pub struct Cluster {
     /// Each with the machines that its file listed.
     bootstraps: RefCell<BTreeMap<NodeId, (Bootstrap, Vec<Member>)>>,
     /// The machines that have come back with an empty folder, and whose disk the operator has taken for lost.
-    replaced: RefCell<BTreeSet<NodeId>>,
+    replaced: RefCell<BTreeMap<NodeId, NewDisk>>,
+}
+
+#[derive(PartialEq)]
+enum NewDisk {
+    Unused,
+    /// The machine's latest process was started on it.
+    Filling,
+    /// A process has been ready on it.
+    Filled,
 }
 
 impl Cluster {
@@ -87,6 +98,7 @@ impl Cluster {
             random,
             config,
             site: RefCell::default(),
+            numbers: None,
             is_founded: Arc::new(true.into()),
             standing_bytes: Arc::new(usize::MAX.into()),
             history: RefCell::default(),
@@ -102,14 +114,25 @@ impl Cluster {
 
     /// Starts a node, unless it is running or the operator keeps it off. A new id joins the cluster.
     ///
-    /// A machine whose disk has been emptied gets `--replaces-lost-disk` from then on, since it may be stopped again
+    /// A machine whose disk has been emptied gets `--replaces-lost-disk` until it has been ready, since it may be stopped again
     /// before it has caught up. No other does, so a start that needs the flag without cause fails the run.
     pub fn start(&self, id: NodeId) {
         let has_run = self.machines.borrow().contains_key(&id) && self.is_founded.load(Relaxed);
         if has_run && self.world.disk(id).files().is_empty() {
-            self.replaced.borrow_mut().insert(id);
+            self.declare_lost(id);
         }
-        self.start_declaring(id, self.replaced.borrow().contains(&id));
+        if let Some(disk @ NewDisk::Filling) = self.replaced.borrow_mut().get_mut(&id)
+            && self.machines.borrow()[&id].lock().as_ref().is_ok_and(|node| node.is_ready())
+        {
+            *disk = NewDisk::Filled;
+            self.count("new disks whose flag was taken off", 1);
+        }
+        let is_declared = self.replaced.borrow().get(&id).is_some_and(|disk| *disk != NewDisk::Filled);
+        self.start_declaring(id, is_declared);
+    }
+
+    fn declare_lost(&self, id: NodeId) {
+        self.replaced.borrow_mut().insert(id, NewDisk::Unused);
     }
 
     /// Puts an old copy in place of a machine's disk. One that had not joined yet is an empty folder but for its name.
@@ -117,7 +140,10 @@ impl Cluster {
         self.world.disk(id).restore(image);
         if self.identity(id).is_some_and(|identity| !identity.has_joined && !identity.is_original) {
             tracing::info!(id, "the copy is from before the node joined");
-            self.replaced.borrow_mut().insert(id);
+            self.declare_lost(id);
+        } else if self.replaced.borrow().contains_key(&id) {
+            // The copy may be from before its new disk had caught up.
+            self.declare_lost(id);
         }
     }
 
@@ -146,6 +172,9 @@ impl Cluster {
         let process = Arc::new(Mutex::new(Err(Error::Unavailable("it is starting".into()))));
         self.machines.borrow_mut().insert(id, process.clone());
         let standing_bytes = self.standing_bytes.clone();
+        if let Some(disk @ NewDisk::Unused) = self.replaced.borrow_mut().get_mut(&id) {
+            *disk = NewDisk::Filling;
+        }
         let starting = env.tasks.clone().spawn(async move {
             let started = bootstrap.start().await;
             is_founded.fetch_or(started.is_ok() && id != 1, Relaxed);
@@ -153,6 +182,11 @@ impl Cluster {
             *process.lock() = started.inspect_err(|_| env.shutdown());
         });
         starting.detach();
+    }
+
+    /// Its writes are answered only once they have their numbers, as over HTTP.
+    pub fn numbering_writes(self) -> Self {
+        Self { numbers: Some(Arc::default()), ..self }
     }
 
     pub fn has_one_zone(&self) -> bool {

@@ -136,6 +136,14 @@ fn the_promises_hold_when_files_cannot_be_read() {
 }
 
 #[test]
+fn the_promises_hold_with_the_default_history() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| scenario::run_with_history(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
 fn a_backup_by_files_is_one_snapshot_under_faults() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| backups::run(world, seed).await))

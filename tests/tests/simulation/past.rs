@@ -34,7 +34,8 @@ pub async fn run(world: World, seed: u64) -> History {
         (config.settings.history, config.settings.query_time_max) = (HISTORY, Duration::from_secs(6));
         config.settings.logged_quads_max = seed.is_multiple_of(3).then_some(4);
         config.settings.copy_bytes_per_second = config.settings.copy_bytes_per_second.max(16 << 10);
-    });
+    })
+    .numbering_writes();
     let historian = Historian { cluster: &cluster, seen: RefCell::default(), tags: RefCell::default() };
     let failure = historian.run().await.err();
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
@@ -272,7 +273,8 @@ pub async fn keep_reverting(cluster: &Cluster, until: Instant) {
 async fn fetch_changes(node: &Node, after: Commit) -> Result<(Commit, Vec<(String, bool)>)> {
     let latest = node.read_commit(Instant::now() + TIMEOUT).await?;
     if after > 0 {
-        node.past_point(&SnapshotName::Number(node.number_of(after)), latest).await?;
+        let number = node.layout_with_history(latest).await?.timeline.number_of(after);
+        node.past_point(&SnapshotName::Number(number), latest).await?;
     }
     let (through, graphs, mut rows) = (latest.commit, AllowedGraphs::ALL, Vec::new());
     let mut changes = Changes::open(node, [after, through, through], &graphs).await?;

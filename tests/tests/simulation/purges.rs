@@ -35,6 +35,7 @@ fn found(world: World, seed: u64) -> Cluster {
         config.settings.logged_quads_max = seed.is_multiple_of(5).then_some(4);
         config.settings.copy_bytes_per_second = config.settings.copy_bytes_per_second.max(256 << 10);
     })
+    .numbering_writes()
 }
 
 pub async fn run(world: World, seed: u64) -> History {

@@ -50,6 +50,13 @@ pub async fn run_with_large_updates(world: World, seed: u64) -> History {
     run_on(cluster, false).await
 }
 
+/// As [`run`], but old versions are kept for as long as they are by default.
+pub async fn run_with_history(world: World, seed: u64) -> History {
+    start_clock();
+    let history = hexad_node::Settings::default().history;
+    run_on(Cluster::found_with(world, seed, |config| config.settings.history = history), false).await
+}
+
 /// As [`run`], for a cluster that has just been founded.
 pub async fn run_on(cluster: Cluster, has_unreadable_files: bool) -> History {
     let failure = storm_and_recover(&cluster, has_unreadable_files).await.err();
