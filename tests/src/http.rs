@@ -5,6 +5,9 @@ use ureq::http;
 
 use crate::{PATIENCE, wait_until};
 
+/// The lowest limit of admission: that of an overload, halved while memory is short.
+const REFUSED_WAIT_MS_MIN: u64 = 125;
+
 pub struct Request {
     head: http::request::Builder,
     url: String,
@@ -49,7 +52,12 @@ impl Request {
         let mut reply = None;
         wait_until("the request is admitted", || {
             let reply = reply.insert(make().send());
-            reply.status != 429 || !reply.text().contains("for a core")
+            let is_refused = reply.status == 429 && reply.text().contains("for a core");
+            if is_refused && let Some((before, _)) = reply.text().split_once(" ms for a core") {
+                let wait_ms: u64 = before.rsplit(' ').next().unwrap().parse().unwrap();
+                assert!(wait_ms >= REFUSED_WAIT_MS_MIN, "a needless refusal: {}", reply.text());
+            }
+            !is_refused
         });
         reply.expect("it was sent")
     }

@@ -104,6 +104,45 @@ fn at_three_times_its_capacity_a_cluster_refuses_the_heaviest_early_and_throws_n
     });
 }
 
+/// Lets a crowd grow until a query is refused. Gives the longest time that an answer has taken by then.
+async fn longest_wait_at_the_first_refusal(world: &World) -> Duration {
+    let (cluster, entries) = (loaded(world).await, Vec::from_iter(1..=NODES));
+    let client = async |first: usize| {
+        let mut outcomes = Vec::new();
+        for number in first..first + 6 {
+            outcomes.push(ask(&cluster, &entries, number).await);
+        }
+        outcomes
+    };
+    let (mut outcomes, mut clients) = (Vec::<Outcome>::new(), 100);
+    while outcomes.iter().all(|it| it.result.is_ok()) {
+        clients += 100;
+        outcomes.extend(join_all((0..clients).map(&client)).await.into_iter().flatten());
+    }
+    let (served, refused): (Vec<_>, Vec<_>) = outcomes.iter().partition(|it| it.result.is_ok());
+    let longest = served.iter().map(|it| it.wait).max().unwrap();
+    println!("{clients} clients had {} refusals, and waited {longest:?} at most", refused.len());
+    longest
+}
+
+/// The tests on real processes send a refused query again, so they cannot see a needless refusal that passes.
+#[test]
+fn no_query_is_refused_while_waits_are_far_below_a_second() {
+    sim::run(1, async |world| {
+        assert!(longest_wait_at_the_first_refusal(&world).await > Duration::from_millis(350))
+    });
+}
+
+#[test]
+#[should_panic(expected = "refused too early")]
+fn no_query_is_refused_until_some_wait_for_a_second() {
+    for seed in 1..=4 {
+        sim::run(seed, async |world| {
+            assert!(longest_wait_at_the_first_refusal(&world).await > SECOND, "refused too early");
+        });
+    }
+}
+
 /// Node 9 fails after a second, while the others get two thirds of what all could serve.
 fn lose_a_node_under_load(fault: fn(&World)) {
     sim::run(2, async |world| {
@@ -313,6 +352,16 @@ fn writes_are_committed_in_fewer_rounds_for_as_long_as_short_queries_wait_for_co
         sleep(10 * SECOND).await;
         let after = rounds_of_commits(&cluster, false).await;
         assert!(busy < before / 2 && busy < after / 2, "{before}, {busy} and {after} rounds");
+    });
+}
+
+#[test]
+fn blind_writes_are_all_committed_in_few_rounds_while_short_queries_wait_for_cores() {
+    sim::run(5, async |world| {
+        let cluster = loaded(&world).await;
+        let ungathered = rounds_of_commits(&cluster, false).await;
+        let busy = while_cores_are_full(&cluster, rounds_of_commits(&cluster, true)).await;
+        assert!(busy < ungathered / 2 && busy < 70, "{ungathered} and {busy} rounds");
     });
 }
 

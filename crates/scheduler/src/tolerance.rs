@@ -168,7 +168,7 @@ mod tests {
     async fn long_waits_are_borne_for_some_seconds_at_a_proven_rate_and_not_at_a_higher_one() {
         let tolerance = Tolerance::new();
         assert_eq!(borne(&tolerance, 100, 5, 2 * SECOND).await, 0, "no rate is proven");
-        for (rate, seconds) in [(100, 5), (125, 5), (500, 0), (100, 5)] {
+        for (rate, seconds) in [(100, 5), (125, 5), (400, 0), (500, 0), (100, 5)] {
             borne(&tolerance, 100, 10, Duration::ZERO).await;
             assert_eq!(borne(&tolerance, rate, 8, 2 * SECOND).await, seconds, "at {rate}/s");
         }
