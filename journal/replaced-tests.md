@@ -446,3 +446,29 @@ Each was read beside its old form, by somebody who did not change it. No fault t
 | replicas: `failover.rs`; simulation: `backups.rs`; the checker's `copies` | As strict. They share a helper with a new test, or follow a changed signature. |
 | log: `a_write_and_the_look_up_of_its_key…` | As strict in rounds: the same 19 to 25, now at both gaps. Its old case, a read delay of 1 s, takes four times as long, since a congestion now slows writers by design. |
 | server: `a_query_reads_the_snapshot_…` | As strict. It compares a number with a number. |
+
+## Numbers in the simulation, a purge without room, and a damaged note
+
+Each was checked by somebody who did not change it.
+
+| commit | test | verdict |
+| --- | --- | --- |
+| 58da0136 | simulation: `past.rs` | **The old test was wrong, and the new is stricter.** It sent numbers that no client was told. Reverts and the mirror had the same flaw, and their 410s were excused. A revert now sends the number that came with the write's answer. It fails the run if that is called unknown, as does a commit with two numbers. The mirror waits for the layout. |
+| 947b6da1 | replicas: `full_disks.rs` | The set-up was wrong, and the new one never leaves more room. **But it did not show R1.** On the code of 1e4bca27 one replica had room and served, so the first test failed only on a message's words, and the second in its set-up. Both now also run with 64 KiB. There the first fails on that code as R1 did, on both seeds: a write times out. |
+| 1decf60c | replicas: `damage_to_the_note_of_commits…` | **Looser, and restored.** It allowed a second doubt in every case, which only a fresh `last-commit` can explain. Each case now also runs with that file from before the writes, and then has the old demand. No plan may have two doubts. |
+| c9a7ec10 | placement: two invariants of the review | Right, by reading. They forbade the steps by which a first zone gives up its majority, and so demanded the way through one voter. No step may strengthen that zone, and a new check forbids the lone voter. |
+| | replicas: `a_member_without_a_vote_that_has_only_seen…` | As strict, by reading. Its control also removes the second file that names the write. |
+
+## Tests that had been loosened (J88, J90, J91, J94)
+
+| what | verdict |
+| --- | --- |
+| The tests' client repeats a 429 "for a core" | **Looser.** It now fails if the refusal names a wait below the lowest limit, 125 ms. More would fail by chance, so `overload.rs` checks the rest in simulated time. That [found a bug](bugs/refused-before-a-second.md). |
+| Admission: 1 s for 350 ms, 5 s for 3, and rounds of 250 ms | Right. They are the documented rules. The lost case of a class that is seldom asked for demanded a refusal, which nothing promises. |
+| A surge of five times the rate, for four | **Looser, and restored.** Both are tried. |
+| Blind writes on a busy cluster | **Restored.** All must succeed, in under half the rounds of ungathered ones. A first version also demanded fewer than on a calm cluster, which nothing promises: they took 53 and 52. |
+| The simulation keeps `--replaces-lost-disk` | **Looser, and narrowed.** A machine loses the flag if it was ready when it stopped. It gets it again with an empty disk or an old copy. |
+| `dead_nodes` spares disks, and recover's tests wait for the logs | Right, by reading. The first spares them only if no copy would survive. A log that lags has tests of its own. |
+| `history` is 0 in the simulation | **A gap, now closed** for the usual storm by `the_promises_hold_with_the_default_history`. Four tests of replicas and one of backups still set it. |
+| Recoveries of runs in pieces, planted bugs in CI, and TLS in the checker | **Gaps that remain.** |
+| Two skipped W3C tests | Right: they contradict their neighbours, and the promise that a term comes back as it was written. |
