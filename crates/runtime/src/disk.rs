@@ -10,6 +10,7 @@
 mod health;
 mod in_memory;
 mod lock;
+mod quota;
 mod records;
 mod scratch;
 mod watched;
@@ -27,6 +28,7 @@ use hexad_model::{Error, Result};
 pub use self::health::DiskSickness;
 pub(crate) use self::health::{Access, Call, Health};
 pub use self::lock::DiskMutex;
+pub use self::quota::DiskQuota;
 pub use self::scratch::ScratchFile;
 use self::watched::Watched;
 use crate::ActiveFormat;
@@ -96,6 +98,7 @@ pub struct Disk {
     format: ActiveFormat,
     /// How many [`ScratchFile`]s hold a descriptor.
     open_scratch_files: Arc<AtomicU64>,
+    quota: Option<Arc<DiskQuota>>,
 }
 
 impl Disk {
@@ -108,6 +111,7 @@ impl Disk {
             is_read_only: false,
             format: ActiveFormat::default(),
             open_scratch_files: Arc::default(),
+            quota: None,
         }
     }
 
@@ -159,6 +163,11 @@ impl Disk {
         disk
     }
 
+    /// A handle whose appends fail beyond the `quota`.
+    pub fn with_quota(&self, quota: Arc<DiskQuota>) -> Self {
+        Self { quota: Some(quota), ..self.clone() }
+    }
+
     /// A handle whose paths are relative to `folder`.
     pub fn within(&self, folder: impl AsRef<Path>) -> Self {
         Self { root: self.root.join(folder), ..self.clone() }
@@ -175,13 +184,21 @@ impl Disk {
     pub fn create(&self, path: impl AsRef<Path>) -> Result<File> {
         self.remove(&path)?;
         let path = self.root.join(path);
-        Ok(File { open: self.writable()?.create(&path).map_err(failed("create", &path))?, path })
+        Ok(File {
+            open: self.writable()?.create(&path).map_err(failed("create", &path))?,
+            path,
+            quota: self.quota.clone(),
+        })
     }
 
     /// Opens a file for reading and, unless this handle is read-only, for appending.
     pub fn open(&self, path: impl AsRef<Path>) -> Result<File> {
         let path = self.root.join(path);
-        Ok(File { open: self.open_file(&path).map_err(failed("open", &path))?, path })
+        Ok(File {
+            open: self.open_file(&path).map_err(failed("open", &path))?,
+            path,
+            quota: self.quota.clone(),
+        })
     }
 
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
@@ -225,7 +242,7 @@ impl Disk {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             open => open.map_err(failed("open", &path))?,
         };
-        let file = File { open, path };
+        let file = File { open, path, quota: None };
         let mut bytes = vec![0; file.len()? as usize];
         file.read_at(0, &mut bytes)?;
         Ok(Some(bytes))
@@ -245,7 +262,9 @@ impl Disk {
     /// Renames a file, over any that has the new name, or a folder.
     pub fn rename(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
         let (from, to) = (self.root.join(from), self.root.join(to));
-        self.writable()?.rename(&from, &to).map_err(failed("rename", &from))
+        self.writable()?.rename(&from, &to).map_err(failed("rename", &from))?;
+        self.quota.iter().for_each(|quota| quota.rename(&from, &to));
+        Ok(())
     }
 
     /// Gives a file a second name.
@@ -271,13 +290,17 @@ impl Disk {
     /// Removes a file, if it is there. Those who have it open can still read it.
     pub fn remove(&self, path: impl AsRef<Path>) -> Result<()> {
         let path = self.root.join(path);
-        unless_missing(self.writable()?.remove(&path)).map_err(failed("remove", &path))
+        unless_missing(self.writable()?.remove(&path)).map_err(failed("remove", &path))?;
+        self.quota.iter().for_each(|quota| quota.release(&path));
+        Ok(())
     }
 
     /// Removes a folder with everything in it, if it is there.
     pub fn remove_dir(&self, path: impl AsRef<Path>) -> Result<()> {
         let path = self.root.join(path);
-        unless_missing(self.writable()?.remove_dir(&path)).map_err(failed("remove", &path))
+        unless_missing(self.writable()?.remove_dir(&path)).map_err(failed("remove", &path))?;
+        self.quota.iter().for_each(|quota| quota.release(&path));
+        Ok(())
     }
 
     /// The names in a folder, sorted; none if it is missing. The root is `""`.
@@ -317,6 +340,7 @@ impl Disk {
 pub struct File {
     open: Box<dyn OpenFile>,
     path: PathBuf,
+    quota: Option<Arc<DiskQuota>>,
 }
 
 impl File {
@@ -352,6 +376,7 @@ impl File {
 
     /// If it fails, a part of `bytes` may have been appended.
     pub fn append(&self, bytes: &[u8]) -> Result<()> {
+        self.quota.iter().try_for_each(|quota| quota.charge(&self.path, bytes.len() as u64))?;
         self.open.append(bytes).map_err(failed("write", &self.path))
     }
 

@@ -24,7 +24,7 @@ mod wall_clock;
 
 pub use cpu::Cpu;
 pub use descriptors::Descriptors;
-pub use disk::{Disk, DiskMutex, DiskSickness, File, ScratchFile, sync_ancestors};
+pub use disk::{Disk, DiskMutex, DiskQuota, DiskSickness, File, ScratchFile, sync_ancestors};
 pub use env::{Env, EnvConfig};
 pub use format::ActiveFormat;
 pub use memory::{Memory, Pool, Reservation, Unpooled};

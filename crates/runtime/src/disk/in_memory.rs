@@ -13,7 +13,11 @@ struct InMemory {
 impl File {
     /// A file that can only be read, and that is nowhere but in memory. `charge` pays for its `bytes`.
     pub fn in_memory(bytes: Vec<u8>, charge: Reservation) -> Self {
-        Self { open: Box::new(InMemory { bytes, _charge: charge }), path: "a file in memory".into() }
+        Self {
+            quota: None,
+            open: Box::new(InMemory { bytes, _charge: charge }),
+            path: "a file in memory".into(),
+        }
     }
 }
 

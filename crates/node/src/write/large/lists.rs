@@ -6,19 +6,17 @@ use std::collections::BTreeSet;
 
 use hexad_log::StagedChanges;
 use hexad_model::{Error, Id, Layout, Quad, Result, Side};
-use hexad_runtime::{Disk, ScratchFile};
+use hexad_runtime::ScratchFile;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Lists leave this much of the disk to the log and the shards.
-const FREE_BYTES_MIN: u64 = 256 << 20;
+use super::room::{FREE_BYTES_MIN, Room};
 
 pub(super) struct ListFile {
-    disk: Disk,
+    pub room: Room,
     file: ScratchFile,
     len_bytes: Mutex<u64>,
-    bytes_max: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -101,9 +99,9 @@ impl Lists {
 
 impl ListFile {
     /// This blocks, as all of its methods do.
-    pub fn create(disk: &Disk, path: std::path::PathBuf, bytes_max: u64) -> Result<Self> {
-        let file = ScratchFile::create(disk.clone(), path)?;
-        Ok(Self { disk: disk.clone(), file, len_bytes: Mutex::new(0), bytes_max })
+    pub fn create(room: Room, path: std::path::PathBuf) -> Result<Self> {
+        let file = ScratchFile::create(room.disk.clone(), path)?;
+        Ok(Self { room, file, len_bytes: Mutex::new(0) })
     }
 
     /// After an error the lists are of no use.
@@ -121,13 +119,7 @@ impl ListFile {
                 checksum: xxh3_64(chunk),
             });
         }
-        if *len_bytes + bytes.len() as u64 > self.bytes_max {
-            return Err(Error::OverBudget(format!(
-                "this update's triples take more than the {} MiB of disk that `spill_bytes_max` allows; split it, or raise that",
-                self.bytes_max >> 20
-            )));
-        }
-        if self.disk.free_bytes()? < FREE_BYTES_MIN {
+        if self.room.disk.free_bytes()? < FREE_BYTES_MIN {
             return Err(Error::Disk("no room for the triples of a large update".into()));
         }
         *len_bytes += bytes.len() as u64;

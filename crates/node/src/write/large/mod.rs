@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! session   the open load
+//! room      its part of the disk
 //! lists     the quads on disk
 //! staged    sorting them, and the commit
 //! ```
@@ -13,6 +14,7 @@
 //! A node runs one such write at a time, in a fixed part of its query memory.
 
 mod lists;
+mod room;
 mod session;
 mod staged;
 
@@ -26,6 +28,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::lists::{Dealt, ListFile, Lists};
+use self::room::{Room, blame_node};
 use self::session::{AbortOnDrop, Session, pause};
 pub use self::staged::StagedWrite;
 use super::{Placeholders, resolve};
@@ -40,8 +43,8 @@ const PART_COPIES: usize = 8;
 const PART_BYTES_MAX: usize = 2 << 20;
 /// In a record, a term takes its text and about this much.
 const TERM_BYTES: usize = 16;
-/// Beside the lists, there must be room to sort them, for the shards' files, and for other writes.
-const FREE_DISK_PARTS: u64 = 5;
+/// A write that cannot be split may take one part in this many of the free disk. The rest is for shards and other writes.
+const FREE_DISK_PARTS: u64 = 2;
 
 /// A large write on its way to this node's disk. It is a sequence of steps and clears, of which later ones win.
 pub struct Spool {
@@ -94,7 +97,7 @@ impl Spool {
         // Boxed, or the server's futures are nested too deeply for the compiler.
         let session = AbortOnDrop(Arc::new(Session::open(node, held_bytes, deadline).boxed().await?));
         let (disk, path) = (node.env().disk.clone(), load_folder(session.0.load).join("lists"));
-        let create = move || ListFile::create(&disk, path, bytes_max);
+        let create = move || ListFile::create(Room::measure(&disk, bytes_max)?, path);
         let file = Arc::new(node.env().tasks.blocking(create).await.map_err(blame_node)?);
         Ok(Self { session, file, steps: Vec::new(), clears: Vec::new() })
     }
@@ -165,8 +168,9 @@ impl Step {
                     *quad = quad.map_ids(|id| resolve(id, &ids));
                 }
                 file.append(&lists, Dealt::new(&session.layout, &part.deletes, &part.inserts))
+                    .map_err(|error| file.room.explain(error))
             };
-            tasks.blocking(append).await.map_err(blame_node)
+            tasks.blocking(append).await
         };
         self.writing.push_back(self.session.node.env().tasks.spawn(write));
         Ok(())
@@ -199,14 +203,4 @@ async fn intern(session: &Session, terms: &TermList) -> Result<Vec<Id>> {
         });
     }
     Ok(ids)
-}
-
-/// Another node may have a disk with room, or one that works.
-fn blame_node(error: Error) -> Error {
-    match error {
-        Error::Disk(reason) | Error::Corrupt(reason) => Error::Unavailable(format!(
-            "this node's disk cannot hold a large update ({reason}); try another node"
-        )),
-        error => error,
-    }
 }

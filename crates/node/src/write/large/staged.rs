@@ -8,6 +8,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use hexad_log::{Additions, LoadOutcome, Outcome, Record, Staged, StagedChanges, Write};
 use hexad_model::{Commit, Error, GraphTarget, Id, Layout, NodeId, Order, Result, ShardId};
+use hexad_runtime::Env;
 use hexad_store::{ChangeCounts, ChangeSink, ChangeSort};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,7 +17,7 @@ use tokio::time::{timeout, timeout_at};
 
 use super::lists::{ListFile, Lists, note_graphs};
 use super::session::{AbortOnDrop, Session, aborted, pause};
-use super::{Spool, blame_node, intern};
+use super::{Spool, intern};
 use crate::load::{StagedFiles, admit_commit, load_folder};
 use crate::replicas::{FetchStaged, are_unchanged};
 use crate::write::{WriteRequest, resolved_write};
@@ -83,8 +84,12 @@ impl Spool {
             let (shard, own_input) = (layout.placement.shards()[index].id, input.clone());
             let turn = turns.acquire().await;
             let sort = move || own_input.sort(index, order, memory_bytes / at_once);
-            let (names, counts) =
-                node.env().tasks.blocking_for_request(is_long, sort).await.map_err(blame_node)?;
+            let (names, counts) = node
+                .env()
+                .tasks
+                .blocking_for_request(is_long, sort)
+                .await
+                .map_err(|it| input.file.room.explain(it))?;
             drop(turn);
             for name in names.chunks(1) {
                 own_fetching.holders(own_session, &node.log().layout(), shard, name).await;
@@ -123,7 +128,8 @@ impl Input {
         memory_bytes: usize,
     ) -> Result<(Vec<String>, ChangeCounts)> {
         let Session { node, load, layout, .. } = &*self.session;
-        let (env, shard) = (node.env(), layout.placement.shards()[shard_index].id);
+        let env = &Env { disk: self.file.room.disk.clone(), ..node.env().clone() };
+        let shard = layout.placement.shards()[shard_index].id;
         let mut files = ["deleted", "inserted"].map(|kind| {
             StagedFiles::new(env, node.log(), (*load, shard), format!("{kind}{order:?}"), FILE_BYTES)
         });
