@@ -3,12 +3,18 @@
 //! A scratch file has no name, so the system reclaims it however the process ends. It only grows,
 //! and it disappears with the last [`Extent`] that points into it.
 
+mod extents;
+
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+pub(crate) use self::extents::Extents;
 
 /// A good size for the buffer of a stream.
 pub(crate) const WRITE_BYTES: usize = 256 << 10;
@@ -18,16 +24,25 @@ pub(crate) struct ScratchSpace {
     folder: PathBuf,
     used_bytes: AtomicU64,
     peak_bytes: AtomicU64,
+    lists: Mutex<Weak<ScratchFile>>,
 }
 
 impl ScratchSpace {
     pub fn new(folder: PathBuf) -> Arc<Self> {
-        Arc::new(Self { folder, used_bytes: 0.into(), peak_bytes: 0.into() })
+        Arc::new(Self { folder, used_bytes: 0.into(), peak_bytes: 0.into(), lists: Mutex::default() })
     }
 
     pub fn create(self: &Arc<Self>) -> io::Result<Scratch> {
         let file = tempfile::tempfile_in(&self.folder).map_err(|error| self.explain(error))?;
         Ok(Scratch(Arc::new(ScratchFile { file, len: 0.into(), space: self.clone() })))
+    }
+
+    /// The file that all [`Extents`] share.
+    fn for_lists(self: &Arc<Self>) -> io::Result<Scratch> {
+        let mut lists = self.lists.lock();
+        let scratch = lists.upgrade().map_or_else(|| self.create(), |file| Ok(Scratch(file)))?;
+        *lists = Arc::downgrade(&scratch.0);
+        Ok(scratch)
     }
 
     pub fn peak_bytes(&self) -> u64 {

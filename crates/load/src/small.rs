@@ -60,7 +60,8 @@ pub(crate) fn as_write(parsed: &Parsed, replaced_graph: Option<Term>) -> Result<
             write.terms.extend(term);
         };
         for segments in &parsed.segments {
-            segment_terms(&segments[index].read_compressed()?).for_each(|term| add(Some(term.to_owned())));
+            segment_terms(&segments.get(index)?.read_compressed()?)
+                .for_each(|term| add(Some(term.to_owned())));
         }
         for id in bytemuck::pod_collect_to_vec::<u8, u64>(&chunk.known_ids.read_all()?) {
             add(Inline::from_id(Id(id)).map(Inline::to_term));

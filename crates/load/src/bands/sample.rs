@@ -70,7 +70,7 @@ impl Sample {
     pub fn of(parsed: &Parsed) -> Result<Self> {
         let mut sample = Self::default();
         for (index, chunk) in parsed.chunks.iter().enumerate() {
-            let segments = parsed.segments.iter().map(|segments| segments[index].read_compressed());
+            let segments = parsed.segments.iter().map(|segments| segments.get(index)?.read_compressed());
             let segments = segments.collect::<Result<Vec<_>, _>>()?;
             let terms = Vec::from_iter(segments.iter().flat_map(|segment| segment_terms(segment)));
             sample.add(&terms, &bytemuck::pod_collect_to_vec(&chunk.quads.read_all()?))?;

@@ -10,7 +10,7 @@ use super::allowance::SharedMemory;
 use super::ill_typed::IllTyped;
 use crate::hubs::HubCounts;
 use crate::partitions::Partitions;
-use crate::scratch::{Extent, Scratch, ScratchSpace};
+use crate::scratch::{Extent, Extents, Scratch, ScratchSpace};
 use crate::term_table::TermTable;
 
 /// Subject, predicate, object and graph.
@@ -41,14 +41,14 @@ pub(crate) struct Parsed {
     pub segment_bytes_max: usize,
     pub chunks: Vec<Chunk>,
     /// For each partition, its terms in each chunk, for [`segment_terms`].
-    pub segments: Vec<Vec<Extent>>,
+    pub segments: Vec<Extents>,
     pub hub_counts: HubCounts,
     pub ill_typed: IllTyped,
 }
 
 impl Parsed {
     pub fn new(partitions: &Partitions) -> Self {
-        let segments = vec![Vec::new(); partitions.count()];
+        let segments = (0..partitions.count()).map(|_| Extents::default()).collect();
         Self {
             quad_count: 0,
             term_bytes: 0,
@@ -201,7 +201,7 @@ impl<'a> ChunkBuilder<'a> {
         parsed.term_bytes += term_bytes;
         parsed.segment_bytes_max = parsed.segment_bytes_max.max(segment_bytes_max);
         parsed.chunks.push(chunk);
-        parsed.segments.iter_mut().zip(segments).for_each(|(all, segment)| all.push(segment));
+        parsed.segments.iter_mut().zip(segments).try_for_each(|(all, segment)| all.push(segment))?;
         parsed.hub_counts.add(terms.iter().zip(object_counts));
         drop(parsed);
         if self.table.size_bytes() > self.budget_bytes + PENDING_BYTES_KEPT {

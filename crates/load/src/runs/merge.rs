@@ -7,7 +7,7 @@ use std::sync::Arc;
 use hexad_model::Result;
 
 use super::sorted::{BUFFER_BYTES, Entry, SortedReader, SortedWriter};
-use crate::scratch::{Extent, ScratchSpace};
+use crate::scratch::{Extent, Extents, ScratchSpace};
 
 /// An entry as two numbers, which compare without a loop.
 type Key = (u128, u128);
@@ -17,28 +17,31 @@ const ENDED: Key = (u128::MAX, u128::MAX);
 
 /// If the pieces' buffers would not fit in `budget_bytes`, some are merged beforehand.
 pub(super) fn merge(
-    pieces: Vec<Extent>,
+    pieces: Extents,
     budget_bytes: usize,
     space: &Arc<ScratchSpace>,
     emit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
     let ways_max = (budget_bytes / BUFFER_BYTES).max(2);
-    let mut pieces = VecDeque::from(pieces);
-    while pieces.len() > ways_max {
+    let (mut pieces, mut longer) = (pieces.iter(), VecDeque::new());
+    loop {
+        let count = pieces.len() + longer.len();
+        let next = pieces.by_ref().chain(std::iter::from_fn(|| longer.pop_front().map(Ok)));
+        if count <= ways_max {
+            return merge_at_once(next, emit);
+        }
         let mut scratch = space.create()?;
         let mut merged = SortedWriter::new(&mut scratch);
-        let ways = ways_max.min(pieces.len() - ways_max + 1);
-        merge_at_once(pieces.drain(..ways), |entry| merged.push(entry))?;
-        pieces.push_back(merged.finish()?);
+        merge_at_once(next.take(ways_max.min(count - ways_max + 1)), |entry| merged.push(entry))?;
+        longer.push_back(merged.finish()?);
     }
-    merge_at_once(pieces.into_iter(), emit)
 }
 
 fn merge_at_once(
-    pieces: impl Iterator<Item = Extent>,
+    pieces: impl Iterator<Item = std::io::Result<Extent>>,
     mut emit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
-    let mut readers: Vec<SortedReader> = pieces.map(SortedReader::new).collect();
+    let mut readers = pieces.map(|piece| piece.map(SortedReader::new)).collect::<Result<Vec<_>, _>>()?;
     let ways = readers.len();
     if ways == 0 {
         return Ok(());

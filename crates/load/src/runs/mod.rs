@@ -12,12 +12,13 @@ use hexad_model::{BUCKETS, Bucket, Hubs, Id, Order, Result, ShardId, Side};
 use hexad_node::load::confined::{ListKind, ListWriter};
 use hexad_store::RunWriter;
 use indicatif::ProgressBar;
+use parking_lot::Mutex;
 
 use self::sorted::SortedWriter;
 use crate::input::chunk::{Chunk, LocalQuad};
 use crate::load::Job;
 use crate::parallel;
-use crate::scratch::{Extent, Scratch, WRITE_BYTES};
+use crate::scratch::{Extent, Extents, Scratch, WRITE_BYTES};
 use crate::staging::BuiltFile;
 use crate::terms::Numbered;
 
@@ -28,7 +29,7 @@ pub(crate) struct Pieces {
     /// A position in the placement.
     shard: usize,
     order: Order,
-    extents: Vec<Extent>,
+    extents: Extents,
 }
 
 pub(crate) struct Runs {
@@ -50,28 +51,31 @@ pub(crate) fn sort(
     // A file for each order, so that the space comes back as the runs are finished.
     let new_scratches = || Order::ALL.iter().map(|_| Ok(job.space.create()?)).collect::<Result<Vec<_>>>();
     let chunks = chunks.into_iter().enumerate();
-    let sorted =
-        parallel::map_with(chunks, job.settings.threads, new_scratches, |scratches, (index, chunk)| {
-            job.session.cluster.stop.check()?;
-            let mut ids = numbered.ids_of_chunk(index)?;
-            ids.extend(
-                bytemuck::pod_collect_to_vec::<u8, u64>(&chunk.known_ids.read_all()?).into_iter().map(Id),
-            );
-            let mut quads: Vec<LocalQuad> = bytemuck::pod_collect_to_vec(&chunk.quads.read_all()?);
-            let ids = rank(ids, &mut quads);
-            sort_chunk(&quads, &ids, &shard_of, hubs, scratches).inspect(|_| progress.inc(1))
-        })?;
-
     let shards = job.placement.shards().len();
     let runs = Order::ALL.into_iter().flat_map(|order| (0..shards).map(move |shard| (order, shard)));
-    let mut runs: Vec<_> = runs.map(|(order, shard)| Pieces { shard, order, extents: Vec::new() }).collect();
-    for (order, shard, extent) in sorted.into_iter().flatten() {
-        runs[order as usize * shards + usize::from(shard)].extents.push(extent);
-    }
+    let runs = Mutex::new(Vec::from_iter(runs.map(|(order, shard)| Pieces {
+        shard,
+        order,
+        extents: Extents::default(),
+    })));
+    parallel::map_with(chunks, job.settings.threads, new_scratches, |scratches, (index, chunk)| {
+        job.session.cluster.stop.check()?;
+        let mut ids = numbered.ids_of_chunk(index)?;
+        ids.extend(bytemuck::pod_collect_to_vec::<u8, u64>(&chunk.known_ids.read_all()?).into_iter().map(Id));
+        let mut quads: Vec<LocalQuad> = bytemuck::pod_collect_to_vec(&chunk.quads.read_all()?);
+        let ids = rank(ids, &mut quads);
+        for (order, shard, extent) in sort_chunk(&quads, &ids, &shard_of, hubs, scratches)? {
+            runs.lock()[order as usize * shards + usize::from(shard)].extents.push(extent)?;
+        }
+        progress.inc(1);
+        Ok(())
+    })?;
+
+    let mut runs = runs.into_inner();
     // Loaders that went through the shards in step would all be sending to the same few nodes.
     let first = rand::random_range(0..shards);
     runs.chunks_mut(shards).for_each(|of_order| of_order.rotate_left(first));
-    runs.retain(|run| !run.extents.is_empty());
+    runs.retain(|run| run.extents.len() > 0);
     Ok(runs)
 }
 
@@ -182,7 +186,7 @@ pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) ->
 #[inline]
 fn merge_until_stopped(
     job: &Job<'_>,
-    pieces: Vec<Extent>,
+    pieces: Extents,
     mut emit: impl FnMut([Id; 4]) -> Result<()>,
 ) -> Result<Additions> {
     const CHECK_EVERY_ENTRIES: u64 = 1 << 20;

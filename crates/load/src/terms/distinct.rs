@@ -14,7 +14,7 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use hexad_model::{Band, Bands, Bucket, Result, TermKind, TermList, TermRef};
 
 use crate::input::chunk::segment_terms;
-use crate::scratch::{Extent, Scratch, WRITE_BYTES};
+use crate::scratch::{Extent, Extents, Scratch, WRITE_BYTES};
 use crate::term_table::TermTable;
 
 /// Nearly every IRI is shorter, and so is ordered by all of its text.
@@ -30,8 +30,7 @@ const USE_BYTES: usize = 40;
 /// Neighbouring segments, whose terms were numbered in one table.
 pub(super) struct Batch {
     pub term_count: usize,
-    /// For each segment, the number of each of its terms.
-    pub numbers: Vec<Extent>,
+    pub segment_count: usize,
 }
 
 /// The next distinct terms, sorted by bucket and kind.
@@ -58,29 +57,33 @@ impl<Text: AsRef<str>> Key<Text> {
 }
 
 /// Cuts the segments into batches, for a `table` of about `bytes_max` and one segment. Each comes with its sorted terms,
-/// which go to `sorted`. Its numbers go to `kept`.
+/// which go to `sorted`. The number of each term of each segment goes to `kept`.
 pub(super) fn sort(
-    segments: Vec<Extent>,
+    segments: Extents,
     bands: &Bands,
     table: &mut TermTable,
     bytes_max: usize,
     kept: &Scratch,
     sorted: &mut Scratch,
-) -> Result<Vec<(Batch, Extent)>> {
-    let (mut batches, mut segments) = (Vec::new(), segments.into_iter().peekable());
+) -> Result<(Vec<(Batch, Extent)>, Extents)> {
+    let (mut batches, mut segments) = (Vec::new(), segments.iter().peekable());
+    let mut numbers = Extents::default();
     while segments.peek().is_some() {
         table.clear();
-        let mut numbers = Vec::new();
+        let first = numbers.len();
         while let Some(segment) =
             segments.next_if(|_| table.size_bytes() + table.len() * SORTED_TERM_BYTES <= bytes_max)
         {
             let mut of_segment = Vec::new();
-            table.number(segment_terms(&segment.read_compressed()?), &mut of_segment);
-            numbers.push(kept.put(bytemuck::cast_slice(&of_segment))?);
+            table.number(segment_terms(&segment?.read_compressed()?), &mut of_segment);
+            numbers.push(kept.put(bytemuck::cast_slice(&of_segment))?)?;
         }
-        batches.push((Batch { term_count: table.len(), numbers }, write_sorted(table, bands, sorted)?));
+        batches.push((
+            Batch { term_count: table.len(), segment_count: numbers.len() - first },
+            write_sorted(table, bands, sorted)?,
+        ));
     }
-    Ok(batches)
+    Ok((batches, numbers))
 }
 
 /// Each term is written as its hash, its number, the lengths of its prefix and of the rest, and its text.
@@ -215,7 +218,7 @@ mod tests {
                 kept.put_compressed(&segment).unwrap()
             };
             let bands = Bands::new(vec![Band { prefix: "<aéé".into(), start: 4090, width: 32 }], 1).unwrap();
-            let batches = sort(segments.iter().map(put).collect(), &bands, &mut TermTable::default(), bytes_max, &kept, &mut sorted)?;
+            let (batches, numbers) = sort(segments.iter().map(put).collect(), &bands, &mut TermTable::default(), bytes_max, &kept, &mut sorted)?;
             let (batches, sorted): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
             let (mut terms, mut used) = (Vec::new(), BTreeMap::new());
             merge(sorted, &bands, bytes_max, |window| {
@@ -228,10 +231,10 @@ mod tests {
             })?;
             prop_assert!(terms.is_sorted_by_key(|term| (bands.bucket(term.as_ref()), term.as_ref().kind())));
             prop_assert_eq!(terms.len(), BTreeSet::from_iter(segments.iter().flatten()).len());
-            let mut rebuilt = Vec::new();
-            for (batch, Batch { numbers, .. }) in (0..).zip(batches) {
-                for numbers in numbers {
-                    let numbers: Vec<u32> = bytemuck::pod_collect_to_vec(&numbers.read_all()?);
+            let (mut rebuilt, mut numbers) = (Vec::new(), numbers.iter());
+            for (batch, Batch { segment_count, .. }) in (0..).zip(batches) {
+                for numbers in numbers.by_ref().take(segment_count) {
+                    let numbers: Vec<u32> = bytemuck::pod_collect_to_vec(&numbers?.read_all()?);
                     rebuilt.push(Vec::from_iter(numbers.into_iter().map(|number| used[&(batch, number)].clone())));
                 }
             }

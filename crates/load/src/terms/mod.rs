@@ -14,11 +14,11 @@ use hexad_store::DictionaryWriter;
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
 
-use self::partition::{Adopted, NewTerms, NumberedPartition, Wave, Workspace};
-use crate::input::chunk::{Parsed, segment_terms};
+use self::partition::{Adopted, NumberedPartition, Wave, Workspace, reserved_id};
+use crate::input::chunk::Parsed;
 use crate::load::Job;
 use crate::parallel::Cores;
-use crate::scratch::{Extent, Scratch, WRITE_BYTES};
+use crate::scratch::{Extents, Scratch, WRITE_BYTES};
 use crate::session::unexpected;
 use crate::staging::BuiltFile;
 use crate::{lookup, parallel};
@@ -33,7 +33,7 @@ const LOOK_UPS_PER_NODE: usize = 2;
 /// The id of every term of every chunk.
 pub(crate) struct Numbered {
     /// For each partition and chunk.
-    ids: Vec<Vec<Extent>>,
+    ids: Vec<Extents>,
     pub new_terms: u64,
     /// The terms that somebody else numbered while this load did. Each wastes an id and its text.
     pub lost_races: u64,
@@ -104,10 +104,8 @@ fn number_wave(
         partition::number(shard, segments, &wave, workspace).inspect(|_| progress.inc(1))
     })?;
 
-    // Of each kind and bucket, the terms with the highest ranks come last.
-    let new_terms = partitions.iter().flat_map(NumberedPartition::new_terms);
     let counts: FxHashMap<(TermKind, Bucket), u64> =
-        new_terms.map(|terms| ((terms.kind, terms.bucket), terms.ranks.end)).collect();
+        partitions.iter().flat_map(|it| it.new_counts.clone()).collect();
     all.new_terms += counts.values().sum::<u64>();
     let counts =
         ShardCounters::new(buckets, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
@@ -163,12 +161,12 @@ fn build_dictionaries(
             threads,
             || Ok(job.space.create()?),
             |scratch, (index, group)| {
-                let (shard, terms) = (group[0].shard, group.iter().flat_map(NumberedPartition::new_terms));
+                let shard = group[0].shard;
                 let start = scratch.len();
                 let name = if is_confined {
-                    write_list(scratch, terms)?
+                    write_list(scratch, group)?
                 } else {
-                    write_dictionary(job, scratch, terms, first)?;
+                    write_dictionary(job, scratch, group, first)?;
                     format!("terms{index}")
                 };
                 let file = BuiltFile { name, bytes: scratch.since(start) };
@@ -180,28 +178,23 @@ fn build_dictionaries(
 }
 
 /// Gives the list's name.
-fn write_list<'a>(scratch: &mut Scratch, new_terms: impl Iterator<Item = &'a NewTerms>) -> Result<String> {
+fn write_list(scratch: &mut Scratch, partitions: &[NumberedPartition]) -> Result<String> {
     let mut writer = ListWriter::new(scratch, ListKind::Terms);
-    for terms in new_terms {
-        segment_terms(&terms.segment.read_compressed()?).try_for_each(|term| writer.push_term(term))?;
-    }
+    partitions.iter().try_for_each(|it| it.visit_new_terms(|_, term| writer.push_term(term)))?;
     writer.finish()
 }
 
-fn write_dictionary<'a>(
+fn write_dictionary(
     job: &Job<'_>,
     scratch: &mut Scratch,
-    new_terms: impl Iterator<Item = &'a NewTerms>,
+    partitions: &[NumberedPartition],
     first: &ShardCounters,
 ) -> Result<()> {
     let mut writer = DictionaryWriter::new(BufWriter::with_capacity(WRITE_BYTES, scratch))
         .in_format(job.session.cluster.layout().format);
-    for &NewTerms { kind, bucket, ref ranks, ref segment } in new_terms {
-        let text = segment.read_compressed()?;
-        for (rank, term) in ranks.clone().zip(segment_terms(&text)) {
-            writer.push(Id::stored(kind, bucket, first.get(kind, bucket) + rank), term)?;
-        }
-    }
+    partitions
+        .iter()
+        .try_for_each(|it| it.visit_new_terms(|id, term| writer.push(reserved_id(id, first), term)))?;
     writer.finish().map(drop)
 }
 
@@ -211,7 +204,9 @@ impl Numbered {
         let mut ids = Vec::new();
         for partition in &self.ids {
             ids.extend(
-                bytemuck::pod_collect_to_vec::<u8, u64>(&partition[chunk].read_all()?).into_iter().map(Id),
+                bytemuck::pod_collect_to_vec::<u8, u64>(&partition.get(chunk)?.read_all()?)
+                    .into_iter()
+                    .map(Id),
             );
         }
         Ok(ids)

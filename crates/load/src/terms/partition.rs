@@ -5,6 +5,7 @@
 //! one family get ids that are close together. Once the shard has adopted the dictionary, the provisional ids
 //! are settled.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hexad_log::ShardCounters;
@@ -15,7 +16,7 @@ use crate::cluster::Cluster;
 use crate::input::chunk::{push_segment_term, segment_terms};
 use crate::lookup;
 use crate::parallel::{Core, Cores};
-use crate::scratch::{Extent, Scratch, ScratchSpace};
+use crate::scratch::{Extents, Scratch, ScratchSpace};
 use crate::term_table::TermTable;
 
 /// A worker's table may take one part in this many of its memory. It may have just doubled, and a segment comes on top.
@@ -28,23 +29,22 @@ const SORTED_BYTES_MAX: u64 = 16 << 20;
 pub(super) struct NumberedPartition {
     pub shard: ShardId,
     batches: Vec<Batch>,
-    windows: Vec<NumberedWindow>,
+    /// For each segment, the number of each of its terms in its batch.
+    numbers: Extents,
+    windows: Windows,
+    /// How many new terms each kind and bucket has.
+    pub new_counts: BTreeMap<(TermKind, Bucket), u64>,
 }
 
-struct NumberedWindow {
+/// Three extents for each window.
+#[derive(Default)]
+struct Windows {
     /// See [`Window::uses`].
-    uses: Extent,
+    uses: Extents,
     /// For each term, an id that may be provisional.
-    ids: Extent,
-    new_terms: Vec<NewTerms>,
-}
-
-/// New terms of one kind and bucket, in the order of their ranks.
-pub(super) struct NewTerms {
-    pub kind: TermKind,
-    pub bucket: Bucket,
-    pub ranks: std::ops::Range<u64>,
-    pub segment: Extent,
+    ids: Extents,
+    /// A segment with the terms of the provisional ones.
+    new_terms: Extents,
 }
 
 /// What the workers of one wave share.
@@ -86,7 +86,7 @@ impl Wave<'_> {
 
 pub(super) fn number(
     shard: ShardId,
-    segments: Vec<Extent>,
+    segments: Extents,
     wave: &Wave<'_>,
     space: &mut Workspace,
 ) -> Result<NumberedPartition> {
@@ -94,12 +94,11 @@ pub(super) fn number(
     if sorted.len() > SORTED_BYTES_MAX {
         *sorted = wave.space.create()?;
     }
-    let batches =
+    let (batches, numbers) =
         distinct::sort(segments, wave.bands, table, wave.worker_bytes / TABLE_PARTS, &wave.scratch, sorted)?;
     let (batches, sorted) = batches.into_iter().unzip();
 
-    // The bucket and kind of the latest term, and the next rank there.
-    let (mut windows, mut latest_place, mut rank) = (Vec::new(), None, 0);
+    let (mut windows, mut new_counts) = (Windows::default(), BTreeMap::new());
     distinct::merge(sorted, wave.bands, wave.worker_bytes / WINDOW_PARTS, |Window { terms, uses }| {
         let terms = Vec::from_iter(terms.iter().map(|term| ((wave.bands.bucket(term), term.kind()), term)));
         // Where no id was ever given out there is nothing to look up, which is everywhere in a first load.
@@ -107,33 +106,33 @@ pub(super) fn number(
         let asked = terms.iter().filter(|(place, _)| may_exist(*place)).map(|(_, term)| *term);
         let mut answers = wave.ids_of(&mut core, shard, wave.started_at, asked)?;
 
-        let (mut ids, mut new_terms) = (Vec::with_capacity(terms.len()), Vec::new());
+        let (mut ids, mut segment) = (Vec::with_capacity(terms.len()), Vec::new());
         for group in terms.chunk_by(|a, b| a.0 == b.0) {
             let place @ (bucket, kind) = group[0].0;
-            if latest_place.replace(place) != Some(place) {
-                rank = 0;
-            }
-            let (first_rank, mut segment) = (rank, Vec::new());
+            let rank = new_counts.entry((kind, bucket)).or_insert(0);
             for &(_, term) in group {
                 let found =
                     if may_exist(place) { answers.next().expect("one answer for each term") } else { None };
                 let id = found.unwrap_or_else(|| {
                     push_segment_term(&mut segment, term);
-                    rank += 1;
-                    Id::temporary(kind, bucket, rank - 1)
+                    *rank += 1;
+                    Id::temporary(kind, bucket, *rank - 1)
                 });
                 ids.push(id.0);
             }
-            if rank > first_rank {
-                let segment = wave.scratch.put_compressed(&segment)?;
-                new_terms.push(NewTerms { kind, bucket, ranks: first_rank..rank, segment });
-            }
         }
-        let uses = wave.scratch.put(bytemuck::cast_slice(&uses))?;
-        windows.push(NumberedWindow { uses, ids: wave.scratch.put(bytemuck::cast_slice(&ids))?, new_terms });
+        windows.uses.push(wave.scratch.put(bytemuck::cast_slice(&uses))?)?;
+        windows.ids.push(wave.scratch.put(bytemuck::cast_slice(&ids))?)?;
+        windows.new_terms.push(wave.scratch.put_compressed(&segment)?)?;
         Ok(())
     })?;
-    Ok(NumberedPartition { shard, batches, windows })
+    Ok(NumberedPartition { shard, batches, numbers, windows, new_counts })
+}
+
+/// The id that a new term has in this load's dictionary, whose ids begin at `first`.
+pub(super) fn reserved_id(provisional: Id, first: &ShardCounters) -> Id {
+    let (kind, bucket) = (provisional.kind().expect("it is not inline"), provisional.bucket());
+    Id::stored(kind, bucket, first.get(kind, bucket) + provisional.counter())
 }
 
 /// What became of the dictionaries that this load staged for a wave.
@@ -146,19 +145,26 @@ pub(super) struct Adopted {
 
 pub(super) struct SettledPartition {
     /// For each chunk, the id of each term of its segment.
-    pub ids: Vec<Extent>,
+    pub ids: Extents,
     /// How many of the new terms somebody else numbered first.
     pub lost_races: u64,
 }
 
 impl NumberedPartition {
-    /// Sorted by bucket, kind and rank.
-    pub fn new_terms(&self) -> impl Iterator<Item = &NewTerms> {
-        self.windows.iter().flat_map(|window| &window.new_terms)
+    /// Gives each with its provisional id, sorted by bucket, kind and rank.
+    pub fn visit_new_terms(&self, mut visit: impl FnMut(Id, TermRef<'_>) -> Result<()>) -> Result<()> {
+        for (ids, text) in self.windows.ids.iter().zip(self.windows.new_terms.iter()) {
+            let ids: Vec<u64> = bytemuck::pod_collect_to_vec(&ids?.read_all()?);
+            let provisional = ids.into_iter().map(Id).filter(|id| id.is_temporary());
+            provisional
+                .zip(segment_terms(&text?.read_compressed()?))
+                .try_for_each(|(id, term)| visit(id, term))?;
+        }
+        Ok(())
     }
 
     pub fn new_term_count(&self) -> u64 {
-        self.new_terms().map(|terms| terms.ranks.end - terms.ranks.start).sum()
+        self.new_counts.values().sum()
     }
 
     /// Replaces each provisional id by the one that its term has for good.
@@ -173,28 +179,26 @@ impl NumberedPartition {
         let reserve = |batch: &Batch| wave.scratch.reserve((batch.term_count * size_of::<[u64; 2]>()) as u64);
         let pairs = Vec::from_iter(self.batches.iter().map(reserve));
         let mut unfilled = pairs.clone();
-        for window in self.windows {
-            let texts = window.new_terms.iter().filter(|_| adopted.contested_at.is_some());
-            let texts = texts.map(|terms| terms.segment.read_compressed()).collect::<Result<Vec<_>, _>>()?;
-            let asked = texts.iter().flat_map(|text| segment_terms(text));
+        for window in 0..self.windows.ids.len() {
+            let text = adopted
+                .contested_at
+                .map(|_| self.windows.new_terms.get(window)?.read_compressed())
+                .transpose()?;
+            let asked = text.iter().flat_map(|text| segment_terms(text));
             let mut winners =
                 adopted.contested_at.map(|at| wave.ids_of(&mut core, self.shard, at, asked)).transpose()?;
 
-            let mut ids: Vec<u64> = bytemuck::pod_collect_to_vec(&window.ids.read_all()?);
-            let own_ids =
-                window.new_terms.iter().flat_map(|&NewTerms { kind, bucket, ref ranks, .. }| {
-                    ranks
-                        .clone()
-                        .map(move |rank| Id::stored(kind, bucket, adopted.first.get(kind, bucket) + rank))
-                });
-            for (id, own) in ids.iter_mut().filter(|id| Id(**id).is_temporary()).zip(own_ids) {
+            let mut ids: Vec<u64> = bytemuck::pod_collect_to_vec(&self.windows.ids.get(window)?.read_all()?);
+            for id in ids.iter_mut().filter(|id| Id(**id).is_temporary()) {
+                let own = reserved_id(Id(*id), &adopted.first);
                 let winner = winners.as_mut().map_or(Some(own), |winners| winners.next().flatten());
                 *id =
                     winner.ok_or_else(|| Error::Internal("a term is missing from its dictionary".into()))?.0;
                 lost_races += u64::from(*id != own.0);
             }
 
-            let mut uses: Vec<[u32; 3]> = bytemuck::pod_collect_to_vec(&window.uses.read_all()?);
+            let mut uses: Vec<[u32; 3]> =
+                bytemuck::pod_collect_to_vec(&self.windows.uses.get(window)?.read_all()?);
             uses.sort_unstable_by_key(|[batch, ..]| *batch);
             for uses in uses.chunk_by(|a, b| a[0] == b[0]) {
                 let pairs =
@@ -203,16 +207,16 @@ impl NumberedPartition {
             }
         }
 
-        let mut settled = Vec::new();
+        let (mut settled, mut segments) = (Extents::default(), self.numbers.iter());
         for (batch, pairs) in self.batches.into_iter().zip(pairs) {
             let mut ids = vec![0; batch.term_count];
             for [number, id] in bytemuck::pod_collect_to_vec::<u8, [u64; 2]>(&pairs.read_all()?) {
                 ids[number as usize] = id;
             }
-            for numbers in batch.numbers {
-                let numbers: Vec<u32> = bytemuck::pod_collect_to_vec(&numbers.read_all()?);
+            for numbers in segments.by_ref().take(batch.segment_count) {
+                let numbers: Vec<u32> = bytemuck::pod_collect_to_vec(&numbers?.read_all()?);
                 let of_chunk = Vec::from_iter(numbers.into_iter().map(|number| ids[number as usize]));
-                settled.push(id_scratch.put(bytemuck::cast_slice(&of_chunk))?);
+                settled.push(id_scratch.put(bytemuck::cast_slice(&of_chunk))?)?;
             }
         }
         Ok(SettledPartition { ids: settled, lost_races })
