@@ -42,6 +42,7 @@ pub struct Node {
     /// Set before the first request, if the folder had such a note.
     pub(crate) withdrawn: OnceLock<crate::Withdrawn>,
     pub(crate) last_commit: Arc<LastCommit>,
+    pub(crate) new_addresses: placement::NewAddresses,
     pub(crate) lease: placement::Lease,
     pub(crate) pending_votes: placement::PendingVotes,
     /// As of its last review, while it leads the log.
@@ -97,6 +98,7 @@ impl Node {
         let node = Arc::new(Self {
             backup_jobs: crate::backup::BackupJobs::new(&env.memory),
             large_write_turn: Arc::new(tokio::sync::Semaphore::new(1)),
+            new_addresses: Default::default(),
             history_readers: crate::history::Readers::new(&env.memory),
             purging: crate::purge::Purging::default(),
             load_quotas: crate::load::Quotas::new(&env),

@@ -38,7 +38,9 @@ impl Introduce {
     async fn answer(self, node: Arc<Node>) -> Result<()> {
         let (_, layout) = confirmed_layout(node.log()).await;
         let is_retired = self.has_joined && layout.placement.member(self.member.id).is_none();
-        if !is_retired {
+        if layout.placement.zone_of(self.member.id) == Some(&self.member.zone) {
+            node.readdress(self.member, Instant::now() + LOG_TIMEOUT).await?;
+        } else if !is_retired {
             node.order(&PlacementOrder::Add(self.member), Instant::now() + LOG_TIMEOUT).await?;
         }
         Ok(())
@@ -97,7 +99,15 @@ impl Bootstrap {
                     identity.is_original = true;
                     self.save_until_done(identity, "that this folder replaces no other").await;
                 }
-                Some(_) => {}
+                // The leader puts all that have moved into one order.
+                Some(_) => {
+                    let request = Introduce { member: me.clone(), has_joined: true };
+                    if let Some(leader) = node.log().leader()
+                        && timeout(LOG_TIMEOUT, self.env().net.call(leader, request)).await == Ok(Ok(()))
+                    {
+                        continue;
+                    }
+                }
             }
             match node.order(&PlacementOrder::Add(me.clone()), Instant::now() + LOG_TIMEOUT).await {
                 Ok(_) => {}

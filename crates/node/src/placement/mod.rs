@@ -4,6 +4,7 @@
 //! computed from. So anybody may propose a change and the log picks one, and a controller on a deposed leader
 //! can do no harm. `review` decides, `controller` feeds it, and `orders` are what operators and newcomers ask.
 
+mod addresses;
 mod controller;
 mod draft;
 mod initial;
@@ -12,6 +13,7 @@ mod orders;
 mod pending_votes;
 mod review;
 
+pub(crate) use self::addresses::NewAddresses;
 pub(crate) use self::controller::control;
 pub use self::initial::{choose_voters, initial_placement};
 pub(crate) use self::lease::{Lease, keep_lease};

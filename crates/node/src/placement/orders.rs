@@ -22,6 +22,8 @@ pub enum PlacementOrder {
     /// Makes a node a member, without a vote. It gets shards once it answers. If it is a member already, this
     /// records its addresses.
     Add(Member),
+    /// Records the addresses of those that are members, and in the same zone.
+    Readdress(Vec<Member>),
     /// Moves a node's replicas and vote to the rest of its zone, and then removes it. The last node of a zone
     /// takes the zone with it, if three others remain.
     Drain(NodeId),
@@ -125,6 +127,10 @@ impl PlacementOrder {
         let mut draft = Draft::of(placement);
         match self {
             Self::Add(member) => add(&mut draft, member),
+            Self::Readdress(members) => members
+                .iter()
+                .filter(|it| placement.zone_of(it.id) == Some(&it.zone))
+                .try_for_each(|it| add(&mut draft, it)),
             Self::Drain(node) if placement.member(*node).is_none() => Err(format!("there is no node {node}")),
             Self::Drain(node) => drain(&mut draft, &[*node], false),
             Self::DrainAll { nodes, allows_fewer_zones } => drain(&mut draft, nodes, *allows_fewer_zones),

@@ -774,3 +774,29 @@ fn a_folder_that_has_met_a_much_later_epoch_can_still_be_recovered_and_started()
         assert_eq!(count_rows(&cluster.node(3), "?s <p> ?o").await, 1);
     });
 }
+
+#[test]
+fn many_new_addresses_are_recorded_by_few_commits() {
+    hexad_runtime::sim::run(0, async |world| {
+        let cluster = TestCluster::start_with(
+            &world,
+            TestConfig { shards: Some(1), ..TestConfig::with_three_voters(45) },
+        )
+        .await;
+        let placement = cluster.layout().placement.clone();
+        let moved = Vec::from_iter(placement.members().iter().filter(|it| !it.voter).map(|it| it.id));
+        let leader = cluster.node(cluster.leader().unwrap());
+        let before = leader.log().known_commit();
+        let nodes = Vec::from_iter(moved.iter().map(|&id| {
+            world.crash(id);
+            let mut config = cluster.config.node(id);
+            config.me.http = format!("http://moved{id}");
+            Bootstrap::new(world.start(id), config)
+        }));
+        try_join_all(nodes.iter().map(|node| cluster.start_node(node))).await.unwrap();
+        let is_listed = |&id| leader.log().layout().placement.member(id).unwrap().http.contains("moved");
+        cluster.wait_until("all are listed", || moved.iter().all(is_listed)).await;
+        let commits = leader.log().known_commit() - before;
+        assert!(commits < moved.len() as u64 / 2, "{commits}");
+    });
+}
