@@ -135,3 +135,13 @@ fn every_founding_node_can_be_replaced_while_the_cluster_serves() {
     assert_eq!(nodes, [(4, true), (5, true), (6, true)]);
     assert_eq!(cluster.select(5, PAIRS), pairs);
 }
+
+#[test]
+fn orders_for_copies_and_splits_say_what_they_wait_for() {
+    let cluster = Cluster::builder().nodes(6).set("shards", "1").set("voters_max", "3").start();
+    let order = |path: &str| cluster.request(cluster.leader(), "POST", path).send().ok().text();
+    let shards = cluster.request(1, "GET", "/admin/shards").send().ok().json();
+    let split = format!("/admin/shards/{}/split", shards[0]["shard"].as_str().unwrap());
+    assert!(order(&split).contains("build its halves"));
+    assert!(order("/admin/copies/2").contains("being built"));
+}

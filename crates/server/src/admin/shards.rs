@@ -51,20 +51,33 @@ async fn shards(
     Ok(reports::respond(&connection, reports::JSON, shards))
 }
 
-/// 202 while copies are being built or given up; 204 once every zone has the number that was asked for. With `auto`
+/// 202, with a line on why, while copies are being built or given up; 204 once every zone has the number that was asked for. With `auto`
 /// there is nothing to wait for.
 async fn set_copies(
     State(server): State<Arc<Server>>,
     Path(count): Path<String>,
-) -> Result<StatusCode, Problem> {
+) -> Result<(StatusCode, String), Problem> {
     let count: CopyCount = count.parse()?;
     server.node.order(&PlacementOrder::SetCopies(count), server.deadline(Instant::now(), None)).await?;
-    let is_done = count == CopyCount::Auto || server.confirmed_layout().await?.placement.has_wanted_copies();
-    Ok(if is_done { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED })
+    let placement = &server.confirmed_layout().await?.placement;
+    if count == CopyCount::Auto || placement.has_wanted_copies() {
+        return Ok((StatusCode::NO_CONTENT, String::new()));
+    }
+    let replicas = || placement.shards().iter().flat_map(|shard| &shard.replicas);
+    let waits = match replicas().filter(|replica| !replica.serving).count() {
+        0 => "no replica is being built. One is built only on a node of its copy that is ready and has room, and given up \
+              only once the others are sound; see `hexad cluster status`\n"
+            .to_owned(),
+        building => format!("{building} replicas are being built, and {} serve\n", replicas().count() - building),
+    };
+    Ok((StatusCode::ACCEPTED, waits))
 }
 
 /// 202 while the halves are being built; 204 once they have taken over.
-async fn split(State(server): State<Arc<Server>>, Path(shard): Path<String>) -> Result<StatusCode, Problem> {
+async fn split(
+    State(server): State<Arc<Server>>,
+    Path(shard): Path<String>,
+) -> Result<(StatusCode, String), Problem> {
     let shard: ShardId = shard.parse()?;
     let deadline = server.deadline(Instant::now(), None);
     // A split that is under way outlasts a node's restart.
@@ -72,10 +85,20 @@ async fn split(State(server): State<Arc<Server>>, Path(shard): Path<String>) -> 
         server.node.check_can_split(shard).await?;
     }
     let ordered = server.node.order(&PlacementOrder::Split(shard), deadline).await;
-    let placement = server.confirmed_layout().await?.placement.clone();
+    let layout = server.confirmed_layout().await?;
+    let placement = &layout.placement;
     if shard.halves().is_some_and(|halves| halves.iter().all(|&half| placement.shard(half).is_some())) {
-        return Ok(StatusCode::NO_CONTENT);
+        return Ok((StatusCode::NO_CONTENT, String::new()));
     }
     ordered?;
-    Ok(StatusCode::ACCEPTED)
+    let waits = match layout.loads.first() {
+        Some(&load) => format!(
+            "it waits for the load, dump or backup that began at commit {}\n",
+            layout.timeline.number_of(load)
+        ),
+        None => format!(
+            "the nodes of shard {shard} build its halves, for which they must be ready and have room\n"
+        ),
+    };
+    Ok((StatusCode::ACCEPTED, waits))
 }
