@@ -17,6 +17,9 @@ mod body;
 mod clocks;
 mod conditions;
 mod connections;
+#[cfg(test)]
+#[path = "../../../tests/counting_allocator.rs"]
+mod counting_allocator;
 mod description;
 mod documents;
 mod fingerprint;

@@ -1,8 +1,5 @@
 //! What a short query costs a whole node, from its first byte to its last, in counts that no machine's speed changes.
 
-#[path = "../../../../tests/counting_allocator.rs"]
-mod counting_allocator;
-
 use hexad_log::Record;
 use hexad_model::{Role, Token};
 use hexad_node::testing::{TestCluster, TestConfig, query_request};
@@ -10,8 +7,8 @@ use hexad_node::{AnswerSink, QueryRequest};
 use hexad_runtime::sim;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
-use self::counting_allocator::ALLOCATIONS;
 use super::*;
+use crate::counting_allocator::ALLOCATIONS;
 use crate::{routes, token_hash};
 
 const QUERY: &str = "PREFIX x: <http://x.example/> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>

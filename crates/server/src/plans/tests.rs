@@ -1,6 +1,7 @@
 use oxrdf::NamedNode;
 
 use super::*;
+use crate::counting_allocator::ALLOCATED;
 
 const BASE: &str = "http://example.org/";
 
@@ -132,4 +133,43 @@ fn the_cache_keeps_to_what_it_has_reserved() {
     }
     assert!((1..2000).contains(&plans.entries.len()));
     assert!(plans.entries.weight() <= memory.used(Pool::Cache) as u64);
+}
+
+/// Each piece is repeated for as long as its query is still cached. `#` is its number.
+#[test]
+fn no_plan_takes_more_memory_than_it_weighs() {
+    let base = format!("{BASE}{}/", "b".repeat(300));
+    let shapes = [
+        ["SELECT * {", "?a# <p#> ?b#.", "}"],
+        ["SELECT * { ?s ?p (", "# ", ") }"],
+        ["SELECT * { ?s ", "a/", "a ?o }"],
+        ["SELECT * { ?s ", "(a|^a)/", "a ?o }"],
+        ["SELECT * { ?s ", "a*/", "a ?o }"],
+        ["SELECT * { ?s ", "!(a|^a)|", "a ?o }"],
+        ["SELECT * { GRAPH ?g {", "{} UNION ", "{} } }"],
+        ["SELECT * { ?a ?b ?c. ?d ?e ?f. ?g ?h ?i", " FILTER EXISTS {}", "}"],
+        ["SELECT * { ?s ?p ?o", " OPTIONAL { ?a# ?b# ?c# }", "}"],
+        ["SELECT * { ?s ?p ?o", " MINUS { ?s ?p ?o }", "}"],
+        ["SELECT * { ?s ?p ?o FILTER(?o IN (", "<#>,", "<a>)) }"],
+        ["SELECT * { ?s ?p ?o FILTER(CONCAT(LANG(?o), ?s, ?p, ?s, ?p, ?s, ?p) IN (", "'A#',", "1)) }"],
+        ["SELECT * { ?s ?p ?o FILTER(", "REGEX(?o, '\\\\w{20}#') && ", "1) }"],
+        ["SELECT ", "(AVG(?o + #) AS ?a#)", "{ ?s ?p ?o }"],
+        ["DESCRIBE ", "<#> ", ""],
+        ["CONSTRUCT WHERE { ?s ?p ", "?o#,", "?o }"],
+    ];
+    let mut too_heavy = Vec::new();
+    for [start, piece, end] in shapes {
+        for count in [1, 2, 4, 8, 12, 16, 24, 32, 64, 128] {
+            let pieces = String::from_iter((0..count).map(|it| piece.replace('#', &it.to_string())));
+            let Parameterised { text, arguments } =
+                parameterise(&format!("{start}{pieces}{end}"), Some(&base), &mut |_| Ok(())).unwrap();
+            let key = Key { text, base: base.clone(), dataset: None };
+            let before = ALLOCATED.get().0;
+            let Some(entry) = prepare(&key, arguments.len()).map(Arc::new) else { break };
+            let (bytes, weight) = (ALLOCATED.get().0 - before, entry.bytes + ENTRY_BYTES);
+            eprintln!("{piece} {count} {bytes} {weight}");
+            too_heavy.extend((bytes > weight as isize).then_some((piece, count, bytes, weight)));
+        }
+    }
+    assert_eq!(too_heavy, []);
 }
