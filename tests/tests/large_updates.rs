@@ -199,3 +199,43 @@ fn a_revert_may_take_more_disk_than_an_update() {
     cluster.request(1, "POST", &format!("/log/{dropped}/revert")).send().ok();
     assert_eq!(cluster.select(1, "SELECT * { ?s ?p 4999 }").len(), 10);
 }
+
+fn links(count: usize) -> String {
+    String::from_iter(
+        (0..count).map(|n| format!("<urn:s{n}> <urn:p{}> <urn:s{}> .\n", n % 29, n * 7919 % count)),
+    )
+}
+
+fn put_links(cluster: &Cluster, count: usize) -> hexad_tests::Reply {
+    cluster
+        .request(1, "PUT", "/store?graph=urn:g&timeout=300")
+        .body("application/n-triples", links(count))
+        .send()
+}
+
+/// Its lists alone would fit.
+#[test]
+fn all_files_of_a_large_update_count_for_its_limit() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").set("spill_bytes_max", "8388608").start();
+    let refused = put_links(&cluster, 300_000);
+    assert!(refused.status == 422 && refused.text().contains("spill_bytes_max"), "{}", refused.status);
+}
+
+#[test]
+fn a_large_update_and_a_large_revert_get_their_turn_beside_a_writer_that_is_never_refused() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let filled = put_links(&cluster, 100_000).ok().commit();
+    std::thread::scope(|scope| {
+        let large = scope.spawn(|| {
+            cluster.update_request(1, "COPY <urn:g> TO <urn:h>").parameter("timeout", "300").send().ok();
+            cluster.request(1, "POST", &format!("/log/{filled}/revert?timeout=300")).send().ok();
+        });
+        let mut written = 0;
+        while !large.is_finished() {
+            cluster.update(1, "INSERT DATA { GRAPH <urn:g> { [] <urn:p0> 1 } }").ok();
+            written += 1;
+        }
+        let left = cluster.select(1, "SELECT (COUNT(*) AS ?n) { GRAPH <urn:g> { ?s ?p ?o } }");
+        assert_eq!(left, [[written.to_string()]]);
+    });
+}

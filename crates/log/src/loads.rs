@@ -298,6 +298,10 @@ impl Loads {
         self.open.keys().copied().collect()
     }
 
+    pub fn opened_with(&self, token: u64) -> Option<LoadId> {
+        self.open.iter().find(|(_, load)| load.token == token).map(|(&load, _)| load)
+    }
+
     /// Notes that this commit inserts quads, so that the store is no longer as a restore found it.
     pub fn note_insert(&mut self, commit: Commit) {
         self.last_insert = commit;
@@ -370,7 +374,7 @@ impl Loads {
         confinement: Option<Confinement>,
         context: &LoadContext<'_>,
     ) -> LoadOutcome {
-        if let Some((&load, _)) = self.open.iter().find(|(_, load)| load.token == token) {
+        if let Some(load) = self.opened_with(token) {
             return LoadOutcome::Done(load);
         }
         if let Some(reason) = self.obstacle_to_opening(confinement.as_ref()) {

@@ -40,6 +40,8 @@ pub struct DiffPage {
 struct Candidate {
     columns: [u64; 4],
     may_differ: bool,
+    /// That of the oldest entry that was read.
+    first_commit: Commit,
     /// The first commit after the two snapshots that has inserted or deleted it.
     written_by: Option<Commit>,
 }
@@ -57,9 +59,8 @@ pub fn diff(
     start: Option<Quad>,
     max_changes: usize,
 ) -> Result<DiffPage> {
-    let start = start.map_or([0; 4], |quad| ORDER.key(quad).map(|id| id.0));
     let (candidates, next) =
-        find_candidates(old.map_or(0, Snapshot::at), new, latest, ignored, start, max_changes)?;
+        find_candidates(old.map_or(0, Snapshot::at), new, latest, ignored, start, max_changes, |_| true)?;
     let in_old = old.map_or_else(|| Ok(vec![false; candidates.len()]), |old| holds(old, &candidates))?;
     let clears_before =
         Vec::from_iter(ignored.iter().map(|&commit| (commit, latest.0.layers.clears.up_to(commit - 1))));
@@ -79,15 +80,50 @@ pub fn diff(
     Ok(DiffPage { changes, next: next.map(|columns| ORDER.quad(columns.map(Id))) })
 }
 
-/// The quads from `start` on that may differ, and where the search has stopped.
+/// Some quads that were deleted or cleared after one snapshot, and that a later one lacks.
+pub struct Losses {
+    after: Commit,
+    quads: Vec<Candidate>,
+    first_commit: Option<Commit>,
+    /// Where the next page begins, unless this is the last.
+    pub next: Option<Quad>,
+}
+
+impl Losses {
+    /// Those with their subjects here, from `start` on.
+    pub fn find(after: Commit, new: &Snapshot, start: Option<Quad>, max_quads: usize) -> Result<Self> {
+        let (removed, next) =
+            find_candidates(after, new, new, &[], start, max_quads, |entry| !entry.is_insert())?;
+        let are_back = holds(new, &removed)?;
+        let quads = Vec::from_iter(
+            removed.into_iter().zip(are_back).filter(|(_, is_back)| !is_back).map(|(quad, _)| quad),
+        );
+        let first_commit = quads.iter().map(|quad| quad.first_commit).min();
+        Ok(Self { after, quads, first_commit, next: next.map(|columns| ORDER.quad(columns.map(Id))) })
+    }
+
+    /// Whether a snapshot from the first on is worth asking. Until one of the quads is written, it has none that the first lacks.
+    pub fn may_be_in(&self, snapshot: Commit, has_first_any: bool) -> bool {
+        self.first_commit
+            .is_some_and(|written| snapshot == self.after || has_first_any || snapshot >= written)
+    }
+
+    pub fn is_any_in(&self, snapshot: &Snapshot) -> Result<bool> {
+        Ok(holds(snapshot, &self.quads)?.contains(&true))
+    }
+}
+
+/// The quads from `start` on that may differ, by a clear or by an entry that `counts`, and where the search has stopped.
 fn find_candidates(
     after: Commit,
     new: &Snapshot,
     latest: &Snapshot,
     ignored: &[Commit],
-    start: [u64; 4],
+    start: Option<Quad>,
     max_candidates: usize,
+    counts: impl Fn(&Entry) -> bool,
 ) -> Result<(Vec<Candidate>, Option<[u64; 4]>)> {
+    let start = start.map_or([0; 4], |quad| ORDER.key(quad).map(|id| id.0));
     let (view, between) = (&*latest.0, after + 1..=new.at());
     let clears = view.layers.clears.filtered(|commit, _| between.contains(&commit));
     let is_needed = |run: &&Arc<IndexRun>| {
@@ -114,11 +150,18 @@ fn find_candidates(
                 if candidates.len() >= max_candidates || seen >= PAGE_ENTRIES_MAX {
                     return Ok((candidates, Some(entry.columns)));
                 }
-                candidates.push(Candidate { columns: entry.columns, may_differ: false, written_by: None });
+                candidates.push(Candidate {
+                    columns: entry.columns,
+                    may_differ: false,
+                    first_commit: Commit::MAX,
+                    written_by: None,
+                });
             }
             let (candidate, commit) =
                 (candidates.last_mut().expect("there is one for each quad"), entry.commit());
-            candidate.may_differ |= between.contains(&commit) || clears.hide(entry, &mut last_graph);
+            candidate.first_commit = candidate.first_commit.min(commit);
+            candidate.may_differ |=
+                (between.contains(&commit) && counts(entry)) || clears.hide(entry, &mut last_graph);
             if commit > new.at() && commit <= view.at && !ignored.contains(&commit) {
                 candidate.written_by = Some(candidate.written_by.map_or(commit, |it| it.min(commit)));
             }

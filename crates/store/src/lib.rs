@@ -61,7 +61,7 @@ pub use codec::exercise_decoders;
 pub use compaction::{IsUpper, MergeChoice, Separation};
 pub use copy::{Checkpoint, PartialCopy, graphs_in, highest_ids_in};
 pub use derive::Inherited;
-pub use diff::{Change, DiffPage, diff};
+pub use diff::{Change, DiffPage, Losses, diff};
 pub use estimate::Estimate;
 pub use extract::{Extracted, ExtractedFiles, ExtractedPart, Extraction};
 pub use file::{DictionaryWriter, RunWriter, verify_file};

@@ -16,11 +16,13 @@ pub(super) struct Heartbeats {
     /// An earlier leader may have had any until then.
     unknown_before: Commit,
     before: BTreeMap<LoadId, Commit>,
+    /// Of those that were opened under this leader, in the log's time.
+    pub opened_ms: BTreeMap<LoadId, u64>,
 }
 
 impl Heartbeats {
     pub fn new(last: Commit) -> Self {
-        Self { unknown_before: last + 1, before: BTreeMap::new() }
+        Self { unknown_before: last + 1, before: BTreeMap::new(), opened_ms: BTreeMap::new() }
     }
 
     fn may_have_come_after(&self, load: LoadId, commit: Commit) -> bool {
@@ -41,6 +43,14 @@ impl Sequencer {
                     Some(reason) => Err(Outcome::Load(LoadOutcome::Wait(reason))),
                     None => self.enter_load(record, &[], draft),
                 }
+            }
+            LoadRecord::Open { token } | LoadRecord::OpenConfined { token, confinement: _ }
+                if self.is_purges_turn(draft.effect.time_ms)
+                    && self.state.loads.opened_with(token).is_none() =>
+            {
+                Err(Outcome::Load(LoadOutcome::Wait(
+                    "a purge waits for the open loads and dumps to end".into(),
+                )))
             }
             LoadRecord::Expire { idle_since } => self.enter_load(&self.expiry(idle_since), &[], draft),
             LoadRecord::Step(load, _) => {
@@ -105,6 +115,8 @@ impl Sequencer {
         }
         let (hubs, open) = (self.new_hubs(&effects.hubs, draft.commit), self.state.loads.open());
         if !hubs.is_empty() || open != self.state.layout.loads {
+            self.heartbeats.opened_ms.insert(draft.commit, draft.effect.time_ms);
+            self.heartbeats.opened_ms.retain(|load, _| open.binary_search(load).is_ok());
             self.heartbeats.before.retain(|load, _| open.binary_search(load).is_ok());
             let change = LayoutChange::new(&self.state.layout, draft.commit);
             draft.effect.layout = Some(change.with_hubs(hubs).with_loads(open));

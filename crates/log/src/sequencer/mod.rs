@@ -7,6 +7,7 @@
 //! back the last few entries, and sends back every lookup and every read from before those.
 
 mod admission;
+mod claim;
 mod growth;
 mod large_write;
 mod layout;
@@ -24,6 +25,7 @@ use raft::prelude::Entry;
 
 pub use self::admission::ClearRoom;
 use self::admission::RecentClears;
+use self::claim::Claim;
 use self::growth::Growth;
 use self::load::Heartbeats;
 pub(crate) use self::notes::Provenance;
@@ -45,6 +47,7 @@ pub(crate) struct Sequencer {
     window: Window,
     growth: Growth,
     heartbeats: Heartbeats,
+    claim: Claim,
     clears: RecentClears,
     pub purge_needs: purge::Needs,
     limits: Limits,
@@ -101,6 +104,7 @@ impl Sequencer {
             window: Window::new(unknown_through, limits.window_bytes),
             heartbeats: Heartbeats::new(last),
             growth: Growth::new(unknown_through),
+            claim: Claim::default(),
             clears: RecentClears::default(),
             purge_needs: purge::Needs::default(),
             limits,

@@ -11,11 +11,17 @@ use hexad_model::{Commit, Erasure, Id, Purge, Timeline};
 
 use super::terms::RecentTerms;
 use super::{Draft, Sequencer, Verdict};
+use crate::loads::LoadId;
 use crate::record::{Outcome, PurgeStep, ShardEvent};
 use crate::state::{LayoutChange, zones_needed};
 
 /// Enough for every store to flush, and for the bases to follow.
 const FLOOR_HOLD_MS: u64 = 20_000;
+/// New loads wait so long for a slow one, which is within the default timeout. Each further turn for one erasure is twice
+/// as long, or slow loads could overlap for ever.
+const PATIENCE_MS_MIN: u64 = 40_000;
+/// A purge that has not asked for this part of its turn waits for something else.
+const SILENCE_PARTS: u64 = 16;
 
 /// What a purge has asked of this leader. The next one is asked again.
 #[derive(Default)]
@@ -23,6 +29,35 @@ pub(crate) struct Needs {
     pub trimmed_through: Commit,
     /// With little `history`, the floor would otherwise stay ahead of the bases for as long as there are writes.
     pub(super) floor_held_until_ms: u64,
+    turn: Option<Turn>,
+}
+
+/// While an erasure waits for the open loads, new ones wait for it.
+#[derive(Clone, Copy)]
+struct Turn {
+    /// The last load that was open when it began.
+    awaited: LoadId,
+    began_ms: u64,
+    asked_ms: u64,
+    patience_ms: u64,
+}
+
+impl Turn {
+    /// After an erasure has found loads open, up to the `last`.
+    fn renewed(old: Option<Self>, [first, last]: [LoadId; 2], time_ms: u64) -> Self {
+        match old {
+            Some(old) if first <= old.awaited => Self { asked_ms: time_ms, ..old },
+            _ => {
+                let patience_ms = old.map_or(PATIENCE_MS_MIN, |old| old.patience_ms.saturating_mul(2));
+                Self { awaited: last, began_ms: time_ms, asked_ms: time_ms, patience_ms }
+            }
+        }
+    }
+
+    fn lasts(self, time_ms: u64) -> bool {
+        time_ms.saturating_sub(self.began_ms) < self.patience_ms
+            && time_ms.saturating_sub(self.asked_ms) < self.patience_ms / SILENCE_PARTS
+    }
 }
 
 impl Sequencer {
@@ -48,9 +83,13 @@ impl Sequencer {
             PurgeStep::Erase { ref ids, unused_through, base, .. } => {
                 self.check_may_erase(base, draft.effect.time_ms)?;
                 let change = self.erase(ids, unused_through, change, draft)?;
+                self.purge_needs.turn = None;
                 Some(change.with_purge(Purge { erased_at: commit, ..layout.purge }))
             }
-            PurgeStep::End { .. } => Some(change.with_purge(Purge { ended_at: commit, ..layout.purge })),
+            PurgeStep::End { .. } => {
+                self.purge_needs.turn = None;
+                Some(change.with_purge(Purge { ended_at: commit, ..layout.purge }))
+            }
             PurgeStep::Trim => {
                 self.purge_needs.trimmed_through = commit;
                 None
@@ -59,10 +98,16 @@ impl Sequencer {
         Ok(draft.committed())
     }
 
+    /// Whether new loads must wait.
+    pub(super) fn is_purges_turn(&self, time_ms: u64) -> bool {
+        self.purge_needs.turn.is_some_and(|turn| turn.lasts(time_ms))
+    }
+
     fn check_may_erase(&mut self, base: Commit, time_ms: u64) -> Result<(), Outcome> {
         let (layout, zones) = (&self.state.layout, &self.state.zones);
-        if let Some(load) = layout.loads.first() {
-            let load = layout.timeline.number_of(*load);
+        if let Some((&first, &last)) = layout.loads.first().zip(layout.loads.last()) {
+            self.purge_needs.turn = Some(Turn::renewed(self.purge_needs.turn, [first, last], time_ms));
+            let load = layout.timeline.number_of(first);
             return Err(Outcome::Refused(format!(
                 "the load, dump or backup that began at commit {load} is open"
             )));

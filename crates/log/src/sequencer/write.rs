@@ -7,6 +7,7 @@ use hexad_model::{
 
 use super::{Draft, Sequencer, Verdict};
 use crate::CommitNote;
+use crate::loads::LoadOutcome;
 use crate::record::{Outcome, ShardEvent, SizeBound, Write};
 
 /// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
@@ -64,6 +65,12 @@ impl Sequencer {
         {
             return Err(Outcome::Conflict);
         }
+        if self.claim.holds_back(write, resolve, &self.state.layout.loads, draft.effect.time_ms) {
+            return Err(Outcome::Load(LoadOutcome::Wait(
+                "a large update that reads these triples has its turn".into(),
+            )));
+        }
+        self.claim.note_commit(write, draft.effect.time_ms);
 
         let clears = Vec::from_iter(self.delivered_clears(write));
 

@@ -14,12 +14,6 @@ use tokio::sync::Semaphore;
 use super::shards::{ASKED_AT_ONCE, ReaderTurn};
 use crate::Node;
 
-const PAGE_CHANGES: usize = 2048;
-/// A block and an index page of each run, and a page's quads.
-const PAGE_WORKING_BYTES: usize = 3 << 20;
-/// These reads are not scheduled as queries are, so a node makes only a few at once, at a low priority.
-const PAGES_AT_ONCE: usize = 2;
-
 #[derive(Clone, Serialize, Deserialize)]
 struct ReadDiff {
     shard: ShardId,
@@ -48,14 +42,14 @@ impl Message for ReadDiffIgnoring {
 }
 
 pub(super) fn answer_peers(node: &Arc<Node>) {
-    let shared = (node.clone(), Arc::new(Semaphore::new(PAGES_AT_ONCE)));
+    let shared = (node.clone(), Arc::new(Semaphore::new(Changes::PAGES_AT_ONCE)));
     let answer = move |ReadDiff { shard, commits: [after, through, latest], start }, ignored: Vec<Commit>| {
         let (node, turns) = shared.clone();
         async move {
             // Before the turn, which a replica that is behind must not hold.
             node.replicas().snapshot(shard, latest).await?;
             let turn = turns.acquire_owned().await;
-            let memory = node.env().memory.reserve(Pool::Query, PAGE_WORKING_BYTES).await?;
+            let memory = node.env().memory.reserve(Pool::Query, Changes::PAGE_WORKING_BYTES).await?;
             let [latest, new] = [
                 node.replicas().snapshot(shard, latest).await?,
                 node.replicas().snapshot(shard, through).await?,
@@ -63,7 +57,7 @@ pub(super) fn answer_peers(node: &Arc<Node>) {
             let old = if after > 0 { Some(node.replicas().snapshot(shard, after).await?) } else { None };
             let read = move || {
                 let _held = (turn, memory);
-                diff(old.as_ref(), &new, &latest, &ignored, start, PAGE_CHANGES)
+                diff(old.as_ref(), &new, &latest, &ignored, start, Changes::PAGE_CHANGES)
             };
             let page = node.env().tasks.blocking_in_background(read).await;
             page.inspect_err(|error| node.replicas().report_corrupt(shard, error))
@@ -89,6 +83,11 @@ impl<'a> Changes<'a> {
     /// The most text that a reader may hold for them, unless that is of one quad.
     pub const TEXT_BYTES_MAX: usize = 2 << 20;
     pub(super) const IGNORING_SINCE: Format = Format::V16;
+    pub(crate) const PAGE_CHANGES: usize = 2048;
+    /// A block and an index page of each run, and a page's quads.
+    pub(crate) const PAGE_WORKING_BYTES: usize = 3 << 20;
+    /// These reads are not scheduled as queries are, so a node makes only a few at once, at a low priority.
+    pub(crate) const PAGES_AT_ONCE: usize = 2;
 
     /// Those in `graphs` between the commits `after` and `through`, of which the first may be zero. Each says whether a
     /// commit up to `latest` has overwritten it. All three must be committed.
@@ -103,6 +102,15 @@ impl<'a> Changes<'a> {
         graphs: &'a AllowedGraphs,
     ) -> Result<Self> {
         Ok(Self::new(node, commits, graphs, node.history_readers.stream_turn().await?))
+    }
+
+    /// As [`Self::open`], for a revert or a purge.
+    pub(crate) async fn open_for_write(
+        node: &'a Node,
+        commits: [Commit; 3],
+        graphs: &'a AllowedGraphs,
+    ) -> Result<Self> {
+        Ok(Self::new(node, commits, graphs, node.history_readers.write_turn().await?))
     }
 
     fn new(
@@ -130,7 +138,7 @@ impl<'a> Changes<'a> {
             return Ok(None);
         }
         // Their text takes a call to every shard, however few they are.
-        while !self.unread.is_empty() && changes.len() < ASKED_AT_ONCE * PAGE_CHANGES / 2 {
+        while !self.unread.is_empty() && changes.len() < ASKED_AT_ONCE * Self::PAGE_CHANGES / 2 {
             let asked = self.unread.split_off(self.unread.len().saturating_sub(ASKED_AT_ONCE));
             let ignored = self.ignored;
             let ask = |&(shard, start): &_| async move {

@@ -103,8 +103,9 @@ impl Node {
     ) -> Result<Option<Commit>> {
         let RevertRequest { commit: number, key, ref rights, ref client, deadline } = *request;
         let (commit, latest) = self.commit_to_revert(request).await?;
-        let mut changes =
-            Changes::open(self, [commit - 1, commit, latest.commit], &rights.read).await?.ignoring(voided);
+        let mut changes = Changes::open_for_write(self, [commit - 1, commit, latest.commit], &rights.read)
+            .await?
+            .ignoring(voided);
         let mut undone = Undone::default();
         let (mut part, mut memory) = (Part::default(), self.env().memory.empty(Pool::Query));
         let (mut spooled, mut kinds) = (None::<(Spool, Step)>, BTreeSet::new());
@@ -134,9 +135,10 @@ impl Node {
         drop(changes);
         // A change names only one of the later commits that have touched its quad.
         for &earlier in &undone.by {
-            let mut changes = Changes::open(self, [earlier - 1, earlier, latest.commit], &rights.read)
-                .await?
-                .ignoring(voided);
+            let mut changes =
+                Changes::open_for_write(self, [earlier - 1, earlier, latest.commit], &rights.read)
+                    .await?
+                    .ignoring(voided);
             while let Some(batch) = changes.next().await? {
                 self.check_not_overwritten(&batch, number)?;
             }

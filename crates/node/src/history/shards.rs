@@ -36,6 +36,8 @@ pub(crate) struct Readers {
     turns: Semaphore,
     /// Apart, so that no other reader waits for a slow client.
     stream_turns: Semaphore,
+    /// Apart, so that no flood of readers holds up a revert.
+    write_turn: Semaphore,
     memory: Memory,
 }
 
@@ -47,7 +49,12 @@ pub(super) struct ReaderTurn<'a> {
 impl Readers {
     pub fn new(memory: &Memory) -> Self {
         let turns = |parts: usize| Semaphore::new((memory.limit(Pool::Query) / parts / READER_BYTES).max(1));
-        Self { turns: turns(READERS_PARTS), stream_turns: turns(STREAMS_PARTS), memory: memory.clone() }
+        Self {
+            turns: turns(READERS_PARTS),
+            stream_turns: turns(STREAMS_PARTS),
+            write_turn: Semaphore::new(1),
+            memory: memory.clone(),
+        }
     }
 
     pub(super) async fn turn(&self) -> Result<ReaderTurn<'_>> {
@@ -56,6 +63,15 @@ impl Readers {
 
     pub(super) async fn stream_turn(&self) -> Result<ReaderTurn<'_>> {
         self.one_of(&self.stream_turns).await
+    }
+
+    /// Whichever comes first, so that reverts need not wait for each other either.
+    pub(super) async fn write_turn(&self) -> Result<ReaderTurn<'_>> {
+        tokio::select! {
+            biased;
+            turn = self.turn() => turn,
+            turn = self.one_of(&self.write_turn) => turn,
+        }
     }
 
     async fn one_of<'a>(&self, turns: &'a Semaphore) -> Result<ReaderTurn<'a>> {

@@ -11,22 +11,25 @@
 //! without the client that began it, and a node that was away does its part when it returns.
 
 mod remains;
+mod tags;
 mod terms;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_log::{Outcome, PurgeStep, Record};
-use hexad_model::{AllowedGraphs, Commit, Error, Layout, Placement, Purge, Result};
+use hexad_model::{Commit, Error, Layout, Placement, Purge, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::remains::Remains;
-use crate::{Changes, Node};
+use crate::Node;
 
 const RETRY_GAP: Duration = Duration::from_millis(500);
+/// For what the nodes remove by themselves. A replica's folder also looks set aside just before it opens, and as it goes.
+const SET_ASIDE_WAIT: Duration = Duration::from_secs(15);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a node's process has outside its folder.
@@ -54,6 +57,7 @@ pub(crate) struct Purging {
 
 pub(crate) fn start(node: &Arc<Node>) {
     remains::answer_peers(node);
+    tags::answer_peers(node);
     crate::id_scans::answer_peers(node);
     node.env().tasks.spawn_essential(remains::keep_cleaning(node.clone())).detach();
     node.env().tasks.spawn_essential(terms::keep_erasing(node.clone())).detach();
@@ -129,14 +133,23 @@ impl Node {
 
     /// Those of a node that is away are found when it returns.
     async fn check_nothing_is_set_aside(&self) -> Result<()> {
-        let mut named = Vec::new();
-        for (node, remains) in self.ask_for_remains(&self.log().layout()).await {
-            let paths = remains.into_iter().flat_map(|remains| remains.set_aside);
-            named.extend(paths.map(|path| format!("{path} on node {node}")));
-        }
-        if named.is_empty() {
-            return Ok(());
-        }
+        let give_up = Instant::now() + SET_ASIDE_WAIT;
+        let named = loop {
+            let (mut named, mut may_pass) = (Vec::new(), true);
+            for (node, remains) in self.ask_for_remains(&self.log().layout()).await {
+                for path in remains.into_iter().flat_map(|remains| remains.set_aside) {
+                    may_pass &= path.starts_with("shards/") || path.starts_with("log/");
+                    named.push(format!("{path} on node {node}"));
+                }
+            }
+            if named.is_empty() {
+                return Ok(());
+            }
+            if !may_pass || Instant::now() >= give_up {
+                break named;
+            }
+            sleep(RETRY_GAP).await;
+        };
         Err(Error::Conflict(format!(
             "these are set aside, and may hold the only copy of a write: {}. A node removes those in `log` and `shards` \
              once it has caught up; remove the others when you are sure that you do not need them. Nothing was changed",
@@ -146,34 +159,17 @@ impl Node {
 
     /// Fails if a tag has a triple that the snapshot `through` has not. Returns the commits of those that it has checked.
     async fn check_tags(&self, layout: &Layout, through: Commit) -> Result<Vec<Commit>> {
-        let (mut verdicts, mut holders) = (BTreeMap::new(), BTreeSet::new());
-        for (name, &tag) in layout.timeline.tags().iter().filter(|(_, tag)| **tag < through) {
-            for commit in layout.snapshots_kept_for(tag) {
-                let has_deleted = match verdicts.get(&commit) {
-                    Some(&verdict) => verdict,
-                    None => self.has_lost_triples(commit, through).await?,
-                };
-                verdicts.insert(commit, has_deleted);
-                holders.extend(has_deleted.then_some(name.as_str()));
-            }
+        let older = || layout.timeline.tags().iter().filter(|(_, tag)| **tag < through);
+        let tagged = BTreeSet::from_iter(older().flat_map(|(_, &tag)| layout.snapshots_kept_for(tag)));
+        let found = tags::holders(self, &tagged, through).await?;
+        if found.is_empty() {
+            return Ok(Vec::from_iter(tagged));
         }
-        if holders.is_empty() {
-            return Ok(verdicts.into_keys().collect());
-        }
+        let holders =
+            older().filter(|(_, tag)| layout.snapshots_kept_for(**tag).any(|it| found.contains(&it)));
         Err(Error::Conflict(format!(
             "these tags hold deleted triples: {}. Delete them first, with `hexad tag delete`. Nothing was changed",
-            Vec::from_iter(holders).join(", ")
+            Vec::from_iter(holders.map(|(name, _)| name.as_str())).join(", ")
         )))
-    }
-
-    async fn has_lost_triples(&self, after: Commit, through: Commit) -> Result<bool> {
-        let all = AllowedGraphs::ALL;
-        let mut changes = Changes::open(self, [after, through, through], &all).await?;
-        while let Some(batch) = changes.next().await? {
-            if batch.iter().any(|change| !change.is_insert) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }

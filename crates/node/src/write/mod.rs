@@ -15,9 +15,10 @@ mod steps;
 mod stragglers;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
-use hexad_log::{Outcome, Record, Write};
+use hexad_log::{LoadOutcome, Outcome, Record, Write};
 use hexad_model::{Commit, Error, Format, Id, Quad, Result, TermList};
 use hexad_runtime::Pool;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -36,9 +37,11 @@ const PARTS: usize = 8;
 const STALE_LOOK_UPS_WITH_GRAPH: usize = STALE_LOOK_UPS_MAX + 2;
 /// A write's terms may take one part in this many of the query memory, which is what a node allows its own updates.
 const LOOK_UP_PARTS: usize = 8;
+/// How often a write asks again while a large one has its turn.
+const HELD_BACK_PAUSE: Duration = Duration::from_millis(100);
 /// A proposal is waited for so often, and so long each time.
 const COMMIT_WAITS_MAX: usize = 200;
-const COMMIT_WAIT: std::time::Duration = std::time::Duration::from_millis(5);
+const COMMIT_WAIT: Duration = Duration::from_millis(5);
 
 fn conflict() -> Error {
     Error::Conflict("what the update read has changed".into())
@@ -104,6 +107,13 @@ impl Node {
                 }
                 Outcome::StaleLookup { at_least: commit } => {
                     (at_least, stale_look_ups) = (commit, stale_look_ups + 1)
+                }
+                Outcome::Load(LoadOutcome::Wait(reason)) => {
+                    // A refusal says that nothing changed, which a timeout could not.
+                    if Instant::now() + 4 * HELD_BACK_PAUSE >= request.deadline {
+                        return Err(Error::Overloaded(reason));
+                    }
+                    sleep(HELD_BACK_PAUSE).await;
                 }
                 Outcome::Erased { at } => erased_at = at,
                 Outcome::Conflict => return Err(conflict()),
