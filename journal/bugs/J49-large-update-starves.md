@@ -1,0 +1,11 @@
+# J49: a large update starved beside a writer
+
+**Found by** the check of format 15: a `COPY` committed only once the writers had stopped. So did a revert.
+
+**Cause.** Conflicts are found at the commit, and every attempt took long enough to meet one.
+
+**Fix.** After a conflict the leader has small writes that match its reads wait. That ends with its commit, when no new load shows that it tries again, or after four times its attempt and at most 30 s, so that no writer with the default timeout is refused. A longer update therefore still starves, and loads and other large updates are not held back.
+
+**Test.** `a_large_update_and_a_large_revert_get_their_turn_beside_a_writer_that_is_never_refused`.
+
+**Cost.** Those writers wait, and get a 429 if their timeout is shorter. An update with a prefix token that reads `GRAPH ?g` makes the writers of hidden graphs wait too.
