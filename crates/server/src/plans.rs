@@ -30,6 +30,8 @@ const TEXT_BYTES_MAX: usize = 4 << 10;
 const PLAN_BYTES_MAX: usize = 64 << 10;
 /// What the cache and the allocator spend on an entry, beside its key and its plan.
 const ENTRY_BYTES: usize = 1 << 10;
+/// A `DESCRIBE` is lowered to patterns that its parser has not seen.
+const DESCRIBE_BYTES: usize = 6 << 10;
 
 /// A query, and the shape of its answer.
 pub struct Parsed {
@@ -154,6 +156,8 @@ pub fn parse_afresh(
 
 fn prepare(key: &Key, parameter_count: usize) -> Option<Entry> {
     let (query, bytes) = if_small(|reserve| parse_parameterised(&key.text, Some(&key.base), reserve))?;
+    let added_bytes = if matches!(query, Query::Describe { .. }) { DESCRIBE_BYTES } else { 0 };
+    let bytes = Some(bytes + added_bytes).filter(|&bytes| bytes <= PLAN_BYTES_MAX)?;
     let query = with_dataset(query, key.dataset.clone());
     Some(Entry { plan: Some((Prepared::new(&query, parameter_count)?, shape_of(&query))), bytes })
 }

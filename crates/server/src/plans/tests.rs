@@ -164,10 +164,11 @@ fn no_plan_takes_more_memory_than_it_weighs() {
             let Parameterised { text, arguments } =
                 parameterise(&format!("{start}{pieces}{end}"), Some(&base), &mut |_| Ok(())).unwrap();
             let key = Key { text, base: base.clone(), dataset: None };
+            // The first of a kind may fill tables that all share.
+            drop(prepare(&key, arguments.len()));
             let before = ALLOCATED.get().0;
             let Some(entry) = prepare(&key, arguments.len()).map(Arc::new) else { break };
             let (bytes, weight) = (ALLOCATED.get().0 - before, entry.bytes + ENTRY_BYTES);
-            eprintln!("{piece} {count} {bytes} {weight}");
             too_heavy.extend((bytes > weight as isize).then_some((piece, count, bytes, weight)));
         }
     }
