@@ -50,6 +50,11 @@ impl Folder {
         disk.remove_dir(self.unfinished_path())
     }
 
+    /// Takes the unfinished name too.
+    fn parse_either(name: &str) -> Option<Self> {
+        Self::parse(name.trim_end_matches(".part"))
+    }
+
     fn parse(name: &str) -> Option<Self> {
         let (shard, generation) = name.split_once('.')?;
         Some(Self { shard: shard.parse().ok()?, generation: generation.parse().ok()? })
@@ -82,10 +87,15 @@ fn history(disk: &Disk, folder: Folder) -> Result<Option<History>> {
     Ok(lineage.map(|(lineage, durable)| History::new(&lineage.terms, durable)))
 }
 
+/// Whether [`remove_if`] has anything to do.
+pub(crate) fn has_any(disk: &Disk, is_unwanted: impl Fn(Folder) -> bool) -> Result<bool> {
+    Ok(disk.list(FOLDER)?.iter().filter_map(|name| Folder::parse_either(name)).any(is_unwanted))
+}
+
 /// Removes the folders, whole or not, for which `is_unwanted` holds.
 pub(crate) fn remove_if(disk: &Disk, is_unwanted: impl Fn(Folder) -> bool) -> Result<()> {
     for name in disk.list(FOLDER)? {
-        match Folder::parse(name.trim_end_matches(".part")).filter(|&folder| is_unwanted(folder)) {
+        match Folder::parse_either(&name).filter(|&folder| is_unwanted(folder)) {
             Some(folder) if name.ends_with(".part") => {
                 // An earlier try may have renamed it and failed to sync. A crash would then bring back the old name.
                 disk.sync_dir(FOLDER)?;

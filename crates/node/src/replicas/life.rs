@@ -118,7 +118,8 @@ async fn remove_set_aside(
     // A folder that is made from now on may be this one's replacement.
     let first_new = shared.next_generation.load(Relaxed);
     let is_set_aside = move |it: Folder| it.shard == kept.shard && it != kept && it.generation < first_new;
-    while !shared.env.retry_io(folders::list).await.is_ok_and(|all| !all.into_iter().any(is_set_aside)) {
+    // Unfinished ones count too: an earlier removal may have been cut short, or the clearing up after a build failed.
+    while shared.env.retry_io(move |disk| folders::has_any(disk, is_set_aside)).await.unwrap_or(true) {
         let (point, _) = confirmed_layout(&shared.log).await;
         while store.applied() < point.newest || replica.state() != ReplicaState::Current {
             sleep(RETRY_GAP_MIN).await;
@@ -128,7 +129,6 @@ async fn remove_set_aside(
         while !shared.log.has_base(point.newest) || store.durable() < point.newest {
             sleep(RETRY_GAP_MIN).await;
         }
-        // A failure may leave it under its unfinished name, which no listing above would show.
         while let Err(error) = shared.env.retry_io(move |disk| folders::remove_if(disk, is_set_aside)).await {
             tracing::warn!(shard = %kept.shard, %error, "cannot remove a folder that was set aside");
             sleep(RETRY_GAP_MAX).await;

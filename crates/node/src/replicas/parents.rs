@@ -11,7 +11,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use hexad_model::{Commit, NodeId, Result, ShardId};
 use hexad_store::ShardStore;
-use tokio::time::timeout;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
 use super::folders::Folder;
 use super::{Replica, Shared, copy, split};
@@ -19,6 +20,7 @@ use crate::node::confirmed_layout;
 use crate::status::AskStatus;
 use crate::{NodeStatus, ReplicaStatus};
 
+const REMOVAL_GAP: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Fills `folder`, under its unfinished name, with the half as of `at_least` or later. `None` if no parent can give
@@ -86,16 +88,21 @@ async fn derive_from_peer(
     let _turn = shared.builds.acquire().await;
     // It keeps its unfinished name, so a restart removes it too.
     let borrowed = shared.new_folder(whole);
-    let derived = async {
-        copy::copy_from(shared, replica, lender, borrowed, at).await?;
-        *replica.pin.lock() = Some(shared.log.pin(folder.shard, at));
-        let (_, layout) = confirmed_layout(&shared.log).await;
-        let (env, cache) = (shared.env.clone(), shared.cache.clone());
-        let open = move || ShardStore::open_existing(&env, &borrowed.unfinished_path(), whole, &cache);
-        let store = Arc::new(shared.env.tasks.blocking(open).await?);
-        split::cut(shared, store, whole, folder, at, layout).await
+    let (_in_use, released) = oneshot::channel::<()>();
+    let env = shared.env.clone();
+    // In a task, since this one ends if the half is deleted, and no replica takes the folder for its own.
+    let remove_at_last = async move {
+        let _ = released.await;
+        while env.retry_io(move |disk| disk.remove_dir(borrowed.unfinished_path())).await.is_err() {
+            sleep(REMOVAL_GAP).await;
+        }
     };
-    let (derived, disk) = (derived.await, shared.env.disk.clone());
-    let removed = shared.env.tasks.blocking(move || disk.remove_dir(borrowed.unfinished_path())).await;
-    derived.and(removed)
+    shared.env.tasks.spawn(remove_at_last).detach();
+    copy::copy_from(shared, replica, lender, borrowed, at).await?;
+    *replica.pin.lock() = Some(shared.log.pin(folder.shard, at));
+    let (_, layout) = confirmed_layout(&shared.log).await;
+    let (env, cache) = (shared.env.clone(), shared.cache.clone());
+    let open = move || ShardStore::open_existing(&env, &borrowed.unfinished_path(), whole, &cache);
+    let store = Arc::new(shared.env.tasks.blocking(open).await?);
+    split::cut(shared, store, whole, folder, at, layout).await
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use hexad_model::{Error, NodeId, TermRef};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_node::{Node, ReplicaState};
-use hexad_runtime::sim::World;
+use hexad_runtime::sim::{ReadFaults, World};
 use tokio::time::{Instant, sleep};
 
-use crate::damage::cluster_at_rest;
+use crate::damage::{cluster_at_rest, runs_of};
 use crate::traffic::Traffic;
 use crate::{for_each_seed, with_a_shard_off_the_voters};
 
@@ -123,6 +123,37 @@ fn a_copy_that_is_cut_short_by_either_side_starts_again() {
     fn generation_is_unfinished(world: &World) -> bool {
         shard_files(world, 4).iter().any(|path| path.contains(".part/") && path.ends_with(".run"))
     }
+}
+
+/// A removal renames its folder first, and is given up if the replica stops serving.
+#[test]
+fn a_half_removed_folder_goes_when_its_replica_serves_again() {
+    for_each_seed(async |world| {
+        let (cluster, _) = cluster_at_rest(world).await;
+        let first = generation(world, 3);
+        world.kill(3);
+        world.disk(3).wipe();
+        cluster.restart(3).await.unwrap();
+        cluster.wait_ready().await;
+        sleep(Duration::from_secs(30)).await;
+        let (copy, node) = (generation(world, 3), cluster.node(3));
+        let folders = || node.env().disk.list("shards").unwrap();
+        assert!(copy != first && folders().len() == 1, "{:?}", folders());
+
+        // With no peer to copy from, it comes back in the same folder, and sets no other aside.
+        [1, 2].into_iter().for_each(|peer| world.kill(peer));
+        world.disk(3).fail_reads(ReadFaults::File(runs_of(world, 3, None).remove(0)));
+        let half_removed = format!("shards/{first}.part");
+        node.env().disk.create_dir(&half_removed).unwrap();
+        cluster.wait_until("it is out of service", || has_problem(&node)).await;
+        world.disk(3).fail_reads(ReadFaults::None);
+        sleep(Duration::from_secs(30)).await;
+        for peer in [1, 2] {
+            cluster.launch(peer).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(folders(), [copy]);
+    });
 }
 
 #[test]
