@@ -194,6 +194,15 @@ fn check(network: &Shared, is_proven: bool, frame: &Frame) -> Result<(Peer, Opti
             network.cluster, hello.cluster
         ));
     }
+    // Before any refusal that names the epoch, which the copy would believe.
+    let is_known = |address: &String| network.addresses.has(hello.from, address);
+    if hello.is_hearsay && !hello.address.as_ref().is_some_and(is_known) {
+        return refuse(format!(
+            "node {} calls from an address that node {} does not know, and its file has the latter elsewhere or \
+             not at all. It may belong to a copy of the cluster",
+            hello.from, network.node
+        ));
+    }
     if !is_proven && network.admission.demands_proof() {
         // By the epoch, which `/ready` tells anybody, an old build knows that it is its own cluster that was upgraded.
         return Err(Refusal { reason: UNPROVEN.into(), epoch: network.epoch.get().copied(), fork: None });
@@ -203,14 +212,6 @@ fn check(network: &Shared, is_proven: bool, frame: &Frame) -> Result<(Peer, Opti
     }
     if hello.from == network.node && network.seeks_duplicate.load(Relaxed) {
         return refuse("this node has dialled itself".into());
-    }
-    let is_known = |address: &String| network.addresses.has(hello.from, address);
-    if hello.is_hearsay && !hello.address.as_ref().is_some_and(is_known) {
-        return refuse(format!(
-            "node {} calls from an address that node {} does not know, and its file has the latter elsewhere or \
-             not at all. It may belong to a copy of the cluster",
-            hello.from, network.node
-        ));
     }
     let (epoch, own_formats, formats) =
         (network.epoch.get().copied(), network.admission.format.and_later(), formats_in(frame));
