@@ -3,7 +3,7 @@
 
 use std::cmp::Ordering;
 
-use hexad_model::{Error, Id, Inline, Result, Term, TermKind, TermParts};
+use hexad_model::{Error, Format, Id, Inline, Result, Term, TermKind, TermParts};
 use oxrdf::Variable;
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::{self, Expression, GraphPattern};
@@ -105,9 +105,11 @@ functions! {
     /// Whether a string has all the words of a [search](hexad_text::Search). This and the next came with format 14.
     HasWords,
     WordsScore,
+    /// `HasWords`, with each run of Thai or kana in one piece. It came with format 16.
+    HasWordsAndRuns,
 }
 
-/// What the parser calls [`Function::HasWords`] and [`Function::WordsScore`]. No query can, since these are not IRIs.
+/// What the parser calls [`Function::HasWordsAndRuns`] and [`Function::WordsScore`]. No query can, since these are not IRIs.
 pub(crate) const HAS_WORDS: &str = "%%hasWords";
 pub(crate) const WORDS_SCORE: &str = "%%wordsScore";
 
@@ -184,7 +186,7 @@ impl Expr {
                 (_, Some(name)) if let Some((function, expected)) = Math::named(name) => {
                     (Function::Math(function), expected)
                 }
-                _ if name.as_str() == HAS_WORDS => (Function::HasWords, 2),
+                _ if name.as_str() == HAS_WORDS => (Function::HasWordsAndRuns, 2),
                 _ if name.as_str() == WORDS_SCORE => (Function::WordsScore, 2),
                 // Treating it as an error in each row would give an empty answer and no hint of the reason.
                 _ => return Err(Error::Invalid(format!("the function {name} is not supported"))),
@@ -332,10 +334,23 @@ impl Expr {
 
     /// The column and the words, if it is the test that a search becomes.
     pub fn as_search(&self) -> Option<(usize, &str)> {
-        let Self::Call(Function::HasWords, arguments) = self else { return None };
+        let Self::Call(Function::HasWords | Function::HasWordsAndRuns, arguments) = self else { return None };
         let [Self::Column(column), Self::Constant(words)] = &arguments[..] else { return None };
         let TermParts::Simple(words) = words.as_ref().parts() else { return None };
         Some((*column, words))
+    }
+
+    /// The nearest filter that every node of a cluster in this format knows.
+    #[must_use]
+    pub fn in_format(mut self, format: Format) -> Self {
+        if format < Format::V16 {
+            self.edit(|expr| {
+                if let Self::Call(function @ Function::HasWordsAndRuns, _) = expr {
+                    *function = Function::HasWords;
+                }
+            });
+        }
+        self
     }
 
     pub(crate) fn is_regex_call(&self) -> bool {

@@ -109,8 +109,12 @@ impl Search {
         &self.words
     }
 
-    /// Whether `text` has all the words.
+    /// Whether `text` has all the words, and each run of Thai or kana in one piece.
     pub fn matches(&mut self, text: &str) -> bool {
+        self.has_words(text) && self.runs.are_in(text)
+    }
+
+    pub fn has_words(&mut self, text: &str) -> bool {
         self.may_match(text) && self.score(text).is_some()
     }
 
@@ -137,7 +141,7 @@ impl Search {
             }
             (all_halves, matched_halves) = (all_halves + 2 * letters(word), matched_halves + best);
         });
-        let has_all = found.count_ones() as usize == self.words.len() && self.runs.are_in(text);
+        let has_all = found.count_ones() as usize == self.words.len();
         has_all.then(|| (matched_halves * 10u64.pow(SCORE_DIGITS.into())).div_ceil(all_halves))
     }
 }
@@ -181,12 +185,12 @@ mod tests {
         for (search, text) in
             [("ยา", "กินยา"), ("がん", "肺か\u{3099}んの"), ("ガン", "ｶﾞﾝ"), ("がん 肺", "肺がん")]
         {
-            assert!(score(search, text).is_some(), "{search} in {text}");
+            assert!(Search::parse(search).unwrap().matches(text), "{search} in {text}");
         }
         for (search, text) in
             [("ยา", "ชาย"), ("ปู", "ปู่"), ("がん", "まんが"), ("ガン", "カン"), ("かん", "がん")]
         {
-            assert_eq!(score(search, text), None, "{search} in {text}");
+            assert!(!Search::parse(search).unwrap().matches(text), "{search} in {text}");
         }
     }
 

@@ -115,6 +115,30 @@ fn limits_and_providers_are_refused_until_the_upgrade() {
     run(cluster, &create("--read-graph=default"));
 }
 
+/// Until then a node of the last version may serve some of the shards, and all must search by one rule.
+#[test]
+fn kana_are_searched_for_as_loose_letters_until_the_upgrade() {
+    let old = OldFolder::at_a_free_port("format-15/killed");
+    let cluster = &old.cluster;
+    cluster.up();
+    cluster
+        .update(
+            1,
+            "INSERT DATA { <urn:k1> a <urn:K>; <urn:k> 'がん' . <urn:k2> a <urn:K>; <urn:k> 'まんが' }",
+        )
+        .ok();
+    let search = "<http://jena.apache.org/text#query> (<urn:k> 'がん')";
+    let patterns = [
+        format!("(?s ?score ?o) {search} FILTER(?score > 0)"),
+        format!("?s a <urn:K> OPTIONAL {{ ?s <urn:k> ?o . ?s {search} }}"),
+        format!("?o a <urn:K> FILTER EXISTS {{ ?o {search} }}"),
+    ];
+    let count = |it| cluster.select(1, &format!("SELECT (COUNT(?o) AS ?n) {{ {it} }}")).concat().concat();
+    assert_eq!(patterns.each_ref().map(count), ["2"; 3]);
+    run(cluster, &["cluster", "upgrade"]);
+    assert_eq!(patterns.each_ref().map(count), ["1"; 3]);
+}
+
 fn format_of(cluster: &Cluster) -> Format {
     let description = cluster.request(1, "GET", "/admin/cluster").send().ok().json();
     serde_json::from_value(description["format"].clone()).unwrap()
@@ -160,6 +184,22 @@ fn an_old_recovery_is_undone_after_this_version_has_written() {
     old.write();
     old.cluster.down();
     undo_recovery(old);
+}
+
+/// The copy's layout still has the original's addresses, and the two have made different keys for their peers.
+#[test]
+fn a_copy_whose_recovery_is_undone_is_not_stopped_by_the_original() {
+    let original = OldFolder::at_its_own_port("bca937f/recovered");
+    original.cluster.up();
+    let copy = OldFolder::at_a_free_port("bca937f/recovered").cluster;
+    run(&copy, &["recover", "--undo", "--roll-back", "--dir", copy.dir().to_str().unwrap()]);
+    // While it is alone, it tries every address that it has for the others.
+    copy.restart(1);
+    wait_until("it has met the original", || copy.log(1).contains("has another key"));
+    copy.up();
+    copy.update(1, "INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    assert!(copy.ids().iter().all(|&id| !copy.data_dir(id).join("superseded.json").exists()));
+    original.check();
 }
 
 fn undo_recovery(mut old: OldFolder) {

@@ -117,7 +117,7 @@ impl Planner<'_> {
         required: &RequiredProperties,
     ) -> Result<Fragment> {
         let tested = self.run_tests(fragment, formula, &required.feeding(formula)).await?;
-        Ok(tested.then(Op::Filter(formula.expr.clone())))
+        Ok(tested.then(Op::Filter(formula.expr.clone().in_format(self.layout.format))))
     }
 }
 

@@ -44,7 +44,9 @@ impl Planner<'_> {
             left = self.visit_star(left, &star, &before).await?;
             if self.is_at_centre(&left, &star) {
                 let mut ops = self.star_ops(&left, &star, &before);
-                ops.extend(condition.map(|formula| Op::Filter(formula.expr.clone())));
+                ops.extend(
+                    condition.map(|formula| Op::Filter(formula.expr.clone().in_format(self.layout.format))),
+                );
                 let nested = Op::Nested { ops, row: self.fresh_var(), outcome: None };
                 return Ok(left.binds(&right.vars, &VarSet::default()).then(nested));
             }

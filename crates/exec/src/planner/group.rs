@@ -132,6 +132,7 @@ impl Planner<'_> {
             let id = self.constants[*self.program.constant_numbers.get(iri)?];
             self.dispatcher.anchor.as_ref().is_none_or(|anchor| anchor.placeholder != id).then_some(id)
         });
+        let filters = Vec::from_iter(filters.into_iter().map(|it| it.in_format(self.layout.format)));
         let filters: Vec<(&Expr, VarSet)> =
             filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
         let mut later = VarSet::default();

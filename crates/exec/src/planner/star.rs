@@ -158,7 +158,8 @@ impl Planner<'_> {
         let (mut bound, mut ops) = (fragment.certain.clone(), Vec::new());
         let filtered = star.group.filters.iter().flat_map(|filter| filter.columns());
         let read = found.vars.with(filtered);
-        let mut filters = star.group.filters.clone();
+        let mut filters =
+            Vec::from_iter(star.group.filters.iter().map(|it| it.clone().in_format(self.layout.format)));
         // Tests before patterns that bind something.
         let mut triples: Vec<_> = star.group.triples.iter().collect();
         triples.sort_by_key(|triple| triple.vars().filter(|&var| !bound.contains(var)).count());

@@ -66,7 +66,7 @@ impl State {
                 let doubles: Option<Vec<_>> = arguments.iter().map(|a| a.meaning().to_double()).collect();
                 Value::Number(Number::Double(function.apply(&doubles?)?))
             }
-            (F::HasWords | F::WordsScore, [text, words]) => {
+            (F::HasWords | F::HasWordsAndRuns | F::WordsScore, [text, words]) => {
                 self.search(function, text, words.as_simple()?)?
             }
             (F::Cast(datatype), [a]) => cast::cast(a, datatype)?,

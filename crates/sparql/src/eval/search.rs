@@ -1,4 +1,4 @@
-//! The two functions that [`text:query`](crate::parse) becomes.
+//! The functions that [`text:query`](crate::parse) becomes.
 
 use hexad_model::Inline;
 use hexad_text::{SCORE_DIGITS, Search};
@@ -27,9 +27,12 @@ impl State {
         let spent = self.work.spend(text.len() * steps_per_byte);
         self.within_limits(spent)?;
         let (_, search) = self.search.as_mut()?;
-        if *function == Function::HasWords {
-            return Some(Value::Boolean(search.matches(text)));
+        match function {
+            Function::HasWords => Some(Value::Boolean(search.has_words(text))),
+            Function::HasWordsAndRuns => Some(Value::Boolean(search.matches(text))),
+            _ => Inline::Decimal { digits: search.score(text)? as i64, scale: SCORE_DIGITS }
+                .id()
+                .map(Value::Inline),
         }
-        Inline::Decimal { digits: search.score(text)? as i64, scale: SCORE_DIGITS }.id().map(Value::Inline)
     }
 }
