@@ -48,5 +48,5 @@ pub use foreign::refuse_by_name;
 pub use lines::{Block, Blocks};
 pub use places::{CONTEXT_MEDIA_TYPES, alternate_context, is_within};
 pub use unmapped_keys::UnmappedKeys;
-pub use xml::in_declared_charset;
+pub use xml::{encoding_named, in_declared_charset, is_latin1};
 pub use xml_results::read_xml_solutions;

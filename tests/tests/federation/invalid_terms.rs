@@ -142,3 +142,21 @@ fn an_answer_in_xml_is_read_in_the_charset_of_its_media_type() {
     assert_eq!(cluster.select(1, &latin), [["\"Sjögren\""]]);
     assert_eq!(cluster.query(1, &unknown).status, 400);
 }
+
+#[test]
+fn an_answer_in_json_is_read_in_the_charset_of_its_media_type() {
+    let web = web_server(|Visit { path, mut socket, .. }| {
+        let media_type = format!("application/sparql-results+json; charset={}", &path[1..]);
+        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: {media_type}\r\n\r\n").unwrap();
+        let start = br#"{"head":{"vars":["o"]},"results":{"bindings":[{"o":{"type":"literal","value":""#;
+        // The node may have hung up, for a charset that it does not know.
+        socket.write_all(&[&start[..], b"Sj\xf6gren\x80\"}}]}}"].concat()).ok();
+    });
+    let endpoints = ["ISO-8859-1", "windows-1252", "unknown"].map(|charset| format!("{web}/{charset}"));
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("{endpoints:?}")).start();
+    let [latin, windows, unknown] = endpoints
+        .map(|it| format!("SELECT (ENCODE_FOR_URI(?o) AS ?e) {{ SERVICE <{it}> {{ <a> <p> ?o }} }}"));
+    assert_eq!(cluster.select(1, &latin), [["\"Sj%C3%B6gren%C2%80\""]]);
+    assert_eq!(cluster.select(1, &windows), [["\"Sj%C3%B6gren%E2%82%AC\""]]);
+    assert_eq!(cluster.query(1, &unknown).status, 400);
+}

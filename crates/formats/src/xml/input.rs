@@ -147,13 +147,14 @@ fn detect(start: &[u8], charset: Option<&str>) -> Result<Decoding, String> {
 
 /// ASCII is read as UTF-8, which includes it. Browsers read it as Windows-1252, and that would garble a document
 /// that was called ASCII because its first lines are.
-fn encoding_named(label: &str) -> Option<&'static Encoding> {
+pub fn encoding_named(label: &str) -> Option<&'static Encoding> {
     let is_ascii =
         ["us-ascii", "ascii", "ansi_x3.4-1968"].iter().any(|name| name.eq_ignore_ascii_case(label));
     if is_ascii { Some(UTF_8) } else { Encoding::for_label_no_replacement(label.as_bytes()) }
 }
 
-fn is_latin1(encoding: &Encoding, label: &str) -> bool {
+/// Whether `label` means ISO 8859-1 itself, which [`encoding_named`] gives as Windows-1252.
+pub fn is_latin1(encoding: &Encoding, label: &str) -> bool {
     encoding == WINDOWS_1252 && !label.ends_with("1252")
 }
 

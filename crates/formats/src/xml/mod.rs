@@ -18,7 +18,7 @@ use quick_xml::events::{BytesStart, Event as Token};
 
 use self::entities::{Entities, Replacement};
 use self::input::Input;
-pub use self::input::in_declared_charset;
+pub use self::input::{encoding_named, in_declared_charset, is_latin1};
 use crate::document::BYTE_ORDER_MARK;
 use crate::meter::Meter;
 

@@ -19,13 +19,14 @@ use super::json_text::JsonText;
 /// On an error, the solutions that it has been given are not the whole answer.
 pub(super) fn read_json_solutions(
     document: impl Read,
+    charset: Option<&str>,
     names: &[String],
     on_solution: impl FnMut(&[Option<Term>], bool) -> Result<()>,
 ) -> Result<()> {
     fn invalid(error: impl ToString) -> Error {
         Error::Invalid(error.to_string())
     }
-    let mut json = serde_json::Deserializer::from_reader(BufReader::new(JsonText::new(document)));
+    let mut json = serde_json::Deserializer::from_reader(BufReader::new(JsonText::new(document, charset)?));
     let mut answer = Answer { names, on_solution, has_head: false, has_bindings: false };
     Level::Document.of(&mut answer).deserialize(&mut json).and_then(|()| json.end()).map_err(invalid)?;
     if answer.has_head && answer.has_bindings { Ok(()) } else { Err(invalid("it sent no table of results")) }

@@ -1,10 +1,12 @@
 //! Repairs the text of a JSON answer as it is read, so that one literal with a bad character does not cost all the rows.
 //!
-//! Bytes that are not UTF-8 become U+FFFD, control characters in a string are escaped, and a byte order mark goes.
+//! Bytes that its charset lacks become U+FFFD, control characters in a string are escaped, and a byte order mark goes.
 
 use std::io::{self, Cursor, Read, Write};
 
-use encoding_rs::{Decoder, UTF_8};
+use encoding_rs::{Decoder, WINDOWS_1252};
+use hexad_formats::{encoding_named, is_latin1};
+use hexad_model::{Error, Result};
 
 const READ_BYTES: usize = 4 << 10;
 
@@ -12,15 +14,27 @@ pub(super) struct JsonText<R> {
     bytes: R,
     /// `None` after the last byte.
     decoder: Option<Decoder>,
+    is_latin1: bool,
     repaired: Cursor<Vec<u8>>,
     is_in_string: bool,
     is_escaped: bool,
 }
 
 impl<R: Read> JsonText<R> {
-    pub fn new(bytes: R) -> Self {
-        let decoder = Some(UTF_8.new_decoder_with_bom_removal());
-        Self { bytes, decoder, repaired: Cursor::default(), is_in_string: false, is_escaped: false }
+    /// A byte order mark overrules the `charset` of its media type.
+    pub fn new(bytes: R, charset: Option<&str>) -> Result<Self> {
+        let label = charset.unwrap_or("utf-8");
+        let encoding =
+            encoding_named(label).ok_or_else(|| Error::Invalid(format!("its charset {label} is unknown")))?;
+        let (decoder, is_latin1) = (Some(encoding.new_decoder()), is_latin1(encoding, label));
+        Ok(Self {
+            bytes,
+            decoder,
+            is_latin1,
+            repaired: Cursor::default(),
+            is_in_string: false,
+            is_escaped: false,
+        })
     }
 
     fn refill(&mut self, mut decoder: Decoder) -> io::Result<()> {
@@ -29,6 +43,10 @@ impl<R: Read> JsonText<R> {
         let mut text = String::with_capacity(decoder.max_utf8_buffer_length(count).expect("a small buffer"));
         let (_, decoded, _) = decoder.decode_to_string(&raw[..count], &mut text, count == 0);
         assert_eq!(decoded, count, "there is room for all of it");
+        // The library has no decoder for Latin-1, from which Windows-1252 differs in 27 characters.
+        if self.is_latin1 && decoder.encoding() == WINDOWS_1252 {
+            text = encoding_rs::mem::decode_latin1(&WINDOWS_1252.encode(&text).0).into_owned();
+        }
         self.decoder = (count > 0).then_some(decoder);
 
         let mut repaired = Vec::with_capacity(text.len());

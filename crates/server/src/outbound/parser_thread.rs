@@ -67,7 +67,7 @@ pub(super) fn start(
             read_xml_solutions(Body(&parser), charset, &columns, reserve, |solution| add(solution, true))
         } else {
             // Solutions that come before the head are held until it has come, so they must fit in memory.
-            read_json_solutions(Body(&parser), &columns, add)
+            read_json_solutions(Body(&parser), charset.as_deref(), &columns, add)
         };
         let Parser { steps, piece, .. } = parser.into_inner();
         steps.blocking_send(Step::End(outcome.map(|()| piece))).ok();
