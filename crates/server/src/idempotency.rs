@@ -10,11 +10,12 @@
 //!
 //! A sending that was held up on its way is byte for byte a new try. So a refusal is final only if the log keeps it, and
 //! every later sending of that request gets it again. The key stays free for other requests.
+//! A sending that is under way may commit beside a kept refusal, so that is told only once all of those are withdrawn.
 
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use futures::TryFutureExt;
-use hexad_log::{IdempotencyKey, KeyState};
+use hexad_log::{IdempotencyKey, KeyState, Warrant};
 use hexad_model::{Commit, CommitNumber, Error, GraphRights, NEW_KEY_HEADER, Role};
 use hexad_node::ChangeCounts;
 use hexad_runtime::Task;
@@ -81,8 +82,8 @@ impl ClientKey {
                 node.write_steps.note("key", began);
                 state
             };
-            let key =
-                OwnedKey { name, rights: Client::of(head).graphs.clone(), sent_after: commit, deadline };
+            let (rights, warrant) = (Client::of(head).graphs.clone(), Client::of(head).warrant);
+            let key = OwnedKey { name, rights, warrant, sent_after: commit, deadline };
             LookUp { key, state: server.node.env().tasks.spawn(state) }
         };
         Self(key_name(head).map(|name| name.map(start)))
@@ -162,6 +163,7 @@ struct OwnedKey {
     /// A cryptographic hash of the token and the key, so that nobody can aim at another token's key.
     name: String,
     rights: GraphRights,
+    warrant: Warrant,
     sent_after: Commit,
     deadline: Instant,
 }
@@ -171,6 +173,16 @@ impl OwnedKey {
     /// subject that has others.
     fn name_of_refusal(&self, fingerprint: u64, for_rights: bool) -> String {
         serde_json::json!([self.name, fingerprint, for_rights.then_some(&self.rights)]).to_string()
+    }
+
+    /// A 403 would be final. But a JWT that has expired can be renewed, so its sender gets a 401, as it would on arrival.
+    fn unless_expired(&self, refusal: Problem) -> Problem {
+        match (refusal.status, self.warrant.check_expiry()) {
+            (StatusCode::FORBIDDEN, Err(expiry)) => {
+                Problem::new(StatusCode::UNAUTHORIZED, expiry.to_string())
+            }
+            _ => refusal,
+        }
     }
 
     /// What has become of the key, whose request with this `fingerprint` is about to get the `refusal`.
@@ -185,8 +197,8 @@ impl OwnedKey {
         log.withdraw_sendings(&self.name, self.deadline).await
     }
 
-    /// Fails as the request with this `fingerprint` did before, if it did.
-    async fn repeat_refusal(&self, server: &Server, fingerprint: u64) -> Result<(), Problem> {
+    /// How a sending of the request with this `fingerprint` has failed, if one has. Another may have committed, or still do so.
+    async fn kept_refusal(&self, server: &Server, fingerprint: u64) -> Result<Option<Problem>, Error> {
         let log = server.node.log();
         for (fingerprint, for_rights) in [(fingerprint, false), (fingerprint, true), (UNREAD, false)] {
             let name = self.name_of_refusal(fingerprint, for_rights);
@@ -194,13 +206,13 @@ impl OwnedKey {
             if let KeyState::Used { fingerprint: verdict, .. } = state
                 && let Ok(status) = StatusCode::from_u16(verdict as u16)
             {
-                return Err(Problem::new(
+                return Ok(Some(Problem::new(
                     status,
                     "this request was refused when it was first sent; to try it anew, use another Idempotency-Key",
-                ));
+                )));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
 
@@ -295,12 +307,16 @@ async fn unless_committed(
     if let Some(written) = key.earlier(server, key.state).await? {
         return Ok(written);
     }
-    if let KeyState::Refused { .. } = key.state {
-        key.owned.repeat_refusal(server, key.fingerprint).await?;
+    if let KeyState::Refused { .. } = key.state
+        && let Some(refusal) = key.owned.kept_refusal(server, key.fingerprint).await?
+    {
+        let state = server.node.log().withdraw_sendings(&key.owned.name, key.owned.deadline).await?;
+        return key.earlier(server, state).await?.ok_or(refusal);
     }
     match write.await {
         // Another sending may have committed meanwhile, and may even be why this one fails.
         Err(problem) if problem.status.is_client_error() => {
+            let problem = key.owned.unless_expired(problem);
             let state = key.owned.settle(server, key.fingerprint, &problem).await?;
             key.earlier(server, state).await?.ok_or(problem)
         }

@@ -24,7 +24,10 @@ impl Problem {
     /// Whether it is a refusal that does not ask for a repeat.
     pub(crate) fn is_final(&self) -> bool {
         self.status.is_client_error()
-            && !matches!(self.status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
+            && !matches!(
+                self.status,
+                StatusCode::UNAUTHORIZED | StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS
+            )
     }
 
     pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {

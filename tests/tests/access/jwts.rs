@@ -1,6 +1,7 @@
 //! JWTs from an OpenID Connect provider that runs in the test.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::Arc;
 
 use hexad_log::{LoadOutcome, LoadRecord, LoadStep};
@@ -175,11 +176,45 @@ fn a_jwt_gives_exactly_the_rights_of_its_claims() {
 
 #[test]
 fn a_short_key_of_the_provider_is_left_out() {
-    let provider = Provider::start();
-    *provider.keys.lock() = Some(vec![json!({ "kty": "OKP", "crv": "Ed25519", "x": "A".repeat(40) })]);
+    let (provider, sound) = (Provider::start(), Key::new("1", Algorithm::ES256));
+    let short = json!({ "kid": "short", "kty": "OKP", "crv": "Ed25519", "x": "A".repeat(42) });
+    *provider.keys.lock() = Some(vec![short, sound.public()]);
     let (cluster, _) = provider.trusting_cluster("1h");
-    // Its header is {"alg":"EdDSA"}.
-    assert_eq!(ask(&cluster, &format!("eyJhbGciOiJFZERTQSJ9.e30.{}", "A".repeat(86))).status, 401);
+    ask(&cluster, &provider.jwt(&sound, json!({}))).ok();
+    // Its header is {"alg":"EdDSA","kid":"short"}.
+    let jwt = format!("eyJhbGciOiJFZERTQSIsImtpZCI6InNob3J0In0.e30.{}", "A".repeat(86));
+    assert_eq!(ask(&cluster, &jwt).status, 401);
+}
+
+#[test]
+fn a_keyed_write_that_outlasts_its_jwt_is_taken_with_a_fresh_one() {
+    let (provider, key) = (Provider::start(), Key::new("1", Algorithm::ES256));
+    provider.list(&[&key]);
+    let (cluster, _) = provider.trusting_cluster("1h");
+    let (fresh, text) = (provider.jwt(&key, json!({})), "INSERT DATA { GRAPH <urn:lab:1> { [] a 1 } }");
+    ask(&cluster, &fresh).ok();
+    let brief = provider.jwt(&key, json!({ "exp": get_current_timestamp() + 10 }));
+    let mut first = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+    write!(
+        first,
+        "POST /sparql HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer {brief}\r\n\
+         Idempotency-Key: once\r\nExpect: 100-continue\r\nContent-Type: application/sparql-update\r\n\
+         Content-Length: {}\r\n\r\n",
+        text.len()
+    )
+    .unwrap();
+    let mut status_line = [0; 12];
+    first.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 100");
+    wait_until("the JWT expires", || ask(&cluster, &brief).status == 401);
+    // Each request reckons the end for itself.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    first.write_all(text.as_bytes()).unwrap();
+    let answer = std::io::read_to_string(first).unwrap();
+
+    with(&fresh, cluster.update_request(1, text)).header("Idempotency-Key", "once").send().ok();
+    assert!(answer.contains("HTTP/1.1 401"), "{answer}");
+    assert_eq!(ask(&cluster, &fresh).ok().rows(), [["<urn:lab:1>"]]);
 }
 
 #[test]

@@ -18,16 +18,20 @@ fn status_of(mut socket: TcpStream) -> String {
     String::from_utf8_lossy(&status_line[9..]).into()
 }
 
+fn head_of_first_put(body: &str) -> String {
+    format!(
+        "PUT {GRAPH} HTTP/1.1\r\nHost: localhost\r\nContent-Type: {TURTLE}\r\nIf-None-Match: *\r\n\
+         Idempotency-Key: once\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    )
+}
+
 #[test]
 fn a_refusal_holds_for_every_sending_of_its_request() {
     let cluster = Cluster::start(3);
     put(&cluster, 1, 1).send().ok();
     let body = "<urn:s> <urn:p> 2 .";
-    let head = format!(
-        "PUT {GRAPH} HTTP/1.1\r\nHost: localhost\r\nContent-Type: {TURTLE}\r\nIf-None-Match: *\r\n\
-         Idempotency-Key: once\r\nContent-Length: {}\r\n\r\n",
-        body.len()
-    );
+    let head = head_of_first_put(body);
     let mut first = connect(cluster.url(2));
     first.write_all(head.as_bytes()).unwrap();
     std::thread::sleep(std::time::Duration::from_secs(1));
@@ -45,6 +49,25 @@ fn a_refusal_holds_for_every_sending_of_its_request() {
 fn raw_update(headers: &str, text: &str) -> String {
     let head = "POST /sparql HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/sparql-update";
     format!("{head}\r\n{headers}Content-Length: {}\r\n\r\n{text}", text.len())
+}
+
+#[test]
+fn a_sending_that_fails_because_another_has_committed_gets_no_third_refused() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.update_request(1, "nonsense").header("Idempotency-Key", "once").send().status, 400);
+    let text = "<urn:s> <urn:p> 1 .";
+    let head = head_of_first_put(text);
+    let sendings = [(); 3].map(|()| {
+        let mut sending = connect(cluster.url(1));
+        sending.write_all(head.as_bytes()).unwrap();
+        sending
+    });
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let statuses = sendings.map(|mut sending| {
+        sending.write_all(text.as_bytes()).unwrap();
+        status_of(sending)
+    });
+    assert_eq!(statuses, ["201"; 3]);
 }
 
 /// A `LOAD` gets a 403 while an earlier sending is held up, behind another request or else on its way to the node.

@@ -36,24 +36,40 @@ fn a_key_holds_for_ten_minutes_across_restarts() {
 }
 
 #[test]
+fn a_refusal_holds_for_ten_minutes_and_no_longer_on_an_idle_log() {
+    assert_refusal_holds_for_ten_minutes(0);
+}
+
+#[test]
 fn a_refusal_holds_for_ten_minutes_however_many_follow() {
+    assert_refusal_holds_for_ten_minutes(54_000);
+}
+
+fn assert_refusal_holds_for_ten_minutes(later_refusals: u32) {
     sim::run(1, async |world| {
         let cluster = Cluster::start(world, 3, 3).await;
         cluster.upgrade().await;
         let (log, soon) = (cluster.log(0), || Instant::now() + 10 * SECOND);
         log.keep_verdict("request", 409, soon()).await.unwrap();
-        log.withdraw_sendings("key", soon()).await.unwrap();
-        for first in (0..54_000).step_by(100) {
+        let refused = log.withdraw_sendings("key", soon()).await.unwrap();
+        let refused_at = Instant::now();
+        for first in (0..later_refusals).step_by(100) {
             let refuse =
                 async |number: u32| log.withdraw_sendings(&number.to_string(), soon()).await.unwrap();
             join_all((first..first + 100).map(refuse)).await;
         }
-        sleep(540 * SECOND).await;
+        sleep_until(refused_at + PROMISED).await;
         let look_up = async |name| log.look_up_key(name, log.known_commit(), soon()).await.unwrap();
         assert!(matches!(look_up("key").await, KeyState::Refused { .. }));
+        if later_refusals == 0 {
+            assert_eq!(look_up("key").await, refused);
+        }
         assert!(matches!(look_up("request").await, KeyState::Used { fingerprint: 409, .. }));
-        sleep(180 * SECOND).await;
+        sleep(120 * SECOND).await;
         assert!(matches!(look_up("key").await, KeyState::Unused { .. }));
+        // Only a new refusal of the key has the verdict looked for again.
+        log.keep_verdict("another request", 400, soon()).await.unwrap();
+        assert!(matches!(look_up("request").await, KeyState::Unused { .. }));
     });
 }
 
