@@ -472,3 +472,8 @@ Each was checked by somebody who did not change it.
 | `history` is 0 in the simulation | **A gap, now closed** for the usual storm by `the_promises_hold_with_the_default_history`. Four tests of replicas and one of backups still set it. |
 | Recoveries of runs in pieces, planted bugs in CI, and TLS in the checker | **Gaps that remain.** |
 | Two skipped W3C tests | Right: they contradict their neighbours, and the promise that a term comes back as it was written. |
+
+## A limit on memory that counted the code
+
+`the_graph_names_of_many_operations_are_counted` failed now and then, at 97 and 99 MiB against 96. Its peak included the mapped code, which was 34 to 51 MiB in five builds and copies, while the data stayed at 44 to 51.
+It now leaves the code out, and allows 62 MiB: what the old limit left beside the 34 of 1e4bca27.

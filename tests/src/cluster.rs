@@ -307,8 +307,17 @@ impl Cluster {
 
     /// The most that the node's process has held, as the kernel counts it. That includes its code.
     pub fn peak_mib(&self, id: NodeId) -> u64 {
+        self.status_mib(id, "VmHWM:")
+    }
+
+    /// Without the code, of which the kernel maps up to 20 MiB more or less, by how it has cached the file.
+    pub fn peak_data_mib(&self, id: NodeId) -> u64 {
+        self.peak_mib(id) - self.status_mib(id, "RssFile:")
+    }
+
+    fn status_mib(&self, id: NodeId, field: &str) -> u64 {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid(id).unwrap())).unwrap();
-        let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+        let kib = status.lines().find_map(|line| line.strip_prefix(field)?.trim().strip_suffix(" kB"));
         kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 

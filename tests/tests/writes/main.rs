@@ -514,7 +514,7 @@ fn the_graph_names_of_many_operations_are_counted() {
         let reply = cluster.update(1, &format!("PREFIX p: <urn:{}> {operations}", "x".repeat(4_000)));
         assert_eq!(reply.status, 422, "{operation}");
         // The node is otherwise idle, so one request must leave room for everything else.
-        assert!(cluster.peak_mib(1) < 96, "{operation}: {} MiB", cluster.peak_mib(1));
+        assert!(cluster.peak_data_mib(1) < 62, "{operation}: {} MiB", cluster.peak_data_mib(1));
     }
 }
 
