@@ -1,6 +1,7 @@
 //! A cluster with tokens comes through the upgrade to format 16, which guards them better.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use hexad_tests::wait_until;
@@ -10,8 +11,8 @@ use crate::run;
 
 const WITH_TOKENS: &str = "format-15/hubs_tokens_keys";
 
-#[test]
-fn nodes_with_different_keys_work_together_and_get_one_key_by_the_upgrade() {
+/// Also gives the key's path, and the key of the other nodes.
+fn with_another_key_on_node_3() -> (OldFolder, PathBuf, Vec<u8>) {
     let old = OldFolder::at_a_free_port(WITH_TOKENS);
     let (cluster, path) = (&old.cluster, old.cluster.dir().join("peers.key"));
     cluster.up();
@@ -20,6 +21,13 @@ fn nodes_with_different_keys_work_together_and_get_one_key_by_the_upgrade() {
     cluster.kill(3);
     cluster.restart(3);
     old.check();
+    (old, path, key)
+}
+
+#[test]
+fn nodes_with_different_keys_work_together_and_get_one_key_by_the_upgrade() {
+    let (old, path, key) = with_another_key_on_node_3();
+    let cluster = &old.cluster;
     run(cluster, &["cluster", "upgrade"]);
     assert!(fs::read(&path).unwrap() == key, "node 3 has not kept the key of node 1");
     cluster.wait_ready();
@@ -27,6 +35,32 @@ fn nodes_with_different_keys_work_together_and_get_one_key_by_the_upgrade() {
     cluster.kill(3);
     cluster.restart(3);
     old.check();
+}
+
+/// Or upgrades through several nodes at once would leave them with different keys.
+#[test]
+fn an_upgrade_through_any_node_spreads_the_key_of_the_first_member() {
+    let (old, path, key) = with_another_key_on_node_3();
+    assert!(old.cluster.request(3, "POST", "/admin/upgrade").send().is_ok());
+    assert!(fs::read(&path).unwrap() == key, "node 3 has spread its own key");
+    old.cluster.wait_ready();
+    old.check();
+}
+
+#[test]
+fn the_upgrade_is_refused_while_a_member_cannot_take_the_key() {
+    let (old, path, _) = with_another_key_on_node_3();
+    let cluster = &old.cluster;
+    // Not even root can put a file in a folder's place.
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    for node in [1, 2, 3] {
+        assert_eq!(cluster.request(node, "POST", "/admin/upgrade").send().status, 409);
+        assert_eq!(cluster.request(node, "GET", "/admin/cluster").send().json()["format"], 15);
+    }
+    old.check();
+    fs::remove_dir(&path).unwrap();
+    run(cluster, &["cluster", "upgrade"]);
 }
 
 #[test]

@@ -2,12 +2,14 @@
 //!
 //! Until then the cluster trusts whoever has a member's address. So a key is only ever sent to such an address, and is
 //! taken only if the member at such an address says that it is its own. Afterwards no key is taken at all.
+//!
+//! Only the [`key_giver`]'s key is taken, whoever asks. So upgrades that run at once cannot undo what another has checked.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Error, NodeId, Result};
+use hexad_model::{Error, Layout, NodeId, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -21,12 +23,17 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 enum KeyCall {
     Take(String),
     ConfirmOwn(String),
+    GiveToAll,
 }
 
 impl Message for KeyCall {
     const NAME: &'static str = "node.peer-key";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
+}
+
+fn key_giver(layout: &Layout) -> Option<NodeId> {
+    layout.placement.members().iter().map(|member| member.id).min()
 }
 
 pub(crate) fn answer_peers(node: &Arc<Node>) {
@@ -36,10 +43,10 @@ pub(crate) fn answer_peers(node: &Arc<Node>) {
 
 async fn answer(node: Arc<Node>, from: NodeId, call: KeyCall) -> Result<()> {
     let net = &node.env().net;
-    let is_member = node.log().layout().placement.member(from).is_some();
+    let is_giver = key_giver(&node.log().layout()) == Some(from);
     match call {
         KeyCall::ConfirmOwn(key) if node.surroundings()?.peer_key().as_ref() == Some(&key) => Ok(()),
-        KeyCall::Take(key) if is_member && !net.admission().demands_proof() => {
+        KeyCall::Take(key) if is_giver && !net.admission().demands_proof() => {
             net.call(from, KeyCall::ConfirmOwn(key.clone())).await?;
             let own = node.clone();
             let replace =
@@ -48,13 +55,25 @@ async fn answer(node: Arc<Node>, from: NodeId, call: KeyCall) -> Result<()> {
             tracing::info!("took the peers.key of node {from}");
             Ok(())
         }
+        KeyCall::GiveToAll => {
+            node.give_peer_key().await;
+            Ok(())
+        }
         KeyCall::ConfirmOwn(_) | KeyCall::Take(_) => Err(Error::Invalid("that key is refused".into())),
     }
 }
 
 impl Node {
-    /// The caller checks which of the `members` have it afterwards.
-    pub(super) async fn share_peer_key(&self, members: &[NodeId]) {
+    /// The caller checks whether all members have the same one afterwards.
+    pub(super) async fn share_peer_key(&self, layout: &Layout) {
+        let Some(giver) = key_giver(layout) else { return };
+        let call = self.env().net.call(giver, KeyCall::GiveToAll);
+        if let Ok(Err(error)) = timeout(2 * ANSWER_TIMEOUT, call).await {
+            tracing::warn!(%error, "node {giver} has not given out its peers.key");
+        }
+    }
+
+    async fn give_peer_key(&self) {
         let Some(key) = self.surroundings().ok().and_then(|it| it.peer_key()) else { return };
         let give = async |&member: &NodeId| {
             let call = self.env().net.call(member, KeyCall::Take(key.clone()));
@@ -62,6 +81,7 @@ impl Node {
                 tracing::warn!(%error, "node {member} has not taken this node's peers.key");
             }
         };
-        join_all(members.iter().map(give)).await;
+        let members = Vec::from_iter(self.log().layout().placement.members().iter().map(|member| member.id));
+        join_all(self.would_be_shut_out(members).await.iter().map(give)).await;
     }
 }

@@ -68,14 +68,17 @@ impl Node {
         if upgrade.to == upgrade.from {
             return Ok(upgrade);
         }
-        let keyless = self.would_be_shut_out(members.iter().copied()).await;
-        self.share_peer_key(&keyless).await;
-        let keyless = self.would_be_shut_out(keyless).await;
+        let mut keyless = self.would_be_shut_out(members.iter().copied()).await;
+        if !keyless.is_empty() {
+            self.share_peer_key(&layout).await;
+            // All of them, since this node's own key may have changed.
+            keyless = self.would_be_shut_out(members.iter().copied()).await;
+        }
         if !keyless.is_empty() {
             return Err(Error::Conflict(format!(
-                "nodes {keyless:?} could not be given the peers.key of node {}, which a cluster with tokens and no \
-                 certificates needs. Copy that file to their machines, restart them, and run this again. If there is no \
-                 such file, the node could not write it, and the warning at its start says how to make one",
+                "nodes {keyless:?} and node {} could not be given the same peers.key, which a cluster with tokens and no \
+                 certificates needs. Copy one machine's file to the others, restart them, and run this again. If a node has no \
+                 such file, it could not write it, and the warning at its start says how to make one",
                 self.env().node
             )));
         }
@@ -87,7 +90,7 @@ impl Node {
     }
 
     /// Those of `nodes` that cannot prove that they belong, though they would have to after an upgrade.
-    async fn would_be_shut_out(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+    pub(super) async fn would_be_shut_out(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
         let check = async |node| (!self.env().net.would_admit(node).await).then_some(node);
         join_all(nodes.into_iter().map(check)).await.into_iter().flatten().collect()
     }
