@@ -123,7 +123,6 @@ pub enum PurgeStep {
     },
     /// Removes the terms of those `ids` that no commit after `unused_through` has inserted. The outcome is
     /// [`Outcome::Conflict`] if the leader cannot tell which those are. Refused while a load is open.
-    /// From format 16 on, inline ids may be among them, and then cease to be hubs.
     Erase {
         began_at: Commit,
         ids: Vec<Id>,

@@ -26,7 +26,7 @@ pub enum HubState {
     Spread,
 }
 
-/// Every hub, with its history. A term stops being one only when a purge finds it in no snapshot.
+/// Every hub, with its history. A term never stops being one, since old slices are cut by the hubs of a later layout.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hubs(FxHashMap<Id, Hub>);
 

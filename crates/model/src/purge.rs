@@ -69,7 +69,7 @@ impl Layout {
         spreading.map(|(_, hub)| hub.spreading_from - 1).chain([commit])
     }
 
-    /// After a purge the log must be trimmed past this commit. Its base has a layout, and so the hubs that an erasure removes.
+    /// After a purge the log must be trimmed past this commit.
     pub fn last_purged_commit(&self) -> Commit {
         let Purge { through, erased_at, ended_at, began_at: _ } = self.purge;
         if self.format >= Format::V16 { through.max(erased_at.min(ended_at)) } else { through }

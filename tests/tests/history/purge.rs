@@ -200,13 +200,6 @@ fn one_scan_of_the_store_serves_more_terms_than_one_commit_erases() {
     assert_eq!(files_with_secret(cluster.dir()), [] as [PathBuf; 0]);
 }
 
-/// Of the whole folder of the cluster, which is stopped for that.
-fn files_with_bytes(cluster: &Cluster, wanted: &[u8]) -> Vec<PathBuf> {
-    cluster.down();
-    let files = contents(cluster.dir()).into_iter();
-    files.filter(|(_, bytes)| bytes.windows(wanted.len()).any(|it| it == wanted)).map(|it| it.0).collect()
-}
-
 #[test]
 fn requests_that_only_delete_or_read_erased_text_do_not_store_it_again() {
     let cluster = start();
@@ -272,31 +265,4 @@ fn a_node_that_was_away_answers_no_query_until_it_has_purged_itself() {
         cluster.resume(3);
         assert_eq!(found, [] as [PathBuf; 0]);
     });
-}
-
-#[test]
-fn a_number_that_was_a_hub_is_in_no_file_afterwards_and_can_be_written_again() {
-    const NUMBER: u64 = 87_345_120_968_431;
-    let builder = Cluster::builder().nodes(3).set("shards", "2").set("review_interval", "100ms");
-    let cluster = builder.set("flush_interval", "200ms").set("hub_entries_min", "100").start();
-    let insert = |number: u64, count| {
-        let triples = String::from_iter((0..count).map(|it| format!("<urn:s{it}> <urn:donor> {number} . ")));
-        update(&cluster, &format!("INSERT DATA {{ {triples} }}"));
-    };
-    let count = |number: u64| cluster.select(2, &format!("SELECT (COUNT(*) AS ?n) {{ ?s ?p {number} }}"));
-    let has_hubs = |count: u64| cluster.request(1, "GET", "/admin/cluster").send().json()["hubs"] == count;
-    insert(NUMBER, 5000);
-    insert(7, 5000);
-    wait_until("both are hubs", || has_hubs(2));
-    assert!(!files_with_bytes(&cluster, &NUMBER.to_be_bytes()[2..]).is_empty());
-    cluster.up();
-    update(&cluster, "DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER(?o > 7) }");
-    run(&cluster, &["purge"]).unwrap();
-    for bytes in [&NUMBER.to_be_bytes()[2..], &NUMBER.to_le_bytes()[..6], NUMBER.to_string().as_bytes()] {
-        assert_eq!(files_with_bytes(&cluster, bytes), [] as [PathBuf; 0]);
-    }
-    cluster.up();
-    assert!(has_hubs(1));
-    insert(NUMBER, 50);
-    assert_eq!([count(NUMBER), count(7)], [[["50"]], [["5000"]]]);
 }

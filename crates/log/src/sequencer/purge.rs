@@ -82,7 +82,7 @@ impl Sequencer {
             }
             PurgeStep::Erase { ref ids, unused_through, base, .. } => {
                 self.check_may_erase(base, draft.effect.time_ms)?;
-                let change = self.erase(ids, unused_through, change, draft)?;
+                self.erase(ids, unused_through, draft)?;
                 self.purge_needs.turn = None;
                 Some(change.with_purge(Purge { erased_at: commit, ..layout.purge }))
             }
@@ -127,41 +127,24 @@ impl Sequencer {
         Err(Outcome::Refused("it waits for the zones to sync the latest commits".into()))
     }
 
-    fn erase(
-        &mut self,
-        ids: &[Id],
-        unused_through: Commit,
-        mut change: LayoutChange,
-        draft: &mut Draft,
-    ) -> Result<LayoutChange, Outcome> {
+    fn erase(&mut self, ids: &[Id], unused_through: Commit, draft: &mut Draft) -> Result<(), Outcome> {
         let mut ids = BTreeSet::from_iter(ids.iter().copied());
         for quad in self.window.inserted_since(unused_through).ok_or(Outcome::Conflict)? {
             [quad.subject, quad.predicate, quad.object, quad.graph].iter().for_each(|id| _ = ids.remove(id));
         }
         let layout = &self.state.layout;
-        // The id of a number or a date is its value, which only the list of hubs still has.
-        let (values, ids): (BTreeSet<Id>, BTreeSet<Id>) = ids.into_iter().partition(|id| id.is_inline());
-        let (unused, kept): (Vec<_>, Vec<_>) = layout.hubs.iter().partition(|(id, _)| values.contains(id));
-        if unused.iter().any(|(_, hub)| hub.spread_from.is_none()) {
-            return Err(Outcome::Refused("it waits for a hub to spread".into()));
-        }
-        if !unused.is_empty() {
-            change = change.with_only_hubs(kept);
-        }
         let tagged = layout.timeline.tags().values().flat_map(|&tag| layout.snapshots_kept_for(tag));
         let tagged = Vec::from_iter(BTreeSet::from_iter(tagged));
         let (floor, horizon) = (layout.timeline.floor(), layout.erasure_horizon());
         let mut slices = vec![Vec::new(); layout.placement.shards().len()];
         ids.into_iter().for_each(|id| slices[layout.placement.index_of(id.bucket())].push(id));
-        // Any shard may have had a hub's entries, and must not be rolled back to them.
-        let slices = layout.placement.shards().iter().zip(slices);
-        for (shard, ids) in slices.filter(|(_, ids)| !ids.is_empty() || !unused.is_empty()) {
+        for (shard, ids) in layout.placement.shards().iter().zip(slices).filter(|(_, ids)| !ids.is_empty()) {
             draft
                 .events
                 .push((shard.id, ShardEvent::Erase(Erasure { ids, floor, tagged: tagged.clone(), horizon })));
         }
         self.terms = RecentTerms::new(draft.commit, self.limits.terms_bytes);
         self.window.record_unknown(draft.commit);
-        Ok(change)
+        Ok(())
     }
 }

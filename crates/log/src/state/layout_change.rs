@@ -46,9 +46,6 @@ pub(crate) struct LayoutChange {
     /// The first commit of a new leader, and the number that it has drawn.
     #[serde(default, skip_serializing_if = "is_default")]
     first_number: Option<(Commit, CommitNumber)>,
-    /// Whether `hubs` are all that there are. To name those that go would keep what a purge erases.
-    #[serde(default, skip_serializing_if = "is_default")]
-    replaces_hubs: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,16 +82,11 @@ impl LayoutChange {
             purge: Purge::default(),
             revoked: Vec::new(),
             first_number: None,
-            replaces_hubs: false,
         }
     }
 
     pub fn with_hubs(self, hubs: Vec<(Id, Hub)>) -> Self {
         Self { hubs, ..self }
-    }
-
-    pub fn with_only_hubs(self, hubs: Vec<(Id, Hub)>) -> Self {
-        Self { hubs, replaces_hubs: true, ..self }
     }
 
     pub fn with_loads(self, loads: Vec<Commit>) -> Self {
@@ -166,9 +158,6 @@ impl LayoutChange {
         let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
         layout.awaits_second_zone = self.awaits_second_zone;
         layout.retired.clone_from(&self.retired);
-        if self.replaces_hubs {
-            layout.hubs = Arc::default();
-        }
         for &(object, hub) in &self.hubs {
             Arc::make_mut(&mut layout.hubs).insert(object, hub);
         }

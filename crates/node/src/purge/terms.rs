@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_log::{Outcome, PurgeStep, Record};
-use hexad_model::{Commit, Error, Format, GraphRule, Id, Purge, Result, ShardId, Term};
+use hexad_model::{Commit, Error, GraphRule, Id, Purge, Result, ShardId, Term};
 use hexad_runtime::Reservation;
 use hexad_store::IdSet;
 use tokio::time::{Instant, sleep};
@@ -54,11 +54,7 @@ struct Search<'a> {
 impl<'a> Search<'a> {
     fn new(node: &'a Node, purge: Purge) -> Self {
         let (unread, batch_words) = (vec![(ShardId::ALL, [0; 3])], set_words_max(node));
-        // A number or a date is in no dictionary, but the layout has those that are hubs.
-        let layout = node.log().layout();
-        let hubs = layout.hubs.iter().map(|(id, _)| id);
-        let batch = hubs.filter(|id| id.is_inline() && layout.format >= Format::V16).collect();
-        Self { node, purge, unread, batch, batch_words, unused_through: 0, memory: None }
+        Self { node, purge, unread, batch: IdSet::default(), batch_words, unused_through: 0, memory: None }
     }
 
     /// False once the purge has ended. After an error it can be called again.
