@@ -1,6 +1,6 @@
 # A second zone got its vote by way of a single log
 
-Status: fixed
+Status: fixed, [from format 16 on](second-zone-stops-an-old-leader.md)
 
 Found by: the operator's simulation, with seed 24.
 

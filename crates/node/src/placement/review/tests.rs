@@ -18,6 +18,7 @@ struct Model {
     bytes_per_bucket: u64,
     shard_bytes_max: u64,
     has_bands: bool,
+    format: Format,
     voters_max: usize,
     has_had_copies: bool,
     /// Whether the zones' stores have synced all that a drained node held.
@@ -45,6 +46,7 @@ impl Model {
             shard_bytes_max: SHARD_BYTES_MAX,
             voters_max,
             has_bands: false,
+            format: Format::NEWEST,
             has_had_copies: false,
             has_synced: true,
         }
@@ -112,7 +114,7 @@ impl Model {
             founders: &self.founders,
             voters_max: self.voters_max,
             shard_bytes_max: self.shard_bytes_max,
-            format: Format::NEWEST,
+            format: self.format,
             has_bands: self.has_bands,
             splits_from: Some(0),
         };
@@ -141,6 +143,12 @@ impl Model {
                 assert!(before.replicas.iter().any(|old| old.node == replica.node), "built before it serves");
             }
         }
+        assert!(self.strengthens_no_rule(&next));
+        self.placement = next;
+        true
+    }
+
+    fn strengthens_no_rule(&self, next: &Placement) -> bool {
         let voters: Vec<_> = next.members().iter().filter(|member| member.voter).collect();
         let in_zone = |zone: &str| voters.iter().filter(|voter| voter.zone == zone).count();
         let was_one_zone = self.voters().iter().all(|voter| voter.zone == voters[0].zone);
@@ -151,9 +159,7 @@ impl Model {
                 && in_zone(zone) <= own.len()
                 && voters.len() - in_zone(zone) >= others.len()
         });
-        assert!(was_one_zone || is_rule_ending || next.ruling_zone().is_none());
-        self.placement = next;
-        true
+        was_one_zone || is_rule_ending || next.ruling_zone().is_none()
     }
 
     fn settle(&mut self) {
@@ -286,6 +292,17 @@ fn a_vote_is_not_handed_over_while_the_others_could_not_commit_alone() {
     assert!(model.placement.member(0).unwrap().voter);
     model.settle();
     assert!(model.placement.member(0).is_none());
+}
+
+#[test]
+fn in_format_15_no_zone_has_a_majority_beside_the_votes_of_another() {
+    let mut model = Model { format: Format::V15, ..Model::new(&[3], None) };
+    model.add(3, "z1");
+    while model.step() {
+        let zones = BTreeSet::from_iter(model.voters().iter().map(|voter| voter.zone.clone()));
+        assert!(zones.len() == 1 || model.placement.ruling_zone().is_none(), "an old leader is stuck here");
+    }
+    assert_eq!(model.placement.ruling_zone(), None);
 }
 
 #[test]

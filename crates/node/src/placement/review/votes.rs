@@ -2,11 +2,14 @@
 
 use std::cmp::Reverse;
 
-use hexad_model::{NodeId, Placement};
+use hexad_model::{Format, NodeId, Placement};
 
 use super::Review;
 use crate::placement::draft::Draft;
 use crate::placement::initial::votes_by_zone;
+
+/// Before it, a node may lead that refuses every placement in which one of several voting zones has a majority.
+const RULE_BESIDE_OTHERS_SINCE: Format = Format::V16;
 
 /// Nodes, each with whether it is to vote from now on.
 type Changes = Vec<(NodeId, bool)>;
@@ -51,7 +54,8 @@ impl Review<'_> {
             // With two votes in each of two zones, the other zone rules in the middle of a swap. Nothing else is
             // committed until the heir has its vote.
             let is_swap_in_zone = heir.is_some() && zone_keeps_a_vote;
-            let is_allowed = is_last_zone_next || is_swap_in_zone || is_balanced(draft, voters, &staying);
+            let is_allowed =
+                is_last_zone_next || is_swap_in_zone || self.is_balanced(draft, voters, &staying);
             match (voters.len(), heir) {
                 // The last vote cannot be swapped: it is shared first, and given up in a later review.
                 (1, Some(heir)) => Some(vec![(heir, true)]),
@@ -90,7 +94,9 @@ impl Review<'_> {
         let candidates = |zone: &String| voters_in(zone).len() + self.heirs(draft, zone).count();
         let mut wanted = votes_by_zone(&zones.iter().map(candidates).collect::<Vec<_>>(), self.voters_max);
         // A zone's rule ends by way of one vote in each. The others get theirs first, so no disk ever has the only log.
-        if ruling_zone(draft, voters).is_some() && wanted.iter().filter(|&&votes| votes > 0).count() > 1 {
+        if self.tolerated_ruler(draft, voters).is_some()
+            && wanted.iter().filter(|&&votes| votes > 0).count() > 1
+        {
             // Between two zones no vote can change hands, so one that is being retired must do so first.
             let staying = draft.staying_zones();
             if voters.iter().any(|&it| draft.draining.contains(&it) && staying.contains(draft.zone_of(it))) {
@@ -102,14 +108,29 @@ impl Review<'_> {
 
         let short = zones().rev().filter(|&(zone, wanted)| voters_in(zone).len() < wanted);
         let mut heirs = short.filter_map(|(zone, _)| self.heirs(draft, zone).next());
-        if let Some(heir) = heirs.find(|&heir| is_balanced(draft, voters, &[voters, &[heir]].concat())) {
+        if let Some(heir) = heirs.find(|&heir| self.is_balanced(draft, voters, &[voters, &[heir]].concat())) {
             return Some(vec![(heir, true)]);
         }
         // A zone with too many votes could stop the log by failing. With one zone that is so in any case.
         let has_zones = zones().filter(|&(_, wanted)| wanted > 0).count() > 1;
         let over = zones().filter(|&(zone, wanted)| has_zones && voters_in(zone).len() > wanted);
         let mut spare = over.filter_map(|(zone, _)| voters_in(zone).pop());
-        spare.find(|&voter| is_balanced(draft, voters, &without(voters, voter))).map(|it| vec![(it, false)])
+        spare
+            .find(|&voter| self.is_balanced(draft, voters, &without(voters, voter)))
+            .map(|it| vec![(it, false)])
+    }
+
+    /// Whether the voters may change from `before` to `after`. No zone may come to hold a majority.
+    fn is_balanced(&self, draft: &Draft, before: &[NodeId], after: &[NodeId]) -> bool {
+        ruling_zone(draft, after)
+            .is_none_or(|zone| [before, after].iter().all(|it| self.tolerated_ruler(draft, it) == Some(zone)))
+    }
+
+    /// The zone that holds a majority of the `voters`, if every node that may come to lead can go on from there.
+    fn tolerated_ruler<'a>(&self, draft: &'a Draft, voters: &[NodeId]) -> Option<&'a str> {
+        ruling_zone(draft, voters).filter(|&zone| {
+            self.format >= RULE_BESIDE_OTHERS_SINCE || voters.iter().all(|&it| draft.zone_of(it) == zone)
+        })
     }
 
     /// A node that has not yet heard that it was given a vote says that it can vote, but has no log.
@@ -133,11 +154,6 @@ impl Review<'_> {
 
 fn without(voters: &[NodeId], node: NodeId) -> Vec<NodeId> {
     voters.iter().copied().filter(|&voter| voter != node).collect()
-}
-
-/// Whether the voters may change from `before` to `after`. No zone may come to hold a majority.
-fn is_balanced(draft: &Draft, before: &[NodeId], after: &[NodeId]) -> bool {
-    ruling_zone(draft, after).is_none_or(|zone| ruling_zone(draft, before) == Some(zone))
 }
 
 fn ruling_zone<'a>(draft: &'a Draft, voters: &[NodeId]) -> Option<&'a str> {

@@ -81,7 +81,7 @@ impl Model {
         }
         let is_last_zone =
             Draft::of(&next).staying_zones().iter().all(|zone| Some(&**zone) == next.ruling_zone());
-        let has_ruled = self.placement.ruling_zone() == next.ruling_zone();
+        let has_ruled = self.placement.ruling_zone() == next.ruling_zone() && self.strengthens_no_rule(&next);
         assert!(next.ruling_zone().is_none() || has_ruled || is_last_zone, "no zone comes to rule");
         self.placement = next;
         true
