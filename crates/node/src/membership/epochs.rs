@@ -273,7 +273,10 @@ impl Bootstrap {
     pub(super) async fn answer_standing(&self, from: NodeId, theirs: Standing) -> Option<Standing> {
         let own = self.standing().await?;
         if own.epoch.supersedes(theirs.epoch) {
-            self.0.informed.lock().insert(from);
+            // A voter calls even if it could not write its note. So only its reply settles a reminder that this node has.
+            if self.0.untold.borrow().is_none() {
+                self.0.informed.lock().insert(from);
+            }
             // In a task, since the caller may not wait for it.
             let (this, (reply, answer)) = (self.clone(), oneshot::channel());
             let hear = async move {
@@ -400,6 +403,8 @@ impl Bootstrap {
             && let Ok(Some(saved)) = env.retry_io(|disk| disk.read_record(UNTOLD_FILE)).await
         {
             self.0.untold.send_modify(|untold| _ = untold.get_or_insert(saved));
+            // Those that have called while it was being read.
+            self.0.informed.lock().clear();
         }
         loop {
             let old = untold.wait_for(Option::is_some).await.expect("this holds the sender").clone();

@@ -1,0 +1,15 @@
+# A recovered voter that could not write its note was not told again
+
+Status: fixed
+
+Found by: a tester of [the first fix](J21-voter-answers-before-its-note.md), which had deleted a script that still failed.
+
+**How it showed.** Neither the voter nor its neighbour could write `contested.json`. The neighbour deleted `untold.json`, and after a restart the voter answered without the later write.
+
+**Cause.** A voter that stops tells all members, whether or not its note is written. The neighbour took every such caller for informed.
+
+**Fix.** A node that has a reminder drops it only on the voter's reply, or with its own note.
+
+**Cost.** If the voter heard elsewhere and stopped before it replied, it is told again. An operator who keeps the recovery then deletes `contested.json` a second time.
+
+**Test.** tests/known_bugs/fixed/J21-voter-killed-as-it-is-told.py, which is the deleted script, unchanged.
