@@ -9,6 +9,9 @@ pub const REFUSED_HEADER: &str = "hexad-refused";
 /// The HTTP header by which a client says that it did not send its idempotency key before the last recovery.
 pub const NEW_KEY_HEADER: &str = "hexad-new-key";
 
+/// Beside [`NEW_KEY_HEADER`] in an answer: the recovery was at least this many milliseconds ago.
+pub const RECOVERY_AGE_HEADER: &str = "hexad-recovery-age";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

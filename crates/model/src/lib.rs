@@ -38,7 +38,7 @@ pub use change::{Commit, GraphTarget, ShardChanges};
 pub use commit_number::CommitNumber;
 pub use copies::{Copies, CopyCount, CopyNumber};
 pub use epoch::{Epoch, RandomId};
-pub use error::{Cause, Error, NEW_KEY_HEADER, REFUSED_HEADER, Result};
+pub use error::{Cause, Error, NEW_KEY_HEADER, RECOVERY_AGE_HEADER, REFUSED_HEADER, Result};
 pub use format::{Format, Formats};
 pub use groups::Group;
 pub use history::{Fork, History};

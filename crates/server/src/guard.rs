@@ -78,6 +78,9 @@ pub async fn handle(server: &Arc<Server>, router: &Router, request: Request) -> 
         && let Some(recovery) = crate::idempotency::last_recovery(server)
     {
         response.headers_mut().insert(hexad_model::NEW_KEY_HEADER, recovery);
+        // A running node never changes its epoch.
+        let age = server.started.elapsed().as_millis() as u64;
+        response.headers_mut().insert(hexad_model::RECOVERY_AGE_HEADER, age.into());
     }
     origins::isolate(response.headers_mut());
     server.metrics.count_response(response.status());

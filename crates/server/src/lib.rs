@@ -105,6 +105,7 @@ pub struct Server {
     running: running::Running,
     metrics: metrics::Metrics,
     cluster_report: reports::SharedReport,
+    started: Instant,
     /// Cancelled when the node is asked to stop.
     draining: CancellationToken,
 }
@@ -151,6 +152,7 @@ impl Server {
             running: running::Running::default(),
             metrics: metrics::Metrics::new(&node),
             cluster_report: reports::SharedReport::new(),
+            started: Instant::now(),
             draining: stop,
             settings,
             node,

@@ -1,10 +1,11 @@
 //! `hexad update`. Its exit status tells a script whether anything changed.
 
 use std::process::ExitCode;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use hexad_load::{OUTCOME_UNKNOWN, SIGNAL_SPREAD_TIME};
-use hexad_model::{NEW_KEY_HEADER, REFUSED_HEADER};
+use hexad_model::{NEW_KEY_HEADER, RECOVERY_AGE_HEADER, REFUSED_HEADER};
 use reqwest::{RequestBuilder, StatusCode};
 
 use super::text::{Origin, Text};
@@ -123,6 +124,7 @@ const JUDGEMENTS: [StatusCode; 5] = [
 /// After an error the outcome is unknown.
 async fn send(request: RequestBuilder, text: &str, is_key_new: bool) -> Result<Outcome> {
     let again = request.try_clone().filter(|_| is_key_new);
+    let began = (Instant::now(), SystemTime::now());
     let response = match request.send().await {
         Err(error) if error.is_builder() => return Ok(Outcome::NothingChanged(error.into())),
         Err(error) if error.is_connect() => return Ok(Outcome::TurnedAway(error.into())),
@@ -132,11 +134,17 @@ async fn send(request: RequestBuilder, text: &str, is_key_new: bool) -> Result<O
     let is_refusal = response.headers().contains_key(REFUSED_HEADER);
     let is_judgement = JUDGEMENTS.contains(&response.status());
     let again = again.zip(response.headers().get(NEW_KEY_HEADER).cloned());
+    // The first clock stands still while the machine sleeps, and the second can be set back.
+    let waited = began.0.elapsed().max(began.1.elapsed().unwrap_or_default());
+    let age = response.headers().get(RECOVERY_AGE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let follows_recovery = age.is_some_and(|age| waited < Duration::from_millis(age));
     let response = match checked(response, text).await {
         Err(error) if is_refusal && is_judgement => return Ok(Outcome::NothingChanged(error)),
         Err(error) if is_refusal => {
             let is_asked_for = format!("{error:#}").to_lowercase().contains(NEW_KEY_HEADER);
             return match again.filter(|_| is_asked_for) {
+                // A proxy may have passed it on before the recovery too.
+                Some(_) if !follows_recovery => Err(error),
                 Some((request, recovery)) => {
                     Box::pin(send(request.header(NEW_KEY_HEADER, recovery), text, false)).await
                 }
