@@ -9,6 +9,7 @@ Found by: a tester of [the first fix](J21-voter-answers-before-its-note.md), whi
 **Cause.** A voter that stops tells all members, whether or not its note is written. The neighbour took every such caller for informed.
 
 **Fix.** A node that has a reminder drops it only on the voter's reply, or with its own note.
+With that alone the script still failed. A voter whose log is not open replies without judging, so a reply counts only if it shows the voter's last write.
 
 **Cost.** If the voter heard elsewhere and stopped before it replied, it is told again. An operator who keeps the recovery then deletes `contested.json` a second time.
 

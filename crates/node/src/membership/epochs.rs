@@ -380,7 +380,10 @@ impl Bootstrap {
     async fn tell_of_later_writes(&self, old: Option<&Standing>, recovered: Vec<NodeId>) {
         let Some(old) = old else { return };
         let tell = async |node| {
-            if let Ok(Some(_)) = self.env().net.call(node, old.clone()).await {
+            // A voter whose log is opening or closing cannot judge, and has noted nothing.
+            if let Ok(Some(Standing { last_write: Some(_), .. })) =
+                self.env().net.call(node, old.clone()).await
+            {
                 self.0.informed.lock().insert(node);
             }
         };
