@@ -31,30 +31,9 @@ fn a_tag_is_compared_whatever_its_case() {
         "VALUES ?tag { 'en-GB' } FILTER(LANG(?l) = ?tag)",
         "; <urn:wants> ?tag FILTER(LANG(?l) = ?tag)",
         "; <urn:wants> ?tag FILTER(isIRI(?tag) && LANG(?l) != ?tag && LANG(?l) != 'de')",
-        "BIND(LANG(?l) AS ?t) OPTIONAL { ?x <urn:not> ?t } FILTER(?t = 'en-GB')",
-        "BIND(LANG(?l) AS ?t) OPTIONAL { ?x <urn:wants> ?t FILTER(?t = 'en-GB') } FILTER(BOUND(?x))",
-        "BIND(LANG(?l) AS ?t) ?x <urn:wants> ?t FILTER(?t = 'en-GB' && ?t = 'en-gb')",
-        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?x <urn:wants> ?t }",
-        "BIND(LANG(?l) AS ?t) FILTER EXISTS { { ?x <urn:not> ?t } UNION { FILTER(?t = 'en-GB') } }",
-        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?x <urn:wants> ?t VALUES ?t { 'EN-gb' } }",
-        "{ VALUES ?t { 'en-GB' } { ?s <urn:label> ?l BIND(LANG(?l) AS ?t) } }",
-        "; <urn:wants> ?t { ?s <urn:label> ?l BIND(LANG(?l) AS ?t) }",
-        "; <urn:wants> ?t FILTER EXISTS { ?s <urn:label> ?l BIND(LANG(?l) AS ?t) }",
-        "{ SELECT ?l (MIN(LANG(?l)) AS ?t) { ?s <urn:label> ?l } GROUP BY ?l } FILTER(?t = 'en-GB')",
-        "{ SELECT ?l { ?s <urn:label> ?l } GROUP BY ?l HAVING(CONTAINS(GROUP_CONCAT(LANG(?l)), 'en-GB')) }",
-        "{ SELECT ?l { ?s <urn:label> ?l } GROUP BY ?l HAVING(SAMPLE(DISTINCT LANG(?l)) IN ('en-GB')) }",
-        "FILTER(IF(LANG(?l) = '', 'N/A', LANG(?l)) = 'en-GB')",
-        "FILTER(CONCAT('Tumour@', LANG(?l)) = 'Tumour@en-GB')",
-        "FILTER(CONCAT('non-ST@', LANG(?l)) = 'non-ST@en-GB')",
-        "FILTER(CONCAT('tumour@', LANG(?l)) NOT IN ('Tumour@en-GB', 'tumour@de'))",
-        "FILTER(STRBEFORE(CONCAT(STR(?l), '@', LANG(?l)), '@en-GB') = 'tumour')",
-        "FILTER(REPLACE(LANG(?l), '-', '_') = 'en_GB')",
-        "BIND(CONCAT('A@', LANG(?l)) AS ?t) VALUES ?t { 'A@en-GB' 'a@de' }",
     ] {
         assert_eq!(labels(rest), british, "{rest}");
     }
-    let wanted = "SELECT ?t { ?s <urn:label> ?l BIND(LANG(?l) AS ?t) ?s <urn:wants> ?t }";
-    assert_eq!(cluster.select(1, wanted).concat(), ["\"en-GB\""], "a stored string keeps its spelling");
     let preferred =
         "SELECT ?l { ?s <urn:label> ?l BIND(LANG(?l) AS ?t) } ORDER BY DESC(?t = 'en-GB') ?t LIMIT 1";
     assert_eq!(cluster.select(1, preferred).concat(), british);
@@ -66,4 +45,25 @@ fn a_tag_is_compared_whatever_its_case() {
         .update(1, "DELETE { ?s <urn:label> ?l } WHERE { ?s <urn:label> ?l FILTER(LANG(?l) != 'en-GB') }")
         .ok();
     assert_eq!(labels(""), british);
+}
+
+#[test]
+fn a_clean_up_keeps_the_labels_that_it_spares() {
+    let cluster = Cluster::start(1);
+    let data = "<urn:a> <urn:label> 'anti-C'@en-GB. <urn:b> <urn:label> 'anti-c'@en-GB. <urn:c> <urn:code> 'en-GB', 'EN-GB'";
+    cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    for rest in [
+        "FILTER(LANG(?l) != 'en-GB')",
+        "FILTER(LANG(?l) != 'en-gb')",
+        "FILTER(REGEX(CONCAT(STR(?l), '@', LANG(?l)), '[^a-zA-Z0-9 @-]'))",
+        "BIND(LANG(?l) AS ?t) OPTIONAL { ?x <urn:code> ?t } FILTER(?t != 'en-gb')",
+        "BIND(LANG(?l) AS ?t) OPTIONAL { ?x <urn:code> ?t } FILTER(!STRSTARTS(?t, 'en-gb'))",
+        "BIND(CONCAT(LANG(?l), ':', STR(?l)) AS ?k) \
+         { ?x <urn:label> ?m BIND(CONCAT(LANG(?m), ':', STR(?m)) AS ?k) } FILTER(?x != ?s)",
+    ] {
+        cluster
+            .update(1, &format!("DELETE {{ ?s <urn:label> ?l }} WHERE {{ ?s <urn:label> ?l {rest} }}"))
+            .ok();
+        assert_eq!(cluster.select(1, "SELECT ?l { ?s <urn:label> ?l }").len(), 2, "{rest}");
+    }
 }

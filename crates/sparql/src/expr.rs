@@ -249,24 +249,19 @@ impl Expr {
         let mut pending = vec![self];
         while let Some(expr) = pending.pop() {
             change(expr);
-            pending.extend(expr.operands_mut());
-        }
-    }
-
-    /// The expressions directly inside it. The needle of an `IN` is the last.
-    pub fn operands_mut(&mut self) -> Vec<&mut Self> {
-        match self {
-            Self::Column(_) | Self::Bound(_) | Self::Exists(_) => Vec::new(),
-            Self::Inline(_) | Self::Constant(_) | Self::Error => Vec::new(),
-            Self::Or(list) | Self::And(list) | Self::Coalesce(list) | Self::Call(_, list) => {
-                list.iter_mut().collect()
+            match expr {
+                Self::Column(_) | Self::Bound(_) | Self::Exists(_) => {}
+                Self::Inline(_) | Self::Constant(_) | Self::Error => {}
+                Self::Or(list) | Self::And(list) | Self::Coalesce(list) | Self::Call(_, list) => {
+                    pending.extend(list);
+                }
+                Self::Not(operand) => pending.push(operand),
+                Self::Compare(_, pair) | Self::SameTerm(pair) | Self::Arithmetic(_, pair) => {
+                    pending.extend(pair.iter_mut());
+                }
+                Self::In(needle, list) => pending.extend(list.iter_mut().chain([&mut **needle])),
+                Self::If(operands) => pending.extend(operands.iter_mut()),
             }
-            Self::Not(operand) => vec![operand],
-            Self::Compare(_, pair) | Self::SameTerm(pair) | Self::Arithmetic(_, pair) => {
-                pair.iter_mut().collect()
-            }
-            Self::In(needle, list) => list.iter_mut().chain([&mut **needle]).collect(),
-            Self::If(operands) => operands.iter_mut().collect(),
         }
     }
 

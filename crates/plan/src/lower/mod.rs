@@ -10,7 +10,6 @@ mod pattern;
 mod rewrite;
 mod service;
 mod size;
-mod tag_joins;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,7 +24,6 @@ use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 pub use self::equality::{Keyed, equals_only_itself};
 use self::language_tags::LanguageTags;
-use self::tag_joins::TagJoins;
 use crate::paging::{Origins, RowOrder};
 use crate::{
     Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, TieBreakers, Triple, Var,
@@ -48,14 +46,13 @@ const SHORT_TEXT_BYTES: usize = 16 << 10;
 
 /// Lowers a query of any size. That can take long, so it gives up soon after `is_cancelled` is set.
 pub fn lower(query: &Query, row_order: RowOrder, is_cancelled: Arc<AtomicBool>) -> Result<Program> {
-    lower_measured(query, row_order, size::query_bytes(query), is_cancelled, TagJoins::default())
+    lower_measured(query, row_order, size::query_bytes(query), is_cancelled)
 }
 
 /// As [`lower`], for a thread that must not block. Returns `None` at once if the query is too long for that.
 pub fn lower_if_short(query: &Query, row_order: RowOrder) -> Option<Result<Program>> {
     let text_bytes = size::query_bytes(query);
-    (text_bytes <= SHORT_TEXT_BYTES)
-        .then(|| lower_measured(query, row_order, text_bytes, Arc::default(), TagJoins::default()))
+    (text_bytes <= SHORT_TEXT_BYTES).then(|| lower_measured(query, row_order, text_bytes, Arc::default()))
 }
 
 fn lower_measured(
@@ -63,7 +60,6 @@ fn lower_measured(
     row_order: RowOrder,
     text_bytes: usize,
     is_cancelled: Arc<AtomicBool>,
-    tag_joins: TagJoins,
 ) -> Result<Program> {
     let mut lowering = Lowering {
         is_cancelled,
@@ -81,7 +77,6 @@ fn lower_measured(
             RowOrder::ByTerms => Slicing::Paged,
         },
         tags: LanguageTags::default(),
-        tag_joins,
         has_search: false,
         has_service: false,
     };
@@ -91,10 +86,6 @@ fn lower_measured(
     | Query::Construct { dataset, pattern, base_iri, .. }) = query;
 
     let mut select = lowering.select(pattern)?;
-    if let Some(tag_joins) = lowering.tag_joins.for_second_pass() {
-        drop(select);
-        return lower_measured(query, row_order, text_bytes, lowering.is_cancelled, tag_joins);
-    }
     match query {
         Query::Select { .. } => {
             select.columns =
@@ -144,7 +135,6 @@ struct Lowering {
     /// The strictest among the queries around the pattern that is being lowered.
     slicing: Slicing,
     tags: LanguageTags,
-    tag_joins: TagJoins,
     has_search: bool,
     has_service: bool,
 }
@@ -249,7 +239,7 @@ impl Lowering {
         match term {
             TermPattern::NamedNode(iri) => Slot::Const(self.constant(iri)),
             TermPattern::Literal(literal) => Slot::Const(self.constant(literal)),
-            TermPattern::Variable(variable) => Slot::Var(self.variable(variable)),
+            TermPattern::Variable(variable) => Slot::Var(self.bound_variable(variable)),
             TermPattern::BlankNode(blank) => {
                 let var = self.blanks.get(blank).copied().unwrap_or_else(|| self.fresh());
                 self.blanks.insert(blank.clone(), var);
@@ -258,10 +248,17 @@ impl Lowering {
         }
     }
 
+    /// A variable that is bound here to any term.
+    fn bound_variable(&mut self, variable: &Variable) -> Var {
+        let var = self.variable(variable);
+        self.tags.bind_to_other(var);
+        var
+    }
+
     fn name_slot(&mut self, name: &NamedNodePattern) -> Slot {
         match name {
             NamedNodePattern::NamedNode(iri) => Slot::Const(self.constant(iri)),
-            NamedNodePattern::Variable(variable) => Slot::Var(self.variable(variable)),
+            NamedNodePattern::Variable(variable) => Slot::Var(self.bound_variable(variable)),
         }
     }
 
@@ -311,29 +308,32 @@ impl Lowering {
         };
         let columns: Vec<Var> = projected.iter().map(|variable| self.variable(variable)).collect();
         let outer = std::mem::replace(&mut self.scope, projected.into_iter().zip(columns.clone()).collect());
-        let mut keys: &[OrderExpression] = &[];
+        let mut order = Vec::new();
         if let GraphPattern::OrderBy { inner, expression } = pattern {
-            (pattern, keys) = (inner, expression);
+            pattern = inner;
+            // What its variables hold is known only after the pattern.
+            let tags = std::mem::take(&mut self.tags);
+            for key in expression {
+                let (OrderExpression::Asc(expression) | OrderExpression::Desc(expression)) = key;
+                let descending = matches!(key, OrderExpression::Desc(_));
+                order.push(SortKey { formula: self.formula(expression)?, descending });
+            }
+            self.tags = tags;
         }
         let earlier_ranks = self.ranks.as_mut().map(std::mem::take);
         // A slice of a slice keeps that one's order, which costs nothing, rather than sorting it by ids.
-        if slicing != Slicing::Whole && keys.is_empty() && matches!(pattern, GraphPattern::Slice { .. }) {
+        if slicing != Slicing::Whole && order.is_empty() && matches!(pattern, GraphPattern::Slice { .. }) {
             self.ranks = Some(Vec::new());
         }
         let is_one_page = matches!(pattern, GraphPattern::Slice { length: Some(rows), .. } if Some(*rows as u64) <= limit)
             && enclosing_slicing == Slicing::Whole;
-        let input = if keys.is_empty() || is_one_page {
+        let input = if order.is_empty() || is_one_page {
             self.pattern(pattern)?
         } else {
             self.input_of_pages(pattern)?
         };
-        let mut order = Vec::new();
-        for key in keys {
-            let (OrderExpression::Asc(expression) | OrderExpression::Desc(expression)) = key;
-            let descending = matches!(key, OrderExpression::Desc(_));
-            order.push(SortKey { formula: self.formula(expression)?, descending });
-        }
         self.scope = outer;
+        order.iter_mut().for_each(|key| self.tags.ignore_case(&mut key.formula.expr));
         // The order of its own subqueries breaks ties, and is the whole order if it has no `ORDER BY`.
         let inner_ranks = std::mem::replace(&mut self.ranks, earlier_ranks).unwrap_or_default();
         let by_rank = |(expr, descending)| SortKey { formula: Formula::of(expr), descending };
@@ -435,7 +435,7 @@ impl Scope for FormulaScope<'_> {
         let outcome = self.lowering.fresh();
         let enclosing = self.lowering.tested_row.replace(TestedRow { tag: self.row_tag });
         let ranks = self.lowering.ranks.take();
-        self.tests.push((outcome, self.lowering.tested_pattern(pattern)?));
+        self.tests.push((outcome, self.lowering.tested_pattern(pattern, &self.lowering.tags.vars())?));
         self.lowering.ranks = ranks;
         self.row_tag = std::mem::replace(&mut self.lowering.tested_row, enclosing).and_then(|row| row.tag);
         Ok(outcome)

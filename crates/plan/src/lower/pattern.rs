@@ -18,37 +18,39 @@ impl Lowering {
     pub(super) fn pattern(&mut self, pattern: &GraphPattern) -> Result<Plan> {
         self.check_size()?;
         shallow(match pattern {
-            GraphPattern::Bgp { patterns } => self.leaf(pattern, |this| {
-                let graph = this.graph;
-                let triples = patterns.iter().map(|triple| this.slots(triple));
-                Ok(rewrite::triples(
+            GraphPattern::Bgp { patterns } => {
+                let graph = self.graph;
+                let triples = patterns.iter().map(|triple| self.slots(triple));
+                rewrite::triples(
                     triples
                         .map(|[subject, predicate, object]| Triple { subject, predicate, object, graph })
                         .collect(),
-                ))
-            })?,
-            GraphPattern::Path { subject, path, object } => self.leaf(pattern, |this| {
-                let (subject, object) = (this.slot(subject), this.slot(object));
-                this.path(subject, path, object)
-            })?,
+                )
+            }
+            GraphPattern::Path { subject, path, object } => {
+                let (subject, object) = (self.slot(subject), self.slot(object));
+                self.path(subject, path, object)?
+            }
             GraphPattern::Join { left, right } => {
-                self.joined([left, right], |_, left, right| Ok(rewrite::join(*left, *right)))?
+                let left = self.pattern(left)?;
+                let right = self.pattern_beside(right, &left.vars)?;
+                rewrite::join(left, right)
             }
             GraphPattern::Union { left, right } => {
                 let (before, left) = (self.tags.clone(), self.pattern(left)?);
                 let (of_left, right) = (replace(&mut self.tags, before), self.pattern(right)?);
-                self.tags.merge(&of_left, &left.vars.intersection(&right.vars));
+                self.tags.merge(&of_left);
                 rewrite::union(left, right)
             }
-            GraphPattern::LeftJoin { left, right, expression } => {
-                self.joined([left, right], |this, left, right| {
-                    let condition =
-                        expression.as_ref().map(|expression| this.formula(expression)).transpose()?;
-                    Ok(Plan::new(Kind::Optional { left, right, condition }))
-                })?
-            }
+            GraphPattern::LeftJoin { left, right, expression } => Plan::new(Kind::Optional {
+                left: Box::new(self.pattern(left)?),
+                right: Box::new(self.pattern(right)?),
+                condition: expression.as_ref().map(|expression| self.formula(expression)).transpose()?,
+            }),
             GraphPattern::Minus { left, right } => {
-                self.joined([left, right], |_, left, right| Ok(Plan::new(Kind::Minus { left, right })))?
+                let left = self.pattern(left)?;
+                let right = self.tested_pattern(right, &left.vars)?;
+                Plan::new(Kind::Minus { left: Box::new(left), right: Box::new(right) })
             }
             GraphPattern::Filter { expr, inner } => {
                 let input = self.pattern(inner)?;
@@ -56,7 +58,7 @@ impl Lowering {
             }
             GraphPattern::Extend { .. } => self.binds(pattern)?,
             GraphPattern::Values { variables, bindings } => {
-                self.leaf(pattern, |this| Ok(this.values(variables, bindings)))?
+                self.values(variables, bindings, &VarSet::default())
             }
             GraphPattern::Graph { name, inner } => self.graph(name, inner)?,
             GraphPattern::Group { inner, variables, aggregates } => {
@@ -85,8 +87,7 @@ impl Lowering {
         let mut solution = None;
         for (variable, expression) in binds.into_iter().rev() {
             let (var, mut formula) = (self.variable(variable), self.formula(expression)?);
-            let own = self.stand_in(var);
-            self.tags.set(own, self.tags.of(&formula.expr));
+            self.tags.bind(var, &formula.expr);
             let had_solution = solution.is_some();
             formula.expr.edit(|expr| {
                 if let Expr::Call(Function::BNode, arguments) = expr
@@ -99,20 +100,53 @@ impl Lowering {
                 let formula = Formula::of(Expr::Call(Function::StrUuid, Vec::new()));
                 plan = Plan::new(Kind::Extend { input: Box::new(plan), var, formula });
             }
-            plan = shallow(Plan::new(Kind::Extend { input: Box::new(plan), var: own, formula }))?;
-            plan = self.spelled_as_tested(plan, var, own)?;
+            plan = shallow(Plan::new(Kind::Extend { input: Box::new(plan), var, formula }))?;
         }
         Ok(plan)
     }
 
-    fn values(&mut self, variables: &[Variable], rows: &[Vec<Option<GroundTerm>>]) -> Plan {
-        let vars = variables.iter().map(|variable| self.variable(variable)).collect();
-        let rows = rows.iter().map(|row| row.iter().map(|term| self.ground(term)).collect()).collect();
-        Plan::new(Kind::Values { vars, rows })
+    /// `joined` are the variables of the pattern that it is joined to.
+    fn values(&mut self, variables: &[Variable], rows: &[Vec<Option<GroundTerm>>], joined: &VarSet) -> Plan {
+        let vars: Vec<Var> = variables.iter().map(|variable| self.variable(variable)).collect();
+        let are_tags =
+            Vec::from_iter(vars.iter().map(|&var| joined.contains(var) && self.tags.holds_only_tags(var)));
+        vars.iter()
+            .zip(&are_tags)
+            .filter(|(_, is_tag)| !**is_tag)
+            .for_each(|(&var, _)| self.tags.bind_to_other(var));
+        // Rows that differ only in the case of a tag are one row.
+        let (mut spellings, mut lowered) = (std::collections::BTreeMap::new(), Vec::new());
+        for row in rows {
+            let ground =
+                Vec::from_iter(row.iter().zip(&are_tags).map(|(term, &is_tag)| self.ground(term, is_tag)));
+            if !are_tags.contains(&true) || *spellings.entry(ground.clone()).or_insert(row) == row {
+                lowered.push(ground);
+            }
+        }
+        Plan::new(Kind::Values { vars, rows: lowered })
     }
 
-    fn ground(&mut self, term: &Option<GroundTerm>) -> Option<usize> {
+    /// A pattern whose solutions are matched with rows of the variables `joined`.
+    fn pattern_beside(&mut self, pattern: &GraphPattern, joined: &VarSet) -> Result<Plan> {
+        match pattern {
+            GraphPattern::Values { variables, bindings } => Ok(self.values(variables, bindings, joined)),
+            _ => self.pattern(pattern),
+        }
+    }
+
+    /// That of a `MINUS` or an `EXISTS`, which binds nothing outside.
+    pub(super) fn tested_pattern(&mut self, pattern: &GraphPattern, joined: &VarSet) -> Result<Plan> {
+        let tags = self.tags.clone();
+        let plan = self.pattern_beside(pattern, joined);
+        self.tags = tags;
+        plan
+    }
+
+    fn ground(&mut self, term: &Option<GroundTerm>, is_tag: bool) -> Option<usize> {
         Some(match term.as_ref()? {
+            GroundTerm::Literal(tag) if is_tag && tag.datatype() == oxrdf::vocab::xsd::STRING => {
+                self.constant(&oxrdf::Literal::from(tag.value().to_ascii_lowercase()))
+            }
             GroundTerm::NamedNode(iri) => self.constant(iri),
             GroundTerm::Literal(literal) => self.constant(literal),
         })
@@ -208,7 +242,6 @@ impl Lowering {
                 }
             });
         }
-        aggregates.iter().for_each(|aggregate| self.tags.bind_aggregate(aggregate));
         self.scope = outer_scope;
         let mut keys: Vec<Var> = keys.iter().map(|key| self.variable(key)).collect();
         keys.sort_unstable();
@@ -239,7 +272,6 @@ impl Lowering {
             return Ok((input, formula.expr, None));
         }
         let var = self.fresh();
-        self.tags.set(var, self.tags.of(&formula.expr));
         let input = shallow(Plan::new(Kind::Extend { input: Box::new(input), var, formula }))?;
         Ok((input, Expr::Column(var), Some(var)))
     }

@@ -67,7 +67,7 @@ impl Lowering {
             if self.tested_row.is_some() { self.uses(inner)? } else { Uses::default() };
         let certain = certainly_bound(inner);
         let column = |name: Variable| RemoteColumn {
-            var: self.variable(&name),
+            var: self.bound_variable(&name),
             is_certain: certain.contains(&name),
             name: name.into_string(),
         };
