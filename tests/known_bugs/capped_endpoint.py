@@ -10,7 +10,7 @@ PORT, ROWS_MAX = 26001, 10_000
 
 
 def start_with_capped_endpoint(cluster):
-    """It serves the graph `urn:remote`. The list gets, for each request, whether it had `VALUES`, and its uncut length."""
+    """It serves the graph `urn:remote`. It lists whether each request had `VALUES`, and its uncut length."""
     sent = []
 
     class Capped(BaseHTTPRequestHandler):
@@ -18,7 +18,8 @@ def start_with_capped_endpoint(cluster):
             body = self.rfile.read(int(self.headers["Content-Length"])).decode()
             query = urllib.parse.parse_qs(body)["query"][0] if "form" in self.headers["Content-Type"] else body
             headers = {"Content-Type": "application/sparql-query", "Accept": "application/sparql-results+json"}
-            result = json.loads(http("POST", cluster.urls[1] + "/sparql?default-graph-uri=urn:remote", query, headers).text)
+            result = json.loads(
+                http("POST", cluster.urls[1] + "/sparql?default-graph-uri=urn:remote", query, headers).text)
             rows = result["results"]["bindings"]
             sent.append(("VALUES" in query, len(rows)))
             rows.sort(key=lambda row: row["x"]["value"])

@@ -68,3 +68,38 @@ fn each_mixture_of_spellings_has_its_own_request_and_a_solution_counts_once() {
         assert_eq!(cluster.select(1, &query).len(), 1, "{wanted:?}");
     }
 }
+
+#[test]
+fn blank_nodes_keep_their_identity_across_the_spellings_of_a_tag() {
+    // The blank node that the endpoint finds by each spelling, and whether it can take both at once.
+    for (labels, takes_both, nodes) in [(["a", "b"], true, 2), (["a", "a"], true, 1), (["a", "a"], false, 1)]
+    {
+        let web = web_server(move |Visit { body, mut socket, .. }| {
+            let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap();
+            let found = ["@en-gb", "@en-GB"].into_iter().zip(labels).filter(|(tag, _)| query.contains(tag));
+            let mut found = Vec::from_iter(found);
+            if found.len() == 2 && !takes_both {
+                found.clear();
+            }
+            found.dedup_by_key(|(_, label)| *label);
+            let rows = Vec::from_iter(found.iter().map(|(_, label)| {
+                serde_json::json!({
+                    "x": {"type": "bnode", "value": label},
+                    "hexad_row_number": {"type": "literal", "value": "0", "datatype": "http://www.w3.org/2001/XMLSchema#integer"},
+                })
+            }));
+            let vars = ["x", "hexad_row_number"];
+            let answer = serde_json::json!({"head": {"vars": vars}, "results": {"bindings": rows}});
+            write!(
+                socket,
+                "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n{answer}"
+            )
+            .unwrap();
+        });
+        let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+        let query = format!(
+            "SELECT DISTINCT ?x {{ VALUES ?l {{ 'a'@en-GB 'b'@en-GB }} SERVICE <{web}/> {{ ?x <urn:p> ?l }} }}"
+        );
+        assert_eq!(cluster.select(1, &query).len(), nodes, "{labels:?}, {takes_both}");
+    }
+}
