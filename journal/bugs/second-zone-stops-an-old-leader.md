@@ -13,3 +13,6 @@ Found by: a tester of [the fix](second-zone-leaves-one-log.md) that brought it.
 **Cost.** Until the upgrade, one disk has the only log for a moment, as in 0.2.0. The alternative was that such a cluster could get no second zone.
 
 **Test.** placement: `in_format_15_no_zone_has_a_majority_beside_the_votes_of_another`.
+
+**An open lead.** The model of orders now demands that no step strengthens a zone's majority. Its 2,000 cases pass, but `PROPTEST_CASES=5000` finds one that does:
+at 3 + 1 the new zone's only voter dies, and loses its vote. That is the state from before it got one. Keeping the vote would stop writes until it is back or retired. This was not tried on real processes.
