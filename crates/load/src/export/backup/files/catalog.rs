@@ -1,8 +1,8 @@
 //! The backups by files in one place. Each has a manifest, which is written last: without one, chunks are no backup.
 //!
 //! A manifest is named `backup-NUMBER-commit-COMMIT-ID-write-WRITE-cluster-CLUSTER.manifest`. The number orders them, since they may be
-//! of several clusters. The random id keeps two backups that begin together from sharing a name. A number is chosen before
-//! the snapshot is taken, so one cluster's backups in a row are ordered by their commits instead.
+//! of several clusters. The random id keeps two backups that begin together from sharing a name. An older snapshot may
+//! be finished later, so one cluster's backups in a row are ordered by their commits instead.
 //!
 //! A place belongs to the cluster that made its latest backup. A restore leaves the note `restored-CLUSTER-after-NUMBER`,
 //! which lets the restored cluster take the place over, for as long as no other backup is made there.
@@ -216,7 +216,7 @@ impl<'a> Catalog<'a> {
         Ok(Extras { tokens: manifest.tokens.clone(), revoked, prefixes: manifest.prefixes.clone() })
     }
 
-    /// Makes a backup whole. It ranks after those that were whole when the catalog was read.
+    /// Makes a backup whole. It fails if another cluster has made one since the catalog was read.
     pub async fn add(
         &self,
         manifest: &FilesManifest,

@@ -63,7 +63,7 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
             place.name
         )));
     }
-    let number = if has_parted { now } else { &catalog }.next_number(has_parted);
+    let number = now.next_number(has_parted);
     cluster.runtime.block_on(catalog.add(&manifest, cluster.id(), number, timeline.number_of(last_write)))?;
     progress.finish_and_clear();
     if !quiet {
