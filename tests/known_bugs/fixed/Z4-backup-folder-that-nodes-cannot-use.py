@@ -27,9 +27,10 @@ def case(cluster):
         start_small(service, **SERVICE)
         must(service.update("INSERT DATA { :s :p 1 }"))
         service.hexad("backup", "--files", "/tmp/own", check=True, **SERVICE)
-        if service.hexad("backup", "--files", "/tmp/new", umask=0o022).returncode:
-            done = service.hexad("backup", "--files", "/tmp/new", **SERVICE)
-            expect(done.returncode == 0, f"it fails for root, and then for the nodes' user too: {done.stderr}")
+        for place in "/tmp/new", "/tmp/parent/new":
+            if service.hexad("backup", "--files", place, umask=0o022).returncode:
+                done = service.hexad("backup", "--files", place, **SERVICE)
+                expect(done.returncode == 0, f"it fails for root, and then for the nodes' user too: {done.stderr}")
     finally:
         subprocess.run(["umount", "--lazy", "/tmp"], check=True)
 

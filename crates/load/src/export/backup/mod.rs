@@ -83,7 +83,7 @@ pub struct RestoreArgs {
 /// Writes one snapshot of the store to a place.
 pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     let cluster = Cluster::connect(connection).await?;
-    let is_new = !Path::new(&args.place).exists();
+    let new_folders = std::path::absolute(&args.place)?.ancestors().take_while(|it| !it.exists()).count();
     if !args.place.contains("://") {
         // As private as the nodes' own folders.
         (DirBuilder::new().recursive(true).mode(0o700).create(&args.place))
@@ -94,7 +94,7 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     interruptibly(cluster, move |cluster| {
         if args.files {
             return files::save(cluster, &place, args.options.quiet).inspect_err(|_| {
-                _ = place.folder().filter(|_| is_new).map(private::remove_unused);
+                _ = place.folder().map(|folder| private::remove_unused(folder, new_folders));
             });
         }
         let claim = cluster.runtime.block_on(Claim::take(&place))?;

@@ -33,11 +33,12 @@ pub(super) fn make_private(place: &Place) -> Result<()> {
     Ok(())
 }
 
-/// Removes a folder to which no node has written. The nodes may run as another user, whom it would keep out.
-pub(super) fn remove_unused(folder: &std::path::Path) -> std::io::Result<()> {
-    if folder.read_dir()?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == MARKER)) {
+/// Removes the last `new_folders` of a path to which no node has written. They would keep out nodes of another user.
+pub(super) fn remove_unused(folder: &std::path::Path, new_folders: usize) -> std::io::Result<()> {
+    if new_folders > 0 && folder.read_dir()?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == MARKER))
+    {
         std::fs::remove_file(folder.join(MARKER))?;
-        std::fs::remove_dir(folder)?;
+        folder.ancestors().take(new_folders).try_for_each(std::fs::remove_dir)?;
     }
     Ok(())
 }
