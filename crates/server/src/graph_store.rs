@@ -172,7 +172,8 @@ async fn run_write(
     if head.method == Method::DELETE && written.was_graph_absent {
         return Err(operation.not_found());
     }
-    if may_rename {
+    // Only a repeat has no counts. Any other has just written the graph itself.
+    if may_rename && written.counts.is_none() {
         let name = Box::pin(minted::written_by(server, written.commit, job.deadline)).await?;
         operation.graph = name.unwrap_or_else(|| minted::name(server, key)).into();
     }
