@@ -80,10 +80,8 @@ impl Origins {
         };
         let Some(lead) = input.certain.iter().filter(|_| !ties.is_empty()).find(suits) else { return };
         match self.order {
-            RowOrder::Any => {
-                ties.by_id.retain(|&var| var != lead);
-                ties.by_id.insert(0, lead);
-            }
+            // The planner puts it first, if the cluster's format allows.
+            RowOrder::Any => {}
             // Each list gives one hash, and the lead needs its own.
             RowOrder::ByTerms if ties.by_volatile_term.is_empty() => {
                 ties.by_volatile_term = std::mem::replace(&mut ties.by_term, vec![lead]);
@@ -183,6 +181,25 @@ impl Plan {
                 Some(branches.iter().map(|it| it.subject_patterns(var)).collect::<Option<Vec<_>>>()?.concat())
             }
             _ => self.row_input()?.subject_patterns(var),
+        }
+    }
+
+    /// Whether it only matches patterns, so that no solution can make it fail.
+    pub fn only_matches(&self) -> bool {
+        match &self.kind {
+            Kind::Group(group) => group.filters.is_empty() && group.members.iter().all(Self::only_matches),
+            Kind::Values { .. } | Kind::Closure(_) => true,
+            Kind::Union(branches) => branches.iter().all(Self::only_matches),
+            Kind::Optional { left, right, condition: None } | Kind::Minus { left, right } => {
+                left.only_matches() && right.only_matches()
+            }
+            Kind::Select(select) => select.order.is_empty() && select.input.only_matches(),
+            Kind::EachGraph { inner: input, .. } | Kind::Construct { input, .. } => input.only_matches(),
+            Kind::Service(_)
+            | Kind::Optional { .. }
+            | Kind::Filter { .. }
+            | Kind::Extend { .. }
+            | Kind::Aggregate { .. } => false,
         }
     }
 

@@ -298,9 +298,9 @@ impl Select {
 
     /// The variables that its order depends on.
     pub fn sorted_by(&self) -> VarSet {
-        self.order
-            .iter()
-            .fold(self.tie_breakers.vars().collect(), |vars, key| vars.union(&key.formula.mentions()))
+        self.order.iter().fold(self.tie_breakers.vars().chain(self.lead).collect(), |vars, key| {
+            vars.union(&key.formula.mentions())
+        })
     }
 
     /// How many solutions there must be to fill its slice.

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
-use hexad_model::{Error, Format};
+use hexad_model::Error;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -13,14 +13,15 @@ use crate::spool::Contents;
 
 const READ_BYTES_AT_ONCE: usize = 64 << 10;
 
-/// Hashes each of the `parts` with its length. One that is a compressed file counts as its text.
+/// Hashes each of the `parts` with its length. One that is a compressed file counts as its text, if it `may_decompress`.
 pub async fn with_parts(
     server: &Server,
     mut hasher: Box<Xxh3Default>,
     parts: Vec<Contents>,
-) -> Result<Box<Xxh3Default>, Error> {
+    may_decompress: bool,
+) -> Result<u64, Error> {
     let (env, abandoned) = (server.node.env(), CancellationToken::new());
-    let (may_decompress, _abandon) = (env.net.format().get() >= Format::V16, abandoned.clone().drop_guard());
+    let _abandon = abandoned.clone().drop_guard();
     let turn = server.document_threads.clone().acquire_owned().await;
     let hash = move || {
         let _turn = turn;
@@ -43,7 +44,7 @@ pub async fn with_parts(
                 hasher.update(&buffer[..len]);
             }
         }
-        Ok(hasher)
+        Ok(hasher.digest())
     };
     env.tasks.blocking(hash).await.map_err(|error: io::Error| Error::Exhausted(error.to_string()))
 }

@@ -16,7 +16,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use futures::TryFutureExt;
 use hexad_log::{IdempotencyKey, KeyState, Warrant};
-use hexad_model::{Commit, CommitNumber, Error, GraphRights, NEW_KEY_HEADER, Role};
+use hexad_model::{Commit, CommitNumber, Error, Format, GraphRights, NEW_KEY_HEADER, Role};
 use hexad_node::ChangeCounts;
 use hexad_runtime::Task;
 use tokio::time::Instant;
@@ -106,10 +106,25 @@ impl ClientKey {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part);
         }
+        let (fingerprint, hasher) = (hasher.digest() & !ABSENT_BIT, Box::new(hasher));
+        let mut key = RequestKey { owned: key, fingerprint, before_upgrade: None, state: state.await? };
         if let Some((parts, server)) = last {
-            hasher = *Box::pin(crate::fingerprint::with_parts(server, Box::new(hasher), parts)).await?;
+            let hash = |may_decompress| {
+                Box::pin(crate::fingerprint::with_parts(
+                    server,
+                    hasher.clone(),
+                    parts.clone(),
+                    may_decompress,
+                ))
+            };
+            let is_upgraded = server.node.env().net.format().get() >= Format::V16;
+            key.fingerprint = hash(is_upgraded).await? & !ABSENT_BIT;
+            if is_upgraded {
+                key.before_upgrade =
+                    Some(hash(false).await? & !ABSENT_BIT).filter(|&it| it != key.fingerprint);
+            }
         }
-        Ok(Some(RequestKey { owned: key, fingerprint: hasher.digest() & !ABSENT_BIT, state: state.await? }))
+        Ok(Some(key))
     }
 
     /// The answer to a request whose body was not read. If that was for a limit on memory, time or requests, it may be
@@ -236,10 +251,17 @@ fn key_name(head: &Parts) -> Result<Option<String>, Problem> {
 pub struct RequestKey {
     owned: OwnedKey,
     fingerprint: u64,
+    /// What that was before format 16, when it covered the bytes of compressed documents.
+    before_upgrade: Option<u64>,
     state: KeyState,
 }
 
 impl RequestKey {
+    /// Those under which the log may know an earlier sending.
+    fn fingerprints(&self) -> impl Iterator<Item = u64> + use<> {
+        std::iter::once(self.fingerprint).chain(self.before_upgrade)
+    }
+
     /// The key to commit with.
     pub fn for_log(&self, is_graph_absent: bool) -> IdempotencyKey {
         let key = IdempotencyKey::new(
@@ -258,7 +280,9 @@ impl RequestKey {
     async fn earlier(&self, server: &Server, state: KeyState) -> Result<Option<Written>, Error> {
         match state {
             KeyState::Unused { .. } | KeyState::Refused { .. } => Ok(None),
-            KeyState::Used { commit, fingerprint } if fingerprint & !ABSENT_BIT == self.fingerprint => {
+            KeyState::Used { commit, fingerprint }
+                if self.fingerprints().any(|it| it == fingerprint & !ABSENT_BIT) =>
+            {
                 Ok(Some(Written::new(commit, fingerprint & ABSENT_BIT != 0)))
             }
             KeyState::Used { commit, .. } => {
@@ -307,11 +331,13 @@ async fn unless_committed(
     if let Some(written) = key.earlier(server, key.state).await? {
         return Ok(written);
     }
-    if let KeyState::Refused { .. } = key.state
-        && let Some(refusal) = key.owned.kept_refusal(server, key.fingerprint).await?
-    {
-        let state = server.node.log().withdraw_sendings(&key.owned.name, key.owned.deadline).await?;
-        return key.earlier(server, state).await?.ok_or(refusal);
+    for fingerprint in key.fingerprints() {
+        if let KeyState::Refused { .. } = key.state
+            && let Some(refusal) = key.owned.kept_refusal(server, fingerprint).await?
+        {
+            let state = server.node.log().withdraw_sendings(&key.owned.name, key.owned.deadline).await?;
+            return key.earlier(server, state).await?.ok_or(refusal);
+        }
     }
     match write.await {
         // Another sending may have committed meanwhile, and may even be why this one fails.

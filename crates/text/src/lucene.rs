@@ -74,7 +74,13 @@ fn ends_with_part_of_name(text: &str) -> bool {
         return false;
     };
     let is_attached = before.ends_with(char::is_alphanumeric) && !before.ends_with("AND");
-    !inside.contains(char::is_whitespace) && (is_attached || !inside.contains(char::is_lowercase))
+    // Such as `2S`, `RS` or `+`. A gene's symbol is a word that may be grouped.
+    let is_descriptor = |piece: &str| {
+        let letters = piece.trim_start_matches(char::is_numeric);
+        letters.chars().count() <= 2 && letters.chars().all(char::is_uppercase)
+    };
+    !inside.contains(char::is_whitespace)
+        && (is_attached || inside.split(|it: char| !it.is_alphanumeric()).all(is_descriptor))
 }
 
 /// Whether a colon between these names a field. Those of `MONDO:0010030`, `NCIT:C3262`, `1:100`, `NADH:ubiquinone` and
@@ -84,7 +90,9 @@ fn is_field(before: &str, after: &str) -> bool {
     let Some(value) = after.split_whitespace().next() else { return false };
     let is_identifier = value.starts_with(char::is_numeric)
         || (name.starts_with(char::is_uppercase) && value.contains(char::is_numeric));
+    let is_operator = |word: &str| word == "AND" || word.contains("&&") || word.starts_with('+');
     let is_title = after.starts_with(char::is_whitespace)
+        && !format!("{before}{after}").replace(BRACKETS, " ").split_whitespace().any(is_operator)
         && (name.starts_with(char::is_uppercase) || before.trim().contains(char::is_whitespace));
     name.starts_with(char::is_alphabetic)
         && !name.ends_with(char::is_uppercase)
@@ -101,7 +109,8 @@ mod tests {
     fn what_lucene_would_read_differently_is_refused() {
         let refused = r#"a OR b; (a)OR(b); a||b; NOT a; a NOT(b); a AND (NOT b); a -b; (-a b); a -(b); a(-b); (a)-b; a -5q; a -5
             ; a !b; a!b; a ! b; "a b"; a~2; a~; l?mph; a^2; (a b)^2; [a TO b]; {a TO b}; /a.b/; label:a; label:(a b)
-            ; label:BRCA1; prefLabel:a; label: a; (A B)-c; \u0041"#;
+            ; label:BRCA1; prefLabel:a; label: a; (A B)-c; (BRCA1)-a; (IL6)-a
+            ; a AND label: b; +a +label: b; \u0041"#;
         for query in refused.split(';').map(str::trim) {
             assert!(matches!(plain_words(query), Err(SearchError::Operator(_))), "{query}");
         }
@@ -117,6 +126,7 @@ mod tests {
             ("+a && +(b)AND(c*)", "a b c*"),
             (r"\(R\)\-a \-80 b\* c\? \OR", "r a 80 b c or"),
             ("Ca(2+)-ATPase (R)-warfarin poly(dA)-binding", "ca 2 atpase r warfarin poly da binding"),
+            ("(2S,3R)-a (+/-)-b", "2s 3r a b"),
             ("NAD(P)H:quinone Trp53 -/-", "nad p h quinone trp53"),
             ("Asthma: a review of cases: part 1", "asthma a review of cases part 1"),
             ("or not", "or not"),

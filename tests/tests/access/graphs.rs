@@ -471,3 +471,24 @@ fn with_a_prefix_a_read_of_any_graph_conflicts_only_with_writes_that_it_could_se
     let reply = with(&site.admin, request).header("Accept", "text/tab-separated-values").send();
     assert!(reply.ok().rows().is_empty());
 }
+
+#[test]
+fn a_row_that_fails_under_a_limit_does_so_whatever_its_id() {
+    let site = Site::start(|builder| builder);
+    let curator = site.token("curator", CURATOR);
+    let triples =
+        |names: std::ops::Range<u32>| String::from_iter(names.map(|n| format!("<urn:n{n}> <urn:q> 1 . ")));
+    site.insert(&format!("GRAPH <urn:donors> {{ {} }}", triples(0..4)));
+    for names in [8..30_000, 0..8] {
+        site.insert(&format!("GRAPH <urn:lab:1> {{ {} }}", triples(names)));
+    }
+    let long = "a".repeat(3000);
+    for n in 0..8 {
+        let filter = format!("STRLEN(REPLACE(IF(?s = <urn:n{n}>, '{long}', ''), 'a', '{long}')) >= 0");
+        let pattern = format!("{{ GRAPH <urn:lab:1> {{ ?s <urn:q> ?o }} FILTER({filter}) }}");
+        let statuses = [format!("SELECT * {pattern} LIMIT 1"), format!("ASK {pattern}")].map(|query| {
+            Request::send_until_admitted(|| with(&curator, site.cluster.query_request(1, &query))).status
+        });
+        assert_eq!(statuses, [422; 2], "subject {n}");
+    }
+}

@@ -259,3 +259,15 @@ fn tops_and_late_pages_by_text_are_slices_of_the_whole_order() {
         }
     }
 }
+
+#[test]
+fn a_first_page_of_few_distinct_rows_among_many_needs_no_offset() {
+    let cluster = Cluster::start(3);
+    let links = (0..4000).flat_map(|n| {
+        (0..if n == 7 { 900 } else { 1 })
+            .map(move |k| format!("<s{n}> <cites> <s{}> . ", (n * 7919 + k * 13) % 4000))
+    });
+    cluster.update(1, &format!("INSERT DATA {{ {} }}", String::from_iter(links))).ok();
+    let query = "SELECT DISTINCT ?a { ?b <cites> ?a, ?c FILTER(STR(?c) <= STR(?a)) } LIMIT 500";
+    assert!(lines(&cluster, 1, query) == lines(&cluster, 2, &format!("{query} OFFSET 0")));
+}

@@ -139,6 +139,39 @@ fn kana_are_searched_for_as_loose_letters_until_the_upgrade() {
     assert_eq!(patterns.each_ref().map(count), ["1"; 3]);
 }
 
+/// Until then a node of the last version may serve another page, and it orders by the columns alone.
+#[test]
+fn pages_keep_their_order_until_the_upgrade() {
+    let old = OldFolder::at_a_free_port("format-15/killed");
+    let cluster = &old.cluster;
+    cluster.up();
+    let links =
+        String::from_iter((0..100).map(|n| format!("<urn:n{n}> <urn:cites> <urn:n{}> . ", n * 37 % 100)));
+    cluster.update(1, &format!("INSERT DATA {{ {links} }}")).ok();
+    let page = |end| cluster.select(1, &format!("SELECT {end} {{ ?a <urn:cites> ?b }} LIMIT 20 OFFSET 20"));
+    assert_eq!(page("?a"), page("?b"));
+    run(cluster, &["cluster", "upgrade"]);
+    assert_ne!(page("?a"), page("?b"));
+}
+
+#[test]
+fn a_compressed_document_is_known_again_after_the_upgrade() {
+    let old = OldFolder::at_a_free_port("format-15/killed");
+    let cluster = &old.cluster;
+    cluster.up();
+    let mut file = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    file.write_all(b"[] <urn:p> 1 .").unwrap();
+    let body = file.finish().unwrap();
+    let send = || {
+        let request = cluster.request(1, "POST", "/store?graph=urn:once").header("Idempotency-Key", "zipped");
+        request.body("text/turtle", body.clone()).send().status
+    };
+    assert_eq!(send(), 201);
+    run(cluster, &["cluster", "upgrade"]);
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    assert_eq!(send(), 201);
+}
+
 fn format_of(cluster: &Cluster) -> Format {
     let description = cluster.request(1, "GET", "/admin/cluster").send().ok().json();
     serde_json::from_value(description["format"].clone()).unwrap()

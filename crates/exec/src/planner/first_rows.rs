@@ -3,7 +3,7 @@
 //! Tasks stop at a cap, and say so. If none did, the answer was short, and that try is the only one. Otherwise the pattern is
 //! evaluated for the first few values of its [lead](Select::lead), and for more until they give enough. See journal/paging.md.
 
-use hexad_model::{Result, Side};
+use hexad_model::{Format, Result, Side};
 use hexad_plan::{Select, TieBreakers, Var, VarSet};
 
 use super::fragment::FILTER_CAP_FACTOR;
@@ -20,11 +20,33 @@ const LEADS_GROWTH: u64 = 16;
 const EFFORT_ROWS_MAX: u64 = 1 << 20;
 
 impl Planner<'_> {
+    /// Before format 16, another page may come from a node that orders by ids and knows no leads.
+    pub(super) fn lead(&self, select: &Select) -> Option<Var> {
+        select
+            .lead
+            .filter(|lead| self.layout.format >= Format::V16 || select.tie_breakers.by_term.contains(lead))
+    }
+
+    /// Those of `select`, with its lead first.
+    pub(super) fn tie_breakers(&self, select: &Select) -> TieBreakers {
+        let mut ties = select.tie_breakers.clone();
+        if let Some(lead) = self.lead(select).filter(|lead| !ties.by_term.contains(lead)) {
+            ties.by_id.retain(|&var| var != lead);
+            ties.by_id.insert(0, lead);
+        }
+        ties
+    }
+
+    /// An early stop evaluates the rows with the first ids. If one of them could fail, the status would tell of hidden graphs.
+    pub(super) fn may_skip_rows(&self, select: &Select) -> bool {
+        !self.must_guess() || select.input.only_matches()
+    }
+
     /// Sends the solutions to one place, where [`super::summary::final_ops`] are still to be applied.
     pub(super) async fn select_at(&mut self, select: &Select, place: ShardIndex) -> Result<Fragment> {
         let enclosing = self.truncated;
-        let rows = match select.rows_needed() {
-            Some(needed) if select.stops_early || select.lead.is_some() || !select.is_sorted() => {
+        let rows = match select.rows_needed().filter(|_| self.may_skip_rows(select)) {
+            Some(needed) if select.stops_early || self.lead(select).is_some() || !select.is_sorted() => {
                 self.first_rows(select, needed, place).await?
             }
             _ => self.try_select(Fragment::unit(), select, None, place).await?,
@@ -50,7 +72,7 @@ impl Planner<'_> {
         let first_cap = self.tuned(FIRST_CAP_ROWS) / (self.shards() as f64).sqrt()
             * if select.distinct { FILTER_CAP_FACTOR } else { 1.0 };
         let first_cap = needed.saturating_mul(2).max(first_cap as u64).max(1);
-        let (mut cap, mut lead) = (Some(first_cap), select.lead);
+        let (mut cap, mut lead) = (Some(first_cap), self.lead(select));
         let mut takes_any =
             !select.is_sorted() || needed == 0 || (select.stops_early && self.program.has_service);
         loop {
@@ -66,7 +88,9 @@ impl Planner<'_> {
             {
                 return Ok(rows);
             }
-            takes_any |= select.stops_early;
+            // The cap counts rows before `DISTINCT`, so reaching it does not show that the answer is long.
+            takes_any |=
+                select.stops_early && (!select.distinct || cap >= Some(EFFORT_ROWS_MAX / CAP_GROWTH));
             let cap_max = if takes_any && is_enough { EFFORT_ROWS_MAX } else { u64::MAX };
             cap = cap.and_then(|cap| Some(cap.checked_mul(CAP_GROWTH)?.min(cap_max).max(cap)));
         }
@@ -106,7 +130,7 @@ impl Planner<'_> {
 
     /// The subjects of the first `count` triples that can bind `lead`, each once. `None` if there are fewer.
     async fn first_leads(&mut self, select: &Select, lead: Var, count: u64) -> Result<Option<Fragment>> {
-        let (vars, is_by_id) = (VarSet::of(lead), select.tie_breakers.by_id.contains(&lead));
+        let (vars, is_by_id) = (VarSet::of(lead), !select.tie_breakers.by_term.contains(&lead));
         let required = RequiredProperties::set_of(vars.clone());
         let first = Op::Slice { offset: 0, limit: Some(count) };
         let is_sorted = |branch: &Branch| {

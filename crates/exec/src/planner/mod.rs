@@ -146,7 +146,8 @@ impl<'a> Planner<'a> {
         {
             return Ok((rows, summary::final_ops(select)));
         }
-        if select.limit.is_some() && select.is_sorted() && !select.stops_early && select.lead.is_none() {
+        if select.limit.is_some() && select.is_sorted() && !select.stops_early && self.lead(select).is_none()
+        {
             return Ok((Box::pin(self.top(select)).await?, summary::final_ops(select)));
         }
         let fragment = self.select_at(select, ENTRY).await?;

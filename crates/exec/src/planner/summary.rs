@@ -259,6 +259,7 @@ impl Planner<'_> {
         let projected = RequiredProperties { vars: columns.clone(), ..required.clone() };
         if !select.is_sorted() && !is_partitioned {
             let fragment = fragment.project(&projected);
+            let needed = needed.filter(|_| self.may_skip_rows(select));
             return Ok(needed.into_iter().fold(fragment, |fragment, needed| {
                 fragment.then(Op::Slice { offset: 0, limit: Some(needed) })
             }));
@@ -282,7 +283,7 @@ impl Planner<'_> {
             .then(Op::SortKeys {
                 partition: outer.to_vec(),
                 keys,
-                tie_breakers: select.tie_breakers.clone(),
+                tie_breakers: self.tie_breakers(select),
                 top,
                 distinct: distinct_in_top.then(|| columns.to_vec()),
             })
