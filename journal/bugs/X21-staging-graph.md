@@ -7,3 +7,9 @@
 - **Not chosen.** Refusing every `CLEAR; INSERT … WHERE` that finds nothing: a derived graph may rightly become empty. Only the template of an `ADD` counts there.
 - **Test.** New cases in `a_missing_source_costs_no_graph_by_way_of_another`.
 - **Cost.** One short query for each source, in updates that both stage and remove. Graphs that a variable names are not followed.
+
+## That fix (39989b5c) is undone, and the bug is open
+
+It refused sound updates: `ADD SILENT missing TO g; MOVE g TO h; MOVE h TO g`, a random update of the differential test, and any that read an empty inbox or `OPTIONAL` graph.
+Its tester also found that `CLEAR g; INSERT DATA …; COPY g TO g` now lost `g`, and that spooled deletes went round it.
+A second version (the branch `x21-staging`) mended the tester's cases, but by reading not the first two: it cannot tell a staging graph from a lasting one that a skipped `ADD` names.

@@ -173,30 +173,6 @@ fn a_missing_source_costs_no_graph_by_way_of_another() {
         ("CLEAR GRAPH :g ; ADD :g TO :g", 400, 2),
         ("CLEAR GRAPH :g ; COPY SILENT :g TO :g", 400, 2),
         ("CLEAR GRAPH :a ; MOVE :g TO :g ; COPY :new TO :new", 204, 2),
-        ("# ; CLEAR ALL ; INSERT DATA { GRAPH :stage { :s :p 9 } } ; MOVE :stage TO :g", 204, 1),
-        ("MOVE :g TO :t ; MOVE :t TO :g ; MOVE :g TO :g", 204, 2),
-        ("ADD :a TO :stage ; ADD SILENT :typo TO :stage ; MOVE :stage TO :g", 400, 2),
-        ("COPY SILENT :typo TO :stage ; ADD :a TO :stage ; MOVE :stage TO :g", 400, 2),
-        ("COPY :g TO :stage ; ADD SILENT :typo TO :stage ; ADD :a TO :stage ; MOVE :stage TO :g", 204, 3),
-        ("MOVE SILENT :typo TO :a ; COPY :a TO :g", 204, 1),
-        (
-            "INSERT { GRAPH :stage { ?s :q ?o } } USING :a USING :typo WHERE { ?s :p ?o } ; MOVE :stage TO :g",
-            400,
-            2,
-        ),
-        (
-            "ADD :a TO :b ; INSERT { GRAPH :b { ?s ?p ?o } } WHERE { GRAPH :typo { ?s ?p ?o } } ; MOVE :b TO :g",
-            400,
-            2,
-        ),
-        (
-            "WITH :b INSERT { ?s ?p ?o } WHERE { GRAPH :a { ?s ?p ?o } MINUS { GRAPH :no { ?s ?p ?o } } } ; MOVE :b TO :g",
-            204,
-            1,
-        ),
-        ("# ; CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s :q ?o } } WHERE { GRAPH :stage { ?s :p ?o } }", 400, 2),
-        ("CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s ?p ?o } } WHERE { GRAPH :typo { ?s ?p ?o } }", 400, 2),
-        ("CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s a :Open } } WHERE { GRAPH :inbox { ?s ?p ?o } }", 204, 0),
     ] {
         update("DROP ALL ; INSERT DATA { GRAPH :a { :s :p 0 } GRAPH :g { :s :p 1, 2 } }").ok();
         let outcome = (update(&text.replace('#', staged)).status, size(&cluster));

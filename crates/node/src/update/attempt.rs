@@ -15,12 +15,10 @@ use tokio::time::Instant;
 
 use super::changes::{Allowance, Changes};
 use super::filling::{self, Fill, Filled, Filling};
-use super::staging::Flow;
 use super::template::{self, Templates};
 use super::view::View;
 use super::{
-    Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, spooled, staging, transfer,
-    union,
+    Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, spooled, transfer, union,
 };
 use crate::lowering::CancelOnDrop;
 use crate::{Node, StagedWrite, WriteRequest};
@@ -36,12 +34,8 @@ struct Seen {
     /// the commit goes through.
     snapshot: Option<Commit>,
     patterns: Vec<ReadPattern>,
-    /// The graphs that lack what a missing source should have given them, until an operation after the given one clears them.
+    /// The graphs that lack the document of a failed `LOAD`, until an operation after the given one clears them.
     incomplete: FxHashMap<GraphName, usize>,
-    /// The end of the last transfer's steps.
-    steps_end: usize,
-    /// See [`staging::last_uses`].
-    last_uses: FxHashMap<GraphName, usize>,
 }
 
 pub(super) async fn run(
@@ -57,7 +51,7 @@ pub(super) async fn run(
     let held_bytes = if pool == Pool::Query { request.held_bytes } else { 0 };
     let allowance = Allowance::new(&node.env().memory, pool, held_bytes);
     let mut changes = Changes::new(allowance, node.env().random.u128());
-    let mut seen = Seen { last_uses: staging::last_uses(operations), ..Seen::default() };
+    let mut seen = Seen::default();
     // When the client hangs up, this future is dropped, and that stops the work on other threads too.
     let cancel = CancelOnDrop::default();
 
@@ -141,7 +135,7 @@ async fn run_operation(
 ) -> Result<usize> {
     let operation = &request.update.operations[index];
     if let Operation::Clear { graph: target, .. } | Operation::Drop { graph: target, .. } = operation {
-        seen.incomplete.retain(|graph, since| *since >= index || !staging::covers(target, graph));
+        seen.incomplete.retain(|graph, since| *since >= index || *target != graph.clone().into());
     }
     match operation {
         Operation::InsertData { data } if data.len() <= INLINE_QUADS_MAX => {
@@ -181,12 +175,8 @@ async fn run_operation(
             }
             seen.incomplete.insert(destination.clone(), index);
         }
-        Operation::Transfer { kind, from, to, .. } if from == to => {
-            // Only an `ADD` can be meant to join what has been put there since.
-            if is_emptied(node, request, to, changes, seen).await?
-                && (*kind == Transfer::Add
-                    || !has_solution(node, request, &any_triple_of(to), changes, seen).await?)
-            {
+        Operation::Transfer { from, to, .. } if from == to => {
+            if is_emptied(node, request, to, changes, seen).await? {
                 return Err(Error::Invalid(format!(
                     "this update has emptied the graph {to}, and cannot fill it from itself; correct the source's name"
                 )));
@@ -194,7 +184,6 @@ async fn run_operation(
         }
         // Its steps follow it, as operations of their own.
         Operation::Transfer { kind, silent, from, to } => {
-            seen.steps_end = index + 1 + transfer::step_count(*kind);
             if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
                 let is_default = *from == GraphName::DefaultGraph;
                 let empty_default = || {
@@ -222,14 +211,7 @@ async fn run_operation(
                     if *kind == Transfer::Move {
                         seen.incomplete.remove(from);
                     }
-                    // A `COPY` or `MOVE` that is skipped leaves an earlier release whole.
-                    if seen.last_uses.get(to).is_some_and(|&last| last > index)
-                        && (*kind == Transfer::Add
-                            || !has_solution(node, request, &any_triple_of(to), changes, seen).await?)
-                    {
-                        seen.incomplete.insert(to.clone(), index);
-                    }
-                    return Ok(seen.steps_end);
+                    return Ok(index + 1 + transfer::step_count(*kind));
                 }
                 return Err(Error::Invalid(match is_default {
                     true => format!("{}, or write SILENT to skip this operation", empty_default()),
@@ -239,14 +221,17 @@ async fn run_operation(
                 }));
             }
             if seen.incomplete.contains_key(from) {
-                if is_emptied(node, request, to, changes, seen).await?
-                    || *kind != Transfer::Add
-                        && may_have_had_triples(node, request, to, changes, seen).await?
-                        && (!request.rights.read.allows(graph_name(to))
-                            || has_solution(node, request, &staging::difference(to, from), changes, seen)
-                                .await?)
-                {
-                    return Err(staging::refusal(from, to));
+                let replaces_triples = match kind {
+                    Transfer::Add => is_emptied(node, request, to, changes, seen).await?,
+                    Transfer::Copy | Transfer::Move => {
+                        may_have_had_triples(node, request, to, changes, seen).await?
+                    }
+                };
+                if replaces_triples {
+                    return Err(Error::Invalid(format!(
+                        "this update has emptied the graph {to} to fill it from {from}, for which a LOAD has failed; \
+                         leave out SILENT to see why, or leave out the LOAD to go on without it"
+                    )));
                 }
                 // The first step may be the transfer's own `DROP`.
                 seen.incomplete.insert(to.clone(), index + 1);
@@ -262,10 +247,6 @@ async fn run_operation(
             }
         }
         Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
-            if index >= seen.steps_end && request.update.operations.len() > 1 {
-                let flow = Flow::of(insert, using.as_deref(), pattern);
-                Box::pin(follow_sources(node, request, index, flow, changes, seen)).await?;
-            }
             let templates = Templates::new(delete, insert, reads::calls_service(pattern));
             let reads = reads::reads_of(pattern, using.as_deref());
             let view = View::open(node, request, using.as_deref(), &reads, changes).await?;
@@ -315,41 +296,6 @@ async fn run_operation(
         }
     }
     Ok(index + 1)
-}
-
-/// Guards the `INSERT … WHERE` at `index` as an `ADD SILENT` from each of its sources.
-async fn follow_sources(
-    node: &Arc<Node>,
-    request: &UpdateRequest,
-    index: usize,
-    Flow { sources, destinations, is_copy }: Flow,
-    changes: &mut Changes,
-    seen: &mut Seen,
-) -> Result<()> {
-    for to in &destinations {
-        let is_staging = seen.last_uses.get(to).is_some_and(|&last| last > index);
-        // Any other template may be meant to find nothing.
-        let is_refill = is_copy && (template::is_cleared(changes, to) || !changes.deletes.is_empty());
-        for from in sources.iter().filter(|&from| from != to) {
-            let is_incomplete = seen.incomplete.contains_key(from);
-            if !is_incomplete {
-                if *from == GraphName::DefaultGraph || !is_staging && !is_refill {
-                    continue;
-                }
-                let earlier_patterns = seen.patterns.len();
-                if has_solution(node, request, &any_triple_of(from), changes, seen).await? {
-                    // The operation's own reads say which of its triples matter.
-                    seen.patterns.truncate(earlier_patterns);
-                    continue;
-                }
-            }
-            if (is_incomplete || is_copy) && is_emptied(node, request, to, changes, seen).await? {
-                return Err(staging::refusal(from, to));
-            }
-            seen.incomplete.insert(to.clone(), index);
-        }
-    }
-    Ok(())
 }
 
 /// How much memory the changes of the operation at `index` may take before they are spooled.

@@ -18,7 +18,6 @@ mod precondition;
 mod reads;
 mod rights;
 mod spooled;
-mod staging;
 mod template;
 mod transfer;
 mod union;
