@@ -20,6 +20,11 @@ def bearer(token):
     return {"Authorization": f"Bearer {token}"}
 
 
+def limited_token(cluster, graphs):
+    return cluster.hexad("token", "create", "lab", "--role", "write", "--write-graph", graphs,
+                         "--token", ADMIN_TOKEN, check=True).stdout.strip()
+
+
 def openssl(*arguments, given=None):
     return subprocess.run(["openssl", *arguments], input=given, capture_output=True, check=True).stdout
 
