@@ -2,16 +2,11 @@
 """A recovery that rebuilds one side of a shard must keep its tags, since the other side has every version."""
 import re
 
-from cases import answer, must, start_small
-from harness import expect, http, main, wait_until
+from cases import answer, must, start_small, wait_until_flushed
+from harness import expect, main
 
 # The manifest is MessagePack, and gives each file's number and then its ordering.
 RUN = re.compile(rb"\xa6number(.).*?\xa5order\xa3(...)", re.DOTALL)
-
-
-def durable_commit(cluster):
-    metrics = must(http("GET", f"{cluster.urls[1]}/metrics")).text
-    return min(map(float, re.findall(r"^hexad_replica_durable_commit\S* (\S+)", metrics, re.MULTILINE)), default=0)
 
 
 def case(cluster):
@@ -19,7 +14,7 @@ def case(cluster):
     must(cluster.update("INSERT DATA { :s :version 1 }"))
     cluster.hexad("tag", "create", "first", check=True)
     reply = must(cluster.update("DELETE DATA { :s :version 1 }; INSERT DATA { :s :version 2 }"))
-    assert wait_until(lambda: durable_commit(cluster) >= int(reply.headers["Hexad-Commit"]), 60)
+    wait_until_flushed(cluster, reply)
     cluster.down()
     for manifest in (cluster.folder(1) / "shards").rglob("manifest"):
         for number, order in RUN.findall(manifest.read_bytes()):

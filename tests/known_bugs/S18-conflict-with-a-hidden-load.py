@@ -19,7 +19,7 @@ def case(cluster):
         triple = "<http://e/ann> <http://e/has> <http://e/asthma> .\n"
         # A load of a few triples would not do.
         load(cluster, triple + links(20_000), "--graph", "http://e/hidden", "--token", ADMIN_TOKEN)
-        return [{"o": "loaded"}]
+        return service.NO_ROWS
 
     def ends_in_time():
         replies.append(cluster.update(UPDATE, headers=bearer(token), timeout=5))

@@ -1,9 +1,14 @@
 """The steps that several cases set themselves up with."""
 import contextlib
+import ctypes
 import os
+import re
 import subprocess
+from pathlib import Path
 
-from harness import wait_until
+from harness import http, wait_until
+
+OLD_FOLDERS = Path(__file__).resolve().parent.parent / "old_folders"
 
 
 def start_small(cluster, *flags, nodes=1, **more):
@@ -73,3 +78,27 @@ def small_disks(size, *folders):
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", folder], check=True)
             mounts.callback(subprocess.run, ["umount", "--lazy", folder], check=False)
         yield
+
+
+def unpack(name, folder):
+    """With the library that dpkg needs, since the `zstd` program may be missing."""
+    packed, tar = (OLD_FOLDERS / f"{name}.tar.zst").read_bytes(), ctypes.create_string_buffer(64 << 20)
+    decompress = ctypes.CDLL("libzstd.so.1").ZSTD_decompress
+    size = decompress(tar, ctypes.c_size_t(len(tar)), packed, ctypes.c_size_t(len(packed)))
+    assert size > 0
+    folder.mkdir()
+    subprocess.run(["tar", "-x", "--no-same-owner", "-C", folder], input=tar[:size], check=True)
+
+
+def start_in_format_15(cluster):
+    unpack("format-15/killed", cluster.scratch / "old")
+    (cluster.scratch / "old/cluster").rename(cluster.dir)
+    cluster.up()
+
+
+def wait_until_flushed(cluster, reply):
+    def has_flushed(url):
+        found = re.findall(r"^hexad_replica_durable_commit\S* (\S+)", http("GET", f"{url}/metrics").text, re.MULTILINE)
+        return min(map(float, found), default=0) >= int(reply.headers["Hexad-Commit"])
+
+    assert wait_until(lambda: all(map(has_flushed, cluster.urls.values())), 60)
