@@ -14,10 +14,20 @@ const outcome = (page, text) => see(page, `${TAB} .yasr_results`, text);
 const numbers = (length) => `VALUES ?n { ${Array.from({ length }, (_, n) => n).join(" ")} }`;
 const column = (page, number) => page.locator(`${TAB} tbody td:nth-child(${number + 1})`).allTextContents();
 const delay = (page, address) => page.route(address, (route) => setTimeout(() => route.continue().catch(() => {}), 2000));
-const onceForUpdate = (page, handler) => page.route(/\/sparql\?$/, handler, { times: 1 });
 const loseAnswer = (page) => onceForUpdate(page, async (route) => (await route.fetch(), route.abort()));
 const insertTube = (name) => `INSERT DATA { GRAPH <urn:w:tubes> { <urn:w:${name}> <urn:w:tube> [] } }`;
 const tubes = async (name) => Number((await send({ query: `SELECT (COUNT(*) AS ?n) { GRAPH ?g { <urn:w:${name}> ?p ?o } }` })).split("\n")[1]);
+
+const updateHandlers = new WeakMap();
+
+// One route serves a page throughout, since Playwright removes a spent one in the background.
+async function onceForUpdate(page, handler) {
+  if (!updateHandlers.has(page)) {
+    updateHandlers.set(page, []);
+    await page.route(/\/sparql\?$/, (route) => (updateHandlers.get(page).shift() ?? ((it) => it.fallback()))(route));
+  }
+  updateHandlers.get(page).push(handler);
+}
 
 async function send(form) {
   const response = await fetch(`${url}/sparql`, { method: "POST", headers: { Accept: "text/csv" }, body: new URLSearchParams(form) });
