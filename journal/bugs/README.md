@@ -122,4 +122,3 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 - `scripts/many-loaders` miscounts commits across an election. `cluster up --nodes` counts retired machines when it chooses a zone.
 - A stopping node once logged "cannot rename contested.json.tmp". Two calls of `give_way` may race.
 - On cores that were five times overloaded, the `COPY` of ten million triples passed its 60 s (J50), and `aRefusedTokenLeavesNoNewDoubt` timed out once. Its routes were changed on a guess at the cause.
-- `a_streamed_patch_has_nothing_that_was_written_after_its_token_was_revoked` once took 54 s beside builds, where 3 is usual.
