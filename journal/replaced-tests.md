@@ -477,3 +477,8 @@ Each was checked by somebody who did not change it.
 
 `the_graph_names_of_many_operations_are_counted` failed now and then, at 97 and 99 MiB against 96. Its peak included the mapped code, which was 34 to 51 MiB in five builds and copies, while the data stayed at 44 to 51.
 It now leaves the code out, and allows 62 MiB: what the old limit left beside the 34 of 1e4bca27.
+
+## The narrowed flag missed one fault
+
+Once the simulation took `--replaces-lost-disk` off, seed 103 of `the_promises_hold_when_files_cannot_be_read` stopped. `OldDiskBesideLaggard` had put back a copy of a new disk from before it had a log, and the cluster rightly asked for the flag.
+That fault went round `restore_disk`, which gives the flag back with such a copy. It now uses it, as the other fault with old disks does.

@@ -248,7 +248,7 @@ impl<'a> Faults<'a> {
         let may_roll_back = self.may_lose_data(&[b], false);
         if may_roll_back.is_some() {
             [a, b].into_iter().for_each(|id| world.crash(id));
-            world.disk(b).restore(&image);
+            self.cluster.restore_disk(b, &image);
             self.cluster.start(b);
         }
         world.rejoin(c);
