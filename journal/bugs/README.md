@@ -108,6 +108,8 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the fixes of backups and keys | Overlapping backups filled a skipped number. A new parent folder stayed. A keyed `POST` waited behind mirrors. | fixed; the repeat of such a `POST` still waits |
 | the third fix of X2 | Three clean-ups deleted too much, a `SERVICE` lost rows, and look-ups timed out. | that fix is undone |
 | the fixes of pages and search | A status told of hidden IRIs. Pages and a keyed repeat broke across an upgrade. Lucene forms were read as words. | fixed, except for a field in capitals |
+| the fixes of `SERVICE` | Since each spelling has its own request, a join with blank nodes loses rows at an endpoint that cuts answers. | [tried, and undone](blank-nodes-and-two-spellings.md) |
+| the second fixes of backups | Since 0c5cfe56, a slow backup outranks a later one by the command of 0.2.0. Keep the first number unless a later entry names this cluster. | not begun |
 | the fixes of recovery | Growth stuck under an old leader. A write applied twice behind a proxy. J21's old script still failed. | fixed |
 | the fixes of access | Upgrades at once gave out different keys. | fixed |
 | the fixes of access | `hexad certificates` refuses an authority with two DCs or OUs. | not begun |
@@ -118,6 +120,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 - **By reading:** `recover` may never examine a folder that has a log and gives no report. `restored_at` may survive a roll-back. A stranger who joined in format 15 is handed the key at the upgrade.
 - A `SUM` of `1e16`, `1e0` and the integer `-10000000000000000` gives 0. A join with Virtuoso on `INF` loses rows. `/tags` and `/changes` ignore `If-Match`.
 - The revert of a repeated `DROP` says "Committed", and restores nothing. After a cluster is founded anew, the workbench's note of the last commit is stale.
+- The undoing of 39989b5c took six sound cases out of `emptied_by_accident.rs`. The recorded check's model must allow the revert of an idle write.
 - The test of shapes does not cover the enum `Function`. No test covers the 400 for a limited token's revert of an idle write, or J16 with a copy of a running node.
 - `scripts/many-loaders` miscounts commits across an election. `cluster up --nodes` counts retired machines when it chooses a zone.
 - A stopping node once logged "cannot rename contested.json.tmp". Two calls of `give_way` may race.

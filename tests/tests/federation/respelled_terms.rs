@@ -69,19 +69,10 @@ fn each_mixture_of_spellings_has_its_own_request_and_a_solution_counts_once() {
     }
 }
 
-#[test]
-fn blank_nodes_keep_their_identity_across_the_spellings_of_a_tag() {
-    check_blank_nodes_across_spellings("'a'@en-GB 'b'@en-GB");
-}
-
 /// A known issue.
 #[test]
 #[should_panic(expected = "[\"a\", \"b\"], true")]
 fn blank_nodes_keep_their_identity_across_the_spellings_of_a_single_rows_tag() {
-    check_blank_nodes_across_spellings("'a'@en-GB");
-}
-
-fn check_blank_nodes_across_spellings(values: &str) {
     // The blank node that the endpoint finds by each spelling, and whether it can take both at once.
     for (labels, takes_both, nodes) in [(["a", "b"], true, 2), (["a", "a"], true, 1), (["a", "a"], false, 1)]
     {
@@ -108,8 +99,9 @@ fn check_blank_nodes_across_spellings(values: &str) {
             .unwrap();
         });
         let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
-        let query =
-            format!("SELECT DISTINCT ?x {{ VALUES ?l {{ {values} }} SERVICE <{web}/> {{ ?x <urn:p> ?l }} }}");
+        let query = format!(
+            "SELECT DISTINCT ?x {{ VALUES ?l {{ 'a'@en-GB }} SERVICE <{web}/> {{ ?x <urn:p> ?l }} }}"
+        );
         assert_eq!(cluster.select(1, &query).len(), nodes, "{labels:?}, {takes_both}");
     }
 }

@@ -4,7 +4,7 @@
 //! solutions that join. Each row carries its number, which comes back with its solutions and says whose they
 //! are, even where a value was `UNDEF`. The shards that hold the rows make the requests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_stream::try_stream;
@@ -289,12 +289,12 @@ fn query(
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
-    mixtures: &[Vec<Var>],
+    capitalised: &[Var],
 ) -> (String, Vec<String>) {
     let base =
         site.scope().expressions.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     let row_number = row_number_name(&remote.pattern);
-    let (values, has_typed_strings) = values_block(&row_number, keys, rows, terms, numbers, mixtures);
+    let (values, has_typed_strings) = values_block(&row_number, keys, rows, terms, numbers, capitalised);
     // An endpoint for which both spellings are one term would give each solution twice.
     let filter = match has_typed_strings {
         true => format!("FILTER(?{row_number} >= 0 || !sameTerm(\"a\", \"a\"^^{XSD_STRING})) "),
@@ -338,31 +338,20 @@ async fn request(
     let mut varying = Vec::from_iter(
         keys.iter().map(|key| key.var).filter(|&var| numbers.iter().any(|&row| varies(var, row))),
     );
-    let unsent = varying.split_off(varying.len().min(RESPELLED_KEYS_MAX));
+    let unsent =
+        varying.split_off(if call.is_single_request { 0 } else { varying.len().min(RESPELLED_KEYS_MAX) });
     keys.retain(|key| !unsent.contains(&key.var));
-    let mixtures = Vec::from_iter((0..1 << varying.len()).map(|subset| {
-        Vec::from_iter((0..varying.len()).filter(|bit| subset >> bit & 1 == 1).map(|bit| varying[bit]))
-    }));
-    let seen = (!varying.is_empty()).then(|| Seen::new(site.grant()));
-    let (mut found, mut first_len) = (Found { rows: site.buffer(), len: 0, seen }, None);
-    for capitalised in &mixtures {
+    let mut found =
+        Found { rows: site.buffer(), seen: (!varying.is_empty()).then(|| Seen::new(site.grant())) };
+    for subset in 0..1 << varying.len() {
+        let capitalised =
+            Vec::from_iter((0..varying.len()).filter(|bit| subset >> bit & 1 == 1).map(|bit| varying[bit]));
         let numbers = Vec::from_iter(
             numbers.iter().copied().filter(|&row| capitalised.iter().all(|&var| varies(var, row))),
         );
         if !numbers.is_empty() {
-            let mixture = std::slice::from_ref(capitalised);
-            request_spelling(site, call, rows, terms, &numbers, (&keys, mixture), &mut found).await?;
+            request_spelling(site, call, rows, terms, &numbers, (&keys, &capitalised), &mut found).await?;
             found.seen.iter_mut().for_each(Seen::end_answer);
-            first_len.get_or_insert(found.len);
-        }
-    }
-    // Blank nodes can be told apart only within one answer. That for all spellings at once counts if it shows the first
-    // to be incomplete, unless it loses solutions, as Virtuoso's does.
-    if call.is_single_request && !varying.is_empty() {
-        let mut at_once = Found { rows: site.buffer(), len: 0, seen: None };
-        request_spelling(site, call, rows, terms, numbers, (&keys, &mixtures), &mut at_once).await?;
-        if Some(at_once.len) > first_len && at_once.len >= found.len {
-            found = at_once;
         }
     }
     site.count_spill(&found.rows);
@@ -372,7 +361,6 @@ async fn request(
 /// What the requests for the [spellings of some rows](super::tag_spellings) have given so far.
 struct Found {
     rows: Buffer,
-    len: usize,
     seen: Option<Seen>,
 }
 
@@ -382,7 +370,7 @@ async fn request_spelling(
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
-    (keys, mixtures): (&[&RemoteColumn], &[Vec<Var>]),
+    (keys, capitalised): (&[&RemoteColumn], &[Var]),
     found: &mut Found,
 ) -> Result<()> {
     let mut answer_grant = site.grant();
@@ -396,8 +384,8 @@ async fn request_spelling(
     // A term is fetched once, but written out for each row that has it.
     let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
     let mut grant = site.grant();
-    grant.reserve_required(REQUEST_COPIES * mixtures.len() * text_bytes, "a request to a SERVICE")?;
-    let (query, names) = query(site, remote, keys, rows, terms, numbers, mixtures);
+    grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
+    let (query, names) = query(site, remote, keys, rows, terms, numbers, capitalised);
     let mut pieces = site.federation()?.select(endpoint, query, names, reserve);
 
     let (mut piece_grant, batch_rows) = (site.grant(), site.batch_rows(0));
@@ -426,9 +414,7 @@ async fn request_spelling(
                 let columns = remote.columns.iter().enumerate().map(|(position, column)| {
                     (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
                 });
-                let joined = rows.take(&ours).bind(columns);
-                found.len += joined.len;
-                found.rows.push(joined)?;
+                found.rows.push(rows.take(&ours).bind(columns))?;
                 site.pace(ours.len()).await?;
                 ours.clear();
                 theirs.clear();
@@ -461,15 +447,14 @@ fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option
 /// Engines that follow RDF 1.0 tell `"a"` from `"a"^^xsd:string`, and may hold either. So a row with strings is repeated
 /// in the other spellings, under the number `-1 - position`. The second result says whether any is.
 ///
-/// Some rows have [a block of their own](needs_own_block), in a `UNION`. Each of the `mixtures` lists the variables whose
-/// tags get their capitals.
+/// Some rows have [a block of their own](needs_own_block), in a `UNION`.
 fn values_block(
     row_number: &str,
     keys: &[&RemoteColumn],
     rows: &Batch,
     terms: &RequestTerms,
     numbers: &[u32],
-    mixtures: &[Vec<Var>],
+    capitalised: &[Var],
 ) -> (String, bool) {
     if keys.is_empty() {
         return (String::new(), false);
@@ -488,26 +473,17 @@ fn values_block(
                 Some(value) => cells.push(Some(value.to_term().as_ref())),
                 None => cells.push(terms.get(key.var, row as usize)),
             }
-        }
-        has_typed_strings |= !cells.strings.is_empty();
-        if !cells.is_apart {
-            shared.extend(cells.spellings(position));
-            continue;
-        }
-        let mut alternatives = vec![BTreeSet::new(); 1 << cells.strings.len()];
-        for capitalised in mixtures {
-            let mut cells = cells.clone();
-            let texts = cells.texts.iter_mut().zip(keys).filter(|(_, key)| capitalised.contains(&key.var));
-            texts.for_each(|(text, _)| capitalise_tag(text));
-            for (own, line) in alternatives.iter_mut().zip(cells.spellings(position)) {
-                own.insert(format!("{head}{line}}}\n"));
+            if let Some(text) = cells.texts.last_mut().filter(|_| capitalised.contains(&key.var)) {
+                capitalise_tag(text);
             }
         }
-        blocks.extend(alternatives.into_iter().map(Vec::from_iter).map(|mut own| match own.len() {
-            1 => own.remove(0),
-            // An endpoint that ignores case must not give each solution twice.
-            _ => format!("{{ SELECT DISTINCT * {{ {{ {}}} }} }}\n", own.join("} UNION { ")),
-        }));
+        has_typed_strings |= !cells.strings.is_empty();
+        for line in cells.spellings(position) {
+            match cells.is_apart {
+                true => blocks.push(format!("{head}{line}}}\n")),
+                false => shared += &line,
+            }
+        }
     }
     // Some engines fail on a block without rows. The request is made all the same, since `SILENT` depends on its outcome.
     let stand_ins = vec![STAND_IN; keys.len()].join(" ");
@@ -530,7 +506,7 @@ fn values_block(
 }
 
 /// One row's values, as a query writes them.
-#[derive(Default, Clone)]
+#[derive(Default)]
 struct Cells {
     texts: Vec<String>,
     /// The positions of the plain strings.
