@@ -54,7 +54,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | V4, J61, J62 | V4 and J62 are fixed. J61 is fixed for plans, and open for the growth with each election |
 | T1 | fixed |
 | O1, O18, O16, O17, O15, Z3, U2, U3, U10 | fixed |
-| J47, R3, J49, V2, J58, R10, J46, J48, J50, J51 | J47, R3, V2, J58 and R10 are fixed, and J49 for updates of up to 30 s. J46, J48, J50 and J51 are not begun |
+| J47, R3, J49, V2, J58, R10, J46, J48, J50, J51 | J47, R3, V2, J58 and R10 are fixed, and J49 partly. J46, J48, J50 and J51 are not begun |
 | S16, R11 | fixed. Of R11 only the mechanisms are tested |
 | J52 to J55, J59, J60 | not begun |
 
@@ -110,6 +110,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the fixes of pages and search | A status told of hidden IRIs. Pages and a keyed repeat broke across an upgrade. Lucene forms were read as words. | fixed, except for a field in capitals |
 | the fixes of `SERVICE` | Since each spelling has its own request, a join with blank nodes loses rows at an endpoint that cuts answers. | [tried, and undone](blank-nodes-and-two-spellings.md) |
 | the second fixes of backups | Since 0c5cfe56, a slow backup outranks a later one by the command of 0.2.0. Keep the first number unless a later entry names this cluster. | not begun |
+| the fix of J49 | `Claim::is_of` takes a writer that reads the same pattern for the turn's owner. New: writers that are held back fill a small node's memory for requests. | not begun |
 | the fixes of recovery | Growth stuck under an old leader. A write applied twice behind a proxy. J21's old script still failed. | fixed |
 | the fixes of access | Upgrades at once gave out different keys. | fixed |
 | the fixes of access | `hexad certificates` refuses an authority with two DCs or OUs. | not begun |
@@ -121,6 +122,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 - A `SUM` of `1e16`, `1e0` and the integer `-10000000000000000` gives 0. A join with Virtuoso on `INF` loses rows. `/tags` and `/changes` ignore `If-Match`.
 - The revert of a repeated `DROP` says "Committed", and restores nothing. After a cluster is founded anew, the workbench's note of the last commit is stale.
 - The undoing of 39989b5c took six sound cases out of `emptied_by_accident.rs`. The recorded check's model must allow the revert of an idle write.
+- The tests that replaced the scripts of V4, J47, J49 and J58 check less than those did. The scripts hold, and should return in `tests/known_bugs/fixed`.
 - The test of shapes does not cover the enum `Function`. No test covers the 400 for a limited token's revert of an idle write, or J16 with a copy of a running node.
 - `scripts/many-loaders` miscounts commits across an election. `cluster up --nodes` counts retired machines when it chooses a zone.
 - A stopping node once logged "cannot rename contested.json.tmp". Two calls of `give_way` may race.
