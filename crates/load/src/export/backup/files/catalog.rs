@@ -168,6 +168,18 @@ impl<'a> Catalog<'a> {
         self.last_number().saturating_add(1 + u64::from(outranks_all))
     }
 
+    /// That of the first backup which `earlier` lacks, and whose snapshot `is_later` in this cluster's history. A slower
+    /// backup shares it, and so ranks below it even if it names no cluster.
+    pub fn number_of_overtaker(
+        &self,
+        earlier: &Self,
+        RandomId(cluster_id): RandomId,
+        is_later: impl Fn(CommitNumber) -> bool,
+    ) -> Option<u64> {
+        let own = self.entries.iter().filter(|it| it.cluster_id.is_none_or(|id| id == cluster_id));
+        own.filter(|it| is_later(it.commit) && !earlier.entries.contains(it)).map(|it| it.number).min()
+    }
+
     pub async fn note_restore(&self, cluster_id: RandomId) -> Result<()> {
         self.place.put(&self.restore_note(cluster_id), "This cluster may back up here next.\n".into()).await
     }

@@ -63,7 +63,9 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
             place.name
         )));
     }
-    let number = now.next_number(has_parted);
+    let is_later = |commit| commit > manifest.commit && has_commit(commit);
+    let number =
+        now.number_of_overtaker(&catalog, cluster.id(), is_later).unwrap_or(now.next_number(has_parted));
     cluster.runtime.block_on(catalog.add(&manifest, cluster.id(), number, timeline.number_of(last_write)))?;
     progress.finish_and_clear();
     if !quiet {
