@@ -9,3 +9,8 @@
 **Test.** `a_large_update_and_a_large_revert_get_their_turn_beside_a_writer_that_is_never_refused`.
 
 **Cost.** Those writers wait, and get a 429 if their timeout is shorter. An update with a prefix token that reads `GRAPH ?g` makes the writers of hidden graphs wait too.
+
+**Two faults of that fix,** found by its independent test.
+
+- A small writer with the same reads was taken for the turn's owner, and ended the turn. Only a large write can end it now. An update that has shrunk to a small one, and writes what it reads, waits up to 5 s for its own turn to lapse. Test: `fixed/J49-worker-with-the-same-pattern.py`.
+- Those that waited filled the node's memory for requests, so that writes to other graphs got 429s. They now have a quarter of that pool, and those beyond it get the 429. A first attempt changed nothing, since an update tries again after any overload and so went on waiting. Test: `fixed/J49-held-writers-leave-room.py`.

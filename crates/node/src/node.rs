@@ -29,6 +29,7 @@ pub struct Node {
     replicas: Replicas,
     pub(crate) dictionary: Arc<Dictionary>,
     pub write_steps: crate::write::WriteSteps,
+    pub(crate) held_back: crate::write::HeldBack,
     pub(crate) queries: Queries,
     pub(crate) backup_jobs: crate::backup::BackupJobs,
     pub(crate) large_write_turn: Arc<tokio::sync::Semaphore>,
@@ -98,6 +99,7 @@ impl Node {
         let node = Arc::new(Self {
             backup_jobs: crate::backup::BackupJobs::new(&env.memory),
             large_write_turn: Arc::new(tokio::sync::Semaphore::new(1)),
+            held_back: crate::write::HeldBack::new(&env.memory),
             new_addresses: Default::default(),
             history_readers: crate::history::Readers::new(&env.memory),
             purging: crate::purge::Purging::default(),

@@ -45,13 +45,14 @@ impl Claim {
         }
     }
 
+    /// `write` is a large one. A small one with the same reads is somebody else's.
     pub fn note_commit(&mut self, write: &Write, time_ms: u64) {
-        if self.is_of(write) {
+        if write.reads.as_ref().is_some_and(|reads| reads.patterns == self.patterns) {
             self.end(time_ms);
         }
     }
 
-    /// Whether `write` must wait, while these `loads` are open.
+    /// Whether the small `write` must wait, while these `loads` are open.
     pub fn holds_back(
         &mut self,
         write: &Write,
@@ -66,13 +67,8 @@ impl Claim {
             self.end(time_ms);
         }
         let is_read = |quad: &Quad| self.index.matches(quad.map_ids(resolve));
-        !self.is_of(write)
-            && (write.clears.iter().any(|target| self.index.reads_graph(target.map_ids(resolve)))
-                || write.deletes.iter().chain(&write.inserts).any(is_read))
-    }
-
-    fn is_of(&self, write: &Write) -> bool {
-        write.reads.as_ref().is_some_and(|reads| reads.patterns == self.patterns)
+        write.clears.iter().any(|target| self.index.reads_graph(target.map_ids(resolve)))
+            || write.deletes.iter().chain(&write.inserts).any(is_read)
     }
 
     fn end(&mut self, time_ms: u64) {

@@ -70,7 +70,6 @@ impl Sequencer {
                 "a large update that reads these triples has its turn".into(),
             )));
         }
-        self.claim.note_commit(write, draft.effect.time_ms);
 
         let clears = Vec::from_iter(self.delivered_clears(write));
 

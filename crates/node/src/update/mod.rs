@@ -36,6 +36,7 @@ use tokio::time::{Instant, sleep};
 pub use self::existence::Existence;
 pub use self::precondition::{GraphDigest, GraphVersions, Precondition};
 pub use self::rights::{check_rights, graph_name};
+use crate::write::HeldBack;
 use crate::{ChangeCounts, Node, StagedWrite, WriteRequest};
 
 const ATTEMPTS_MAX: u32 = 40;
@@ -150,7 +151,7 @@ impl Node {
             match outcome {
                 Err(Error::Conflict(_)) => (refusal, conflicts) = (conflict(), conflicts + 1),
                 // Writers are slowed, not dropped.
-                Err(error @ Error::Overloaded(_)) => {
+                Err(error @ Error::Overloaded(_)) if !HeldBack::had_no_seat(&error) => {
                     let before = std::mem::replace(&mut last_commit, self.log().known_commit());
                     (refusal, overtaken) = (error, overtaken + u32::from(last_commit > before));
                 }

@@ -9,6 +9,7 @@
 
 mod cache;
 mod dictionary;
+mod held_back;
 mod large;
 mod request;
 mod steps;
@@ -25,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 pub(crate) use self::dictionary::Dictionary;
 use self::dictionary::Found;
+pub(crate) use self::held_back::HeldBack;
 pub use self::large::{Part, Spool, StagedWrite, Step};
 pub use self::request::{Placeholders, WriteRequest};
 pub use self::steps::WriteSteps;
@@ -37,8 +39,6 @@ const PARTS: usize = 8;
 const STALE_LOOK_UPS_WITH_GRAPH: usize = STALE_LOOK_UPS_MAX + 2;
 /// A write's terms may take one part in this many of the query memory, which is what a node allows its own updates.
 const LOOK_UP_PARTS: usize = 8;
-/// How often a write asks again while a large one has its turn.
-const HELD_BACK_PAUSE: Duration = Duration::from_millis(100);
 /// A proposal is waited for so often, and so long each time.
 const COMMIT_WAITS_MAX: usize = 200;
 const COMMIT_WAIT: Duration = Duration::from_millis(5);
@@ -75,6 +75,7 @@ impl Node {
         let mut erased_at = self.log().layout().purge.erased_at;
         let may_hide = request.reads.is_some() && !request.readable.allows_all_named();
         let mut hidden = (may_hide && self.log().layout().format >= Format::V16).then(Vec::new);
+        let mut seat = None;
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
             let began = Instant::now();
@@ -109,11 +110,7 @@ impl Node {
                     (at_least, stale_look_ups) = (commit, stale_look_ups + 1)
                 }
                 Outcome::Load(LoadOutcome::Wait(reason)) => {
-                    // A refusal says that nothing changed, which a timeout could not.
-                    if Instant::now() + 4 * HELD_BACK_PAUSE >= request.deadline {
-                        return Err(Error::Overloaded(reason));
-                    }
-                    sleep(HELD_BACK_PAUSE).await;
+                    self.held_back.pause(&mut seat, request, reason).await?
                 }
                 Outcome::Erased { at } => erased_at = at,
                 Outcome::Conflict => return Err(conflict()),
