@@ -89,7 +89,7 @@ On three of those cores, `/changes?after=0` gave a million quads in 2.5 s, and 1
 
 ## What remains
 
-- A repair that rebuilds a whole side of a store, in a recovery, has only one snapshot to give. The plan prefers a replica that still has the tags, and otherwise names them and needs `--roll-back`.
+- A repair that rebuilds a whole side of a store, in a recovery, had only one snapshot to give. It [now keeps them all](bugs/rebuilt-side-loses-the-history.md).
 - Voters that all go back to old disks use numbers again, as they cannot know it.
 - `/changes` is not scheduled with the queries. A node runs two of its pages at a time, at a low priority.
 - For erasure: the floor can be raised at once, a page of notes is a blank node whose label begins with `notes1_` and must be spared, and it holds authors' names and graphs' ids.

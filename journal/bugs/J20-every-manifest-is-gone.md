@@ -8,5 +8,7 @@ If the log still has all of the shard, it is built from that.
 
 **For lost terms it holds too.** An id is a counter, and says nothing of its text. That is only in dictionaries and in the log, and a recovery [reads all of those that it is given](recovery-and-damaged-dictionaries.md).
 
-**It does not cover a side that is rebuilt.** The other side has every version that a tag or `history` keeps, yet the lost one is built at one commit only. That can be fixed, by building it from versions and not from a snapshot.
-Each version of a hub's entry would have to go to the shard that had it then. That has not been tried. A recovery names the tags that it would lose, and needs `--roll-back`.
+**A third reader looked for another source of the clears,** and found none that is sure. The other shards forget a clear as soon as none of their own runs is touched by it, and a graph may lie in one shard alone.
+The manifest is also alone in giving a load's files their commit, in telling a merge's inputs from its output, and in telling a whole flush from one that a crash cut short. Any further copy of it would be one more manifest.
+
+**It did not cover a side that is rebuilt,** which [now keeps its tags and history](rebuilt-side-loses-the-history.md).

@@ -1,6 +1,6 @@
 # A lost side was not built again while a hub spread
 
-Status: fixed
+Status: fixed. The look-up has since [given way](rebuilt-side-loses-the-history.md) to spreading the hub in every store
 
 Found by: a developer, by reading.
 

@@ -1,15 +1,23 @@
-# A recovery that rebuilt a side dropped the history unasked
+# A recovery that rebuilt a side lost the tags and the history (J20)
 
-Status: fixed, in that it asks. The history is still not rebuilt
+Status: fixed
 
 Found by: a tester of the operator's tools.
 
-**How it showed.** The only surviving replica had lost all three orderings of a side. `hexad recover` said that nothing was lost, and `at=` and `hexad revert` then found no earlier commit.
+**How it showed.** The only surviving replica had lost all three orderings of a side. After `hexad recover`, `at=` and `hexad revert` found no earlier commit. A first change only made it ask for `--roll-back`.
 
-**Cause.** A side is rebuilt at one commit only. The plan made a doubt of the tags that this costs, but not of the other snapshots.
+**Cause.** The side was built from one snapshot of the other sides, although those hold every version.
 
-**Fix.** Any plan that shortens the history takes `--roll-back`, so the operator can first bring another zone's folders.
+**Fix.** It is built from their versions (`crates/store/src/repair/versions.rs`).
 
-**What is left.** The other side has every version, so they could be rebuilt too. That needs each version's place while hubs spread, and was not tried.
+- Stores round commits up in their merges, each at its own time. All are rounded on to the next snapshot that every source retains, so that the two halves of a hub entry's move meet again.
+- A store forgets a clear that hides nothing of its own, so the new one takes those of all sources.
+- An entry of a hub moves in the first snapshot after the hub began to spread. That is exact unless a snapshot is kept from while it spread.
+- If one is, or the layout is lost, the recovery [spreads the hubs in every store](two-lost-object-sides-while-a-hub-spreads.md). It now does so in all snapshots, and the new layout says that they were hubs from the first commit on.
 
-**Test.** recover: `a_recovery_that_loses_the_history_with_a_side_needs_the_flag`.
+**Not chosen.** [Asking the other shards' object sides](lost-side-while-a-hub-spreads.md) for each version. They do not know when an entry moved whose two ends are both in this shard, and a later split needs that to agree with the other replicas. That look-up is gone.
+
+**Cost.** The object sides of all shards are written anew in more cases than before, and then sorted whole. On a rebuilt subject side a hub's moves look like writes, so a revert of an earlier commit may report a conflict for those triples.
+
+**Tests.** recover: `a_recovery_that_rebuilds_a_side_keeps_the_tags_and_the_history`, in place of the one that demanded the flag. replicas: `a_side_that_is_built_again_has_every_snapshot_that_was_kept` reads all six orderings of every replica
+in every kept snapshot, also after a further split. `a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica` demanded that the earlier snapshot be gone, and now reads it.

@@ -985,10 +985,12 @@ fn a_recovery_by_root_goes_by_the_owner_of_the_nodes_files_and_reads_roots_own()
 }
 
 #[test]
-fn a_recovery_that_loses_the_history_with_a_side_needs_the_flag() {
+fn a_recovery_that_rebuilds_a_side_keeps_the_tags_and_the_history() {
     let cluster = Cluster::builder().nodes(1).set("flush_interval", "100ms").start();
-    write(&cluster, 1, 0);
-    let commit = write(&cluster, 1, 1);
+    let first = write(&cluster, 1, 0);
+    write(&cluster, 1, 1);
+    assert!(cluster.hexad(&["tag", "create", "second", "--endpoint", cluster.url(1)]).status.success());
+    let commit = write(&cluster, 1, 2);
     wait_until("it has synced", || cluster.metric(1, "hexad_replica_durable_commit") >= commit as f64);
     let shards = cluster.status().remove(0).data_dir.join("shards");
     cluster.down();
@@ -1006,11 +1008,20 @@ fn a_recovery_that_loses_the_history_with_a_side_needs_the_flag() {
         }
     }
 
-    let refusal = recover(&cluster, &[]).unwrap_err();
-    assert!(refusal.contains("snapshots before commit") && refusal.contains("--roll-back"), "{refusal}");
-    recover(&cluster, &["--roll-back"]).unwrap();
+    recover(&cluster, &[]).unwrap();
     cluster.up();
-    assert_eq!(writes(&cluster, 1), [0, 1]);
+    assert_eq!(writes(&cluster, 1), [0, 1, 2]);
+    let by_object = r#"SELECT * { { ?s ?p "o0" } UNION { ?s ?p "o1" } UNION { ?s ?p "o2" } }"#;
+    let rows_at = |at: &str| {
+        cluster
+            .query_request(1, by_object)
+            .header("Accept", "text/tab-separated-values")
+            .parameter("at", at)
+            .send()
+            .ok()
+            .rows()
+    };
+    assert_eq!([&*first.to_string(), "second"].map(|at| rows_at(at).len()), [20, 40]);
 }
 
 #[test]

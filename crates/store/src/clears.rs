@@ -158,12 +158,24 @@ impl ClearLog {
         self.size_bytes().max(self.len() * CLEAR_BYTES_MAX)
     }
 
+    /// As [`Clears::hide`], for a single entry in the snapshot at commit `at`.
+    pub fn hides(&self, entry: &Entry, at: Commit) -> bool {
+        let is_cleared = |key| self.segments.iter().any(|it| it.cleared_at(key, at) > Some(entry.commit()));
+        is_cleared(entry.graph()) || (entry.graph() != Id::DEFAULT_GRAPH && is_cleared(NAMED_GRAPHS))
+    }
+
     /// The clears that a snapshot at commit `at` sees.
     pub fn up_to(&self, at: Commit) -> Clears {
         let mut clears = Clears::default();
         let visible = self.segments.iter().filter(|segment| segment.first_commit <= at);
         visible.for_each(|segment| clears.push(segment.clone(), at));
         clears
+    }
+}
+
+impl FromIterator<(Commit, GraphTarget)> for ClearLog {
+    fn from_iter<I: IntoIterator<Item = (Commit, GraphTarget)>>(clears: I) -> Self {
+        Self { segments: Segment::of(clears).into_iter().collect() }
     }
 }
 
@@ -177,8 +189,7 @@ impl Serialize for ClearLog {
 
 impl<'de> Deserialize<'de> for ClearLog {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let clears = Vec::<(Commit, GraphTarget)>::deserialize(deserializer)?;
-        Ok(Self { segments: Segment::of(clears).into_iter().collect() })
+        Vec::<(Commit, GraphTarget)>::deserialize(deserializer).map(Self::from_iter)
     }
 }
 

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use hexad_model::{Commit, Error, Id, Quad, Result, ShardId, Side, Timeline};
 
+use crate::ShardStore;
 use crate::compaction::{DictionaryMerge, for_each_batch};
 use crate::entry::Entry;
 use crate::folder::NewFolder;
 use crate::manifest::Manifest;
 use crate::piece::Piece;
 use crate::run::{DictionaryRun, IndexRun, Run, Runs};
-use crate::{Retained, ShardStore};
 
 /// What a derived store gets of one version of a quad.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -76,11 +76,8 @@ impl ShardStore {
             shard: child,
             durable: at,
             horizon: at,
-            retained: (self.disk.format().get() >= Timeline::SINCE).then(|| {
-                let Retained { oldest, tagged, layout_version } =
-                    source.retained().shared_with(&self.retained());
-                Retained::new(oldest.min(at), tagged.iter().copied(), layout_version.min(at))
-            }),
+            retained: (self.disk.format().get() >= Timeline::SINCE)
+                .then(|| source.retained().shared_with(&self.retained()).through(at)),
             next_run_number: folder.next_number,
             runs: runs.names(),
             clears: source.clears.filtered(|commit, _| commit <= at),

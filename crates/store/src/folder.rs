@@ -1,6 +1,6 @@
 //! Writing pieces into a folder that no store uses yet, as splits and repairs do.
 
-use hexad_model::{Commit, Result, ShardId};
+use hexad_model::{Result, ShardId};
 use hexad_runtime::Disk;
 
 use crate::Cache;
@@ -27,16 +27,7 @@ impl NewFolder<'_> {
 
     /// Opens the piece that was begun last, which must be finished.
     pub fn open_created(&mut self, buckets: Option<ShardId>) -> Result<Piece> {
-        self.open(0, buckets)
-    }
-
-    /// As [`Self::open_created`], for quads without commits, which get this one.
-    pub fn adopt_created(&mut self, commit: Commit) -> Result<Piece> {
-        self.open(commit, None)
-    }
-
-    fn open(&mut self, adopted_at: Commit, buckets: Option<ShardId>) -> Result<Piece> {
         self.next_number += 1;
-        Piece::open(self.disk, self.dir, self.next_number - 1, adopted_at, buckets, self.cache)
+        Piece::open(self.disk, self.dir, self.next_number - 1, 0, buckets, self.cache)
     }
 }

@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hexad_model::{Commit, Layout, Timeline};
+use hexad_model::{Commit, Hub, Layout, Timeline};
 use serde::{Deserialize, Serialize};
 
 use crate::ShardStore;
@@ -49,6 +49,12 @@ impl Retained {
         self.first_with(0) < commit
     }
 
+    /// Whether `hub` is spreading in one of the snapshots up to `last`.
+    pub fn sees_spreading(&self, hub: Hub, last: Commit) -> bool {
+        let first = self.first_with(hub.spreading_from);
+        first <= last && hub.spread_from.is_none_or(|spread| first < spread)
+    }
+
     /// The first snapshot that holds `commit`.
     pub(crate) fn first_with(&self, commit: Commit) -> Commit {
         let next_tag = self.tagged.get(self.tagged.partition_point(|&tag| tag < commit));
@@ -59,6 +65,11 @@ impl Retained {
     pub(crate) fn has_tag_within(&self, commits: Range<Commit>) -> bool {
         let next_tag = self.tagged.get(self.tagged.partition_point(|&tag| tag < commits.start));
         next_tag.is_some_and(|tag| commits.contains(tag))
+    }
+
+    /// For a store that is cut back to the commit `at`.
+    pub(crate) fn through(&self, at: Commit) -> Self {
+        Self::new(self.oldest.min(at), self.tagged.iter().copied(), self.layout_version.min(at))
     }
 
     /// The snapshots that are in both.
@@ -97,9 +108,11 @@ impl ShardStore {
             let oldest = if has_floor { state.horizon.min(timeline.floor()) } else { state.horizon };
             let wanted = Retained::new(oldest, timeline.tags().values().copied(), layout.version);
             // A split must be able to tell which of a hub's entries had moved, in a snapshot from while they were moving.
-            let hubs = layout.hubs.iter().map(|(_, hub)| hub).filter(|hub| {
-                has_floor && wanted.first_with(hub.spreading_from) < hub.spread_from.unwrap_or(Commit::MAX)
-            });
+            let hubs = layout
+                .hubs
+                .iter()
+                .map(|(_, hub)| hub)
+                .filter(|&hub| has_floor && wanted.sees_spreading(hub, Commit::MAX));
             let tagged = wanted.tagged.iter().copied().chain(hubs.map(|hub| hub.spreading_from - 1));
             state.retained = state.retained.shared_with(&Retained::new(oldest, tagged, layout.version));
         }

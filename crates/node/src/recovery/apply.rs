@@ -225,8 +225,9 @@ impl Plan {
                 self.replay_bridges(env, folder, &holder.bridges, &logs)?;
             }
             if self.spreads_hubs {
-                self.spread_hubs(work, folder)?;
-            } else if holder.folder.is_some() {
+                folder = self.spread_hubs(work, folder)?;
+            }
+            if holder.folder.is_some() {
                 self.check_history(work, folder)?;
             }
         }
@@ -314,9 +315,8 @@ impl Plan {
         Ok(next)
     }
 
-    /// Replaces a store that is at the plan's commit with one in which every hub has spread. That begins at the first new
-    /// commit, so no entry can ever be read where the history did not have it.
-    fn spread_hubs(&self, env: &Env, folder: Folder) -> Result<()> {
+    /// Replaces a store that is at the plan's commit with one in which every hub has always been spread, and gives its folder.
+    fn spread_hubs(&self, env: &Env, folder: Folder) -> Result<Folder> {
         let (cache, next) = (Cache::new(&env.memory), Folder { generation: folder.generation + 1, ..folder });
         let store = ShardStore::open_existing(env, &folder.path(), folder.shard, &cache)?;
         // One that was rolled back has done so.
@@ -332,7 +332,8 @@ impl Plan {
         next.finish(&env.disk)?;
         next.open(env, &cache)?.verify()?;
         folder.remove(&env.disk)?;
-        env.disk.sync_dir(folders::FOLDER)
+        env.disk.sync_dir(folders::FOLDER)?;
+        Ok(next)
     }
 
     /// That commit has every other replica of the shard copy this one, which therefore does not replay it.

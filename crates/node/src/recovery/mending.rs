@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use hexad_log::ShardEvent;
 use hexad_log::recovery::{self as log, Frames};
-use hexad_model::{Commit, Error, History, HubState, Hubs, Quad, Result, ShardId, Side};
+use hexad_model::{Commit, Error, History, Hubs, Result, ShardId, Side};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{
     Cache, DamagedStore, LoggedTerms, OrderingCopy, Retained, TermVisitor, Unreadable, for_each_term_in,
@@ -24,16 +24,16 @@ use crate::replicas::folders::{self, Folder};
 pub(super) struct Mending {
     pub store: DamagedStore,
     pub donors: Vec<DamagedStore>,
-    shard: ShardId,
     lost_side: Option<LostSide>,
 }
 
-/// A side of which the store has no ordering left, and which the donors hold as it was at the commit `at`.
+/// A side of which the store has no ordering left, and which the donors hold up to the commit `at`.
 struct LostSide {
     side: Side,
     at: Commit,
     hubs: Arc<Hubs>,
-    /// Whether nothing at hand says which objects were hubs then, or which entries of a spreading one had moved.
+    retained: Retained,
+    /// Whether nothing at hand says which objects were hubs, or a snapshot is retained in which only some entries of one had moved.
     misplaces_hubs: bool,
     /// If donors have to catch up with the store, with a route for each.
     catch_up: Option<(Replayer, Vec<Route>)>,
@@ -54,7 +54,6 @@ impl LostSide {
         let known_hubs = layout.map(|layout| layout.hubs.clone()).unwrap_or_default();
         // An entry of the subject side is with its subject, whatever is a hub.
         let hubs = if side == Side::Object { known_hubs.clone() } else { Arc::default() };
-        let mut misplaces_hubs = side == Side::Object && layout.is_none();
         let last_commit = |donors: &[DamagedStore]| {
             store.last_commit_to_rebuild(side, donors, |it| Hubs::last_commit_without_spreading(&hubs, it))
         };
@@ -75,12 +74,16 @@ impl LostSide {
                 // The last resort is a commit at which the donors have every quad, but not its place.
                 let newest = store.last_commit_to_rebuild(side, donors, |it| it);
                 if regained(at)? < newest {
-                    (at, misplaces_hubs) = (newest, true);
+                    at = newest;
                 }
                 catch_up = Some((replayer, routes));
             }
         }
-        Ok(at.map(|at| Self { side, at, hubs, misplaces_hubs, catch_up }))
+        let Some(at) = at else { return Ok(None) };
+        let retained = store.retained_with_side(side, donors, at);
+        let misplaces_hubs = (side == Side::Object && layout.is_none())
+            || hubs.iter().any(|(_, hub)| retained.sees_spreading(hub, at));
+        Ok(Some(Self { side, at, hubs, retained, misplaces_hubs, catch_up }))
     }
 }
 
@@ -92,7 +95,7 @@ impl Mending {
         let mut store =
             DamagedStore::inspect(env, &path.to_string_lossy(), shard, &cache, Unreadable::Fails)?;
         if store.check_repairable(&[]).is_ok() {
-            return Ok(Self { store, donors: Vec::new(), shard, lost_side: None });
+            return Ok(Self { store, donors: Vec::new(), lost_side: None });
         }
 
         let mut disks = vec![env.disk.within(source).read_only()];
@@ -124,11 +127,11 @@ impl Mending {
         store.rebuild_dictionary_runs(&donors, logged, &Arc::new(erased))?;
 
         let Some(side) = store.lost_side(&donors) else {
-            return Ok(Self { store, donors, shard, lost_side: None });
+            return Ok(Self { store, donors, lost_side: None });
         };
         donors.extend(inspect_all(env, &disks, &cache, |other| !other.overlaps(shard))?);
         let lost_side = LostSide::find(side, &store, &mut donors, &disks)?;
-        Ok(Self { store, donors, shard, lost_side })
+        Ok(Self { store, donors, lost_side })
     }
 
     /// The commits that the repaired store can be read at. It fails, and names a damaged file, if there can be no repair. This blocks.
@@ -144,7 +147,7 @@ impl Mending {
 
     /// The snapshots that the repaired store has.
     pub fn retained(&self) -> Retained {
-        self.lost_side.as_ref().map_or_else(|| self.store.retained(), |lost| Retained::from(lost.at))
+        self.lost_side.as_ref().map_or_else(|| self.store.retained(), |lost| lost.retained.clone())
     }
 
     /// Whether the repaired store may lack some of its entries of hubs, or have those of other shards.
@@ -154,23 +157,14 @@ impl Mending {
 
     /// Writes the repaired store into `dir`. This blocks.
     pub fn repair(&self, dir: &str) -> Result<()> {
-        let Some(LostSide { side, at, ref hubs, misplaces_hubs, ref catch_up }) = self.lost_side else {
+        let Some(LostSide { side, at, ref hubs, ref catch_up, .. }) = self.lost_side else {
             return self.store.repair(dir, &self.donors);
         };
         let replay = |donor: usize, copy: &OrderingCopy| {
             let (replayer, routes) = catch_up.as_ref().expect("no replay is expected without a route");
             replayer.follow(&routes[donor], &self.donors[donor], copy)
         };
-        let belongs = |quad: Quad| {
-            let [has_subject, has_object] =
-                [quad.subject, quad.object].map(|id| self.shard.contains(id.bucket()));
-            match (side, hubs.state(quad.object, at)) {
-                (Side::Object, HubState::Plain) => Some(has_object),
-                (Side::Object, HubState::Spreading) if has_subject != has_object && !misplaces_hubs => None,
-                _ => Some(has_subject),
-            }
-        };
-        self.store.repair_side(dir, &self.donors, side, at, belongs, replay)
+        self.store.repair_side(dir, &self.donors, side, at, hubs, replay)
     }
 }
 

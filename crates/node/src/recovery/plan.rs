@@ -6,8 +6,8 @@
 //! writes, and is rolled back. A running zone sees to it that there is such a commit: see `replicas::standing`.
 //! If logs are damaged, what is [salvaged](super::salvage) of them counts as further logs.
 //!
-//! If the commit can be reached only with a store that has lost the places of a hub's entries, the first new
-//! commit puts all hubs' entries with their subjects, in every store.
+//! If the commit can be reached only with a store that has lost the places of a hub's entries, the recovery puts all
+//! hubs' entries with their subjects, in every store and every snapshot. The new layout says that they have always been there.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -179,8 +179,8 @@ impl Plan {
         let shown = reports.values().map(|it| it.noted.shown.commit);
         let newest_seen = committed.chain(shown).chain([last_layout.version]).fold(cut.commit, Commit::max);
         if layout.format >= Timeline::SINCE {
-            let holds = |commit| !spreads_hubs && holders.iter().all(|it| it.retained.contains(commit));
-            let oldest = holders.iter().map(|it| it.retained.oldest).max().filter(|_| !spreads_hubs);
+            let holds = |commit| holders.iter().all(|it| it.retained.contains(commit));
+            let oldest = holders.iter().map(|it| it.retained.oldest).max();
             let now_us = reports.values().map(|report| report.unix_us).max().unwrap_or(0);
             let timeline = Arc::make_mut(&mut layout.timeline);
             let lost =
@@ -516,8 +516,8 @@ impl<'a> Survivors<'a> {
         let mut hubs = Hubs::default();
         for (object, hub) in newest.hubs.iter().filter(|(_, hub)| hub.spreading_from <= cut.commit) {
             let spread_from = hub.spread_from.filter(|&from| from <= cut.commit);
-            let spread_from = spread_from.or(spreads_hubs.then_some(cut.commit + 1));
-            hubs.insert(object, Hub { spread_from, ..hub });
+            let always = Hub { spreading_from: FOUNDING_VERSION, spread_from: Some(FOUNDING_VERSION) };
+            hubs.insert(object, if spreads_hubs { always } else { Hub { spread_from, ..hub } });
         }
         let mut placement = Placement::new(members, shards);
         placement.copies = copies;

@@ -130,6 +130,15 @@ async fn stop_while_a_hub_spreads(cluster: &TestCluster) -> (BTreeSet<Triple>, C
     (graph, last)
 }
 
+async fn read_at(cluster: &TestCluster, at: Commit) -> BTreeSet<Triple> {
+    let (layout, mut snapshots) = (cluster.layout(), Vec::new());
+    for shard in layout.placement.shards() {
+        let holder = cluster.node(shard.serving().next().unwrap());
+        snapshots.push(holder.replicas().snapshot(shard.id, at).await.unwrap());
+    }
+    read_graph(&layout, at, &snapshots).unwrap()
+}
+
 #[test]
 fn a_lost_side_is_built_again_although_a_hub_spreads() {
     for (side, losers) in [(Side::Subject, &[1, 4][..]), (Side::Object, &[1]), (Side::Object, &[4])] {
@@ -140,11 +149,7 @@ fn a_lost_side_is_built_again_although_a_hub_spreads() {
             assert!(start_and_read(&cluster, &[1, 4]).await == graph);
 
             // Once the hub has spread, it no longer shows if an entry was in both places.
-            let (layout, mut snapshots) = (cluster.layout(), Vec::new());
-            for (shard, node) in layout.placement.shards().iter().zip([1, 4]) {
-                snapshots.push(cluster.node(node).replicas().snapshot(shard.id, last).await.unwrap());
-            }
-            assert!(read_graph(&layout, last, &snapshots).unwrap() == graph);
+            assert!(read_at(&cluster, last).await == graph);
         });
     }
 }
@@ -174,15 +179,14 @@ fn a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica() {
             let plan = Plan::new(&reports).unwrap();
             assert!(plan.keeps_everything());
             plan.apply_with_logs(&other, &reports[1], &[env.disk.read_only()]).unwrap();
-            // The repair must be the one that was reported, although the sound replica now says where the entries were.
+            // The repair is the one that was reported, whether or not the sound replica is at hand.
             at_hand.push(other.disk.clone());
-            assert!(plan.apply_with_logs(&env, &reports[0], &at_hand).is_err());
+            plan.apply_with_logs(&env, &reports[0], &at_hand).unwrap();
             at_hand[1] = copy_of_log(world, sound);
             plan.apply_with_logs(&env, &reports[0], &at_hand).unwrap();
 
             assert!(start_and_read(&cluster, &[damaged, sound]).await == graph);
-            let shard = cluster.layout().placement.shards_of(damaged).next().unwrap().id;
-            assert!(cluster.node(damaged).replicas().snapshot(shard, last).await.is_err());
+            assert!(read_at(&cluster, last).await == graph);
         });
     }
 }

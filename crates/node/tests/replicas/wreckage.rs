@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hexad_log::{IdempotencyKey, KeyState};
+use hexad_log::{IdempotencyKey, KeyState, Record, TimelineChange};
 use hexad_model::{Commit, Error, GraphTarget, Id, NodeId, Quad, Result, Shard, Side, TermRef};
 use hexad_node::recovery::{Plan, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
@@ -271,10 +271,24 @@ impl Scene {
         Ok((plan, applied))
     }
 
-    /// Reads the graph from each replica of each shard.
     async fn assert_every_replica_is_exact(&self) {
-        let cluster = &self.cluster;
-        let (layout, at) = (cluster.layout(), cluster.node(1).log().read_commit().await.unwrap().commit);
+        self.assert_every_replica_is_exact_at(self.cluster.node(1).log().read_commit().await.unwrap().commit)
+            .await;
+    }
+
+    /// Reads the snapshots with these `tags`, and that of each write which the cluster keeps.
+    async fn assert_history_is_exact(&self, tags: &BTreeMap<String, Commit>) {
+        let timeline = self.cluster.layout().timeline.clone();
+        assert!(!tags.is_empty() && tags.keys().all(|name| timeline.tags().contains_key(name)));
+        let writes = self.writes.iter().map(|write| write.0).filter(|&commit| timeline.keeps(commit));
+        for commit in writes.chain(tags.values().copied()) {
+            self.assert_every_replica_is_exact_at(commit).await;
+        }
+    }
+
+    /// Reads the graph from each replica of each shard.
+    async fn assert_every_replica_is_exact_at(&self, at: Commit) {
+        let (cluster, layout) = (&self.cluster, self.cluster.layout());
         for turn in 0..3 {
             let mut snapshots = Vec::new();
             for shard in layout.placement.shards() {
@@ -370,6 +384,63 @@ fn whichever_object_sides_are_lost_while_a_hub_spreads_a_recovery_keeps_everythi
         scene.cluster.wait_ready().await;
         scene.assert_every_replica_is_exact().await;
     });
+}
+
+/// Tags the last commit now and then.
+async fn keep_tagging(cluster: &TestCluster, tags: &mut BTreeMap<String, Commit>) {
+    for number in 0.. {
+        sleep(cluster.world.random().duration(Duration::ZERO, 2 * SECOND)).await;
+        let log = cluster.node(1).log().clone();
+        let (name, commit) = (format!("v{number}"), log.known_commit());
+        let tag = Record::Timeline(TimelineChange::AddTag { name: name.clone(), commit });
+        if log.append(tag, Instant::now() + SECOND).await.is_ok() {
+            tags.insert(name, commit);
+        }
+    }
+}
+
+/// The stores have merged their versions differently, and a hub may spread in some of the snapshots. A split must keep them too.
+#[test]
+fn a_side_that_is_built_again_has_every_snapshot_that_was_kept() {
+    for has_slow_hub in [false, true] {
+        for_each_seed(async |world| {
+            let (mut config, random) = (TestConfig::with_three_voters(6), world.random());
+            config.shards = Some(*random.choose(&[2, 4]).unwrap());
+            config.settings.flush_interval = SECOND / 4;
+            config.settings.history = *random.choose(&[Duration::ZERO, 3600 * SECOND]).unwrap();
+            config.settings.query_time_max = 2 * SECOND;
+            let cluster = TestCluster::start_with(world, config).await;
+            let mut scene =
+                Scene { cluster: cluster.clone(), nodes: Vec::from_iter(1..=6), writes: Vec::new() };
+            let mut tags = BTreeMap::new();
+            let history = async {
+                if has_slow_hub {
+                    return scene.make_history_with_a_slow_hub().await;
+                }
+                for _ in 0..50 {
+                    scene.write().await;
+                    sleep(SECOND / 4).await;
+                }
+                scene.make_history().await;
+            };
+            tokio::select! { biased; () = history => {}, () = keep_tagging(&cluster, &mut tags) => {} }
+            scene.empty_a_side();
+
+            let (plan, applied) = scene.recover(None).unwrap();
+            applied.unwrap();
+            assert!(plan.keeps_everything() && plan.shortens_history_to().is_none(), "{:?}", plan.doubts);
+            assert!(start_and_read(&cluster, &scene.nodes).await == scene.graph_at(Commit::MAX));
+            sleep(10 * SECOND).await;
+            scene.assert_history_is_exact(&tags).await;
+
+            let shard = random.choose(cluster.layout().placement.shards()).unwrap().id;
+            cluster.node(1).order(&PlacementOrder::Split(shard), Instant::now() + 30 * SECOND).await.unwrap();
+            let has_split = || cluster.layout().placement.shards().iter().all(|it| it.id != shard);
+            cluster.wait_until("the shard has split", has_split).await;
+            sleep(10 * SECOND).await;
+            scene.assert_history_is_exact(&tags).await;
+        });
+    }
 }
 
 /// The second recovery is of a cluster whose hubs the first has spread.

@@ -3,10 +3,13 @@
 use hexad_model::{Commit, GraphTarget, Order, Result, ShardChanges};
 use hexad_runtime::{Disk, File};
 
-use super::side::write_quads;
 use super::{DamagedStore, copy};
+use crate::compaction::for_each_entry;
 use crate::file::Sink;
+use crate::folder::NewFolder;
+use crate::manifest::Manifest;
 use crate::piece::Piece;
+use crate::run::{Run, Runs};
 use crate::{Cache, ShardStore, Snapshot};
 
 /// A scratch store, of which only one ordering is whole.
@@ -60,10 +63,15 @@ impl DamagedStore {
         replay: impl FnOnce(&OrderingCopy) -> Result<()>,
     ) -> Result<Snapshot> {
         let (disk, cache) = (self.env.disk.clone(), self.cache.clone());
+        disk.create_dir(&dir)?;
+        let mut folder = NewFolder { disk: &disk, cache: &cache, dir: &dir, next_number: 0 };
+        let mut writer = folder.create()?.into_run(order);
+        for_each_entry(donor.opened_runs().index(order), |entry| writer.push_entry(entry))?;
+        writer.finish()?.finish()?;
+        let runs = Runs::from_iter(Run::of(folder.open_created(None)?)).names();
+        Manifest { runs, next_run_number: folder.next_number, ..donor.manifest.clone() }
+            .write(&disk, &dir)?;
         let store = ShardStore::open(&self.env, &dir, donor.shard(), &cache)?;
-        let synced = format!("{dir}/synced.staged");
-        write_quads(&donor.snapshot(donor.durable())?, order, |_| Ok(true), Sink::create(&disk, &synced)?)?;
-        store.adopt(donor.durable(), &[synced], None)?;
         let copy = OrderingCopy { store, order, disk, dir, cache };
         replay(&copy)?;
         copy.store.advance(at);

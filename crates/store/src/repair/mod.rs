@@ -19,6 +19,7 @@ mod patch;
 mod rebuild;
 mod side;
 mod sort;
+mod versions;
 
 use std::io::Write;
 use std::sync::Arc;

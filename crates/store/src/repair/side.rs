@@ -1,25 +1,17 @@
 //! Making up for the loss of all three orderings of a side.
 //!
 //! Each quad is on the subject side of one shard and on the object side of one. So what a store has lost is on the other side of
-//! all shards together. Those have merged their versions away at different times, so only the state at one commit can be had, and
-//! the repaired store replays the rest.
-//!
-//! While a hub spreads, each of its entries is on the object side of one of two shards. So it was this store's if the other lacks it.
+//! all shards together, with its [versions](super::versions). The repaired store ends at a commit that they all have, and replays the rest.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use hexad_model::{BUCKETS, Commit, Id, Order, Quad, Result, ShardId, Side};
+use hexad_model::{BUCKETS, Commit, HubState, Hubs, Order, Quad, Result, ShardId, Side};
 
-use super::sort::sort;
+use super::versions::NewSide;
 use super::{DamagedStore, OrderingCopy};
-use crate::file::Sink;
-use crate::folder::NewFolder;
 use crate::manifest::Manifest;
-use crate::run::{Run, Runs};
-use crate::{Matches, ShardStore, Snapshot};
-
-const SCAN_ROWS: usize = 4096;
+use crate::{Retained, ShardStore, Snapshot};
 
 impl DamagedStore {
     /// The side of which no ordering is sound, if that is all that stands in the way of a repair. This blocks.
@@ -29,7 +21,7 @@ impl DamagedStore {
     }
 
     /// The newest commit at which `donors`, which may be of any shards, hold all that this one has lost of `side`. `fit` gives the last commit, up to the one
-    /// that it is given, at which the caller knows where each quad belongs. At others, the other shards must still have `side`.
+    /// that it is given, at which the caller knows where each quad belongs.
     pub fn last_commit_to_rebuild(
         &self,
         side: Side,
@@ -37,14 +29,19 @@ impl DamagedStore {
         fit: impl Fn(Commit) -> Commit,
     ) -> Option<Commit> {
         let ends = donors.iter().map(|store| store.reach.min(self.durable()));
-        let with_neighbours = ends.clone().filter(|&at| self.neighbours(side, donors, at).is_some());
-        let ends = BTreeSet::from_iter(ends.map(fit).chain(with_neighbours));
+        let ends = BTreeSet::from_iter(ends.map(fit));
         let readable = ends.into_iter().rev().filter(|&at| at >= self.horizon().max(1));
         readable.into_iter().find(|&at| self.holders_of_every_quad(side, donors, at).is_some())
     }
 
-    /// As [`Self::repair`], for a store that has [lost](Self::lost_side) `side`. The new one ends at the commit `at`, and has no
-    /// history. `belongs` says which quads that side had then, or with `None`, that it had one unless another shard does.
+    /// The snapshots that the store has once `side` is rebuilt at the commit `at`.
+    pub fn retained_with_side(&self, side: Side, donors: &[Self], at: Commit) -> Retained {
+        let holders = self.holders_of_every_quad(side, donors, at).expect("the caller has found this commit");
+        holders.iter().fold(self.retained(), |all, (it, _)| all.shared_with(&it.retained())).through(at)
+    }
+
+    /// As [`Self::repair`], for a store that has [lost](Self::lost_side) `side`. The new one ends at the commit `at`. In a
+    /// snapshot in which one of the `hubs` spreads, its object side is as if that had ended.
     /// `replay` gives the [expected](Self::expect_replay) commits of the donor with that index to a copy of it. This blocks.
     pub fn repair_side(
         &self,
@@ -52,7 +49,7 @@ impl DamagedStore {
         donors: &[Self],
         side: Side,
         at: Commit,
-        belongs: impl Fn(Quad) -> Option<bool>,
+        hubs: &Hubs,
         replay: impl Fn(usize, &OrderingCopy) -> Result<()>,
     ) -> Result<()> {
         let (disk, shard, scratch) = (&self.env.disk, self.manifest.shard, &format!("{dir}.scratch"));
@@ -65,7 +62,7 @@ impl DamagedStore {
             |_, _| true,
         )?;
         let mut manifest = Manifest::expect_of_shard(Manifest::read(disk, dir)?, dir, shard)?;
-        manifest.retained = None;
+        manifest.retained = manifest.retained.map(|_| self.retained_with_side(side, donors, at));
 
         disk.remove_dir(scratch)?;
         disk.create_dir(scratch)?;
@@ -78,31 +75,13 @@ impl DamagedStore {
                 replay(index, copy)
             })
         };
-        let open = |(store, order): (&Self, Order)| Ok((store.manifest.shard, read(store, order)?, order));
-        let neighbours = self.neighbours(side, donors, at);
-        let neighbours =
-            neighbours.map(|it| it.into_iter().map(open).collect::<Result<Vec<_>>>()).transpose()?;
-        let belongs = |quad: Quad| match belongs(quad) {
-            Some(is_here) => Ok(is_here),
-            None => {
-                is_in_any(neighbours.as_ref().expect("this commit was chosen for them"), quad).map(|it| !it)
-            }
+        let sources = holders.into_iter().map(|(holder, order)| Ok((read(holder, order)?, order)));
+        let belongs = |_, quad: Quad, at| {
+            let is_with_object = side == Side::Object && hubs.state(quad.object, at) == HubState::Plain;
+            shard.contains(if is_with_object { quad.object } else { quad.subject }.bucket())
         };
-        let mut folder = NewFolder { disk, cache: &self.cache, dir: scratch, next_number: 0 };
-        let (mut sorted, first_order, piece_bytes) = (Runs::default(), side.orders()[0], self.piece_bytes());
-        // The holders' sound orderings may differ, so the quads are first brought into one.
-        for (holder, order) in holders {
-            write_quads(&read(holder, order)?, order, belongs, folder.create()?)?;
-            let found = Runs::from_iter(Run::of(folder.adopt_created(at)?));
-            sorted.extend(sort(&self.env, &mut folder, found.index(order), first_order, piece_bytes)?.iter());
-        }
-        let mut folder = NewFolder { dir, next_number: manifest.next_run_number, ..folder };
-        for order in side.orders() {
-            let rebuilt = sort(&self.env, &mut folder, sorted.index(first_order), order, piece_bytes)?;
-            manifest.runs.extend(rebuilt.names());
-        }
-        manifest.next_run_number = folder.next_number;
-        manifest.write(disk, dir)?;
+        let (env, cache, piece_bytes) = (&self.env, &self.cache, self.piece_bytes());
+        NewSide { env, cache, dir, manifest, side, hubs, piece_bytes }.write(sources, belongs)?;
         disk.remove_dir(scratch)
     }
 
@@ -114,12 +93,7 @@ impl DamagedStore {
         at: Commit,
     ) -> Option<Vec<(&'a Self, Order)>> {
         let side = if lost == Side::Subject { Side::Object } else { Side::Subject };
-        cover(self.readable_at(side, stores, at), None)
-    }
-
-    /// Likewise for the buckets that are not this store's, each with a sound ordering of `side`.
-    fn neighbours<'a>(&self, side: Side, stores: &'a [Self], at: Commit) -> Option<Vec<(&'a Self, Order)>> {
-        cover(self.readable_at(side, stores, at), Some(self.manifest.shard))
+        cover(self.readable_at(side, stores, at))
     }
 
     /// Those of `stores` that are of the same history and can be read at `at`, each with a sound ordering of `side`.
@@ -132,62 +106,22 @@ impl DamagedStore {
     }
 
     /// Only its sound orderings may be read.
-    pub(super) fn snapshot(&self, at: Commit) -> Result<Snapshot> {
+    fn snapshot(&self, at: Commit) -> Result<Snapshot> {
         ShardStore::with_runs(&self.env, "", self.manifest.clone(), self.opened_runs(), &self.cache)
             .snapshot(at)
     }
 }
 
-/// Writes the quads of the ordering `order` that `belongs` accepts, as a run.
-pub(super) fn write_quads(
-    snapshot: &Snapshot,
-    order: Order,
-    belongs: impl Fn(Quad) -> Result<bool>,
-    sink: Sink,
-) -> Result<()> {
-    let mut writer = sink.into_run(order);
-    let (mut scan, mut matches) = (snapshot.scan(order, 0, vec![[Id(0); 3]]), Matches::default());
-    while scan.next(&mut matches, SCAN_ROWS)? {
-        for row in (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row])) {
-            if belongs(order.quad(row))? {
-                writer.push(row)?;
-            }
-        }
-    }
-    writer.finish()?.finish()
-}
-
-/// Those of `stores` that cover each bucket once, apart from those of `gap`.
-fn cover(
-    mut stores: Vec<(&DamagedStore, Order)>,
-    gap: Option<ShardId>,
-) -> Option<Vec<(&DamagedStore, Order)>> {
-    stores.retain(|(store, _)| gap.is_none_or(|gap| !gap.overlaps(store.manifest.shard)));
+/// Those of `stores` that cover each bucket once.
+fn cover(mut stores: Vec<(&DamagedStore, Order)>) -> Option<Vec<(&DamagedStore, Order)>> {
     // Two shards are either disjoint or nested, so taking the widest at each bucket finds a cover if there is one.
     stores.sort_by_key(|(store, _)| (store.manifest.shard.start, Reverse(store.manifest.shard.end)));
-    let past_gap = |bucket| gap.filter(|gap| gap.start == bucket).map_or(bucket, |gap| gap.end);
-    let mut covered = past_gap(0);
+    let mut covered = 0;
     stores.retain(|(store, _)| {
         let ShardId { start, end } = store.manifest.shard;
         let is_next = start == covered;
-        covered = if is_next { past_gap(end) } else { covered };
+        covered = if is_next { end } else { covered };
         is_next
     });
     (usize::from(covered) == BUCKETS).then_some(stores)
-}
-
-/// Whether the shard of the quad's subject or object is among `shards`, and has it in the given ordering.
-fn is_in_any(shards: &[(ShardId, Snapshot, Order)], quad: Quad) -> Result<bool> {
-    let has_an_end =
-        |shard: ShardId| [quad.subject, quad.object].iter().any(|id| shard.contains(id.bucket()));
-    for (_, snapshot, order) in shards.iter().filter(|(shard, ..)| has_an_end(*shard)) {
-        let [triple @ .., graph] = order.key(quad);
-        let (mut scan, mut matches) = (snapshot.scan(*order, 3, vec![triple]), Matches::default());
-        while scan.next(&mut matches, SCAN_ROWS)? {
-            if matches.columns[3].contains(&graph) {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }
