@@ -11,7 +11,7 @@ Found by: not recorded. It came up while the listed bugs were fixed and checked.
 **Fix.** It answers at once, and a task reads the rest meanwhile. That goes for refusals of a token or for a limit too. The next request on the connection can now begin before that task has ended,
 so a connection counts its waiting bodies. With the old flag, the end of one would have made a client that stalls in the next look busy.
 
-**Cost.** None is known. The 403 for an unknown `Host` still waits for the body.
+**Cost.** None is known. The 403 for an unknown `Host` waited for the body until J81, and still does while a node waits to join.
 
 **Test.** hostile_clients: `a_body_that_stalls_does_not_delay_its_refusal`.
 

@@ -87,6 +87,7 @@ fn a_body_that_stalls_does_not_delay_its_refusal() {
     let cases = [
         (request.replace("timeout=600", "timeout=1"), 504),
         (request.replace("Host:", "Content-Encoding: br\r\nHost:"), 415),
+        (request.replace("Host: ", "Host: stranger.example\r\nX-Was: "), 403),
     ];
     for (request, status) in cases {
         let mut socket = send(&cluster, &request);

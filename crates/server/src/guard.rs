@@ -70,7 +70,9 @@ pub async fn handle(server: &Arc<Server>, router: &Router, request: Request) -> 
         }
         response
     } else {
-        hosts::refuse(request).await
+        let (head, unread) = request.into_parts();
+        body::discard_meanwhile(server, &head.headers, unread);
+        hosts::refusal().into_response()
     };
     // A cache may otherwise keep an answer for as long as it likes, and give it out after a later write.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));

@@ -29,7 +29,7 @@ pub async fn check(State(hosts): State<Arc<Hosts>>, request: Request, next: Next
 }
 
 /// Turns away a request that came under a stranger's name.
-pub async fn refuse(request: Request) -> Response {
+async fn refuse(request: Request) -> Response {
     let (head, unread) = request.into_parts();
     body::discard(&head.headers, unread).await;
     refusal().into_response()

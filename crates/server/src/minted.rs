@@ -33,7 +33,7 @@ pub async fn written_by(
         reader: None,
         limit: 1,
     };
-    let page = server.node.list_commits(&filter, deadline).await.map_err(|error| {
+    let page = server.node.list_commits_for_write(&filter, deadline).await.map_err(|error| {
         Error::Timeout(format!("commit {commit} has made the graph, but its name cannot be read: {error}"))
     })?;
     let mut graphs =

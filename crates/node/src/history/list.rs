@@ -83,12 +83,26 @@ pub struct LogPage {
 impl Node {
     /// It has every write that was acknowledged before the call.
     pub async fn list_commits(&self, filter: &LogFilter, deadline: Instant) -> Result<LogPage> {
+        self.list_in_turn(self.history_readers.turn(), filter, deadline).await
+    }
+
+    /// As [`Self::list_commits`], for the answer to a write, which no flood of readers holds up.
+    pub async fn list_commits_for_write(&self, filter: &LogFilter, deadline: Instant) -> Result<LogPage> {
+        self.list_in_turn(self.history_readers.write_turn(), filter, deadline).await
+    }
+
+    async fn list_in_turn<T>(
+        &self,
+        turn: impl Future<Output = Result<T>>,
+        filter: &LogFilter,
+        deadline: Instant,
+    ) -> Result<LogPage> {
         let latest = self.read_commit(deadline).await?;
         let timeline = &self.layout_with_history(latest).await?.timeline;
         let before = filter.before.map_or(Ok(Commit::MAX), |number| timeline.end_before(number))?;
         // The layout may be ahead of the snapshot.
         let first = Some(timeline.first_listed()).filter(|&first| first <= latest.commit).unwrap_or(0);
-        let _turn = self.history_readers.turn().await?;
+        let _turn = turn.await?;
         let (through, mut notes) = self.latest_notes(latest.commit, deadline).await?;
         let (mut end, mut commits, mut names_bytes) = (before.min(latest.commit + 1), Vec::new(), 0);
         let mut graph_list = notes.graph_list;

@@ -197,7 +197,8 @@ async fn intern(session: &Session, terms: &TermList) -> Result<Vec<Id>> {
         ids.extend(loop {
             match node.intern(&some, deadline).await {
                 // To number terms twice does no harm.
-                Err(Error::Overloaded(reason) | Error::Timeout(reason)) => pause(&reason, deadline).await?,
+                Err(Error::Timeout(_)) => pause(session::NO_ANSWER, deadline).await?,
+                Err(Error::Overloaded(reason)) => pause(&reason, deadline).await?,
                 outcome => break outcome?,
             }
         });

@@ -118,7 +118,8 @@ async fn take(node: &Node, record: LoadRecord, deadline: Instant) -> Result<Comm
     loop {
         match record.clone().answer(node).await {
             Ok(LoadOutcome::Done(commit)) => return Ok(commit),
-            Ok(LoadOutcome::Wait(reason)) | Err(Error::Timeout(reason) | Error::Overloaded(reason)) => {
+            Err(Error::Timeout(_)) => pause(NO_ANSWER, deadline).await?,
+            Ok(LoadOutcome::Wait(reason)) | Err(Error::Overloaded(reason)) => {
                 pause(&reason, deadline).await?
             }
             Ok(_) => return Err(aborted()),
@@ -126,6 +127,9 @@ async fn take(node: &Node, record: LoadRecord, deadline: Instant) -> Result<Comm
         }
     }
 }
+
+/// Why a step before the commit has timed out. Its own error calls the outcome unknown, but the update has changed nothing.
+pub(super) const NO_ANSWER: &str = "the commit log or a shard did not answer; nothing was changed";
 
 /// Waits before another try, or fails for this `reason` if no time is left for one.
 pub(super) async fn pause(reason: &str, deadline: Instant) -> Result<()> {
