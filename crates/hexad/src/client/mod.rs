@@ -190,9 +190,14 @@ impl Endpoint {
     /// Gives an order again and again, for as long as the cluster answers that it is under way. It shows what the
     /// cluster says it is waiting for.
     pub async fn see_through(&self, method: Method, path: &str) -> Result<()> {
+        let first = self.call(method.clone(), path).await?;
+        self.see_through_after(first, method, path).await
+    }
+
+    /// As [`Self::see_through`], after the first `response`. The order stands whatever becomes of the later calls.
+    pub async fn see_through_after(&self, mut response: Response, method: Method, path: &str) -> Result<()> {
         let mut shown = String::new();
         loop {
-            let response = self.call(method.clone(), path).await?;
             if response.status() != StatusCode::ACCEPTED {
                 return confirmed(&response);
             }
@@ -204,6 +209,9 @@ impl Endpoint {
                 shown = waits;
             }
             tokio::time::sleep(ORDER_INTERVAL).await;
+            let in_doubt =
+                |error: anyhow::Error| if error.is::<InDoubt>() { error } else { error.context(InDoubt) };
+            response = self.call(method.clone(), path).await.map_err(in_doubt)?;
         }
     }
 

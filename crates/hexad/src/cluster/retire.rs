@@ -80,10 +80,10 @@ async fn retire(args: &Args, endpoint: &Endpoint) -> Result<String> {
         eprintln!("The cluster goes on without them.");
     }
     let path = format!("/admin/nodes/{nodes}?fewer-zones={}", args.fewer_zones);
-    let outsiders =
-        endpoint.call(Method::DELETE, &path).await?.headers().get(hexad_server::NOT_MEMBERS).cloned();
+    let first = endpoint.call(Method::DELETE, &path).await?;
+    let outsiders = first.headers().get(hexad_server::NOT_MEMBERS).cloned();
     eprintln!("Moving their replicas and votes to other nodes. Interrupting this stops only the wait.");
-    endpoint.see_through(Method::DELETE, &path).await?;
+    endpoint.see_through_after(first, Method::DELETE, &path).await?;
     let Some(outsiders) = outsiders else { return Ok("Retired; their folders can be deleted.".into()) };
     Ok(format!(
         "Retired. Nodes {} were not members, and have handed nothing over: if a recovery gave them up, their folders may \
