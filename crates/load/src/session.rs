@@ -29,11 +29,19 @@ pub(crate) struct Session<'a> {
     fetched_through: AtomicU64,
     /// Whether the log has found the files in too few zones.
     has_lacked_zones: AtomicBool,
+    /// Its end is then no news that should stop the command.
+    is_abandoned: AtomicBool,
 }
 
 impl<'a> Session<'a> {
     fn new(cluster: &'a Cluster, load: LoadId) -> Self {
-        Self { cluster, load, fetched_through: AtomicU64::new(0), has_lacked_zones: AtomicBool::new(false) }
+        Self {
+            cluster,
+            load,
+            fetched_through: AtomicU64::new(0),
+            has_lacked_zones: AtomicBool::new(false),
+            is_abandoned: AtomicBool::new(false),
+        }
     }
 
     pub fn open(cluster: &'a Cluster, progress: &ProgressBar) -> Result<Self> {
@@ -67,6 +75,7 @@ impl<'a> Session<'a> {
 
     /// Ends a load that has not asked for its commit. If the log does not hear of that soon, the load is left to expire.
     pub fn abandon(&self) {
+        self.is_abandoned.store(true, Relaxed);
         let _ = self.cluster.ask_anyone_briefly(&LoadRecord::Step(self.load, LoadStep::Abort));
     }
 
@@ -147,7 +156,9 @@ impl<'a> Session<'a> {
                 let heartbeat = LoadRecord::Step(self.load, step);
                 while until.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
                     // The command cannot end while a heartbeat is being tried.
-                    if let Ok(outcome @ LoadOutcome::Aborted) = self.cluster.ask_anyone_briefly(&heartbeat) {
+                    if let Ok(outcome @ LoadOutcome::Aborted) = self.cluster.ask_anyone_briefly(&heartbeat)
+                        && !self.is_abandoned.load(Relaxed)
+                    {
                         return self.cluster.stop.raise(unexpected(outcome));
                     }
                 }
