@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use hexad_tests::{Cluster, Visit, web_server};
+use serde_json::json;
 
 #[test]
 fn a_join_keeps_the_rows_of_terms_that_we_have_respelled() {
@@ -42,66 +43,109 @@ fn a_join_keeps_the_rows_of_terms_that_we_have_respelled() {
     }
 }
 
-#[test]
-fn each_mixture_of_spellings_has_its_own_request_and_a_solution_counts_once() {
-    for wanted in [["@en-GB", "@zh-hans"], ["@en-", "@zh-"]] {
-        let web = web_server(move |Visit { body, mut socket, .. }| {
-            let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap();
-            // As Virtuoso, it finds nothing if it is sent one tag in two spellings.
-            let is_found = wanted.iter().all(|tag| query.contains(tag)) && query.matches("@en-").count() == 1;
-            let row = serde_json::json!({
-                "a": {"type": "literal", "value": "a", "xml:lang": "en-GB"},
-                "b": {"type": "literal", "value": "b", "xml:lang": "zh-hans"},
-                "hexad_row_number": {"type": "literal", "value": "0", "datatype": "http://www.w3.org/2001/XMLSchema#integer"},
-            });
-            let (vars, rows) = (["a", "b", "hexad_row_number"], Vec::from_iter(is_found.then_some(row)));
-            let answer = serde_json::json!({"head": {"vars": vars}, "results": {"bindings": rows}});
-            write!(
-                socket,
-                "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n{answer}"
-            )
+/// A cluster, and an endpoint that finds solutions for each line of `VALUES`, or for "" if there is none. It refuses
+/// more than `lines_max`, and cuts its answer at `rows_max` without a word.
+fn with_endpoint(
+    (lines_max, rows_max): (usize, usize),
+    find: impl Fn(&str) -> Vec<serde_json::Value> + Send + Sync + 'static,
+) -> (Cluster, String) {
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap().replace('+', " ");
+        let lines = Vec::from_iter(query.lines().filter_map(|line| line.strip_prefix('(')?.split_once(' ')));
+        if lines.len() > lines_max {
+            return write!(socket, "HTTP/1.0 400 Bad Request\r\n\r\n").unwrap();
+        }
+        let mut rows = if lines.is_empty() { find("") } else { Vec::new() };
+        for (number, values) in lines {
+            let integer = "http://www.w3.org/2001/XMLSchema#integer";
+            rows.extend(find(values).into_iter().map(|mut row| {
+                row["hexad_row_number"] = json!({"type": "literal", "value": number, "datatype": integer});
+                row
+            }));
+        }
+        rows.truncate(rows_max);
+        let answer = json!({"head": {"vars": ["x", "l", "hexad_row_number"]}, "results": {"bindings": rows}});
+        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n{answer}")
             .unwrap();
+    });
+    (
+        Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start(),
+        format!("SERVICE <{web}/>"),
+    )
+}
+
+const NO_LIMITS: (usize, usize) = (usize::MAX, usize::MAX);
+const COUNTS: &str = "SELECT (COUNT(*) AS ?n) (COUNT(DISTINCT ?x) AS ?m)";
+
+fn blank(label: &str) -> serde_json::Value {
+    json!({"x": {"type": "bnode", "value": label}})
+}
+
+#[test]
+fn each_mixture_of_spellings_is_sent_and_a_solution_counts_once() {
+    for wanted in [["@en-GB", "@zh-hans"], ["@en-", "@zh-"]] {
+        let (cluster, service) = with_endpoint(NO_LIMITS, move |line| {
+            Vec::from_iter(wanted.iter().all(|tag| line.contains(tag)).then(|| blank("a")))
         });
-        let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
         let values = "VALUES (?a ?b) { ('a'@en-GB 'b'@zh-Hans) }";
-        let query = format!("SELECT * {{ {values} SERVICE <{web}/> {{ <urn:s> <urn:p> ?a, ?b }} }}");
-        assert_eq!(cluster.select(1, &query).len(), 1, "{wanted:?}");
+        let query = format!("{COUNTS} {{ {values} {service} {{ ?x <urn:p> ?a, ?b }} }}");
+        assert_eq!(cluster.select(1, &query), [["1", "1"]], "{wanted:?}");
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "[\"a\", \"b\"], true")]
-fn blank_nodes_keep_their_identity_across_the_spellings_of_a_single_rows_tag() {
-    // The blank node that the endpoint finds by each spelling, and whether it can take both at once.
-    for (labels, takes_both, nodes) in [(["a", "b"], true, 2), (["a", "a"], true, 1), (["a", "a"], false, 1)]
-    {
-        let web = web_server(move |Visit { body, mut socket, .. }| {
-            let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap();
-            let found = ["@en-gb", "@en-GB"].into_iter().zip(labels).filter(|(tag, _)| query.contains(tag));
-            let mut found = Vec::from_iter(found);
-            if found.len() == 2 && !takes_both {
-                found.clear();
-            }
-            found.dedup_by_key(|(_, label)| *label);
-            let rows = Vec::from_iter(found.iter().map(|(_, label)| {
-                serde_json::json!({
-                    "x": {"type": "bnode", "value": label},
-                    "hexad_row_number": {"type": "literal", "value": "0", "datatype": "http://www.w3.org/2001/XMLSchema#integer"},
-                })
-            }));
-            let vars = ["x", "hexad_row_number"];
-            let answer = serde_json::json!({"head": {"vars": vars}, "results": {"bindings": rows}});
-            write!(
-                socket,
-                "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n{answer}"
-            )
-            .unwrap();
-        });
-        let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
-        let query = format!(
-            "SELECT DISTINCT ?x {{ VALUES ?l {{ 'a'@en-GB }} SERVICE <{web}/> {{ ?x <urn:p> ?l }} }}"
-        );
-        assert_eq!(cluster.select(1, &query).len(), nodes, "{labels:?}, {takes_both}");
+fn blank_nodes_keep_their_identity_across_the_spellings_of_a_tag() {
+    for (labels, nodes) in [(["a", "b"], 2), (["a", "a"], 1)] {
+        let (cluster, service) =
+            with_endpoint(NO_LIMITS, move |line| vec![blank(labels[usize::from(line.contains("@en-GB"))])]);
+        for (values, rows) in [("'a'@en-GB", nodes), ("'a'@en-GB 'b'@en-GB", 2 * nodes)] {
+            let pattern = format!("{{ VALUES ?l {{ {values} }} {service} {{ ?x <urn:p> ?l }} }}");
+            assert_eq!(
+                cluster.select(1, &format!("{COUNTS} {pattern}")),
+                [[rows.to_string(), nodes.to_string()]]
+            );
+            assert_eq!(cluster.select(1, &format!("SELECT ?l {pattern}")).len(), rows);
+        }
     }
+}
+
+#[test]
+fn many_tagged_labels_of_blank_nodes_join_in_whatever_way_the_endpoint_allows() {
+    // It has 1,000 labels, two to a node, of which the last 300 are sought.
+    for (limits, is_possible) in
+        [((300, 500), true), ((200, 1000), true), ((200, 500), false), ((300, 200), false)]
+    {
+        let (cluster, service) = with_endpoint(limits, |line| {
+            let tag = |n| if n % 3 == 0 { "en-gb" } else { "en-GB" };
+            let sought = line.split('"').nth(1).map_or(0..=999, |n| n.parse().unwrap()..=n.parse().unwrap());
+            Vec::from_iter(sought.filter(|&n| line.is_empty() || line.contains(tag(n))).map(|n: u32| {
+                let mut row = blank(&format!("b{}", n / 2));
+                row["l"] = json!({"type": "literal", "value": n.to_string(), "xml:lang": tag(n)});
+                row
+            }))
+        });
+        let values: String = (700..1000).map(|n| format!("'{n}'@en-GB ")).collect();
+        for service in [service.replace("SERVICE", "SERVICE SILENT"), service] {
+            let query = format!("{COUNTS} {{ VALUES ?l {{ {values} }} {service} {{ ?x <urn:p> ?l }} }}");
+            if is_possible {
+                assert_eq!(cluster.select(1, &query), [["300", "150"]], "{limits:?}");
+            } else {
+                assert!(cluster.query(1, &query).text().contains("cuts long answers"), "{limits:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_infinity_joins_although_the_endpoint_does_not_match_it() {
+    let double = "http://www.w3.org/2001/XMLSchema#double";
+    let (cluster, service) = with_endpoint(NO_LIMITS, move |line| {
+        let row = |value| json!({"l": {"type": "literal", "value": value, "datatype": double}});
+        if line.contains("UNDEF") { ["INF", "-INF", "1"].map(row).into() } else { Vec::new() }
+    });
+    let values = format!("VALUES ?l {{ 'INF'^^<{double}> '-INF'^^<{double}> }}");
+    assert_eq!(
+        cluster.select(1, &format!("SELECT ?l {{ {values} {service} {{ <urn:s> <urn:p> ?l }} }}")).len(),
+        2
+    );
 }

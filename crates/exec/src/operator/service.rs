@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
 
-use super::tag_spellings::{Seen, capitalise_tag, has_two_spellings};
+use super::tag_spellings::{Seen, Spelling, capitalise_tag, has_two_spellings, spelling_filter};
 use super::{Rows, Site, Terms, once, paced, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
 use crate::physical::Call;
@@ -30,7 +30,7 @@ const STAND_IN: &str = "<urn:hexad:blank-node>";
 const XSD_STRING: &str = "<http://www.w3.org/2001/XMLSchema#string>";
 /// Each string doubles its row, since it has two spellings. Further ones are not sent.
 const ROW_STRINGS_MAX: usize = 2;
-/// Each variable with a tag such as `en-GB` doubles the requests. Further ones are not sent.
+/// Each variable with a tag such as `en-GB` doubles its row too. Further ones are not sent.
 const RESPELLED_KEYS_MAX: usize = 2;
 /// From this length on, Virtuoso matches a string under both spellings in a block of several rows.
 const LONG_STRING_BYTES: usize = 256;
@@ -70,7 +70,10 @@ pub(super) fn call<'a>(site: &'a dyn Site, call: &'a Call, mut input: Rows<'a>) 
                         groups.entry((endpoint, shape(call, &rows, &terms, row))).or_default().push(row as u32);
                     }
                     start = terms.end;
-                    for numbers in groups.values().flat_map(|numbers| requests(call, &terms, numbers)) {
+                    for numbers in groups.values().flat_map(|numbers| match call.is_single_request {
+                        true => vec![&numbers[..]],
+                        false => requests(call, &terms, numbers),
+                    }) {
                         let joined = match request_in_turn(site, call, &rows, &terms, numbers).await {
                             Err(Error::Invalid(why)) if call.remote.is_silent => {
                                 fail_if_caused_by_values(site, call, &rows, &terms, numbers, &why).await?;
@@ -116,15 +119,13 @@ enum ValueType {
 
 impl ValueType {
     fn of(key: &RemoteColumn, rows: &Batch, terms: &RequestTerms, row: usize) -> Self {
-        let inline = Inline::from_id(rows.column(key.var)[row]).map(Inline::to_term);
-        let term = inline.as_ref().map(|term| term.as_ref()).or_else(|| terms.get(key.var, row));
-        match term.map(|term| term.parts()) {
+        terms.inspect(rows, key.var, row, |term| match term.map(|term| term.parts()) {
             None => Self::Unbound,
             Some(TermParts::Iri(_)) => Self::Iri,
             Some(TermParts::Blank(_)) => Self::Blank,
             Some(TermParts::Simple(_) | TermParts::Tagged { .. }) => Self::Text,
             Some(TermParts::Typed { .. }) => Self::Typed,
-        }
+        })
     }
 }
 
@@ -165,7 +166,7 @@ fn sent_keys<'a>(
 /// hundred rows can make a request that is too large.
 fn requests<'a>(call: &Call, terms: &RequestTerms, numbers: &'a [u32]) -> Vec<&'a [u32]> {
     let (mut requests, mut start, mut bytes, mut branches) = (Vec::new(), 0, 0, 0);
-    for (position, &row) in numbers.iter().enumerate().filter(|_| !call.is_single_request) {
+    for (position, &row) in numbers.iter().enumerate() {
         let size = terms.sent_size(call.remote.columns.iter(), row);
         let is_full =
             bytes + size.bytes > REQUEST_TEXT_BYTES_MAX || branches + size.branches > REQUEST_BRANCHES_MAX;
@@ -219,17 +220,30 @@ impl RequestTerms {
         self.parts[self.parts.partition_point(|part| part.rows.end <= row)].get(var, row)
     }
 
+    /// Unlike [`Self::get`], it also has a term that is inline in its id.
+    fn inspect<T>(
+        &self,
+        rows: &Batch,
+        var: Var,
+        row: usize,
+        read: impl FnOnce(Option<TermRef<'_>>) -> T,
+    ) -> T {
+        let inline = Inline::from_id(rows.column(var)[row]).map(Inline::to_term);
+        read(inline.as_ref().map(|term| term.as_ref()).or_else(|| self.get(var, row)))
+    }
+
     fn sent_size<'a>(&self, keys: impl Iterator<Item = &'a RemoteColumn> + Clone, row: u32) -> SentSize {
-        let (mut bytes, mut strings, mut is_apart) = (0, 0, false);
+        let (mut bytes, mut strings, mut tags, mut is_apart) = (0, 0, 0, false);
         for term in keys.clone().filter_map(|key| self.get(key.var, row as usize)) {
             bytes += term.encoded().len();
             strings += usize::from(matches!(term.parts(), TermParts::Simple(_)));
+            tags += usize::from(has_two_spellings(term));
             is_apart |= needs_own_block(term);
         }
         if is_apart {
             bytes += BRANCH_BYTES + keys.map(|key| key.name.len()).sum::<usize>();
         }
-        let spellings = 1 << strings.min(ROW_STRINGS_MAX);
+        let spellings = 1 << (strings.min(ROW_STRINGS_MAX) + tags.min(RESPELLED_KEYS_MAX));
         SentSize { bytes: bytes * spellings, branches: if is_apart { spellings } else { 0 } }
     }
 }
@@ -260,7 +274,7 @@ async fn fail_if_caused_by_values(
     for (keys, limit) in [(&keys[..], ""), (&[], " LIMIT 1")] {
         let mut grant = site.grant();
         let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
-        let (query, names) = query(site, &call.remote, keys, rows, terms, &[], &[]);
+        let (query, names) = query(site, &call.remote, keys, rows, terms, &[]);
         let answer = site.federation()?.select(endpoint, query + limit, names, reserve);
         match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
             Ok(()) => {
@@ -281,27 +295,56 @@ fn keys<'a>(remote: &'a Remote, rows: &Batch) -> Vec<&'a RemoteColumn> {
     remote.columns.iter().filter(|column| remote.takes_values && rows.get(column.var).is_some()).collect()
 }
 
-/// The text of a request for the rows with these `numbers`, and the variables of its answer.
+/// The text of a request for these `spellings` of rows, and the variables of its answer.
 fn query(
     site: &dyn Site,
     remote: &Remote,
     keys: &[&RemoteColumn],
     rows: &Batch,
     terms: &RequestTerms,
-    numbers: &[u32],
-    capitalised: &[Var],
+    spellings: &[Spelling],
 ) -> (String, Vec<String>) {
     let base =
         site.scope().expressions.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     let row_number = row_number_name(&remote.pattern);
-    let (values, has_typed_strings) = values_block(&row_number, keys, rows, terms, numbers, capitalised);
+    let (values, has_typed_strings) = values_block(&row_number, keys, rows, terms, spellings);
     // An endpoint for which both spellings are one term would give each solution twice.
     let filter = match has_typed_strings {
         true => format!("FILTER(?{row_number} >= 0 || !sameTerm(\"a\", \"a\"^^{XSD_STRING})) "),
         false => String::new(),
     };
+    let filter = filter
+        + &spelling_filter(&row_number, spellings)
+        + &infinity_filter(&row_number, keys, rows, terms, spellings);
     let query = format!("{base}SELECT * {{ {values}{{ {} }} {filter}}}", remote.pattern);
     (query, remote.columns.iter().map(|column| column.name.clone()).chain([row_number]).collect())
+}
+
+/// Narrows the solutions for an [infinity](is_infinite), which is not sent as a value.
+fn infinity_filter(
+    row_number: &str,
+    keys: &[&RemoteColumn],
+    rows: &Batch,
+    terms: &RequestTerms,
+    spellings: &[Spelling],
+) -> String {
+    let mut filter = String::new();
+    for RemoteColumn { var, name, .. } in keys {
+        let has_one = |row| terms.inspect(rows, *var, row as usize, |term| term.is_some_and(is_infinite));
+        let positions = (0_isize..).zip(spellings).filter(|(_, it)| has_one(it.row));
+        let numbers = Vec::from_iter(positions.map(|(it, _)| format!("{it}, {}", -1 - it))).join(", ");
+        if !numbers.is_empty() {
+            filter += &format!(
+                "FILTER(?{row_number} NOT IN ({numbers}) || !BOUND(?{name}) || REGEX(STR(?{name}), \"^.?inf$\", \"i\")) "
+            );
+        }
+    }
+    filter
+}
+
+/// Virtuoso does not match one in a query with one that it has loaded from a file.
+fn is_infinite(term: TermRef<'_>) -> bool {
+    matches!(term.parts(), TermParts::Typed { value: "INF" | "+INF" | "-INF", .. })
 }
 
 /// Makes a [`request`] when few others of the attempt are under way on this node, so that hundreds of tasks do not
@@ -338,41 +381,60 @@ async fn request(
     let mut varying = Vec::from_iter(
         keys.iter().map(|key| key.var).filter(|&var| numbers.iter().any(|&row| varies(var, row))),
     );
-    let unsent =
-        varying.split_off(if call.is_single_request { 0 } else { varying.len().min(RESPELLED_KEYS_MAX) });
+    let unsent = varying.split_off(varying.len().min(RESPELLED_KEYS_MAX));
     keys.retain(|key| !unsent.contains(&key.var));
-    let mut found =
-        Found { rows: site.buffer(), seen: (!varying.is_empty()).then(|| Seen::new(site.grant())) };
-    for subset in 0..1 << varying.len() {
-        let capitalised =
-            Vec::from_iter((0..varying.len()).filter(|bit| subset >> bit & 1 == 1).map(|bit| varying[bit]));
-        let numbers = Vec::from_iter(
-            numbers.iter().copied().filter(|&row| capitalised.iter().all(|&var| varies(var, row))),
-        );
-        if !numbers.is_empty() {
-            request_spelling(site, call, rows, terms, &numbers, (&keys, &capitalised), &mut found).await?;
-            found.seen.iter_mut().for_each(Seen::end_answer);
-        }
+    let spellings = |numbers| Spelling::all(numbers, &varying, varies);
+    let parts = requests(call, terms, numbers);
+    if varying.is_empty() || parts.len() == 1 {
+        return Ok(send(site, call, rows, terms, &keys, &spellings(numbers)).await?.rows);
     }
-    site.count_spill(&found.rows);
+
+    // Blank nodes demand one answer. Its request is large, so it gets only the spellings that find something.
+    let (mut needed, mut expected) = (Vec::new(), 0);
+    for part in parts {
+        let spellings = spellings(part);
+        let found = send(site, call, rows, terms, &keys, &spellings).await?;
+        needed.extend(found.seen.needed(&spellings));
+        expected += found.len;
+    }
+    if needed.is_empty() {
+        return Ok(site.buffer());
+    }
+    needed.sort_unstable();
+    let found = match send(site, call, rows, terms, &keys, &needed).await {
+        Err(Error::Invalid(_)) => {
+            keys.retain(|key| !varying.contains(&key.var));
+            send(site, call, rows, terms, &keys, &Spelling::all(numbers, &[], varies)).await?
+        }
+        found => found?,
+    };
+    if found.len < expected {
+        return Err(Error::Invalid(format!(
+            "SERVICE {} gave {expected} solutions in several answers, but only {} in the single one that blank nodes \
+             need. It cuts long answers, or its data has changed",
+            call.endpoint_text, found.len
+        )));
+    }
     Ok(found.rows)
 }
 
-/// What the requests for the [spellings of some rows](super::tag_spellings) have given so far.
+/// Our rows, joined with one answer.
 struct Found {
     rows: Buffer,
-    seen: Option<Seen>,
+    len: usize,
+    seen: Seen,
 }
 
-async fn request_spelling(
+async fn send(
     site: &dyn Site,
     Call { endpoint, remote, .. }: &Call,
     rows: &Batch,
     terms: &RequestTerms,
-    numbers: &[u32],
-    (keys, capitalised): (&[&RemoteColumn], &[Var]),
-    found: &mut Found,
-) -> Result<()> {
+    keys: &[&RemoteColumn],
+    spellings: &[Spelling],
+) -> Result<Found> {
+    let numbers = &Vec::from_iter(spellings.iter().map(|it| it.row))[..];
+    let mut found = Found { rows: site.buffer(), len: 0, seen: Seen::new(site.grant(), spellings) };
     let mut answer_grant = site.grant();
     let reserve = &mut |bytes| answer_grant.reserve_required(bytes, "the answer of a SERVICE");
     let Some(TermParts::Iri(endpoint)) = terms.get(*endpoint, numbers[0] as usize).map(|term| term.parts())
@@ -385,7 +447,7 @@ async fn request_spelling(
     let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
     let mut grant = site.grant();
     grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
-    let (query, names) = query(site, remote, keys, rows, terms, numbers, capitalised);
+    let (query, names) = query(site, remote, keys, rows, terms, spellings);
     let mut pieces = site.federation()?.select(endpoint, query, names, reserve);
 
     let (mut piece_grant, batch_rows) = (site.grant(), site.batch_rows(0));
@@ -402,26 +464,34 @@ async fn request_spelling(
         // Without keys every solution joins every row, so the pairs are made a batch at a time.
         let (mut ours, mut theirs) = (Vec::new(), Vec::new());
         for solution in 0..answer.rows {
-            let owners = if keys.is_empty() { Some(numbers) } else { owner(&answer, solution, numbers) };
-            let stray = || Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent"));
-            let (owners, ids) =
-                (owners.ok_or_else(stray)?, (0..remote.columns.len()).map(|it| id(solution, it)));
-            if found.seen.as_mut().map_or(Ok(true), |seen| seen.is_new(owners, ids))? {
-                ours.extend_from_slice(owners);
+            if keys.is_empty() {
+                ours.extend_from_slice(numbers);
+            } else {
+                let stray = || Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent"));
+                // The position after the last is that of the padding.
+                let position =
+                    owner(&answer, solution).filter(|&it| it <= numbers.len()).ok_or_else(stray)?;
+                let ids = (0..remote.columns.len()).map(|it| id(solution, it));
+                if position < numbers.len() && found.seen.is_new(position, numbers[position], ids)? {
+                    ours.push(numbers[position]);
+                }
             }
             theirs.resize(ours.len(), solution);
             if ours.len() >= batch_rows || solution + 1 == answer.rows {
                 let columns = remote.columns.iter().enumerate().map(|(position, column)| {
                     (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
                 });
-                found.rows.push(rows.take(&ours).bind(columns))?;
+                let joined = rows.take(&ours).bind(columns);
+                found.len += joined.len;
+                found.rows.push(joined)?;
                 site.pace(ours.len()).await?;
                 ours.clear();
                 theirs.clear();
             }
         }
     }
-    Ok(())
+    site.count_spill(&found.rows);
+    Ok(found)
 }
 
 /// A variable that `pattern` does not have: it ends in more underscores than any that is spelled like it there.
@@ -431,13 +501,11 @@ fn row_number_name(pattern: &str) -> String {
     ROW_NUMBER.to_owned() + &"_".repeat(count)
 }
 
-/// The row that a solution is for, as a slice of one.
-fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option<&'a [u32]> {
+/// The position of the spelling that a solution is for.
+fn owner(answer: &AnswerRows, solution: usize) -> Option<usize> {
     let TermParts::Typed { value, .. } = answer.row(solution).last()??.parts() else { return None };
     let number: isize = value.parse().ok()?;
-    let position = if number < 0 { -1 - number } else { number };
-    // The number after the last is that of the padding.
-    numbers.get(position as usize..).map(|rest| &rest[..rest.len().min(1)])
+    usize::try_from(if number < 0 { -1 - number } else { number }).ok()
 }
 
 /// A blank node of ours is none of the endpoint's, so it joins only with solutions that leave its variable unbound.
@@ -453,8 +521,7 @@ fn values_block(
     keys: &[&RemoteColumn],
     rows: &Batch,
     terms: &RequestTerms,
-    numbers: &[u32],
-    capitalised: &[Var],
+    spellings: &[Spelling],
 ) -> (String, bool) {
     if keys.is_empty() {
         return (String::new(), false);
@@ -462,17 +529,14 @@ fn values_block(
     let head =
         keys.iter().fold(format!("VALUES (?{row_number}"), |head, key| head + " ?" + &key.name) + ") {\n";
     let (mut shared, mut blocks, mut has_typed_strings) = (String::new(), Vec::new(), false);
-    for (position, &row) in numbers.iter().enumerate() {
+    for (position, &Spelling { row, ref capitalised }) in spellings.iter().enumerate() {
         let id = |key: &RemoteColumn| rows.column(key.var)[row as usize];
         if keys.iter().any(|key| key.is_certain && id(key).kind() == Some(TermKind::Blank)) {
             continue;
         }
         let mut cells = Cells::default();
         for key in keys {
-            match Inline::from_id(id(key)) {
-                Some(value) => cells.push(Some(value.to_term().as_ref())),
-                None => cells.push(terms.get(key.var, row as usize)),
-            }
+            terms.inspect(rows, key.var, row as usize, |term| cells.push(term));
             if let Some(text) = cells.texts.last_mut().filter(|_| capitalised.contains(&key.var)) {
                 capitalise_tag(text);
             }
@@ -492,8 +556,8 @@ fn values_block(
     }
     // Virtuoso matches a variable's only value by value, and gives that back in place of what it holds.
     let is_typed = |key, row| ValueType::of(key, rows, terms, row as usize) == ValueType::Typed;
-    if keys.iter().any(|key| numbers.iter().any(|&row| is_typed(key, row))) {
-        shared += &format!("({} {stand_ins})\n", numbers.len());
+    if keys.iter().any(|key| spellings.iter().any(|it| is_typed(key, it.row))) {
+        shared += &format!("({} {stand_ins})\n", spellings.len());
     }
     if !shared.is_empty() {
         blocks.push(head + &shared + "}\n");
@@ -520,6 +584,7 @@ impl Cells {
         let sent = term.filter(|term| match term.parts() {
             // Some engines match numbers by value, and this one equals none.
             TermParts::Blank(_) | TermParts::Typed { value: "NaN", .. } => false,
+            _ if is_infinite(*term) => false,
             TermParts::Simple(_) => self.strings.len() < ROW_STRINGS_MAX,
             // Another endpoint may have given an invalid term, which would fail the request, or of which we have only a stand-in.
             parts => parts.check_remote().is_ok(),

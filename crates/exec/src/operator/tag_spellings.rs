@@ -1,17 +1,49 @@
 //! Some endpoints tell our `en-gb` from their `en-GB`, so a [`SERVICE`](super::service) is asked for both.
 //!
-//! Each spelling has its own request, since Virtuoso garbles or loses the solutions of one that has both. An endpoint that
-//! ignores case then gives its solutions twice, and the copies are left out here.
+//! Both go in one request, where the labels of blank nodes can be compared, but under two numbers: Virtuoso garbles the
+//! solutions of two that share one. An endpoint that ignores case gives each solution twice, and the copy is left out here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{Id, Result, TermKind, TermParts, TermRef};
+use hexad_model::{Id, Result, TermParts, TermRef};
+use hexad_plan::Var;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::budget::Grant;
 
 /// What a solution takes in [`Seen`].
-const SEEN_BYTES: usize = 48;
+const SEEN_BYTES: usize = 56;
+
+/// One way to write a row's tags. Those in lower case sort first.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Spelling {
+    pub capitalised: Vec<Var>,
+    pub row: u32,
+}
+
+impl Spelling {
+    /// Every mixture for these `rows`, sorted. `varies` says whether a row has two spellings for one of `vars`.
+    pub fn all(rows: &[u32], vars: &[Var], varies: impl Fn(Var, u32) -> bool) -> Vec<Self> {
+        let mut all = Vec::from_iter(rows.iter().map(|&row| Self { capitalised: Vec::new(), row }));
+        for &var in vars {
+            let mut more = Vec::from_iter(all.iter().filter(|it| varies(var, it.row)).cloned());
+            more.iter_mut().for_each(|it| it.capitalised.push(var));
+            all.append(&mut more);
+        }
+        all.sort_unstable();
+        all
+    }
+}
+
+/// Keeps an endpoint that lowers all tags from doubling its answer, which it might then cut.
+/// Virtuoso lowers the tag that `STRLANG` makes, but not a constant's.
+pub(super) fn spelling_filter(row_number: &str, spellings: &[Spelling]) -> String {
+    const KEEPS_CAPITALS: &str = r#"LANG(STRLANG("a", "de-AT")) != "de-at""#;
+    let Some(first) = spellings.iter().position(|it| !it.capitalised.is_empty()) else {
+        return String::new();
+    };
+    format!("FILTER(?{row_number} < {first} && ?{row_number} >= -{first} || {KEEPS_CAPITALS}) ")
+}
 
 pub(super) fn has_two_spellings(term: TermRef<'_>) -> bool {
     let TermParts::Tagged { language, .. } = term.parts() else { return false };
@@ -42,28 +74,40 @@ fn conventional(tag: &str) -> String {
     spelled
 }
 
-/// A hash of each solution, with the number of the first answer that had it.
+/// Which spellings have found which solutions of one answer. A spelling is named by its position in the request.
 pub(super) struct Seen {
-    solutions: BTreeMap<u128, u8>,
-    answers: u8,
+    /// By a hash of the row and the solution. There is none if no row has two spellings.
+    solutions: Option<BTreeMap<u128, Finders>>,
     grant: Grant,
 }
 
+struct Finders {
+    /// Its solutions count.
+    earliest: u32,
+    least: u32,
+}
+
 impl Seen {
-    pub fn new(grant: Grant) -> Self {
-        Self { solutions: BTreeMap::new(), answers: 0, grant }
+    pub fn new(grant: Grant, spellings: &[Spelling]) -> Self {
+        Self { solutions: spellings.iter().any(|it| !it.capitalised.is_empty()).then(BTreeMap::new), grant }
     }
 
-    pub fn end_answer(&mut self) {
-        self.answers += 1;
+    /// Whether no other spelling of the `row` has found this solution first.
+    pub fn is_new(&mut self, spelling: usize, row: u32, solution: impl Iterator<Item = Id>) -> Result<bool> {
+        let Some(solutions) = &mut self.solutions else { return Ok(true) };
+        let (spelling, mut hasher) = (spelling as u32, Xxh3Default::new());
+        solution.map(|id| id.0).chain([row.into()]).for_each(|it| hasher.update(&it.to_le_bytes()));
+        self.grant.reserve_required((solutions.len() + 1) * SEEN_BYTES, "the answer of a SERVICE")?;
+        let finders =
+            solutions.entry(hasher.digest128()).or_insert(Finders { earliest: spelling, least: spelling });
+        finders.least = finders.least.min(spelling);
+        Ok(finders.earliest == spelling)
     }
 
-    /// Whether no earlier answer had this solution for these rows. A blank node has another label in each.
-    pub fn is_new(&mut self, rows: &[u32], solution: impl Iterator<Item = Id>) -> Result<bool> {
-        let ids = solution.map(|id| if id.kind() == Some(TermKind::Blank) { Id::MAX.0 } else { id.0 });
-        let mut hasher = Xxh3Default::new();
-        ids.chain(rows.iter().map(|&row| row.into())).for_each(|it| hasher.update(&it.to_le_bytes()));
-        self.grant.reserve_required((self.solutions.len() + 1) * SEEN_BYTES, "the answer of a SERVICE")?;
-        Ok(*self.solutions.entry(hasher.digest128()).or_insert(self.answers) == self.answers)
+    /// Those of the request's `spellings` that together find every solution.
+    pub fn needed(&self, spellings: &[Spelling]) -> Vec<Spelling> {
+        let Some(solutions) = &self.solutions else { return spellings.to_vec() };
+        let positions = BTreeSet::from_iter(solutions.values().map(|it| it.least as usize));
+        positions.into_iter().map(|it| spellings[it].clone()).collect()
     }
 }
