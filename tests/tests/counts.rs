@@ -75,3 +75,23 @@ fn a_sum_of_doubles_is_exact_in_whatever_order_its_rows_meet() {
         assert_eq!(cluster.select(node, query), [["true"]]);
     }
 }
+
+#[test]
+fn an_integer_is_added_to_doubles_before_they_are_rounded() {
+    let cluster = Cluster::start(1);
+    for (values, sum) in [
+        ("1e16 1e0 -10000000000000000", "1e0"),
+        ("1e16 1 -10000000000000000", "1e0"),
+        ("1e16 1e0 -10000000000000000.0", "1e0"),
+        ("-1e22 10000000000000000000003", "3e0"),
+        ("0.1 -0.1e0", "0e0"),
+        ("'1.5'^^xsd:float 2", "xsd:float(3.5)"),
+        ("'1.5'^^xsd:float 0.5", "xsd:float(2)"),
+    ] {
+        let query = format!(
+            "PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> \
+             SELECT (sameTerm(SUM(?v), 0 + {sum}) && AVG(?v) = {sum} / COUNT(*) AS ?is) {{ VALUES ?v {{ {values} }} }}"
+        );
+        assert_eq!(cluster.select(1, &query), [["true"]], "{values}");
+    }
+}

@@ -121,6 +121,21 @@ impl Sum {
         }
     }
 
+    /// Adds it before the `floats` are rounded, since it may cancel most of them.
+    fn added_to(&self, mut floats: ExactSum) -> Option<Number> {
+        if let Self::Short(Number::Integer(integer)) = self {
+            floats.add_integer(*integer);
+        } else {
+            // A decimal is promoted first, so that `0.1` cancels `-0.1e0`.
+            let zero = Meaning::Number(floats.typed(0.0));
+            let Value::Number(promoted) = Arithmetic::Add.apply(self.value().meaning(), zero).ok()?? else {
+                return None;
+            };
+            floats.add(promoted, 1);
+        }
+        Some(floats.total())
+    }
+
     /// The `SUM` or `AVG` of `count` values, given the sum of the `floats` and doubles among them.
     fn finish(&self, floats: Option<Number>, count: u128, is_average: bool) -> Option<Value<'_>> {
         let mut total = self.value();
@@ -351,8 +366,12 @@ impl Accumulator {
             State::Total { sum, floats, count, is_average } => {
                 sum.finish(floats.map(FloatSum::total), *count, *is_average)?
             }
-            State::ExactTotal { sum, floats, count, is_average } => {
-                sum.finish(floats.as_ref().map(ExactSum::total), *count, *is_average)?
+            State::ExactTotal { sum, floats: None, count, is_average } => {
+                sum.finish(None, *count, *is_average)?
+            }
+            State::ExactTotal { sum, floats: Some(floats), count, is_average } => {
+                let total = Sum::Short(sum.added_to(floats.clone())?);
+                return total.finish(None, *count, *is_average).map(Value::into_computed);
             }
             State::Extreme { best: Kept { id, text }, .. } | State::Sample(Kept { id, text }) => {
                 return text.clone().map(Computed::Term).or(id.is_bound().then_some(Computed::Id(*id)));

@@ -42,6 +42,13 @@ impl ExactSum {
         }
     }
 
+    /// The type of the total stays as it is.
+    pub fn add_integer(&mut self, integer: i128) {
+        let (sign, magnitude) = (integer.signum() as f32, integer.unsigned_abs());
+        self.add(Number::Float(sign), magnitude as u64);
+        self.add(Number::Float(sign * power_of_two(64) as f32), (magnitude >> 64) as u64);
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.has_double |= other.has_double;
         self.not_finite += other.not_finite;
@@ -71,8 +78,12 @@ impl ExactSum {
     }
 
     pub fn total(&self) -> Number {
-        let total = if self.not_finite == 0.0 { self.rounded() } else { self.not_finite.into() };
-        if self.has_double { Number::Double(total) } else { Number::Float(total as f32) }
+        self.typed(if self.not_finite == 0.0 { self.rounded() } else { self.not_finite.into() })
+    }
+
+    /// A number of the total's type.
+    pub fn typed(&self, value: f64) -> Number {
+        if self.has_double { Number::Double(value) } else { Number::Float(value as f32) }
     }
 
     fn rounded(&self) -> f64 {
