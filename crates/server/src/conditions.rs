@@ -38,6 +38,14 @@ pub fn refuse_conditional(headers: &HeaderMap, request: &str) -> Result<(), Prob
     Ok(())
 }
 
+/// Fails if a read of something without an entity tag depends on one. `If-None-Match` is met by the whole answer.
+pub fn refuse_if_match(headers: &HeaderMap) -> Result<(), Problem> {
+    match headers.get_all(header::IF_MATCH).iter().all(|tag| tag == "*") {
+        true => Ok(()),
+        false => Err(Problem::bad_request("If-Match is supported only at /store, which gives entity tags")),
+    }
+}
+
 /// What the headers ask of `graph`, if anything.
 pub fn precondition(headers: &HeaderMap, graph: &GraphName) -> Result<Option<Precondition>, Problem> {
     let if_match = versions(headers, &header::IF_MATCH)?;

@@ -41,6 +41,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
     match (parameters.take("query")?, parameters.take("update")?) {
         (Some(text), None) => {
             server.node.check_door(&client.name, None)?;
+            conditions::refuse_if_match(&head.headers)?;
             let job = job(Kind::Query, &text);
             let dataset = take_dataset(&mut parameters, "default-graph-uri", "named-graph-uri")?;
             let (shared, reads_all) = (server.clone(), client.graphs.read.is_all());

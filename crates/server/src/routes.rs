@@ -23,8 +23,8 @@ use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
 use crate::access::Client;
 use crate::{
-    Problem, Role, Server, admin, description, graph_store, guard, history, metrics, prefixes, probes,
-    protocol, workbench,
+    Problem, Role, Server, admin, conditions, description, graph_store, guard, history, metrics, prefixes,
+    probes, protocol, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -107,6 +107,12 @@ pub fn router(server: &Arc<Server>) -> Router {
         let (mut head, body) = request.into_parts();
         let _under_way = guard::admit(&server, role, &mut head).await?;
         let body = if takes_body(head.uri.path()) { body } else { refuse_body(body).await? };
+        if head.method.is_safe() {
+            conditions::refuse_if_match(&head.headers)?;
+        } else {
+            conditions::refuse_unsupported(&head.headers)?;
+            conditions::refuse_conditional(&head.headers, "this request")?;
+        }
         let warrant = Some(Client::of(&head).warrant);
         Ok(Warrant::scope(warrant, next.run(Request::from_parts(head, body))).await)
     }

@@ -208,3 +208,23 @@ fn a_header_that_would_be_ignored_is_refused() {
         400
     );
 }
+
+#[test]
+fn a_condition_on_what_has_no_entity_tag_is_refused() {
+    let cluster = Cluster::builder().nodes(1).start();
+    update(&cluster, "INSERT DATA { <urn:a> <urn:p> 1 }");
+    cluster.request(1, "POST", "/tags/kept").send().ok();
+    let status = |method, path, name, tag| cluster.request(1, method, path).header(name, tag).send().status;
+    for (method, path) in [("POST", "/tags/new"), ("DELETE", "/tags/kept"), ("POST", "/admin/purge")] {
+        for name in ["If-Match", "If-None-Match", "If-Unmodified-Since"] {
+            assert_eq!(status(method, path, name, "\"1\""), 400, "{method} {path} with {name}");
+        }
+    }
+    for path in ["/tags", "/changes?after=0", "/log", "/sparql?query=ASK%7B%7D"] {
+        assert_eq!(status("GET", path, "If-Match", "\"1\""), 400, "{path}");
+        assert_eq!(status("GET", path, "If-Match", "*"), 200, "{path}");
+        assert_eq!(status("GET", path, "If-None-Match", "\"1\""), 200, "{path}");
+    }
+    let tags = cluster.request(1, "GET", "/tags").send();
+    assert!(tags.text().contains("kept") && !tags.text().contains("new"));
+}

@@ -15,7 +15,7 @@ use crate::connections::Connection;
 use crate::idempotency::{ClientKey, Written, write_once};
 use crate::parameters::Parameters;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, answer, conditions};
+use crate::{Problem, Role, Server, answer};
 
 const LIMIT_MAX: usize = 1000;
 
@@ -82,8 +82,6 @@ pub async fn revert(
     client.require(Role::Write)?;
     let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
     parameters.refuse_unknown("a revert")?;
-    conditions::refuse_unsupported(&head.headers)?;
-    conditions::refuse_conditional(&head.headers, "a revert")?;
     let (commit, key) = (number("a commit", &commit)?, ClientKey::look_up(&server, &head, deadline));
     let job =
         Job::new(&server, Kind::Update, &client.name, &format!("revert {commit}"), client.arrived, deadline);
