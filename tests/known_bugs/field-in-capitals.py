@@ -9,10 +9,10 @@ def case(cluster):
     must(cluster.update("INSERT DATA { :d :label 'allergic asthma' }"))
     lower, upper = (
         cluster.rows(f"SELECT ?s {{ ?s <http://jena.apache.org/text#query> '{field}:asthma' }}")
-        for field in ("label", "LABEL")
+        for field in ("disease", "DISEASE")
     )
     assert lower == 400
-    expect(upper == 400, f"LABEL:asthma is not refused, and finds {upper}")
+    expect(upper == 400, f"DISEASE:asthma is not refused, and finds {upper}")
 
 
 main(case)

@@ -6,6 +6,20 @@ use crate::search::{SearchError, TEXT_BYTES_MAX};
 const BRACKETS: [char; 2] = ['(', ')'];
 /// Parts two words, and is no operator.
 const SEPARATOR: char = ',';
+/// How the usual names of fields end. Other capitals before a colon are an abbreviation, as in `NADH:ubiquinone`.
+const FIELD_ENDINGS: [&str; 11] = [
+    "ABSTRACT",
+    "COMMENT",
+    "CONTENT",
+    "DEFINITION",
+    "DESCRIPTION",
+    "KEYWORD",
+    "LABEL",
+    "NAME",
+    "SYNONYM",
+    "TEXT",
+    "TITLE",
+];
 
 /// The text for [`Search::parse`](crate::Search::parse) that finds what `query` asks for.
 pub fn plain_words(query: &str) -> Result<String, SearchError> {
@@ -88,16 +102,15 @@ fn ends_with_part_of_name(text: &str) -> bool {
 fn is_field(before: &str, after: &str) -> bool {
     let name = before.trim_end().rsplit(|it: char| !it.is_alphanumeric()).next().unwrap_or_default();
     let Some(value) = after.split_whitespace().next() else { return false };
+    let is_usual = FIELD_ENDINGS.iter().any(|it| name.to_uppercase().trim_end_matches('S').ends_with(it));
     let is_identifier = value.starts_with(char::is_numeric)
-        || (name.starts_with(char::is_uppercase) && value.contains(char::is_numeric));
+        || (!is_usual && name.starts_with(char::is_uppercase) && value.contains(char::is_numeric));
     let is_operator = |word: &str| word == "AND" || word.contains("&&") || word.starts_with('+');
     let is_title = after.starts_with(char::is_whitespace)
         && !format!("{before}{after}").replace(BRACKETS, " ").split_whitespace().any(is_operator)
         && (name.starts_with(char::is_uppercase) || before.trim().contains(char::is_whitespace));
-    name.starts_with(char::is_alphabetic)
-        && !name.ends_with(char::is_uppercase)
-        && !is_identifier
-        && !is_title
+    let is_abbreviation = name.ends_with(char::is_uppercase) && !is_usual;
+    name.starts_with(char::is_alphabetic) && !is_abbreviation && !is_identifier && !is_title
 }
 
 #[cfg(test)]
@@ -110,7 +123,7 @@ mod tests {
         let refused = r#"a OR b; (a)OR(b); a||b; NOT a; a NOT(b); a AND (NOT b); a -b; (-a b); a -(b); a(-b); (a)-b; a -5q; a -5
             ; a !b; a!b; a ! b; "a b"; a~2; a~; l?mph; a^2; (a b)^2; [a TO b]; {a TO b}; /a.b/; label:a; label:(a b)
             ; label:BRCA1; prefLabel:a; label: a; (A B)-c; (BRCA1)-a; (IL6)-a
-            ; a AND label: b; +a +label: b; \u0041"#;
+            ; a AND label: b; +a +label: b; LABEL:a; PREF_LABEL:BRCA1; Label:IL6; SYNONYMS:(a b); \u0041"#;
         for query in refused.split(';').map(str::trim) {
             assert!(matches!(plain_words(query), Err(SearchError::Operator(_))), "{query}");
         }
@@ -129,6 +142,7 @@ mod tests {
             ("(2S,3R)-a (+/-)-b", "2s 3r a b"),
             ("NAD(P)H:quinone Trp53 -/-", "nad p h quinone trp53"),
             ("Asthma: a review of cases: part 1", "asthma a review of cases part 1"),
+            ("NADH:ubiquinone ATP:ADP ABSTRACT: a", "nadh ubiquinone atp adp abstract a"),
             ("or not", "or not"),
             ("-5", "5"),
         ] {
