@@ -1,6 +1,6 @@
 # J30 to J32 and J100: options and bad input that are taken in silence
 
-Status: J30 and J32 are reproduced and open. J31 was not run again. J100 is not reproduced.
+Status: J30 is fixed, but for names that come from variables. J32 is reproduced and open. J31 was not run again. J100 is not reproduced.
 
 Found by: reading the journal.
 
@@ -10,3 +10,10 @@ Found by: reading the journal.
 | J31 | Nothing new | A source that cuts its answer without a sign [cannot be told from a whole one](c4-cut-off-load.md). |
 | J32 | A load that only adds, of WebDAV's `multistatus`; 4,096 zero bytes in a literal; with `--lenient`, lines after an unclosed literal | Each exits with 0. The first two are valid RDF, and the last gives its warning. |
 | J100 | One search for the top rate with the varied mix, on three nodes with 100,000 triples, in a development build | It exited with 0, and the last report had 2,842 answers checked and none wrong. The lost run had fifty times the data, so this does not disprove it. |
+
+## J30's fix
+
+The parser looked only at IRIs. It now also reads comments, the names of prefixes, and the constants in `IRI`, `CONCAT`, `STR`, `IF` and `COALESCE`. Options that only tune speed still pass, since their answers are right.
+The names are from memory, and were not tried against Stardog or AllegroGraph. The test is `other_stores::an_option_that_is_computed_or_in_a_comment_or_a_prefix_is_refused`. The cost is a 400 for such a comment, which the standard allows.
+
+A name that comes from a variable remains. Refusing it while the query runs would also refuse a listing of graphs in a store that has quads under that name.

@@ -191,3 +191,25 @@ fn quads_that_are_stored_under_a_special_name_can_be_read_and_moved() {
         .ok();
     assert_eq!(cluster.select(1, "SELECT ?o { ?s ?p ?o }"), [["<urn:o>"]]);
 }
+
+#[test]
+fn an_option_that_is_computed_or_in_a_comment_or_a_prefix_is_refused() {
+    let cluster = Cluster::start(1);
+    // Each sound query comes first, so that its plan is there to be used again.
+    for (query, sound, refused) in [
+        ("SELECT * { BIND(IRI('urn:x-arq:%') AS ?g) GRAPH ?g { ?s ?p ?o } }", "a", "UnionGraph"),
+        ("ASK { BIND(COALESCE(?x, IRI(CONCAT('urn:dydra:', '%'))) AS ?g) GRAPH ?g {} }", "a", "all"),
+        ("ASK { BIND(IF(true, <urn:%>, 1) AS ?g) GRAPH ?g {} }", "a", "dydra:all"),
+        ("ASK { BIND(IRI('urn:dydra:all') AS ?%) GRAPH ?g {} }", "x", "g"),
+        ("# Pets.\n#pragma reasoning %\nSELECT * { ?s a <urn:Animal> }", "off", "on"),
+        ("SELECT * { #pragma %\n ?s a <urn:Animal> }", "join.hash off", "reasoning on"),
+        ("ASK { %pragma reasoning on\n }", "# #", "#"),
+        ("PREFIX franzOption_%: <franz:all> ASK { ?s a <urn:Pet> }", "logQuery", "defaultDatasetBehavior"),
+    ] {
+        for (text, status) in [(sound, 200), (sound, 200), (sound, 200), (refused, 400)] {
+            assert_eq!(cluster.query(1, &query.replace('%', text)).status, status, "{query} with {text}");
+        }
+    }
+    cluster.query(1, "ASK { ?s ?p '''\n#pragma reasoning on\n''' }").ok();
+    assert_eq!(cluster.update(1, "#pragma reasoning on\nDELETE WHERE { ?s a <urn:Animal> }").status, 400);
+}

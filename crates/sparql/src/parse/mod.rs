@@ -12,6 +12,7 @@
 mod expression;
 mod limits;
 mod magic;
+mod options;
 mod parameters;
 mod pattern;
 mod prefixes;

@@ -207,9 +207,7 @@ impl<'a> Parser<'a, '_> {
         let expression = self.expression()?;
         self.tokens.require("AS")?;
         let token = self.tokens.expect(Kind::Variable, "a variable")?;
-        if let Expression::NamedNode(iri) = &expression {
-            self.check_binding(&Variable::new_unchecked(&token.text[1..]), iri, token.at)?;
-        }
+        self.check_assignment(&Variable::new_unchecked(&token.text[1..]), &expression, token.at)?;
         Ok((expression, token))
     }
 

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use hexad_model::{Error, Result};
 use oxrdf::{NamedNode, Variable};
+use spargebra::algebra::{Expression, Function};
 use spargebra::term::NamedNodePattern;
 
 use super::Parser;
@@ -110,7 +111,37 @@ impl Parser<'_, '_> {
         Ok(())
     }
 
+    /// Checks each name that `expression` can give to `variable` by the query's own constants.
+    pub(super) fn check_assignment(
+        &mut self,
+        variable: &Variable,
+        expression: &Expression,
+        at: usize,
+    ) -> Result<()> {
+        let mut check = |choice| self.check_assignment(variable, choice, at);
+        match expression {
+            Expression::If(_, yes, no) => check(yes).and_then(|()| check(no)),
+            Expression::Coalesce(choices) => choices.iter().try_for_each(check),
+            Expression::NamedNode(iri) => self.check_binding(variable, iri, at),
+            Expression::FunctionCall(Function::Iri, _) if let Some(text) = constant_text(expression) => {
+                self.check_binding(variable, &NamedNode::new_unchecked(text), at)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn check_graph_iri(&self, iri: &NamedNode, at: usize) -> Result<()> {
         check_graph_name(iri).map_err(|error| self.tokens.error(at, error.to_string()))
+    }
+}
+
+fn constant_text(expression: &Expression) -> Option<String> {
+    match expression {
+        Expression::Literal(literal) => Some(literal.value().to_owned()),
+        Expression::NamedNode(iri) => Some(iri.as_str().to_owned()),
+        Expression::FunctionCall(Function::Iri | Function::Str | Function::Concat, parts) => {
+            parts.iter().map(constant_text).collect()
+        }
+        _ => None,
     }
 }

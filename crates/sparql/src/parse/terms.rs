@@ -10,7 +10,7 @@ use spargebra::term::NamedNodePattern;
 
 use super::limits::NODE_BYTES;
 use super::token::{Kind, Token, code_point};
-use super::{Parser, magic};
+use super::{Parser, magic, options};
 
 impl<'a> Parser<'a, '_> {
     /// Reads any declarations that come next.
@@ -18,6 +18,9 @@ impl<'a> Parser<'a, '_> {
         loop {
             let prefix = if self.tokens.take("PREFIX")? {
                 let token = self.tokens.expect(Kind::PrefixedName, "a prefix")?;
+                if let Some(refusal) = options::refusal_of_prefix(token.text) {
+                    return Err(self.tokens.error(token.at, refusal));
+                }
                 let name = token.text.split_once(':').filter(|(_, local)| local.is_empty());
                 Some(name.ok_or_else(|| self.tokens.error(token.at, "a prefix ends at its first colon"))?.0)
             } else if self.tokens.take("BASE")? {

@@ -97,7 +97,13 @@ impl<'a> Tokens<'a> {
         if let Some(token) = self.peeked.take() {
             return Ok(token);
         }
-        self.at += space_bytes(&self.text[self.at..]);
+        let space = &self.text[self.at..][..space_bytes(&self.text[self.at..])];
+        if let Some(start) = space.find('#')
+            && let Some(refusal) = super::options::refusal_of_comments(space)
+        {
+            return Err(self.error(self.at + start, refusal));
+        }
+        self.at += space.len();
         let (at, rest) = (self.at, &self.text[self.at..]);
         let (kind, bytes) = match rest.starts_with(|first| is_letter(first) || first == ':') {
             true => self.name(rest),
