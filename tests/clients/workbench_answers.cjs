@@ -185,6 +185,44 @@ const checks = {
     await see(page, `${TAB} .warning`, "has all rows");
   },
 
+  async theFilterFindsALabelThatWasNeverShown(page) {
+    await run(page, `SELECT ?s { { VALUES ?s { <urn:w:one> } } UNION { ${numbers(3000)} BIND(IRI(CONCAT("urn:a", STR(?n))) AS ?s) } } ORDER BY ?s`);
+    await outcome(page, "urn:a0");
+    await page.fill(`${TAB} .tableFilter`, "castor");
+    await see(page, `${TAB} tbody tr:only-child`, "Castor");
+    await page.locator(".of-labels").waitFor({ state: "detached" });
+  },
+
+  async aHugeBlankNodeIsNotFetched(page) {
+    const bodies = [];
+    page.on("response", (response) => response.url().includes("/sparql") && bodies.push(response.text().catch(() => "")));
+    await page.goto(`${url}/#resource=urn:w:hoarder`);
+    await see(page, ".blank", "All 1,500, as a query");
+    assert(!(await Promise.all(bodies)).join().includes("coin1499"));
+  },
+
+  async anotherTokenSeesNoEarlierAnswer(page) {
+    await run(page, "SELECT ('secret' AS ?s) {}");
+    await outcome(page, "secret");
+    await page.fill("#token", "other");
+    await page.press("#token", "Tab");
+    await outcome(page, "The token has changed");
+    await page.fill("#token", "");
+    await run(page, "ASK {}");
+    await outcome(page, "True");
+  },
+
+  async anEarlierClustersCommitOvertakesNothing(page) {
+    await onceForUpdate(page, (route) => route.fulfill({ status: 204, headers: { "Hexad-Commit": "999999999999999" } }));
+    await run(page, insertTube("earlier"));
+    await outcome(page, /Committed/);
+    await loseAnswer(page);
+    for (const expected of [/may or may not/, /Committed/]) {
+      await run(page, insertTube("refounded"));
+      await outcome(page, expected);
+    }
+  },
+
   async aNumberIsNeverCutOff(page) {
     await run(page, `SELECT ${[..."abcdef"].map((name) => `(1.2345678901234e-200 AS ?${name})`).join(" ")} {}`);
     await outcome(page, /e-200/i);
@@ -268,6 +306,8 @@ async function main() {
       <urn:w:owns> [ <urn:w:member> ${Array.from({ length: 30 }, (_, n) => n)} ] } }` });
   await send({ update: `INSERT { GRAPH <urn:w:g1> { ?s a <urn:w:Herd> } GRAPH <urn:w:g2> { ?s a <urn:w:Herd> } }
     WHERE { ${numbers(100)} BIND(IRI(CONCAT("urn:w:cow", STR(?n))) AS ?s) }` });
+  const coins = Array.from({ length: 1500 }, (_, n) => `"coin${n}"`);
+  await send({ update: `INSERT DATA { GRAPH <urn:w:tubes> { <urn:w:hoarder> <urn:w:owns> [ <urn:w:member> ${coins} ] } }` });
   execFileSync(hexad, ["load", "--quiet", "--format", "nq"], {
     input: '<urn:w:a> <urn:w:b> "1" _:g .\n<urn:w:a> <urn:w:b> "2" _:g .\n',
     env: { ...process.env, HEXAD_ENDPOINT: url },

@@ -146,16 +146,19 @@ const statements = async (pattern, signal) => {
   const values = async ({ p, n }) => {
     const where = pattern(quoted(p.value));
     // A blank node has no page, since no query can name it. So its own values are shown in its place.
-    const rows = await select(`SELECT * { { SELECT ?value { ${where} } LIMIT ${VALUES_MAX} }
-      OPTIONAL { ?value ?p ?o FILTER isBlank(?value) } } ORDER BY ?value ?p`, signal);
+    const rows = await select(`SELECT * {
+      { SELECT ?value (COUNT(?p) AS ?n) {
+        { SELECT ?value { ${where} } LIMIT ${VALUES_MAX} } OPTIONAL { ?value ?p ?o FILTER isBlank(?value) } } GROUP BY ?value }
+      OPTIONAL { ?value ?p ?o FILTER(isBlank(?value) && ?n <= ${LISTED_MAX}) } } ORDER BY ?value ?p`, signal);
     /** @type {Map<string, Row[]>} */
     const groups = new Map(rows.map((row) => [JSON.stringify(row.value), []]));
     for (const row of rows) groups.get(JSON.stringify(row.value))?.push(row);
+    const sizeOf = (/** @type {Row[]} */ own) => Number(own[0].n.value);
     /** @param {Row[]} own */
     const blank = (own) => element("div", { className: "blank" },
-      own.slice(0, VALUES_MAX).map((row) => element("div", {}, cell(row.p), " → ", cell(row.o))),
-      own.length > VALUES_MAX ? queryLink(`All ${count(own.length)}, as a query`, inAnyGraph("?value ?p ?o", `${where} . ?value ?p ?o`)) : null);
-    const shown = [...groups.values()].map((own) => (own[0].p ? blank(own) : element("div", {}, cell(own[0].value))));
+      own.slice(0, VALUES_MAX).filter((row) => row.p).map((row) => element("div", {}, cell(row.p), " → ", cell(row.o))),
+      sizeOf(own) > VALUES_MAX ? queryLink(`All ${count(sizeOf(own))}, as a query`, inAnyGraph("?value ?p ?o", `${where} . ?value ?p ?o`)) : null);
+    const shown = [...groups.values()].map((own) => (sizeOf(own) ? blank(own) : element("div", {}, cell(own[0].value))));
     const size = Number(n.value);
     return [shown, size > VALUES_MAX ? queryLink(`All ${count(size)}, as a query`, inAnyGraph("?value", where)) : null];
   };

@@ -27,14 +27,20 @@ const LAST_COMMIT_NOTE = "hexad-last-commit";
 /** @param {string} commit */
 export function noteCommit(commit) {
   try {
-    localStorage.setItem(LAST_COMMIT_NOTE, commit);
+    localStorage.setItem(LAST_COMMIT_NOTE, JSON.stringify({ commit, atMs: Date.now() }));
   } catch {
     // The storage is full, so a repeat is only said to be one.
   }
 }
 
-/** Whether another update from this browser has committed after it. @param {string} commit */
-export const isOvertaken = (commit) => Number(commit) < Number(localStorage.getItem(LAST_COMMIT_NOTE));
+/**
+ * Whether another update from this browser has committed after it. A note from before its first run may be of an earlier cluster.
+ * @param {string} commit @param {number} sentAtMs
+ */
+export function isOvertaken(commit, sentAtMs) {
+  const last = JSON.parse(localStorage.getItem(LAST_COMMIT_NOTE) ?? "null");
+  return last?.atMs >= sentAtMs && Number(commit) < Number(last.commit);
+}
 
 /** The updates that one tab has sent. */
 export class SentUpdates {
@@ -77,6 +83,6 @@ export class SentUpdates {
       this.#inDoubt.delete(name);
       if (localStorage.getItem(name) === note) localStorage.removeItem(name);
     };
-    return { key: sending.key, isRepeat: Boolean(earlier), wasInDoubt: Boolean(doubtful), settle };
+    return { key: sending.key, sentAtMs: sending.sentAtMs, isRepeat: Boolean(earlier), wasInDoubt: Boolean(doubtful), settle };
   }
 }

@@ -1,6 +1,6 @@
 // Gives each link to a resource its label, as it comes onto the page. Rows that are never shown cost nothing.
 
-import { span } from "./page.js";
+import { currentToken, span } from "./page.js";
 import { isIri, quoted, select } from "./reading.js";
 
 /** The most preferred first. */
@@ -53,12 +53,20 @@ export async function learnLabels(iris) {
 
 /** @param {string[]} iris */
 async function askForLabels(iris) {
-  const rows = await select(`SELECT ?s ?p ?label {
-    VALUES ?s { ${iris.map(quoted).join(" ")} } VALUES ?p { ${LABELS.map(quoted).join(" ")} }
-    ?s ?p ?label FILTER isLiteral(?label) }`);
-  rows.sort((a, b) => rank(b) - rank(a) || b.label.value.localeCompare(a.label.value));
+  const token = currentToken();
+  const found = await labelsOf(iris);
+  if (token !== currentToken()) return;
   for (const iri of iris) labels.delete(iri);
-  for (const row of rows) labels.set(row.s.value, row.label.value);
+  found.forEach((text, iri) => labels.set(iri, text));
+}
+
+/** The best label of each that has one. @param {string[]} iris @param {AbortSignal} [signal] */
+export async function labelsOf(iris, signal) {
+  const rows = await select(`SELECT ?s ?p ?label {
+    VALUES ?s { ${iris.filter(isIri).map(quoted).join(" ")} } VALUES ?p { ${LABELS.map(quoted).join(" ")} }
+    ?s ?p ?label FILTER isLiteral(?label) }`, signal);
+  rows.sort((a, b) => rank(b) - rank(a) || b.label.value.localeCompare(a.label.value));
+  return new Map(rows.map((row) => [row.s.value, row.label.value]));
 }
 
 /** Lower is better: the reader's language, English, none, any other; then the predicate. @param {import("./reading.js").Row} row */

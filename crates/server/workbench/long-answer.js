@@ -1,6 +1,7 @@
 // A long answer, whose rows `rows-worker.js` holds. YASGUI's table asks it for one page at a time, as it would ask a server.
 
-import { labels } from "./labels.js";
+import { labels, labelsOf } from "./labels.js";
+import { element } from "./page.js";
 
 /** @typedef {import("./names.js").Names} Names */
 /** @typedef {{ variables: string[], start: number, length: number, words: string, names: Names, sortBy?: string, isDescending: boolean }} Page */
@@ -18,6 +19,8 @@ export class LongAnswer {
   #waiting = [];
   /** @type {Error | undefined} */
   #problem;
+  #closing = new AbortController();
+  hasSoughtLabels = false;
 
   constructor() {
     this.#worker.onmessage = ({ data }) => this.#waiting.shift()?.resolve(data);
@@ -37,14 +40,25 @@ export class LongAnswer {
     return this.ask(text);
   }
 
-  /** @param {string | Page} message */
+  /** @param {string | Page | Map<string, string>} message */
   ask(message) {
     if (this.#problem) return Promise.reject(this.#problem);
     this.#worker.postMessage(message);
     return new Promise((resolve, reject) => this.#waiting.push({ resolve, reject }));
   }
 
+  /** Gives the worker the labels of all its IRIs, by one query at a time. It says whether there were any. */
+  async learnLabels() {
+    this.hasSoughtLabels = true;
+    for (let [found, hasAny] = [new Map(), false]; ; hasAny ||= found.size > 0) {
+      const iris = await this.ask(found);
+      if (!iris) return hasAny;
+      found = await labelsOf(iris, this.#closing.signal);
+    }
+  }
+
   close() {
+    this.#closing.abort();
     this.#worker.terminate();
   }
 }
@@ -85,6 +99,7 @@ const pagesOf = (long, table) => {
     if (draw === 1) return show({ ...common, recordsFiltered: long.keptRows, data: table.getRows().slice(0, length) });
     const [variables, { tableEl }] = [results.getVariables(), table];
     const page = { variables, start, length, words: search.value, sortBy: by?.dir ? variables[by.column - 1] : undefined };
+    if (search.value.trim() && !long.hasSoughtLabels) completeFilter(long, table);
     latest = draw;
     tableEl.ariaBusy = "true";
     queue = queue.then(async () => {
@@ -98,3 +113,15 @@ const pagesOf = (long, table) => {
     }).catch(({ message }) => resultsEl.replaceChildren(message));
   };
 };
+
+/** Meanwhile the filter finds what it can without the labels. @param {LongAnswer} long @param {any} table */
+async function completeFilter(long, table) {
+  const warning = element("p", { className: "warning of-labels" }, "The filter is still fetching labels, and may find more rows.");
+  table.yasr.rootEl.prepend(warning);
+  try {
+    if (await long.learnLabels()) table.dataTable?.draw(false);
+    warning.remove();
+  } catch (problem) {
+    warning.textContent = `The filter lacks some labels, until the query is run again: ${/** @type {Error} */ (problem).message}`;
+  }
+}

@@ -5,7 +5,7 @@ import { drawData, drawResource, drawSearch } from "./browse.js";
 import { drawCluster, forgetCluster } from "./cluster.js";
 import { labelLinks, labels } from "./labels.js";
 import { byId } from "./page.js";
-import { checkEditors, explain, openExample, openTab, refreshEditor } from "./query.js";
+import { checkEditors, explain, forgetQueries, openExample, openTab, refreshEditor } from "./query.js";
 import { examples, learnVocabulary, vocabularyLearnt } from "./vocabulary.js";
 
 const REFRESH_MS = 2000;
@@ -45,6 +45,7 @@ async function keepFresh() {
 async function meetStore() {
   labels.clear();
   forgetCluster();
+  forgetQueries();
   learnVocabulary();
   offerExamples();
   showPage();

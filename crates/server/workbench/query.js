@@ -121,6 +121,20 @@ function stateOf(tab) {
 function forgetAnswer(yasr) {
   longAnswers.get(yasr)?.close();
   longAnswers.delete(yasr);
+  yasr?.rootEl.querySelectorAll(".warning").forEach((warning) => warning.remove());
+}
+
+/** What became of an update stays, since it may be in doubt. */
+export function forgetQueries() {
+  for (const tab of yasgui.persistentConfig.getTabs().map((id) => yasgui.getTab(id))) {
+    if (stateOf(tab).request?.kind !== "query") continue;
+    stateOf(tab).request = undefined;
+    tab.getYasqe().abortQuery();
+    tab.getYasqe().emit("queryAbort");
+    forgetAnswer(tab.getYasr());
+    tab.getYasr().setResponse(notice("The token has changed. Run the query again."));
+  }
+  showCommit();
 }
 
 /** For an update that was sent before a reload, or from another window. */
@@ -148,7 +162,6 @@ async function run(parameters) {
   const request = { kind: yasqe.getQueryMode(), text: sentText(yasqe), parameters, signal: controller.signal, isRunning: true };
   state.request = request;
   forgetAnswer(yasr);
-  yasr.rootEl.querySelectorAll(".warning").forEach((warning) => warning.remove());
   yasqe.emit("query", controller, controller); // Turns the button into one that stops the request.
   yasr.setResponse(notice("Running…"));
   showCommit();
@@ -220,12 +233,14 @@ async function sendUpdate({ text, parameters, signal }, updates) {
   if (parameters) return notice("Only a query can be planned or analyzed. The update was not sent.");
   const token = currentToken();
   if (updates.needsWarning(text, token)) return notice(KEY_IS_VOID);
-  const { key, isRepeat, wasInDoubt, settle } = updates.begin(text, token);
+  const { key, sentAtMs, isRepeat, wasInDoubt, settle } = updates.begin(text, token);
   try {
-    const commit = (await sparql(text, { kind: "update", key, signal })).headers.get("Hexad-Commit");
+    const { headers } = await sparql(text, { kind: "update", key, signal });
+    const commit = headers.get("Hexad-Commit");
     if (commit === null) throw new Error("The answer names no commit, so it is not from hexad.");
     settle();
-    if (isRepeat && isOvertaken(commit)) return { commit, ...notice(OVERTAKEN) };
+    // Only the run that applied it has counts.
+    if (isRepeat && !headers.has("Hexad-Inserts") && isOvertaken(commit, sentAtMs)) return { commit, ...notice(OVERTAKEN) };
     noteCommit(commit);
     const remark = isRepeat ? "\nThis run repeated an earlier one, so the update was applied only once. Another run would apply it again." : "";
     const scope = shownParameter() ? "\n“All graphs” is for queries: where an update names no graph, it means the default graph alone." : "";

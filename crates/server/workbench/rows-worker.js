@@ -1,5 +1,6 @@
 // Holds the rows of a long answer as the lines that the node wrote, which take far less memory than parsed ones.
 // It is sent more lines as one string, or is asked for a page of them, sorted and filtered.
+// For the filter it names their IRIs, a batch at a time, and is sent the labels.
 
 import { rowFilter } from "./names.js";
 import { sortKey } from "./order.js";
@@ -7,22 +8,49 @@ import { sortKey } from "./order.js";
 /** @typedef {import("./reading.js").Term} Term */
 /** @typedef {import("./long-answer.js").Page} Page */
 
+const [IRIS_PER_BATCH, REMEMBERED_IRIS_MAX] = [1000, 1_000_000];
+
 /** @type {string[]} */
 const lines = [];
 /** @type {import("./names.js").Names} */
-let names;
+const names = { prefixes: {}, labels: new Map() };
 const sorted = rememberingLast(sortedRows);
-const matching = rememberingLast(matchingRows);
+let matching = rememberingLast(matchingRows);
+const batches = batchesOfIris();
 
 addEventListener("message", ({ data }) => {
+  if (data instanceof Map) return (learn(data), postMessage(batches.next().value));
   if (typeof data !== "string") return postMessage(page(data));
   if (data) for (const line of data.split("\n")) lines.push(line);
   postMessage(null);
 });
 
+/** @param {Map<string, string>} labels */
+function learn(labels) {
+  for (const [iri, text] of labels) {
+    if (names.labels.get(iri) === text) continue;
+    names.labels.set(iri, text);
+    matching = rememberingLast(matchingRows);
+  }
+}
+
+function* batchesOfIris() {
+  const [named, batch] = [new Set(), /** @type {string[]} */ ([])];
+  for (const line of lines) {
+    for (const { type, value } of Object.values(parse(line))) {
+      if (type !== "uri" || named.has(value)) continue;
+      named.add(value);
+      if (batch.push(value) === IRIS_PER_BATCH) yield batch.splice(0);
+    }
+    if (named.size > REMEMBERED_IRIS_MAX) named.clear();
+  }
+  if (batch.length) yield batch;
+}
+
 /** Each row begins with its number, and an unbound cell is "". @param {Page} request */
 function page({ variables, start, length, words, names: latestNames, sortBy, isDescending }) {
-  names = latestNames;
+  names.prefixes = latestNames.prefixes;
+  learn(latestNames.labels);
   const [order, isMatch] = [sorted(sortBy ?? ""), matching(words.trim().toLowerCase())];
   const rows = order.filter((row) => isMatch[row]);
   if (isDescending) rows.reverse();
