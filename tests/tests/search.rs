@@ -371,3 +371,19 @@ fn a_limit_takes_the_same_rows_inside_exists() {
     assert_eq!(found("FILTER EXISTS"), ["<urn:x:a>"]);
     assert_eq!(found("FILTER NOT EXISTS"), ["<urn:x:b>", "<urn:x:c>"]);
 }
+
+#[test]
+fn katakana_is_found_inside_a_compound() {
+    let cluster = Cluster::builder().nodes(2).start();
+    let compounds = ":flu :l 'インフルエンザウイルス' . :corona :l '新型ｺﾛﾅｳｲﾙｽ感染症' . :virus :l 'ウイルス' . :other :l 'スルイウ'";
+    // With these, the dictionary is searched before the triples.
+    let many: String = (0..6000).map(|n| format!(":s{n} :l 'label {n}' . ")).collect();
+    for data in [compounds, &many] {
+        update(&cluster, &format!("INSERT DATA {{ {data} }}"));
+        let found = |words| select(&cluster, &format!("SELECT ?s {{ ?s text:query (:l '{words}') }}"));
+        assert_eq!(found("ウイルス"), ["<urn:x:virus>", "<urn:x:flu>", "<urn:x:corona>"]);
+        assert_eq!(found("ウイルス インフルエンザ"), ["<urn:x:flu>"]);
+        assert_eq!(found("ウイル* 感染"), ["<urn:x:corona>"]);
+        assert!(found("エンサ").is_empty());
+    }
+}

@@ -36,7 +36,9 @@ impl Expr {
     pub fn required_words(&self) -> Option<(usize, Vec<Word>)> {
         use Function::{Contains, LCase, Regex, StrEnds, StrStarts};
         if let Some((column, words)) = self.as_search() {
-            return Some((column, Search::parse(words).ok()?.words().to_vec()));
+            let search = Search::parse(words).ok()?;
+            let are_whole = matches!(self, Self::Call(Function::HasWords, _));
+            return Some((column, if are_whole { search.words().to_vec() } else { search.required_words() }));
         }
         let Self::Call(function @ (Contains | StrStarts | StrEnds | Regex), arguments) = self else {
             return None;

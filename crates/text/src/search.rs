@@ -3,7 +3,7 @@
 //! A score depends on nothing but the search and the text. Weighing words by their rarity would make it differ between
 //! replicas and between snapshots, and tell a client about graphs that it may not read.
 
-use memchr::memmem::Finder;
+use memchr::memmem::{self, Finder};
 use serde::{Deserialize, Serialize};
 
 use crate::Words;
@@ -31,6 +31,16 @@ impl Word {
         let len = self.text.len();
         (word.len() == len || (self.is_prefix && word.len() > len))
             && word[..len].eq_ignore_ascii_case(&self.text)
+    }
+
+    /// Unicode's rules keep a run of katakana together, although it may be a compound of several words.
+    fn is_katakana(&self) -> bool {
+        let is_one = |it| matches!(it, '\u{30A0}'..='\u{30FF}' | '\u{31F0}'..='\u{31FF}');
+        str::from_utf8(&self.text).is_ok_and(|text| text.starts_with(is_one))
+    }
+
+    fn matches_part_of(&self, word: &[u8]) -> bool {
+        if self.is_katakana() { memmem::find(word, &self.text).is_some() } else { self.matches(word) }
     }
 }
 
@@ -64,6 +74,7 @@ pub enum SearchError {
 
 pub struct Search {
     words: Vec<Word>,
+    has_katakana: bool,
     runs: Runs,
     /// Finds the longest word.
     longest: Finder<'static>,
@@ -102,20 +113,37 @@ impl Search {
             return Err(SearchError::TooLong);
         }
         let longest = Finder::new(&words.first().ok_or(SearchError::Empty)?.text).into_owned();
-        Ok(Self { words, runs: Runs::default(), longest, cutter: Words::default(), lowered: Vec::new() })
+        let has_katakana = words.iter().any(Word::is_katakana);
+        Ok(Self {
+            words,
+            has_katakana,
+            runs: Runs::default(),
+            longest,
+            cutter: Words::default(),
+            lowered: Vec::new(),
+        })
     }
 
     pub fn words(&self) -> &[Word] {
         &self.words
     }
 
+    /// Words that every text has which it [`matches`](Self::matches). Of katakana, only the first byte of the compound is known.
+    pub fn required_words(&self) -> Vec<Word> {
+        let widened = |word: &Word| match word.is_katakana() {
+            true => Word { text: word.text[..1].to_vec(), is_prefix: true },
+            false => word.clone(),
+        };
+        self.words.iter().map(widened).collect()
+    }
+
     /// Whether `text` has all the words, and each run of Thai or kana in one piece.
     pub fn matches(&mut self, text: &str) -> bool {
-        self.has_words(text) && self.runs.are_in(text)
+        self.may_match(text) && self.score(text).is_some() && self.runs.are_in(text)
     }
 
     pub fn has_words(&mut self, text: &str) -> bool {
-        self.may_match(text) && self.score(text).is_some()
+        self.may_match(text) && self.score_by(text, Word::matches).is_some()
     }
 
     /// Rules most texts out several times as fast as they could be cut into words.
@@ -132,10 +160,15 @@ impl Search {
     /// The share of the letters in `text` that the search accounts for, above 0 and up to 1, or `None` if a word is missing.
     /// A word that occurs again counts half, so only a text that is nothing but the words gets 1.
     pub fn score(&mut self, text: &str) -> Option<u64> {
+        let whole = self.score_by(text, Word::matches);
+        if whole.is_none() && self.has_katakana { self.score_by(text, Word::matches_part_of) } else { whole }
+    }
+
+    fn score_by(&mut self, text: &str, matches: impl Fn(&Word, &[u8]) -> bool) -> Option<u64> {
         let (mut found, mut all_halves, mut matched_halves) = (0u64, 0, 0);
         self.cutter.for_each(text, |word| {
             let mut best = 0;
-            for (index, wanted) in self.words.iter().enumerate().filter(|(_, wanted)| wanted.matches(word)) {
+            for (index, wanted) in self.words.iter().enumerate().filter(|(_, wanted)| matches(wanted, word)) {
                 best = best.max(letters(&wanted.text) * if found & 1 << index == 0 { 2 } else { 1 });
                 found |= 1 << index;
             }
