@@ -17,3 +17,11 @@ The parser looked only at IRIs. It now also reads comments, the names of prefixe
 The names are from memory, and were not tried against Stardog or AllegroGraph. The test is `other_stores::an_option_that_is_computed_or_in_a_comment_or_a_prefix_is_refused`. The cost is a 400 for such a comment, which the standard allows.
 
 A name that comes from a variable remains. Refusing it while the query runs would also refuse a listing of graphs in a store that has quads under that name.
+
+## J100 at its full size
+
+Eight searches with the varied mix ran on six nodes with 5 million triples, with three seeds for the templates and steps of 6 s. Five had writes, and four went into overload, at a few hundred queries a second on busy cores.
+All exited with 0, with every answer checked. The build was not 09234df6, so this still does not show what happened there.
+
+A wrong answer makes the command exit with 1 only after it has printed and written its report. A search ends with 1 and no report if the store is not as expected at the start, or if all look-ups of the audit after a step fail.
+That audit does not wait for an overload to pass, and 09234df6 then gave a lone client many 429s. The lost run had one client and left no rate, so that is the likeliest cause. It was not reproduced.
