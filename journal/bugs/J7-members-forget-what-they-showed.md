@@ -16,6 +16,9 @@ A first version gave that commit to the node's peers as known. They passed it on
 **Cost.** An answer that follows a new commit waits for one sync, for 0.1 s at most. With three nodes of a debug build on one busy disk, and a writer that hardly pauses, the median of a point query went from 1.7 to 2.7 ms,
 and of a write from 7.3 to 9.4 ms. Without writes nothing changes.
 
-**What is left.** A node whose disk is full or stalled goes on answering, as it must, and forgets those commits at a crash. So does one that loses both files.
+**On a full disk** the entry is written over the file's first, which takes no room. Readers already took the highest intact entry, so the format is the same.
 
-**Test.** repair: `old_voters_wait_beside_a_member_that_crashed_just_after_a_write_and_lost_its_last_commit`.
+**What is left.** A node whose disk is stalled, or full and of a kind that copies on write, can store nothing. It goes on answering, as it must, and forgets those commits at a crash. So does one that loses both files.
+Its folder is then that of a node which never saw them, so no start can tell.
+
+**Test.** repair: `old_voters_wait_beside_a_member_that_crashed_just_after_a_write_and_lost_its_last_commit`. replicas: `a_member_remembers_the_commits_that_it_has_seen_while_its_disk_was_full`.

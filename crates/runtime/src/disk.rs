@@ -1,4 +1,4 @@
-//! A node's folder: synchronous, with paths relative to its root, and files that only grow at the end.
+//! A node's folder: synchronous, with paths relative to its root, and files that mostly only grow at the end.
 //!
 //! The rules are POSIX's at their weakest, and the simulated disk holds code to them. A file's bytes survive
 //! a power cut only after [`File::sync`]; its name (after a create, rename, link or remove) only after
@@ -57,6 +57,7 @@ pub(crate) trait Volume: Send + Sync {
     fn file_id(&self, path: &Path) -> io::Result<FileId>;
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn overwrite(&self, path: &Path, bytes: &[u8]) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn remove_dir(&self, path: &Path) -> io::Result<()>;
     fn list(&self, path: &Path) -> io::Result<Vec<String>>;
@@ -257,6 +258,13 @@ impl Disk {
         file.sync()?;
         self.rename(&temporary, path)?;
         self.sync_dir(path.parent().unwrap_or(Path::new("")))
+    }
+
+    /// Durably replaces the first bytes of a file that exists, under all its names. On most file systems that takes no room.
+    /// A crash or an error may leave any mix of the old bytes and the new.
+    pub fn overwrite(&self, path: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
+        let path = self.root.join(path);
+        self.writable()?.overwrite(&path, bytes).map_err(failed("write", &path))
     }
 
     /// Renames a file, over any that has the new name, or a folder.
@@ -495,6 +503,12 @@ impl Volume for Folder {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         std::fs::rename(self.locate(from)?, self.root.join(to))
+    }
+
+    fn overwrite(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let mut file = OpenOptions::new().write(true).open(self.locate(path)?)?;
+        file.write_all(bytes)?;
+        file.sync_data()
     }
 
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {

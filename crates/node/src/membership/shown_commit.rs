@@ -55,7 +55,12 @@ pub(crate) fn read(disk: &Disk, epoch: Epoch) -> Result<Shown> {
     Ok(intact.max().unwrap_or_default())
 }
 
+/// On a full disk, the entry takes the place of the file's first.
 fn write(disk: &Disk, entry: &[u8]) -> Result<()> {
+    append(disk, entry).or_else(|error| disk.overwrite(FILE, entry).map_err(|_| error))
+}
+
+fn append(disk: &Disk, entry: &[u8]) -> Result<()> {
     if let Ok(file) = disk.open(FILE)
         && file.len().is_ok_and(|bytes| bytes < FILE_BYTES_MAX && bytes % ENTRY_BYTES as u64 == 0)
     {

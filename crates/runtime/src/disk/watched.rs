@@ -58,6 +58,10 @@ impl Volume for Watched<Arc<dyn Volume>> {
         self.call(self.writes, |volume| volume.rename(from, to))
     }
 
+    fn overwrite(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        self.call(self.writes, |volume| volume.overwrite(path, bytes))
+    }
+
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.call(self.writes, |volume| volume.hard_link(from, to))
     }

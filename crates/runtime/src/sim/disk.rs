@@ -475,6 +475,18 @@ impl Volume for Mount {
         Ok(())
     }
 
+    fn overwrite(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        // In two steps, so that a crash or a failed sync tears it.
+        for part in [&bytes[..bytes.len() / 2], bytes] {
+            let state = self.to_write()?;
+            state.file(path)?.lock().overwrite(part);
+            if state.syncs_fail {
+                return Err(io_error());
+            }
+        }
+        Ok(())
+    }
+
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {
         let mut state = self.to_write()?;
         let inode = state.file(from)?;

@@ -45,6 +45,16 @@ impl Inode {
         self.dropped.push(self.synced_len..self.bytes.len());
     }
 
+    /// Replaces its first bytes, durably.
+    pub fn overwrite(&mut self, bytes: &[u8]) {
+        self.bytes.splice(..bytes.len().min(self.bytes.len()), bytes.iter().copied());
+        self.flips.retain(|&(at, _)| at >= bytes.len());
+        self.synced_len = self.synced_len.max(bytes.len());
+        for range in &mut self.dropped {
+            range.start = range.start.max(bytes.len()).min(range.end);
+        }
+    }
+
     pub fn truncate(&mut self, len: usize) {
         if len < self.synced_len {
             if self.before_truncation.is_none() {
