@@ -96,5 +96,4 @@ Look-ups in the indexes would need no scan at all, but graphs have no index, and
 - Each batch still costs a scan of every SPO, and has 8 million terms at most. Each of its commits rewrites whole pieces of the dictionary, while queries wait. In a shard of many GiB those have 256 MB, which has not been tried.
 - Loads that always overlap hold it up for ever. It says so.
 - A recovery cannot rebuild a lost piece from the log's terms if an erasure has changed that piece: the digest differs. It then needs another replica's buckets.
-- If no peer can lend a copy, a replica that was away applies the erasure although its zone's base is behind. That zone then needs its log to be recovered alone.
 - A number or a date that has become a hub stays in the layout, without its triples.

@@ -1,6 +1,6 @@
 # A purge kept a recovery from rebuilding the dictionary
 
-Status: fixed, but for the replica without a lender
+Status: fixed
 
 Found by: reading; the tester of the journal reproduced it.
 
@@ -10,6 +10,8 @@ Found by: reading; the tester of the journal reproduced it.
 
 **Fix.** The ids of the logged erasures that the store has applied are left out, whether the log or a lagging replica offers them.
 
-**What is left.** A replica that was away, and finds no lender, [erases with its base behind](../purge.md#what-is-left). Its zone then needs its log to be recovered alone. That was not tried.
+**The replica without a lender** had been away, and erased with its zone's base behind. No commit was then left at which all of the zone's shards could be read, and in a simulation the recovery went back to an empty store.
+It now copies itself, by hard links, and erases in the copy. The old folder stays until the base has passed, as after a copy from a peer. If even that copy fails, it erases all the same, since it may be the last replica.
+That costs one reading of the shard.
 
-**Test.** `a_lost_run_of_the_dictionary_is_rebuilt_without_the_terms_that_a_purge_has_erased`.
+**Test.** `a_lost_run_of_the_dictionary_is_rebuilt_without_the_terms_that_a_purge_has_erased` and `a_replica_that_missed_a_purge_and_finds_no_lender_leaves_its_zone_able_to_recover`.

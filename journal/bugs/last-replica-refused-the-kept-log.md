@@ -15,6 +15,6 @@ A load whose files are missing, or do not fit the shard, stops the replica befor
 
 **Not chosen.** Without the refusal, every replica that was long away would replay the log from a voter's disk in place of copying.
 
-**Left.** In format 13 the old behaviour stays. Between the failed copy and the first replayed commit, a 503 can still mention `--roll-back`.
+**Left.** In format 13 the old behaviour stays. A 503 used to advise `--roll-back` between the failed copy and the first replayed commit (J60). It now waits until the replay has failed too. That moment has no test.
 
 **Tests.** replicas: `a_replica_that_no_peer_can_replace_catches_up_from_the_log_that_its_zone_kept`, which fails without the fix, and `the_log_that_a_zone_kept_takes_no_replica_past_a_load_whose_files_it_lacks`.

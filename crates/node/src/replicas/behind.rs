@@ -48,7 +48,7 @@ impl Shared {
     /// `ticks_before` ticks had ended.
     pub(super) fn why_not_at(&self, replica: &Replica, at: Commit, ticks_before: u64) -> Error {
         let cannot = |reason: String| self.cannot_serve(replica.shard, reason);
-        if let Some(first) = replica.missing() {
+        if let Some(first) = replica.missing_everywhere() {
             return cannot(format!(
                 "it lacks the commits from {first} to {at}, which the commit log cannot give it and no other node has \
                  lent. If no node that holds them can be started they are gone, and `hexad recover --roll-back` goes \

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::folders::{self, Folder};
 use super::follow::Stranded;
 use super::stores::Stores;
-use super::{Replica, Role, Shared, copy, follow, missed_load, parents, replay, split, upkeep};
+use super::{Replica, Role, Shared, copy, follow, missed_load, parents, purging, replay, split, upkeep};
 use crate::ReplicaState;
 use crate::node::confirmed_layout;
 
@@ -145,7 +145,10 @@ async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result
         Role::HalfOf(whole) => split::derive(shared, replica, whole, fresh).await,
         _ => match copy::copy(shared, replica, fresh, at_least).await {
             Ok(()) => Ok(()),
-            Err(error) => parents::derive_again(shared, replica, fresh, at_least).await.unwrap_or(Err(error)),
+            Err(error) => match purging::copy_own_store(shared, replica, fresh).await {
+                Some(copied) => copied,
+                None => parents::derive_again(shared, replica, fresh, at_least).await.unwrap_or(Err(error)),
+            },
         },
     };
     shared.finish(fresh, built).await.map(|()| fresh).inspect_err(|_| drop(replica.pin.lock().take()))

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hexad_log::{ShardEvent, Tick};
@@ -9,7 +10,7 @@ use hexad_model::{Commit, Error, Purge, Result, ShardId};
 use hexad_store::{Lineage, MANIFEST_FILE, ShardStore, Snapshot};
 use tokio::time::sleep;
 
-use super::folders::FOLDER;
+use super::folders::{FOLDER, Folder};
 use super::{Replica, Replicas, Role, Shared};
 use crate::purge::Remains;
 
@@ -62,16 +63,15 @@ pub(super) fn may_erase(
     tick: &Tick,
 ) -> Result<bool, (Commit, Error)> {
     for (commit, event) in &tick.events {
-        // If no peer has lent a copy, this may be the last, and must go on.
         if let ShardEvent::Erase(erasure) = event
-            && *commit > store.applied()
+            && *commit > store.applied().max(replica.erases_through.load(Relaxed))
             && replica.role() == Role::Assigned
-            && replica.missing().is_none()
             && !shared.log.has_base(erasure.horizon)
         {
             // A node that has just started does not know its base yet.
             let is_known = shared.log.standing().is_recorded;
             return if is_known {
+                replica.refused_erasure.store(*commit, Relaxed);
                 Err((*commit, Error::Unavailable("its zone has missed a purge".into())))
             } else {
                 Ok(false)
@@ -79,6 +79,16 @@ pub(super) fn may_erase(
         }
     }
     Ok(true)
+}
+
+/// Fills `fresh` with links to the replica's own files, if it has refused an erasure and no peer has lent a copy. It may be
+/// the last replica, so it goes on to erase even if this fails.
+pub(super) async fn copy_own_store(shared: &Shared, replica: &Replica, fresh: Folder) -> Option<Result<()>> {
+    let refused = replica.refused_erasure.swap(0, Relaxed);
+    let store = replica.store().filter(|store| store.applied() < refused)?;
+    replica.erases_through.store(shared.log.known_commit().max(refused), Relaxed);
+    let link = move || store.derive(&fresh.unfinished_path(), fresh.shard, store.applied(), |_, _| true);
+    Some(shared.env.tasks.blocking(link).await)
 }
 
 impl Replicas {

@@ -49,6 +49,8 @@ struct View {
     problem: Option<String>,
     /// A commit that the store cannot get from the log, if no peer has lent a store that holds it either.
     missing: Option<Commit>,
+    /// Whether the entries that voters keep for their zones have not brought that commit either.
+    is_missing_everywhere: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -67,6 +69,10 @@ pub(super) struct Replica {
     is_resting: AtomicBool,
     /// No commit after this one has changed the store.
     pub changed_at: AtomicU64,
+    /// The last erasure that it has [refused](super::purging::may_erase).
+    pub refused_erasure: AtomicU64,
+    /// It refuses none up to this commit, since it has set a folder aside for its zone, or could not.
+    pub erases_through: AtomicU64,
     /// The first commit that a reader has had to wait for since the replica last caught up, and since when.
     awaited: Mutex<Option<(Commit, Instant)>>,
     /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
@@ -106,6 +112,8 @@ impl Replica {
             view: watch::Sender::default(),
             is_resting: AtomicBool::new(false),
             changed_at: AtomicU64::new(0),
+            refused_erasure: AtomicU64::new(0),
+            erases_through: AtomicU64::new(0),
             awaited: Mutex::default(),
             pin: Mutex::default(),
             failing_since: Mutex::default(),
@@ -246,6 +254,7 @@ impl Replica {
     /// Records that a replacement for the store, which has to hold `commit`, could not be had.
     pub fn note_missing(&self, commit: Commit) {
         self.view.send_if_modified(|view| {
+            view.is_missing_everywhere = view.missing == Some(commit);
             view.missing = view.store.is_some().then_some(commit);
             false
         });
@@ -259,6 +268,12 @@ impl Replica {
     /// The commit of [`Replica::note_missing`].
     pub fn missing(&self) -> Option<Commit> {
         self.view.borrow().missing
+    }
+
+    /// As [`Replica::missing`], once a second try has failed too.
+    pub fn missing_everywhere(&self) -> Option<Commit> {
+        let view = self.view.borrow();
+        view.missing.filter(|_| view.is_missing_everywhere)
     }
 
     /// Whether it has caught up with its feed at some time since it was opened, or was last stranded.

@@ -14,9 +14,9 @@ use hexad_node::{PlacementOrder, ReplicaState};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::{Triple, read_graph};
-use crate::for_each_seed;
 use crate::recovery::triples;
 use crate::two_zones::{load_on, zones_that_recover};
+use crate::{for_each_seed, purge};
 
 /// The first zone of six nodes. Node 1 has the first shard, and node 4 the second.
 const ZONE: [NodeId; 2] = [1, 4];
@@ -140,6 +140,38 @@ fn a_replica_that_no_peer_can_replace_catches_up_from_the_log_that_its_zone_kept
             snapshots.push(cluster.node(holder).replicas().snapshot(shard.id, at).await.unwrap());
         }
         assert_eq!(read_graph(&layout, at, &snapshots).unwrap(), written(0..100));
+    });
+}
+
+/// Node 1 stays where it was before the purge, and no store that has erased can go back so far.
+#[test]
+fn a_replica_that_missed_a_purge_and_finds_no_lender_leaves_its_zone_able_to_recover() {
+    for_each_seed(async |world| {
+        let mut config = forgetful(TestConfig::with_three_voters(6));
+        config.settings.log_retained_bytes = 64 << 20;
+        let cluster = TestCluster::start_with(world, config).await;
+        // With a load in it, the shard cannot be had from the log.
+        let shard = cluster.layout().placement.shards()[1].clone();
+        load_on(&cluster, shard.id, shard.serving().collect()).await.unwrap();
+        for verb in ["INSERT", "DELETE"] {
+            purge::update(&cluster.node(2), &format!("{verb} DATA {{ <a> <b> <c>, <d>, <e>, <f> }}"))
+                .await
+                .unwrap();
+        }
+        write(&cluster, 0..10).await;
+        ZONE.into_iter().for_each(|node| world.kill(node));
+        write(&cluster, 10..15).await;
+        cluster.node(2).begin_purge(purge::deadline()).await.unwrap();
+        let erased_at = || cluster.node(2).log().layout().purge.erased_at;
+        cluster.wait_until("terms are erased", || erased_at() > 0).await;
+
+        [5, 6].into_iter().for_each(|node| world.kill(node));
+        let node = cluster.restart(4).await.unwrap();
+        let is_current = || node.status().replicas.iter().any(|it| it.state == ReplicaState::Current);
+        cluster.wait_until("the last replica has caught up", is_current).await;
+        sleep(Duration::from_secs(5)).await;
+        recover(&cluster, &ZONE);
+        assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..10));
     });
 }
 
