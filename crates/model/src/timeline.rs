@@ -195,6 +195,11 @@ impl Timeline {
         CommitNumber(jump.map_or(commit, |jump| jump.number.0 + (commit - jump.commit)))
     }
 
+    /// A number that this history has hardly reached, if it is known up to `commit`.
+    pub fn number_far_beyond(&self, commit: Commit) -> CommitNumber {
+        far_beyond(self.number_of(commit))
+    }
+
     /// Whether the number lies before the cluster's own, and so can only be of an unrelated one.
     fn has_skipped(&self, number: CommitNumber) -> bool {
         self.jumps
@@ -323,6 +328,7 @@ impl Timeline {
     ) -> Vec<String> {
         self.renumber_after(last_kept, newest_seen, now_unix_us);
         self.floor = self.floor.min(last_kept).max(oldest);
+        self.restored_at.take_if(|commit| *commit > last_kept);
         // The log's time may begin again.
         self.milestones.clear();
         let lost = self.tags.iter().filter(|&(_, &commit)| commit > last_kept || !hold(commit));
@@ -408,6 +414,28 @@ mod tests {
         let CommitNumber(seventh) = timeline.number_of(7);
         assert_eq!([seventh, seventh + 1].map(|it| find(&timeline, it, 20)), [Ok(7), Err(410)]);
         assert_eq!(timeline.end_before(CommitNumber(seventh + 1)).unwrap(), 8);
+    }
+
+    #[test]
+    fn a_restore_that_is_rolled_back_hides_no_commit_from_the_list() {
+        for (last_kept, first_listed) in [(9, 9), (8, 0)] {
+            let mut timeline = Timeline::default();
+            timeline.restore(9, CommitNumber(5), 0, RandomId(0));
+            timeline.recover(last_kept, 12, 0, 0, |_| true);
+            assert_eq!(timeline.first_listed(), first_listed);
+        }
+    }
+
+    /// A known issue. The clock is all that puts such recoveries in order.
+    #[test]
+    #[should_panic(expected = "they share numbers")]
+    fn two_recoveries_whose_clocks_show_the_same_time_have_numbers_of_their_own() {
+        let [first, second] = [1, 2].map(|random| {
+            let mut timeline = Timeline::founding(Format::V16, RandomId(0));
+            timeline.recover(10, 10, 1 << 51, 0, |_| true);
+            timeline.draw_number(12, (1 << 51) + 1_000_000, RandomId(random << 30))
+        });
+        assert_ne!(first, second, "they share numbers");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What a recovery may drop, and the flags by which the operator accepts that.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use hexad_model::Member;
@@ -15,9 +15,14 @@ use crate::cluster::Folder;
 /// Fails if the plan may drop an acknowledged write without the flag for that. The refusal names all that are missing.
 /// It gives the revocations among what is dropped, which no flag gives up.
 pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Result<Withdrawn> {
-    let (mut set_aside, mut unreadable) = (Vec::new(), Vec::new());
+    let (mut set_aside, mut unreadable, mut nameless) = (Vec::new(), Vec::new(), Vec::new());
     for member in listed.iter().filter(|it| args.config.is_none() && !plan.survivors().contains(&it.id)) {
-        match read_left_out(folder.data_dir(member.id), plan) {
+        let path = folder.data_dir(member.id);
+        let read = read_left_out(&path, plan);
+        if !matches!(read, Ok(Some(_))) && path.is_dir() {
+            nameless.extend(Disk::new(&path).and_then(|disk| SetAside::read_nameless(&disk, member, plan)));
+        }
+        match read {
             Ok(read) => set_aside.extend(read),
             // That it cannot be read may be the very reason why it is left out.
             Err(error) => unreadable.push((member.id, format!("cannot be read: {error:#}"))),
@@ -44,7 +49,9 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
     let history = (plan.shortens_history_to())
         .map(|first| format!("the snapshots before commit {first} that have no tag would be lost"));
     let of_survivors = later.into_iter().chain(plan.doubts.clone()).chain(history);
-    let losses = of_survivors.chain(plan.losses_in(&set_aside)?).chain(unknown);
+    // A nameless folder can show a loss, but stands in for no voter.
+    let examined = [&set_aside[..], &nameless].concat();
+    let losses = of_survivors.chain(plan.losses_in(&examined)?).chain(unknown);
     let losses: String = losses.map(|loss| format!("\n  {loss}")).collect();
 
     let (mut reasons, mut flags) = (Vec::new(), Vec::new());
@@ -78,12 +85,12 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
 }
 
 /// Reads the folder at `path`, or else the one that an earlier run of this recovery has moved away from there.
-fn read_left_out(path: PathBuf, plan: &Plan) -> Result<Option<SetAside>> {
+fn read_left_out(path: &Path, plan: &Plan) -> Result<Option<SetAside>> {
     let read = |path: &Path| Ok(SetAside::read(&Disk::exclusive(path)?)?);
     if path.try_exists()?
-        && let Some(in_place) = read(&path)?
+        && let Some(in_place) = read(path)?
     {
         return Ok(Some(in_place));
     }
-    folder_set_aside(&path, plan.epoch.number)?.map_or(Ok(None), |moved| read(&moved))
+    folder_set_aside(path, plan.epoch.number)?.map_or(Ok(None), |moved| read(&moved))
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::apply::original_files;
 use super::mending::Mending;
 use super::noted_commits::NotedCommits;
+use super::undo::number_beyond_undone;
 use crate::Identity;
 use crate::membership::FOUNDING_VERSION;
 use crate::replicas::folders::{self, Folder};
@@ -22,7 +23,7 @@ pub struct Report {
     pub identity: Identity,
     /// Drawn for this report. The new epoch is made from all of them, so no other recovery has the same.
     pub(super) nonce: RandomId,
-    /// When it was made. The numbers of the new commits go on from that.
+    /// When it was made, or later if a recovery that was undone had counted further. The numbers of the new commits go on from that.
     #[serde(default)]
     pub(super) unix_us: u64,
     /// The later epoch that the folder's node has met, if any.
@@ -116,6 +117,8 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
 /// As [`inspect`], but a damaged dictionary may be [mended](super::mending) from the stores and logs in `other_folders`.
 /// A plan must then be applied with those too.
 pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report>> {
+    let now_us = env.clock.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64);
+    let unix_us = number_beyond_undone(&env.disk.read_only()).map_or(now_us, |number| now_us.max(number.0));
     let env = &Env { disk: before_recovery(&env.disk)?, ..env.clone() };
     let Some((identity, is_from_copy)) = read_identity(&env.disk)? else { return Ok(None) };
     let (mut stores, mut damaged_stores, mut damage) = (Vec::new(), Vec::new(), Vec::new());
@@ -146,7 +149,7 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
         noted: NotedCommits::read(&env.disk, identity.epoch)?,
         identity,
         nonce: RandomId(env.random.u128()),
-        unix_us: env.clock.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64),
+        unix_us,
         superseded_by: later,
         log,
         stores,

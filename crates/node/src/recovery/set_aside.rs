@@ -6,7 +6,7 @@
 
 use hexad_log::LastWrite;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, Layout, NodeId, Result, ShardId};
+use hexad_model::{Commit, Epoch, Error, Layout, Member, NodeId, Result, ShardId};
 use hexad_runtime::Disk;
 use hexad_store::Lineage;
 
@@ -19,7 +19,7 @@ use crate::Identity;
 use crate::replicas::folders;
 
 /// What a folder that is left out knows of the cluster's commits.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct SetAside {
     pub(super) identity: Identity,
     pub(super) log: LogReport,
@@ -37,7 +37,17 @@ impl SetAside {
     /// Changes nothing. `None` if no node has used the folder. This blocks.
     pub fn read(disk: &Disk) -> Result<Option<Self>> {
         let disk = &before_recovery(disk)?;
-        let Some((identity, _)) = read_identity(disk)? else { return Ok(None) };
+        read_identity(disk)?.map(|(identity, _)| Self::read_as(disk, identity)).transpose()
+    }
+
+    /// For a folder in the place of `member` that does not say whose it is. It counts as one of the survivors' epoch. This blocks.
+    pub fn read_nameless(disk: &Disk, member: &Member, plan: &Plan) -> Result<Self> {
+        let survivor = plan.reports[&plan.voter()].identity.clone();
+        let identity = Identity { node: member.id, zone: member.zone.clone(), known_commit: 0, ..survivor };
+        Self::read_as(&before_recovery(disk)?, identity)
+    }
+
+    fn read_as(disk: &Disk, identity: Identity) -> Result<Self> {
         let (stores, mut lineages) = (folders::list(disk)?, Vec::new());
         for folder in &stores {
             match Lineage::read(disk, &folder.path()) {
@@ -46,7 +56,7 @@ impl SetAside {
                 lineage => lineages.extend(lineage?),
             }
         }
-        Ok(Some(Self {
+        Ok(Self {
             latest_epoch: identity.superseded_by(disk)?.unwrap_or(identity.epoch),
             noted: NotedCommits::read(disk, identity.epoch)?,
             identity,
@@ -54,7 +64,7 @@ impl SetAside {
             last_write: LastWrite::read(disk)?,
             lineages,
             shards: stores.iter().map(|folder| folder.shard).collect(),
-        }))
+        })
     }
 
     pub fn node(&self) -> NodeId {

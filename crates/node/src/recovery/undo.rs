@@ -73,6 +73,13 @@ pub fn orders_since<'a>(
     Ok(former.zip(present).map(|(kept, dropped)| dropped_orders(kept, dropped, shared)).unwrap_or_default())
 }
 
+/// A number above those of the recoveries that the folder has undone, as far as their files can be read. This blocks.
+pub(super) fn number_beyond_undone(disk: &Disk) -> Option<CommitNumber> {
+    let layout_in = |name| saved_layout(&disk.within(format!("{UNDONE_FOLDER}/{name}"))).ok().flatten();
+    let layouts = disk.list(UNDONE_FOLDER).ok()?.into_iter().filter_map(layout_in);
+    layouts.map(|layout| layout.timeline.number_far_beyond(layout.version)).max()
+}
+
 fn newest_layout(disk: &Disk) -> Result<Option<Layout>> {
     let founding = Identity::read(disk)?.map(|it| it.founding.layout(it.epoch)).transpose()?;
     let log = hexad_log::recovery::inspect(disk)?;
