@@ -24,7 +24,9 @@ Either the full voter's note gets that new meaning, in every scan and recovery, 
 
 **What shortens it.** While the leader lives, a full node [loses its vote](a-node-that-cannot-write.md) after `dead_after`, if another node of its zone has room.
 
-**Two narrower limits,** which were found by reading. A voter that must remove a deposed leader's entries gives up its reserve for a moment, in which another program can take it.
-And a voter that was killed between the sync of an entry and that of its note writes its last segment again when it starts, for which it needs free room.
+**A narrower limit,** found by reading: a voter that must remove a deposed leader's entries gives up its reserve for a moment, in which another program can take it.
+
+**Another is fixed (J53).** A voter that was killed between the sync of an entry and that of its note wrote its last segment into a new file when it started, and on a full disk ran no voter. It now writes those bytes over themselves
+(log: `a_voter_that_was_killed_at_any_step_of_a_write_starts_on_a_full_disk`). A segment with a torn end still takes room.
 
 **Test.** log: `a_voter_that_was_left_behind_on_a_full_disk_helps_to_replace_the_leader`, which is expected to fail.

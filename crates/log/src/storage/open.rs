@@ -238,7 +238,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     if let Some(last) = segments.back() {
         // After a clean stop there is nothing to write, so a voter can start on a full disk.
         if has_shared_files || synced != end {
-            write_again(disk, last)?;
+            write_again(disk, last, has_shared_files)?;
         }
         let _ = disk.open(last.path())?.allocate(last.bytes + RESERVE_BYTES);
     }
@@ -267,8 +267,13 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
 ///
 /// Its last writes may be readable without being safe. A sync is not enough: if one failed before the restart, the
 /// kernel has marked those pages as clean, and a second one would not write them.
-fn write_again(disk: &Disk, segment: &Segment) -> Result<()> {
+fn write_again(disk: &Disk, segment: &Segment, is_shared: bool) -> Result<()> {
     let mut bytes = vec![0; segment.bytes as usize];
-    disk.open(segment.path())?.read_at(0, &mut bytes)?;
+    let file = disk.open(segment.path())?;
+    file.read_at(0, &mut bytes)?;
+    // Without room for a new file, each byte is written over itself, which no crash can tear.
+    if !is_shared && file.len()? == segment.bytes && disk.free_bytes()? < segment.bytes + RESERVE_BYTES {
+        return disk.overwrite(segment.path(), &bytes);
+    }
     disk.write_atomically(segment.path(), &bytes)
 }

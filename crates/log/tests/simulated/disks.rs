@@ -527,3 +527,24 @@ fn a_voter_that_was_left_behind_on_a_full_disk_helps_to_replace_the_leader() {
         read_without_the_leaders_zone(&cluster).await;
     });
 }
+
+/// Between the sync of an entry and that of its note, it must write its last segment again when it starts.
+#[test]
+fn a_voter_that_was_killed_at_any_step_of_a_write_starts_on_a_full_disk() {
+    for writes in 0..8 {
+        sim::run(1, async |world| {
+            let mut cluster = with_large_memory(world, 3).await;
+            let full = followers(&cluster)[0];
+            cluster.write(cluster.leader(), insert(0)).await;
+            sleep(SECOND).await;
+            cluster.world.disk(full).stop_process_after(writes);
+            cluster.write(cluster.leader(), insert(1)).await;
+            sleep(SECOND).await;
+            cluster.world.kill(full);
+            cluster.world.disk(full).set_capacity(Some(0));
+            cluster.restart(full).await;
+            sleep(5 * SECOND).await;
+            read_without_the_leaders_zone(&cluster).await;
+        });
+    }
+}
