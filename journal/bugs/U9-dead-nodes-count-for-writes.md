@@ -13,6 +13,7 @@ Found by: a seed of the simulation; a tester of recovery reproduced it.
 **Cost.** Writes stop in that state, as P403 says.
 
 **What is left.** A replica whose folder is removed under its node counts until the node reports that, about a second later, as a disk that dies counts until `dead_after`. The write itself is in the logs of two zones.
-Closing that would take an answer from every shard's replicas for each write. It was not tried.
+Closing that would take an answer from every shard's replicas for each write. It was not tried, since it would save no write: a replica holds a new write only in memory until its next flush,
+so the logs are its two copies either way. A folder that is removed just after the answer leaves the same files as one that is removed just before.
 
 **Test.** `a_node_that_is_given_up_counts_for_no_write_although_its_shard_fits_nowhere`.

@@ -204,8 +204,9 @@ fn a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_aske
     // The file holds two copies.
     [10, bytes.len() - 10].into_iter().for_each(|at| bytes[at] ^= 1);
     fs::write(&snapshot, &bytes).unwrap();
-    // Without this, nothing shows that the entries which are left are all that the voter acknowledged.
+    // Without these, nothing shows that the entries which are left are all that the voter acknowledged.
     fs::remove_file(node.data_dir.join("log/voter/synced")).unwrap();
+    fs::remove_file(node.data_dir.join("log/voter/last-synced")).unwrap();
 
     let before = contents(cluster.dir());
     assert!(recover(&cluster, &["--zone", &node.zone, "--report"]).unwrap().contains("fails its checksum"));
@@ -1082,4 +1083,65 @@ fn a_refusal_holds_through_a_recovery_from_damaged_logs() {
     [1, 2].into_iter().for_each(|node| cluster.restart(node));
     wait_until("the repeat is judged", || (200..500).contains(&publish()));
     assert_eq!(publish(), 400);
+}
+
+/// The other two nodes are back on old copies, so that only this folder shows the last write.
+#[test]
+fn a_folder_that_has_lost_its_identity_is_examined_for_later_writes() {
+    let cluster = Cluster::start(3);
+    write(&cluster, 1, 0);
+    cluster.down();
+    let old = |node| cluster.data_dir(node).with_extension("old");
+    for node in [2, 3] {
+        assert!(
+            Command::new("cp")
+                .arg("-a")
+                .arg(cluster.data_dir(node))
+                .arg(old(node))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    cluster.up();
+    write(&cluster, 1, 1);
+    cluster.down();
+    for node in [2, 3] {
+        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+        fs::rename(old(node), cluster.data_dir(node)).unwrap();
+    }
+    let folder = cluster.data_dir(1);
+    for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().contains("identity") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+
+    let assert_refused = |flags: &[&str]| {
+        let refusal = recover(&cluster, flags).unwrap_err();
+        assert!(refusal.contains("has the commits from") && refusal.contains("--roll-back"), "{refusal}");
+    };
+    assert_refused(&["--zone", "b", "--zone", "c", "--give-up-absent"]);
+    // What is left is all that a member without a vote or a replica has.
+    ["shards", "log/voter"].into_iter().for_each(|name| fs::remove_dir_all(folder.join(name)).unwrap());
+    assert_refused(&["--give-up-absent"]);
+    recover(&cluster, &["--give-up-absent", "--roll-back"]).unwrap();
+}
+
+#[test]
+fn a_recovery_counts_on_from_the_numbers_of_one_that_was_undone() {
+    let cluster = Cluster::start(1);
+    let mut dropped = write(&cluster, 1, 0);
+    cluster.down();
+    for number in [1, 3, 5] {
+        recover(&cluster, &[]).unwrap();
+        cluster.up();
+        assert!(write(&cluster, 1, number) > dropped);
+        // The second leader leaves the clock far behind.
+        cluster.down();
+        cluster.up();
+        dropped = write(&cluster, 1, number + 1);
+        cluster.down();
+        recover(&cluster, &["--undo", "--roll-back"]).unwrap();
+    }
 }

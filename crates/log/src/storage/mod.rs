@@ -20,6 +20,7 @@
 
 mod files;
 mod key_files;
+mod note_copy;
 mod open;
 pub(crate) mod overruled;
 mod salvage;

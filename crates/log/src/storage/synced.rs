@@ -15,7 +15,7 @@ use hexad_model::{Commit, Result};
 use hexad_runtime::{Disk, File};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Position;
+use super::{Position, note_copy};
 
 pub(super) const NOTE_FILE: &str = "log/voter/synced";
 /// The six numbers of a [`Synced`], and their checksum.
@@ -47,7 +47,7 @@ impl Synced {
 
     /// What the note says. If its last record is lost, every entry is doubted.
     pub fn read(disk: &Disk) -> Result<Self> {
-        let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+        let bytes = read_note(disk)?;
         let last_intact = |bytes: &[u8]| bytes.as_chunks().0.iter().rev().find_map(Self::decode);
         // A write that ends within its first copy was never finished, so nobody was told of it.
         let last_write = bytes.chunks(WRITE_BYTES).rfind(|write| write.len() >= RECORD_BYTES);
@@ -76,42 +76,68 @@ impl Synced {
     }
 }
 
+/// The note's bytes. If it has lost its end and the [copy](note_copy) has not, that follows its last intact record. This blocks.
+fn read_note(disk: &Disk) -> Result<Vec<u8>> {
+    let mut bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+    let records = bytes.as_chunks().0;
+    let last = records.iter().enumerate().rev().find_map(|(at, record)| Some((at, Synced::decode(record)?)));
+    let intact_len = last.map_or(0, |(at, _)| (at / COPIES + 1) * WRITE_BYTES);
+    let is_whole = last.is_some() && intact_len == bytes.len();
+    let copy = note_copy::read(disk).or_else(|error| if is_whole { Ok(Vec::new()) } else { Err(error) })?;
+    let Some(copied) = copy.first_chunk().and_then(Synced::decode) else { return Ok(bytes) };
+    let record = copied.encode();
+    // A crash can leave it behind a note that has just begun again, and so no longer has its record.
+    let is_older = |(_, last): (usize, Synced)| {
+        copied.committed < last.committed
+            || copied.doubted < last.doubted
+            || copied.ballot < last.ballot
+            || (copied != last && records.iter().any(|it| *it == *record))
+    };
+    if !last.is_some_and(is_older) {
+        bytes.resize(intact_len, 0);
+        bytes.extend(record.repeat(COPIES));
+    }
+    Ok(bytes)
+}
+
+fn ends_intact(bytes: &[u8]) -> bool {
+    let mut last_copies = bytes.as_chunks().0.iter().rev().take(COPIES);
+    bytes.len().is_multiple_of(WRITE_BYTES) && last_copies.any(|it| Synced::decode(it).is_some())
+}
+
 /// Whether there is a note, and a copy of its last record is intact. This blocks.
 pub(crate) fn is_synced_note_intact(disk: &Disk) -> Result<bool> {
-    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
-    let mut last_copies = bytes.as_chunks().0.iter().rev().take(COPIES);
-    Ok(bytes.len().is_multiple_of(COPIES * RECORD_BYTES)
-        && last_copies.any(|it| Synced::decode(it).is_some()))
+    Ok(ends_intact(&read_note(disk)?))
 }
 
 /// Whether anything is left of the note. Its first write is atomic, so no crash takes that. This blocks.
 pub(super) fn has_intact_record(disk: &Disk) -> Result<bool> {
-    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+    let bytes = read_note(disk)?;
     Ok(bytes.as_chunks().0.iter().any(|it| Synced::decode(it).is_some()))
 }
 
 /// Whether the note ends within the first copy of a record. Damage can cut one there that was finished. This blocks.
 pub(crate) fn is_last_record_cut(disk: &Disk) -> Result<bool> {
-    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+    let bytes = read_note(disk)?;
     Ok((1..RECORD_BYTES).contains(&(bytes.len() % WRITE_BYTES)))
 }
 
 /// Whether the write before the note's last is intact. A crash can leave the last in any state. This blocks.
 pub(super) fn is_intact_before_last_write(disk: &Disk) -> Result<bool> {
-    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+    let bytes = read_note(disk)?;
     let write = bytes.chunks(WRITE_BYTES).nth_back(1).unwrap_or_default();
     Ok(write.as_chunks().0.iter().any(|it| Synced::decode(it).is_some()))
 }
 
 /// What the last record that is intact doubts. This blocks.
 pub(super) fn last_intact_doubt(disk: &Disk) -> Result<Commit> {
-    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+    let bytes = read_note(disk)?;
     Ok(bytes.as_chunks().0.iter().rev().find_map(Synced::decode).map_or(0, |record| record.doubted))
 }
 
 /// The highest position in any intact record, even if the note has been lowered since. This blocks.
 pub(super) fn highest_noted(disk: &Disk) -> Result<Position> {
-    let bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
+    let bytes = read_note(disk)?;
     let records = bytes.as_chunks().0.iter().filter_map(Synced::decode);
     Ok(records.map(|record| record.last).max().unwrap_or_default())
 }
@@ -146,7 +172,8 @@ impl SyncedNote {
         if !is_shared && disk.exists(NOTE_FILE)? {
             // A part of a write at its end would put all the later ones out of step. And a garbled one would look like
             // damage, if a second power cut garbled the next.
-            let may_append = is_synced_note_intact(disk) != Ok(false) || !note.has_room_to_begin_again();
+            let is_torn = disk.read(NOTE_FILE).is_ok_and(|bytes| !ends_intact(&bytes.unwrap_or_default()));
+            let may_append = !is_torn || !note.has_room_to_begin_again();
             note.open = Some(note.open_file()?)
                 .filter(|(_, len)| may_append && len.is_multiple_of(WRITE_BYTES as u64));
         } else {
@@ -220,9 +247,12 @@ impl SyncedNote {
                 let highest = (self.highest > synced.last).then_some(Synced { last: self.highest, ..synced });
                 let highest = highest.map(|record| record.encode().repeat(COPIES)).unwrap_or_default();
                 self.disk.write_atomically(NOTE_FILE, &[highest, records].concat())?;
+                // It may be shared too.
+                note_copy::remove(&self.disk)?;
                 self.open_file()?
             }
         });
+        note_copy::write(&self.disk, &synced.encode(), || self.has_room_to_begin_again())?;
         (self.current, self.is_owed, self.highest) = (synced, false, self.highest.max(synced.last));
         Ok(())
     }

@@ -76,6 +76,8 @@ impl Cluster {
 
     pub async fn try_restart(&mut self, node: NodeId) -> Result<()> {
         let env = self.world.start_with_memory(node, self.memory_bytes);
+        // As a node does, from its identity.
+        env.disk.format().raise(self.config.founding_format);
         hexad_log::learn_from_entries(&env).await?;
         let log = Log::start(env.clone(), self.config.clone()).await?;
         self.nodes.insert(node, (env, log));

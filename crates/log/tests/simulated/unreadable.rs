@@ -135,7 +135,16 @@ fn a_lone_voter_does_not_take_a_damaged_last_entry_for_a_torn_write() {
 
 /// A cluster whose nodes were all killed at the moment that its last write was acknowledged.
 async fn cluster_killed_in_mid_stride(world: sim::World, voters: u32) -> Cluster {
-    let cluster = Cluster::start_with(world, LogConfig::new(placement(voters, voters)), 128 << 20).await;
+    cluster_killed_with(world, voters, false).await
+}
+
+/// From format 16 on, a voter has a copy of its note's last record.
+async fn cluster_killed_with(world: sim::World, voters: u32, has_copies: bool) -> Cluster {
+    let mut config = LogConfig::new(placement(voters, voters));
+    if has_copies {
+        config.founding_format = hexad_model::Format::NEWEST;
+    }
+    let cluster = Cluster::start_with(world, config, 128 << 20).await;
     for number in 0..WRITES {
         cluster.write(0, insert(number)).await;
     }
@@ -247,10 +256,10 @@ fn a_note_and_a_log_that_both_end_in_damage_are_not_taken_for_a_crash() {
 }
 
 /// One voter has the first few of the entries that are damaged on the others, and either has or lacks the last.
-fn overwrite_ends_on_most_voters(missed: u64) {
+fn overwrite_ends_on_most_voters(missed: u64, has_copies: bool) {
     for shared in [1, 5] {
         sim::run(1, async |world| {
-            let mut cluster = cluster_killed_in_mid_stride(world, 3).await;
+            let mut cluster = cluster_killed_with(world, 3, has_copies).await;
             restart_all(&mut cluster).await;
             cluster.settle().await;
             let offset = log_bytes(&cluster, 0);
@@ -285,20 +294,23 @@ fn overwrite_ends_on_most_voters(missed: u64) {
 
 #[test]
 fn a_voter_that_lagged_does_not_vouch_for_damage_that_may_hide_further_entries() {
-    overwrite_ends_on_most_voters(1);
+    overwrite_ends_on_most_voters(1, false);
+    overwrite_ends_on_most_voters(1, true);
 }
 
-/// A known issue. Logs that had a further entry, and were shortened before they were overwritten, look the same.
 #[test]
-#[should_panic(expected = "the log does not recover")]
 fn logs_and_notes_that_are_overwritten_on_most_voters_are_repaired_from_the_other() {
-    overwrite_ends_on_most_voters(0);
+    overwrite_ends_on_most_voters(0, true);
 }
 
 /// Three voters take five more writes, and two of them then take `missed` without the third. All lose power.
 /// Gives those two, and where the five begin in their logs.
 async fn crash_after_more_writes(world: sim::World, missed: u64) -> (Cluster, Vec<NodeId>, usize) {
-    let mut cluster = cluster_killed_in_mid_stride(world, 3).await;
+    crash_with(world, missed, false).await
+}
+
+async fn crash_with(world: sim::World, missed: u64, has_copies: bool) -> (Cluster, Vec<NodeId>, usize) {
+    let mut cluster = cluster_killed_with(world, 3, has_copies).await;
     restart_all(&mut cluster).await;
     cluster.settle().await;
     let offset = log_bytes(&cluster, 0);
@@ -322,6 +334,10 @@ async fn assert_comes_back(cluster: &Cluster, node: NodeId) {
     assert_eq!(cluster.inserted(node).await, Vec::from_iter((0..WRITES + 5).map(quad)));
 }
 
+fn with_and_without<T: Copy>(cases: impl IntoIterator<Item = T>) -> impl Iterator<Item = (T, bool)> {
+    cases.into_iter().flat_map(|case| [(case, false), (case, true)])
+}
+
 /// Cuts the log of `node` at `offset`, and its note within a record.
 fn cut_ends(cluster: &Cluster, node: NodeId, offset: usize) {
     let disk = cluster.world.disk(node);
@@ -333,9 +349,9 @@ fn cut_ends(cluster: &Cluster, node: NodeId, offset: usize) {
 /// The log is cut within an entry and the note is cut too, or it is cut between two entries and the note ends in zeros.
 #[test]
 fn a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off() {
-    for is_within_entry in [true, false] {
+    for (is_within_entry, has_copies) in with_and_without([true, false]) {
         sim::run(1, async |world| {
-            let (mut cluster, holders, offset) = crash_after_more_writes(world, 1).await;
+            let (mut cluster, holders, offset) = crash_with(world, 1, has_copies).await;
             for &node in &holders {
                 if is_within_entry {
                     cut_ends(&cluster, node, offset + 20);
@@ -360,9 +376,9 @@ fn a_voter_that_lagged_does_not_vouch_for_logs_that_are_cut_off() {
 /// The last entry is cut off, exactly or with a part of the one before. What is left then ends in zeros, as does the note.
 #[test]
 fn a_voter_that_lagged_does_not_vouch_for_logs_that_are_both_shortened_and_overwritten() {
-    for further_bytes in [0, 10] {
+    for (further_bytes, has_copies) in with_and_without([0, 10]) {
         sim::run(1, async |world| {
-            let (mut cluster, holders, offset) = crash_after_more_writes(world, 1).await;
+            let (mut cluster, holders, offset) = crash_with(world, 1, has_copies).await;
             let kept_bytes = log_bytes(&cluster, 3 - holders[0] - holders[1]) - further_bytes;
             for &node in &holders {
                 cluster.world.disk(node).edit(last_segment(&cluster, node), |it| it.truncate(kept_bytes));
@@ -394,9 +410,9 @@ fn lose_note_and_entries(cluster: &Cluster, node: NodeId, kept_bytes: Option<usi
 /// Nothing in what is left of such a log fails a checksum.
 #[test]
 fn a_voter_that_lagged_does_not_vouch_for_short_logs_whose_notes_are_gone() {
-    for (case, is_on_both) in (0..3).flat_map(|case| [(case, false), (case, true)]) {
+    for ((case, is_on_both), has_copies) in with_and_without(with_and_without(0..3)) {
         sim::run(1, async |world| {
-            let (mut cluster, holders, offset) = crash_after_more_writes(world, 1).await;
+            let (mut cluster, holders, offset) = crash_with(world, 1, has_copies).await;
             let kept_bytes = [Some(0), Some(offset), None][case];
             lose_note_and_entries(&cluster, holders[0], kept_bytes);
             match is_on_both {
@@ -474,12 +490,47 @@ fn voters_that_lose_their_notes_one_after_another_are_repaired() {
     });
 }
 
-/// A known issue. The files are the same as in the tests above, where going on would lose a write.
 #[test]
-#[should_panic(expected = "the log waits although a voter has everything")]
 fn logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other() {
     sim::run(1, async |world| {
-        let (mut cluster, holders, offset) = crash_after_more_writes(world, 0).await;
+        let (mut cluster, holders, offset) = crash_with(world, 0, true).await;
+        holders.iter().for_each(|&node| cut_ends(&cluster, node, offset + 20));
+        restart_all(&mut cluster).await;
+        assert_comes_back(&cluster, 0).await;
+    });
+}
+
+#[test]
+fn most_voters_go_on_without_their_notes_or_with_a_damaged_or_old_copy() {
+    const COPY: &str = "log/voter/last-synced";
+    for case in 0..3 {
+        sim::run(1, async |world| {
+            let (mut cluster, holders, offset) = crash_with(world, 0, true).await;
+            let old = [0, 1, 2].map(|node| cluster.world.disk(node).contents()[COPY].clone());
+            restart_all(&mut cluster).await;
+            cluster.settle().await;
+            (0..3).for_each(|node| cluster.world.crash(node));
+            for node in holders {
+                match case {
+                    0 => lose_note_and_entries(&cluster, node, Some(offset)),
+                    1 => assert!(cluster.world.disk(node).corrupt(COPY)),
+                    _ => {
+                        assert!(cluster.world.disk(node).edit(COPY, |it| it.clone_from(&old[node as usize])))
+                    }
+                }
+            }
+            restart_all(&mut cluster).await;
+            assert_comes_back(&cluster, 0).await;
+        });
+    }
+}
+
+/// A known issue. Nothing is left to show that the two had no further write.
+#[test]
+#[should_panic(expected = "the log waits although a voter has everything")]
+fn most_voters_go_on_without_their_notes_and_any_copies() {
+    sim::run(1, async |world| {
+        let (mut cluster, holders, offset) = crash_with(world, 0, false).await;
         holders.iter().for_each(|&node| cut_ends(&cluster, node, offset + 20));
         restart_all(&mut cluster).await;
         assert_comes_back(&cluster, 0).await;
@@ -563,12 +614,10 @@ fn a_write_that_is_cut_off_all_its_voters_without_a_trace_is_reported_as_lost() 
     });
 }
 
-/// A known issue, since the overwritten logs may have been shortened too.
 #[test]
-#[should_panic(expected = "the log waits although a voter has everything")]
 fn voters_that_have_a_later_term_than_their_damaged_ends_mend_them_with_committed_entries() {
     sim::run(1, async |world| {
-        let (mut cluster, holders, offset) = crash_after_more_writes(world, 0).await;
+        let (mut cluster, holders, offset) = crash_with(world, 0, true).await;
         let ballot =
             |cluster: &Cluster, node| cluster.world.disk(node).contents()["log/voter/ballot"].clone();
         let before = Vec::from_iter(holders.iter().map(|&node| (node, ballot(&cluster, node))));

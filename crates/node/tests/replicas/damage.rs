@@ -249,7 +249,9 @@ fn voters_that_have_lost_their_notes_do_not_go_on_without_a_damaged_last_entry()
         config.settings.flush_interval = Duration::from_secs(3600);
         let cluster = TestCluster::start_with(world, config).await;
         cluster.insert(1, &triples("last")).await.unwrap();
-        ["/synced", "/committed"].into_iter().for_each(|file| edit_everywhere(world, file, Vec::clear));
+        ["/synced", "/last-synced", "/committed"]
+            .into_iter()
+            .for_each(|file| edit_everywhere(world, file, Vec::clear));
         edit_everywhere(world, ".segment", |bytes| {
             let at = bytes.windows(4).position(|text| text == b"last");
             at.into_iter().for_each(|at| bytes[at] ^= 1);
@@ -270,7 +272,9 @@ fn logs_that_look_whole_but_have_no_notes_are_a_doubt() {
         write(&cluster, 0..1).await;
         let earlier = [1, 2, 3].map(|node| world.disk(node).contents());
         cluster.insert(1, &triples("lost")).await.unwrap();
-        ["/synced", "/committed"].into_iter().for_each(|file| edit_everywhere(world, file, Vec::clear));
+        ["/synced", "/last-synced", "/committed"]
+            .into_iter()
+            .for_each(|file| edit_everywhere(world, file, Vec::clear));
         for (node, files) in (1..).zip(earlier) {
             for (file, bytes) in files.iter().filter(|(file, _)| file.ends_with(".segment")) {
                 world.disk(node).edit(file, |segment| segment.truncate(bytes.len()));
@@ -322,7 +326,7 @@ fn the_raft_snapshot_of_a_log_that_a_recovery_has_begun_again_knows_the_hubs() {
 #[test]
 fn a_shard_that_has_lost_every_manifest_is_recovered_if_the_log_holds_all_of_it() {
     // Without the notes, nothing shows that the last write was committed. It may have been acknowledged all the same.
-    for lost in [&["/manifest"][..], &["/manifest", "/synced", "/committed"]] {
+    for lost in [&["/manifest"][..], &["/manifest", "/synced", "/last-synced", "/committed"]] {
         for_each_seed(async |world| {
             let cluster = cluster_with_a_long_log(world).await;
             write(&cluster, 0..1).await;

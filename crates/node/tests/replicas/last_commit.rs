@@ -103,6 +103,22 @@ fn a_full_or_stalled_disk_holds_up_neither_writes_nor_a_stop_and_the_note_catche
     }
 }
 
+#[test]
+fn a_member_remembers_the_commits_that_it_has_seen_while_its_disk_was_full() {
+    for_each_seed(async |world| {
+        let (cluster, _) = write_after_copying(world).await;
+        sleep(3 * SECOND).await;
+        world.disk(4).set_capacity(Some(0));
+        sleep(3 * SECOND).await;
+        let old = ALL.map(|node| world.disk(node).image());
+        insert(&cluster, 1, "new", 8).await;
+        sleep(3 * SECOND).await;
+        world.crash(4);
+        world.disk(4).set_capacity(None);
+        assert_node_four_remembers(&cluster, &old, 8).await;
+    });
+}
+
 /// The members sync their notes at the last moment, when the voters have had the least time to note the same.
 #[test]
 fn no_note_holds_up_a_start_after_a_power_cut_whether_it_is_current_damaged_or_missing() {
@@ -204,6 +220,7 @@ fn a_recovery_keeps_a_write_that_a_member_acknowledged_and_its_voter_only_holds(
         sleep(SECOND / 20).await;
         ALL.into_iter().for_each(|node| world.kill(node));
         // As if the voter had died between syncing the entry and noting it, and the member just after its answer.
+        crate::notes::lose_copy_of_note(world, voter);
         world.disk(voter).edit(note, |bytes| *bytes = before);
         for (node, noted) in notes {
             world.disk(node).edit(FILE, |bytes| *bytes = noted);

@@ -18,6 +18,11 @@ const NOTE: &str = "log/voter/synced";
 /// Two copies of a record.
 const WRITE_BYTES: usize = 112;
 
+/// For tests of what is left when nothing makes up for a damaged note.
+pub fn lose_copy_of_note(world: &World, node: NodeId) {
+    assert!(world.disk(node).edit("log/voter/last-synced", Vec::clear));
+}
+
 #[test]
 fn a_zone_is_recovered_without_a_doubt_if_the_last_write_to_its_note_was_cut_short() {
     for bytes in [1, 56, 111] {
@@ -25,6 +30,7 @@ fn a_zone_is_recovered_without_a_doubt_if_the_last_write_to_its_note_was_cut_sho
             let cluster = TestCluster::start(world, 3).await;
             write(&cluster, 0..2).await;
             (1..=3).for_each(|node| world.crash(node));
+            lose_copy_of_note(world, 1);
             world.disk(1).edit(NOTE, |note| {
                 let last = note.len() - WRITE_BYTES;
                 note.extend_from_within(last..last + bytes);
@@ -39,7 +45,7 @@ fn a_zone_is_recovered_without_a_doubt_if_the_last_write_to_its_note_was_cut_sho
 /// Damage that cuts into the record of the last commit leaves the same bytes as a crash before its acknowledgement.
 #[test]
 fn a_note_that_is_cut_within_its_last_record_does_not_hide_an_acknowledged_write() {
-    for bytes in [1, 57, 111] {
+    for (bytes, has_copy) in [(1, false), (57, false), (111, false), (57, true), (112, true), (224, true)] {
         for_each_seed(async |world| {
             let cluster = TestCluster::start(world, 3).await;
             write(&cluster, 0..2).await;
@@ -48,6 +54,9 @@ fn a_note_that_is_cut_within_its_last_record_does_not_hide_an_acknowledged_write
             let plan_of = |node| Plan::new(&reports(&cluster, &[node]).unwrap()).unwrap();
             let node = (1..=3).max_by_key(|&node| plan_of(node).commit).unwrap();
             let commit = plan_of(node).commit;
+            if !has_copy {
+                lose_copy_of_note(world, node);
+            }
             world.disk(node).edit(NOTE, |note| note.truncate(note.len() - bytes));
             let plan = recover(&cluster, &[node]);
             assert_eq!(plan.commit, commit, "{:?}", plan.doubts);

@@ -64,6 +64,7 @@ fn a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved() {
                 world.kill(*node);
                 world.disk(*node).restore(image);
             }
+            crate::notes::lose_copy_of_note(world, zone.survivors[0]);
             world.start(zone.survivors[0]).disk.remove("log/voter/synced").unwrap();
             let plan = zone.plan().unwrap();
             zone.apply(&plan).unwrap();

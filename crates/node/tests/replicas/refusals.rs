@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::for_each_seed;
 use crate::lagging_zone::{recover, reports, start_and_read, written};
+use crate::notes::lose_copy_of_note;
 use crate::recovery::triples;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -203,6 +204,7 @@ fn damage_to_the_note_of_commits_costs_no_acknowledged_write_even_after_a_restar
                 if is_last_commit_old {
                     assert!(world.disk(1).edit("last-commit", |bytes| bytes.clone_from(&old)));
                 }
+                lose_copy_of_note(world, 1);
                 assert!(world.disk(1).edit(NOTE, damage));
                 if is_restarted {
                     cluster.restart(1).await.unwrap();
@@ -240,6 +242,7 @@ fn damage_to_the_note_and_to_an_old_entry_costs_no_acknowledged_write_even_after
         for_each_seed(async |world| {
             let (cluster, commit) = power_cut_after_writes(world).await;
             damage_oldest_entry(world);
+            lose_copy_of_note(world, 1);
             assert!(world.disk(1).edit(NOTE, damage));
             if is_restarted {
                 cluster.restart(1).await.unwrap();
@@ -257,7 +260,12 @@ fn further_damage_after_entries_were_set_aside_costs_no_acknowledged_write() {
     for (before, after) in [(Some(NOTE), NOTE), (None, NOTE), (None, "log/voter/ballot")] {
         for_each_seed(async |world| {
             let (cluster, _) = power_cut_after_writes(world).await;
-            let damage = |file| assert!(world.disk(1).edit(file, |bytes| bytes.fill(0)));
+            let damage = |file| {
+                if file == NOTE {
+                    lose_copy_of_note(world, 1);
+                }
+                assert!(world.disk(1).edit(file, |bytes| bytes.fill(0)));
+            };
             damage_oldest_entry(world);
             before.into_iter().for_each(damage);
             cluster.restart(1).await.unwrap();
@@ -293,6 +301,7 @@ fn without_its_note_a_log_that_ends_in_a_refused_write_is_a_doubt() {
         let scene = Scene::new(world).await;
         let _ = scene.overrule(scene.cluster.insert(scene.entry, &triples("stray")), sleep(3 * SECOND)).await;
         let disk = world.start(scene.zone[0]).disk;
+        lose_copy_of_note(world, scene.zone[0]);
         disk.remove(NOTE).and_then(|()| disk.sync_dir("log/voter")).unwrap();
         assert!(!recover(&scene.cluster, &scene.zone).keeps_everything());
     });
@@ -324,4 +333,32 @@ fn a_write_that_a_query_has_shown_survives_a_recovery_without_any_one_zone() {
             assert!(Plan::new(&reports(&cluster, &survivors).unwrap()).unwrap().commit >= commit);
         }
     });
+}
+
+#[test]
+fn a_refused_write_is_not_recovered_however_its_leaders_note_ends() {
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        |note| note.extend_from_within(..20),
+        |note| note.extend([0; 112]),
+        |note| note.truncate(note.len() - 200),
+        Vec::clear,
+    ];
+    for (damage, is_restarted) in damages.into_iter().flat_map(|damage| [(damage, false), (damage, true)]) {
+        for_each_seed(async |world| {
+            let scene = Scene::new(world).await;
+            let _ =
+                scene.overrule(scene.cluster.insert(scene.entry, &triples("stray")), sleep(3 * SECOND)).await;
+            (1..=scene.cluster.config.nodes).for_each(|node| world.crash(node));
+            assert!(world.disk(scene.zone[0]).edit(NOTE, damage));
+            if is_restarted {
+                scene.cluster.restart(scene.zone[0]).await.unwrap();
+                sleep(5 * SECOND).await;
+            }
+            recover(&scene.cluster, &scene.zone);
+            assert_eq!(
+                start_and_read(&scene.cluster, &scene.zone).await,
+                BTreeSet::from_iter(triples("kept"))
+            );
+        });
+    }
 }
