@@ -5,7 +5,7 @@
 - **Cause.** Tags are stored in lower case, and were compared, and sent, as plain strings.
 - **Fix.** `lower/language_tags.rs` lowers whatever is compared with a tag. A variable counts as a tag only if nothing else binds it. A literal with a subtag is sent to an endpoint in lower case and in the conventional one, in [one request](blank-nodes-and-two-spellings.md). Keeping the written case was rejected: existing stores have lost it, and one term would have two ids. Returning the conventional case would make `= "en-gb"` miss instead.
 - **Test.** `language_tags.rs`, and `federation::respelled_terms`.
-- **Cost, and what remains.** Still missed: a tag whose variable an `OPTIONAL` or a triple pattern also names; an `IF` whose other branch has capitals; a `REGEX` whose pattern is no constant; a list of `IN` that has other things beside the tag; a variable bound to `LANG(…)` that is *joined* with a stored `"en-GB"` or an earlier `VALUES`; a tag that has passed through an aggregate or `CONCAT`; and an endpoint that holds `@EN` in capitals.
+- **Cost, and what remains.** Still missed: a tag whose variable an `OPTIONAL` or a triple pattern also names; an `IF` whose other branch has capitals; a variable bound to `LANG(…)` that is *joined* with a stored `"en-GB"` or an earlier `VALUES`; a tag that has passed through an aggregate or `CONCAT`; and an endpoint that holds `@EN` in capitals.
 - **Failed attempts,** which the independent test of this fix found. Sending `UNDEF` for such a literal fetched the whole pattern for each row, and lost rows at an endpoint that cuts answers. `VALUES` with both spellings doubled rows. The flag `i` made `^[A-Z]` match every tag. One set of bindings for the whole query made the answer depend on the order of a union's arms.
   Following tags through joins, aggregates and text [deleted sound labels, and was undone](tags-followed-too-far.md). Having `LANG` return the query's own spelling was rejected, since it misses stored strings, and an unrelated `"DE"` would change it.
 

@@ -6,8 +6,7 @@ from harness import expect, main
 CONDITIONS = (
     'OPTIONAL { ?x :code ?tag } FILTER(?tag != "en-GB")',
     'FILTER(IF(?tag = "", "N/A", ?tag) != "en-GB")',
-    'VALUES ?wanted { "en-GB" } FILTER(!REGEX(?tag, ?wanted))',
-    'FILTER("en-GB" NOT IN (?tag, "*"))',
+    'VALUES ?wanted { "en_GB" } FILTER(!REGEX(?tag, REPLACE(?wanted, "_", "-")))',
 )
 
 

@@ -30,6 +30,12 @@ fn a_tag_is_compared_whatever_its_case() {
         "FILTER(LANG(?l) != 'de' && !REGEX(LANG(?l), '^[A-Z]') && !CONTAINS(UCASE('en-gb'), LANG(?l)))",
         "VALUES ?tag { 'en-GB' } FILTER(LANG(?l) = ?tag)",
         "; <urn:wants> ?tag FILTER(LANG(?l) = ?tag)",
+        "; <urn:wants> ?tag FILTER(?tag IN (LANG(?l), '*'))",
+        "; <urn:wants> ?tag FILTER(REGEX(LANG(?l), ?tag))",
+        "; <urn:wants> ?tag FILTER(REGEX(LANG(?l), CONCAT('^', ?tag), 's'))",
+        "VALUES ?x { 'N/A' } FILTER(LANG(?l) != 'de' && ?x IN (LANG(?l), 'N/A') && ?x NOT IN (LANG(?l), 'n/a'))",
+        "VALUES ?x { '^[A-Z]' } FILTER(LANG(?l) != 'de' && !REGEX(LANG(?l), ?x))",
+        "FILTER(REGEX(LANG(?l), '^en'@en) && 1 IN (LANG(?l), 1))",
         "; <urn:wants> ?tag FILTER(isIRI(?tag) && LANG(?l) != ?tag && LANG(?l) != 'de')",
     ] {
         assert_eq!(labels(rest), british, "{rest}");

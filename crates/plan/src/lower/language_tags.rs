@@ -78,6 +78,12 @@ impl LanguageTags {
             Expr::In(needle, list) if !list.is_empty() && list.iter().all(|it| self.is_tag(it)) => {
                 lower(needle)
             }
+            Expr::In(needle, list) if list.iter().any(|it| self.is_tag(it)) && can_repeat(needle) => {
+                let (tags, others) = std::mem::take(list).into_iter().partition(|it| self.is_tag(it));
+                let mut lowered = needle.clone();
+                lower(&mut lowered);
+                *expr = Expr::Or(vec![Expr::In(lowered, tags), Expr::In(needle.clone(), others)]);
+            }
             _ => {}
         });
     }
@@ -127,15 +133,31 @@ fn lower(expr: &mut Expr) {
     }
 }
 
+/// Whether a copy has the same value, and holds no copies of its own.
+fn can_repeat(expr: &Expr) -> bool {
+    use Function::{Regex, Replace};
+    expr.is_deterministic()
+        && expr.count(|it| matches!(it, Expr::In(..) | Expr::Exists(_) | Expr::Call(Regex | Replace, _))) == 0
+}
+
 fn add_flag_i(arguments: &mut Vec<Expr>, position: usize) {
     // A class such as `[A-Z]` asks about case itself.
-    if text_of(&arguments[1]).is_none_or(|pattern| ["[", r"\p", r"\P"].iter().any(|it| pattern.contains(it)))
-    {
-        return;
-    }
+    let (pattern, classes) = (&arguments[1], ["[", r"\p", r"\P"]);
+    let flag = match text_of(pattern) {
+        Some(text) if !classes.iter().any(|it| text.contains(it)) => constant("i".into()),
+        None if !matches!(pattern, Expr::Constant(_)) && can_repeat(pattern) => {
+            let has = |it: &str| Expr::Call(Function::Contains, vec![pattern.clone(), constant(it.into())]);
+            Expr::If(Box::new([
+                Expr::Or(classes.map(has).into()),
+                constant(String::new()),
+                constant("i".into()),
+            ]))
+        }
+        _ => return,
+    };
     let flags = arguments.drain(position..).next().unwrap_or_else(|| constant(String::new()));
-    arguments.push(match text_of(&flags) {
-        Some(flags) => constant(format!("{flags}i")),
-        None => Expr::Call(Function::Concat, vec![flags, constant("i".into())]),
+    arguments.push(match text_of(&flags).zip(text_of(&flag)) {
+        Some((flags, flag)) => constant(format!("{flags}{flag}")),
+        None => Expr::Call(Function::Concat, vec![flags, flag]),
     });
 }
