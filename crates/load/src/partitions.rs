@@ -31,7 +31,7 @@ impl Partitions {
 
     /// Fails if some partition lies in two shards of `layout`, or the terms now have other buckets.
     pub fn check_fit(&self, layout: &Layout) -> Result<()> {
-        if layout.bands != self.bands {
+        if !layout.bands.are_like(self.bands.list()) {
             return Err(Error::Unavailable("bands were set while the input was read; load it again".into()));
         }
         let mut starts = layout.placement.shards().iter().map(|shard| shard.id.start).skip(1);

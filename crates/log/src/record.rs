@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, BUCKETS, Band, Bands, Bucket, Commit, Erasure, Format, GraphTarget, Id, NodeId, Placement,
-    Purge, Quad, RaftTerms, Revoked, ShardChanges, TermKind, TermList, Token,
+    AccessPolicy, BUCKETS, Band, Bucket, Commit, Erasure, Format, GraphTarget, Id, NodeId, Placement, Purge,
+    Quad, RaftTerms, Revoked, ShardChanges, TermKind, TermList, Token,
 };
 use hexad_stored::named;
 use serde::{Deserialize, Serialize};
@@ -123,6 +123,7 @@ pub enum PurgeStep {
     },
     /// Removes the terms of those `ids` that no commit after `unused_through` has inserted. The outcome is
     /// [`Outcome::Conflict`] if the leader cannot tell which those are. Refused while a load is open.
+    /// Inline ids among them cease to be hubs.
     Erase {
         began_at: Commit,
         ids: Vec<Id>,
@@ -259,7 +260,7 @@ impl Record {
             Self::LargeWrite(..) => StagedChanges::SINCE,
             Self::Load(Load::Step(_, Step::AdoptWave { .. } | Step::Heartbeat)) => Format::V14,
             Self::Load(Load::Step(_, Step::RenumberAtCommit(_))) => hexad_model::Timeline::LEADERS_DRAW_SINCE,
-            Self::SetBands(_) => Bands::SINCE,
+            Self::SetBands(list) => Band::since(list),
             Self::BoundedWrite(..) | Self::Load(Load::Step(_, Step::CommitBounded { .. })) => {
                 SizeBound::SINCE
             }

@@ -9,28 +9,63 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{BUCKETS, Bucket, Commit, Error, Format, Result, TermRef};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Band {
-    /// The beginning of its terms, as they are [encoded](TermRef::encoded).
+    /// The beginning of its terms, as they are [encoded](TermRef::encoded). Empty once it is `hashed`.
     pub prefix: String,
     pub start: Bucket,
     /// Its number of buckets. After the last bucket it goes on with the first. Bands may overlap.
     pub width: Bucket,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    hashed: Option<HashedPrefix>,
+}
+
+/// What a purge leaves of a prefix: enough to tell whether a term begins with it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct HashedPrefix {
+    last_position: u8,
+    /// A separator, such as `/`. It spares most hashing.
+    last_byte: u8,
+    hash: u64,
 }
 
 impl Band {
     /// Splits can spread a band over this many shards at least, however much it outgrows its sample.
     pub const WIDTH_MIN: Bucket = 32;
     pub const PREFIX_BYTES_MAX: usize = 200;
+
+    pub fn new(prefix: impl Into<String>, start: Bucket, width: Bucket) -> Self {
+        Self { prefix: prefix.into(), start, width, hashed: None }
+    }
+
+    /// The first format that can hold all of `list`.
+    pub fn since(list: &[Self]) -> Format {
+        if list.iter().any(|band| band.hashed.is_some()) { Bands::HASHED_SINCE } else { Bands::SINCE }
+    }
+
+    fn without_text(list: &[Self]) -> Vec<Self> {
+        let hash = |prefix: &[u8]| {
+            let (&last_byte, rest) = prefix.split_last()?;
+            Some(HashedPrefix { last_position: rest.len() as u8, last_byte, hash: xxh3_64(prefix) })
+        };
+        let mut list = Vec::from_iter(list.iter().map(|band| Self {
+            prefix: String::new(),
+            hashed: hash(band.prefix.as_bytes()).or(band.hashed),
+            ..*band
+        }));
+        list.sort_by_key(|band| band.hashed);
+        list
+    }
 }
 
 /// The default has none, and hashes every term.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bands {
-    /// Sorted by prefix. No prefix begins with another.
+    /// Sorted by prefix, or all hashed and sorted by that. No prefix begins with another.
     list: Option<Arc<[Band]>>,
     /// The commit that set them. No earlier one has a term.
     since: Commit,
@@ -40,13 +75,18 @@ impl Bands {
     pub const NONE: Self = Self { list: None, since: 0 };
     /// The first format that has them.
     pub const SINCE: Format = Format::V14;
+    /// The first in which a purge hashes their prefixes.
+    pub const HASHED_SINCE: Format = Format::V16;
     /// Every node holds them, in each of its layouts.
     pub const COUNT_MAX: usize = 256;
 
     pub fn new(mut list: Vec<Band>, since: Commit) -> Result<Self> {
-        list.sort_by(|a, b| a.prefix.cmp(&b.prefix));
+        list.sort_by(|a, b| (&a.prefix, a.hashed).cmp(&(&b.prefix, b.hashed)));
+        let are_hashed = list.iter().any(|band| band.hashed.is_some());
+        let prefix_bytes = if are_hashed { 0..=0 } else { 1..=Band::PREFIX_BYTES_MAX };
         let is_sound = |band: &Band| {
-            (1..=Band::PREFIX_BYTES_MAX).contains(&band.prefix.len())
+            prefix_bytes.contains(&band.prefix.len())
+                && band.hashed.is_some() == are_hashed
                 && usize::from(band.start) < BUCKETS
                 && (Band::WIDTH_MIN..=BUCKETS as Bucket).contains(&band.width)
         };
@@ -54,7 +94,10 @@ impl Bands {
             format!("a cluster has from 1 to {} bands, not {}", Self::COUNT_MAX, list.len())
         } else if let Some(band) = list.iter().find(|band| !is_sound(band)) {
             format!("the band of {:.200?} has a prefix or buckets that are out of bounds", band.prefix)
-        } else if let Some(pair) = list.windows(2).find(|pair| pair[1].prefix.starts_with(&pair[0].prefix)) {
+        } else if let Some(pair) = list
+            .windows(2)
+            .find(|pair| pair[0].hashed == pair[1].hashed && pair[1].prefix.starts_with(&pair[0].prefix))
+        {
             format!("the terms that begin with {:?} would be in two bands", pair[1].prefix)
         } else {
             return Ok(Self { list: Some(list.into()), since });
@@ -84,6 +127,34 @@ impl Bands {
         Self { since: self.since.min(commit), list: self.list.clone() }
     }
 
+    /// The same with hashes for their prefixes, which may be all that is left of some deleted terms.
+    pub fn without_text(&self) -> Self {
+        Self { list: self.list.as_deref().map(|list| Band::without_text(list).into()), since: self.since }
+    }
+
+    /// Whether `list` gives every term the same bucket, whichever of the two has been hashed.
+    pub fn are_like(&self, list: &[Band]) -> bool {
+        Band::without_text(self.list()) == Band::without_text(list)
+    }
+
+    #[inline]
+    fn of(&self, text: &str) -> Option<&Band> {
+        let list = self.list();
+        if list.first()?.hashed.is_none() {
+            let nearest = list[..list.partition_point(|band| band.prefix.as_str() <= text)].last();
+            return nearest.filter(|band| text.starts_with(&band.prefix));
+        }
+        let (text, mut latest) = (text.as_bytes(), (usize::MAX, 0));
+        let mut begins_with = |prefix: HashedPrefix| {
+            let last = usize::from(prefix.last_position);
+            if latest.0 != last && text.get(last) == Some(&prefix.last_byte) {
+                latest = (last, xxh3_64(&text[..=last]));
+            }
+            latest == (last, prefix.hash)
+        };
+        list.iter().find(|band| band.hashed.is_some_and(&mut begins_with))
+    }
+
     /// The bucket of a term that is not inline.
     #[inline]
     pub fn bucket(&self, term: TermRef<'_>) -> Bucket {
@@ -93,9 +164,7 @@ impl Bands {
     /// As [`Bands::bucket`], given the term's hash and at least the first [`Band::PREFIX_BYTES_MAX`] bytes of its text.
     #[inline]
     pub fn bucket_by_hash(&self, text: &str, stable_hash: u64) -> Bucket {
-        let list = self.list();
-        let nearest = list[..list.partition_point(|band| band.prefix.as_str() <= text)].last();
-        let position = match nearest.filter(|band| text.starts_with(&band.prefix)) {
+        let position = match self.of(text) {
             // The dictionary tells the terms of a bucket apart by the upper half of the hash.
             Some(band) => {
                 u64::from(band.start) + ((u64::from(stable_hash as u32) * u64::from(band.width)) >> 32)
@@ -114,7 +183,7 @@ mod tests {
     use crate::Term;
 
     fn band(prefix: &str, start: Bucket, width: Bucket) -> Band {
-        Band { prefix: prefix.into(), start, width }
+        Band::new(prefix, start, width)
     }
 
     #[test]
@@ -128,6 +197,24 @@ mod tests {
             assert_eq!(bands.bucket(term.as_ref()), term.as_ref().hashed_bucket());
         }
         assert_eq!((bands.at(4), bands.at(5)), (Bands::NONE, bands));
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn hashing_moves_no_term(
+            prefixes in proptest::collection::btree_set("<[abé/]{1,4}", 1..12),
+            iris in proptest::collection::vec("[abé/]{0,6}", 50),
+        ) {
+            let is_shortest = |it: &&String| prefixes.iter().filter(|other| it.starts_with(*other)).count() == 1;
+            let list = prefixes.iter().filter(is_shortest).zip(0..).map(|(it, index)| band(it, index * 99, 32));
+            let bands = Bands::new(list.collect(), 1).unwrap();
+            let hashed = bands.without_text();
+            assert_eq!(Bands::new(hashed.list().to_vec(), 1).unwrap(), hashed.without_text());
+            assert!(hashed.are_like(bands.list()) && !hashed.are_like(&bands.list()[1..]));
+            for term in iris.iter().map(|iri| Term::iri(iri)) {
+                assert_eq!(hashed.bucket(term.as_ref()), bands.bucket(term.as_ref()));
+            }
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ fn typed(value: &str, datatype: &str) -> Term {
 /// These are of format 14.
 #[test]
 fn terms_keep_their_buckets_in_a_band() {
-    let bands = Bands::new(vec![Band { prefix: "<https://".into(), start: 4000, width: 1000 }], 1).unwrap();
+    let bands = Bands::new(vec![Band::new("<https://", 4000, 1000)], 1).unwrap();
     assert_eq!(bands.bucket(Term::iri("https://example.org/gène").as_ref()), 244);
 }
 

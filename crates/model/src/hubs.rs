@@ -7,7 +7,7 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Id};
+use crate::{Commit, Format, Id};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hub {
@@ -26,14 +26,53 @@ pub enum HubState {
     Spread,
 }
 
-/// Every hub, with its history. A term never stops being one, since old slices are cut by the hubs of a later layout.
+/// Every hub, with its history. Old slices and stores are cut by the hubs of a later layout, so only a purge takes one out:
+/// a number or a date, whose id is its value, once no snapshot has it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hubs(FxHashMap<Id, Hub>);
+#[serde(from = "StoredHubs", into = "StoredHubs")]
+pub struct Hubs {
+    by_object: FxHashMap<Id, Hub>,
+    known_from: Commit,
+}
+
+/// After a purge has taken hubs out, [`Id::MAX`] stands for them, and spreads from [`Hubs::known_from`].
+#[derive(Serialize, Deserialize)]
+struct StoredHubs(FxHashMap<Id, Hub>);
+
+impl From<StoredHubs> for Hubs {
+    fn from(StoredHubs(mut by_object): StoredHubs) -> Self {
+        let known_from = by_object.remove(&Id::MAX).map_or(0, |hub| hub.spreading_from);
+        Self { by_object, known_from }
+    }
+}
+
+impl From<Hubs> for StoredHubs {
+    fn from(Hubs { mut by_object, known_from }: Hubs) -> Self {
+        if known_from > 0 {
+            by_object.insert(Id::MAX, Hub { spreading_from: known_from, spread_from: None });
+        }
+        Self(by_object)
+    }
+}
 
 impl Hubs {
+    /// The first format in which a purge takes hubs out.
+    pub const ERASED_SINCE: Format = Format::V16;
+
+    /// Earlier snapshots, and the commits up to this one, may have entries of hubs that are no longer listed.
+    pub fn known_from(&self) -> Commit {
+        self.known_from
+    }
+
+    /// Takes out `objects`, which no snapshot from `unused_from` on has.
+    pub fn erase(&mut self, objects: &[Id], unused_from: Commit) {
+        self.by_object.retain(|object, _| !objects.contains(object));
+        self.known_from = self.known_from.max(unused_from);
+    }
+
     #[inline]
     pub fn state(&self, object: Id, at: Commit) -> HubState {
-        match self.0.get(&object) {
+        match self.by_object.get(&object) {
             Some(Hub { spread_from: Some(from), .. }) if *from <= at => HubState::Spread,
             Some(hub) if hub.spreading_from <= at => HubState::Spreading,
             _ => HubState::Plain,
@@ -52,14 +91,14 @@ impl Hubs {
     }
 
     pub fn insert(&mut self, object: Id, hub: Hub) {
-        self.0.insert(object, hub);
+        self.by_object.insert(object, hub);
     }
 
     pub fn get(&self, object: Id) -> Option<Hub> {
-        self.0.get(&object).copied()
+        self.by_object.get(&object).copied()
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (Id, Hub)> {
-        self.0.iter().map(|(id, hub)| (*id, *hub))
+        self.by_object.iter().map(|(id, hub)| (*id, *hub))
     }
 }

@@ -71,8 +71,10 @@ impl Layout {
 
     /// After a purge the log must be trimmed past this commit.
     pub fn last_purged_commit(&self) -> Commit {
-        let Purge { through, erased_at, ended_at, began_at: _ } = self.purge;
-        if self.format >= Format::V16 { through.max(erased_at.min(ended_at)) } else { through }
+        let Purge { through, erased_at, ended_at, began_at } = self.purge;
+        // Until then the layout had the text of their prefixes.
+        let hashed_at = if self.bands.is_empty() { 0 } else { began_at };
+        if self.format >= Format::V16 { through.max(hashed_at).max(erased_at.min(ended_at)) } else { through }
     }
 
     /// The [`Erasure::horizon`] that one would have now. A recovery thus never goes back to before the purge began.

@@ -81,12 +81,24 @@ async fn tend_shard(node: &Node, layout: &Layout, shard: &Shard) -> Result<()> {
         let default = ENTRIES_MIN.max(ENTRIES_PER_SHARD_MIN * shards as u64).max(quads / QUADS_PER_HUB_ENTRY);
         node.settings().hub_entries_min.unwrap_or(default)
     };
-    let mut objects = node.replicas().heavy_objects(shard.id, entries_min).await?;
+    let (mut objects, swept_through) = node.replicas().heavy_objects(shard.id, entries_min).await?;
     objects.retain(|&object| is_ours(object) && layout.hubs.get(object).is_none());
     if !objects.is_empty() && is_my_turn(node, shard).await {
-        append(node, Record::StartHubs { objects }).await?;
+        if objects.iter().any(|object| object.is_inline()) && swept_through < purged_through(node).await? {
+            // They may have been deleted and purged, and the layout would keep their values.
+            objects.retain(|object| !object.is_inline());
+        }
+        if !objects.is_empty() {
+            append(node, Record::StartHubs { objects }).await?;
+        }
     }
     Ok(())
+}
+
+/// Asks the leader, since a node that has been away has an old layout.
+async fn purged_through(node: &Node) -> Result<Commit> {
+    let point = node.read_commit(Instant::now() + CALL_TIMEOUT).await?;
+    Ok(node.log().layout_at_least(point.layout_version).await?.purge.through)
 }
 
 /// The turn is the first serving replica's that is in good health. Shards differ in who comes first.

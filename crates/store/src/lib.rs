@@ -71,6 +71,7 @@ pub use piece::{PIECE_BYTES_MAX, PIECE_BYTES_MIN, PIECES_SINCE};
 pub use refilter::Refilter;
 pub use repair::{
     Damage, DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in,
+    has_entry_with,
 };
 pub use retained::Retained;
 pub use scan::{Matches, Scan};

@@ -82,8 +82,7 @@ fn bands() -> Result<()> {
         Fuzzer::on(Cluster::builder().nodes(6).flag("--shards=9").set("scramble_plans", "true"))?;
     let namespaces = (0..200).map(|it| format!("<http://e/{it}/n"));
     let prefixes = namespaces.chain(["_", "\"", "@en", "^"].map(String::from));
-    let band =
-        |(prefix, index): (String, u16)| Band { prefix, start: index * 301 % 4096, width: 32 << (index % 6) };
+    let band = |(prefix, index): (String, u16)| Band::new(prefix, index * 301 % 4096, 32 << (index % 6));
     let call = postcard::to_stdvec(&SetBands(prefixes.zip(0..).map(band).collect()))?;
     let cluster = fuzzer.cluster.as_ref().context("no cluster")?;
     cluster.request(1, "POST", SetBands::PATH).bare_body(call).send().ok();

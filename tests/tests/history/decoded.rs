@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use hexad_model::Result;
+use hexad_model::{Id, Inline, Result, TermParts, TermRef};
 use hexad_runtime::{File, Memory, Pool};
-use hexad_store::{Cache, for_each_term_in};
+use hexad_store::{Cache, for_each_term_in, has_entry_with};
 
-/// Those of `files` that have `text` in their bytes or their terms. A word file is made from its run alone, and so counts
+/// Those of `files` that have `text` in their bytes or their terms, or as the id of a long number.
+/// A word file is made from its run alone, and so counts
 /// unless that run is there and is clean.
 pub fn files_with(text: &str, files: &BTreeMap<impl AsRef<Path>, Vec<u8>>) -> Result<Vec<PathBuf>> {
     let (memory, mut verdicts) = (Memory::new(128 << 20), BTreeMap::new());
@@ -19,8 +20,20 @@ pub fn files_with(text: &str, files: &BTreeMap<impl AsRef<Path>, Vec<u8>>) -> Re
         } else {
             let file = File::in_memory(bytes.clone(), memory.empty(Pool::Query));
             for_each_term_in(file, 0, &cache, &mut |_, _, term| has_it |= term.encoded().contains(text))?;
+            if let Some(id) = id_of_number(text) {
+                let varint = Vec::from_iter((0..6).map(|it| (id.0 >> (7 * it)) as u8 | 0x80));
+                let spellings = [&id.0.to_be_bytes()[2..], &id.0.to_le_bytes()[..6], &varint];
+                has_it |= bytes.windows(6).any(|it| spellings.contains(&it))
+                    || has_entry_with(File::in_memory(bytes.clone(), memory.empty(Pool::Query)), id, &cache);
+            }
         }
         verdicts.insert(path.to_owned(), has_it);
     }
     Ok(verdicts.into_iter().filter_map(|(path, has_it)| has_it.then_some(path)).collect())
+}
+
+fn id_of_number(text: &str) -> Option<Id> {
+    let (number, mut encoded) = (oxrdf::Literal::from(text.parse::<i64>().ok()?), String::new());
+    TermParts::from(oxrdf::TermRef::from(&number)).encode_into(&mut encoded);
+    Inline::id_of(TermRef::from_encoded(&encoded))
 }

@@ -266,3 +266,90 @@ fn a_node_that_was_away_answers_no_query_until_it_has_purged_itself() {
         assert_eq!(found, [] as [PathBuf; 0]);
     });
 }
+
+#[test]
+fn a_number_that_was_a_hub_is_in_no_file_afterwards_even_of_a_zone_that_slept() {
+    const NUMBER: &str = "87345120968431";
+    let builder = Cluster::builder().nodes(3).set("shards", "2").set("review_interval", "100ms");
+    let cluster = builder.set("flush_interval", "200ms").set("hub_entries_min", "100").start();
+    let insert = |number: &str, count| {
+        let triples = String::from_iter((0..count).map(|it| format!("<urn:s{it}> <urn:donor> {number} . ")));
+        update(&cluster, &format!("INSERT DATA {{ {triples} }}"));
+    };
+    let expect = |number: &str, count: &str| {
+        for pattern in [format!("?s ?p {number}"), format!("?s ?p ?o FILTER(STR(?o) = '{number}')")] {
+            let query = format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}");
+            cluster.ids().into_iter().for_each(|id| assert_eq!(cluster.select(id, &query), [[count]]));
+        }
+    };
+    let has =
+        |count: u64, what: &str| cluster.request(1, "GET", "/admin/cluster").send().json()[what] == count;
+    let files = || decoded::files_with(NUMBER, &contents(cluster.dir())).unwrap();
+    insert(NUMBER, 5000);
+    insert("7", 5000);
+    wait_until("both are hubs", || has(2, "hubs"));
+    cluster.down();
+    for end in ["layout", ".run"] {
+        assert!(files().iter().any(|path| path.to_str().unwrap().ends_with(end)), "{end}");
+    }
+    cluster.up();
+
+    cluster.pause(3);
+    wait_until("the others take a write", || {
+        cluster.update(1, &format!("DELETE WHERE {{ ?s ?p {NUMBER} }}")).is_ok()
+    });
+    assert_eq!(cluster.request(1, "POST", "/admin/purge").send().status, 202);
+    wait_until("only that node is left", || {
+        let waits = cluster.request(2, "GET", "/admin/purge").send();
+        waits.text().contains("erases a hub") || waits.text().lines().all(|line| line.starts_with("node 3"))
+    });
+    cluster.resume(3);
+    wait_until("a split beside it", || run(&cluster, &["cluster", "split", "0000-2048"]).is_ok());
+    run(&cluster, &["purge", "--wait"]).unwrap();
+    expect(NUMBER, "0");
+    cluster.down();
+    assert_eq!(files(), [] as [PathBuf; 0]);
+
+    cluster.up();
+    assert!(has(1, "hubs"));
+    insert(NUMBER, 50);
+    run(&cluster, &["cluster", "split", "2048-4096"]).unwrap();
+    expect(NUMBER, "50");
+    insert(NUMBER, 5000);
+    wait_until("it is a hub again", || has(2, "hubs"));
+    [NUMBER, "7"].into_iter().for_each(|number| expect(number, "5000"));
+}
+
+#[test]
+fn the_prefix_of_a_band_is_in_no_file_afterwards_and_terms_are_still_found() {
+    let (cluster, folder) = (start(), tempfile::tempdir().unwrap());
+    let path = |name: &str| format!("{}/{name}", folder.path().display());
+    let quad = |host, it| format!("<http://{host}.example/{it}> <urn:p> \"x\" <urn:{host}> .\n");
+    let sample = (0..6000).flat_map(|it| [quad(SECRET, it), quad("drugs", it)]);
+    fs::write(path("sample.nq"), String::from_iter(sample)).unwrap();
+    let fill = || {
+        run(&cluster, &["cluster", "bands", &path("sample.nq")]).unwrap();
+        run(&cluster, &["load", &path("sample.nq")]).unwrap();
+    };
+    let drugs = String::from_iter((0..50).map(|it| format!("<http://drugs.example/{it}>")));
+    let find = format!("SELECT (COUNT(*) AS ?n) {{ VALUES ?s {{ {drugs} }} GRAPH ?g {{ ?s ?p 'x' }} }}");
+    let check = |cluster: &Cluster| {
+        assert_eq!(cluster.select(1, &find), [["50"]]);
+        cluster.down();
+        assert_eq!(files_with_secret(cluster.dir()), [] as [PathBuf; 0]);
+    };
+    fill();
+    update(&cluster, &format!("DROP GRAPH <urn:{SECRET}>"));
+    run(&cluster, &["purge"]).unwrap();
+    check(&cluster);
+    cluster.up();
+    for (place, kind) in [(path("files"), &["--files"][..]), (path("quads"), &[])] {
+        run(&cluster, &[&["backup", &place], kind].concat()).unwrap();
+        let restored = Cluster::start(1);
+        run(&restored, &["restore", &place]).unwrap();
+        run(&restored, &["cluster", "bands", &path("sample.nq")]).expect("it has the same bands");
+        check(&restored);
+    }
+    fill();
+    assert_eq!(cluster.select(2, COUNT), [["12000", "12000"]]);
+}

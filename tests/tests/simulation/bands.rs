@@ -33,10 +33,8 @@ pub async fn run(world: World, seed: u64) -> History {
 
 async fn set(cluster: &Cluster, has_rivals: bool) -> Result<(), String> {
     let random = &cluster.random;
-    let band = |prefix: String| Band {
-        prefix,
-        start: random.below(BUCKETS as u64) as Bucket,
-        width: Band::WIDTH_MIN << random.below(7),
+    let band = |prefix: String| {
+        Band::new(prefix, random.below(BUCKETS as u64) as Bucket, Band::WIDTH_MIN << random.below(7))
     };
     let namespaces = ["e", "new", "g", "s", "o", "Common"].map(|name| format!("<{BASE}{name}"));
     let list = Vec::from_iter(namespaces.into_iter().chain(["\"long".into()]).map(band));

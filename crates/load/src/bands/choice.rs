@@ -58,7 +58,7 @@ pub(super) fn choose(
     chosen[1..].sort_by(|a, b| b.1.size().total_cmp(&a.1.size()));
     let mut list = lay_out(&weigh(&chosen, factors)?);
     let shared = list.iter().find(|band| band.prefix == LITERAL_PREFIXES[0]).expect("it was added").clone();
-    list.extend(LITERAL_PREFIXES[1..].iter().map(|&prefix| Band { prefix: prefix.into(), ..shared }));
+    list.extend(LITERAL_PREFIXES[1..].iter().map(|&prefix| Band::new(prefix, shared.start, shared.width)));
     Ok(list)
 }
 
@@ -92,7 +92,7 @@ fn lay_out(namespaces: &[(&str, f64)]) -> Vec<Band> {
         let is_wide = |from: f64, to: f64| to.round() - from.round() >= WIDTH_MIN - 1.0;
         if index + 1 == namespaces.len() || is_wide(start, end) && is_wide(end, ring) {
             let (first, width) = (start.round() as Bucket, (end.round() - start.round()) as Bucket);
-            let band = |&(prefix, _): &(&str, f64)| Band { prefix: prefix.to_owned(), start: first, width };
+            let band = |&(prefix, _): &(&str, f64)| Band::new(prefix, first, width);
             list.extend(namespaces[waiting..=index].iter().map(band));
             (start, waiting) = (end, index + 1);
         }
@@ -177,7 +177,7 @@ mod tests {
             Vec::from_iter((0..150).map(|it| (format!("http://a/{it}/"), 110 + 20_000 / (1 + it * it))));
         let (list, mut loads) = (bands_for(&sizes), vec![0.0; BUCKETS]);
         assert_eq!(list.len(), sizes.len());
-        for Band { prefix, start, width } in list {
+        for Band { prefix, start, width, .. } in list {
             let (_, count) = sizes.iter().find(|(name, _)| *name == prefix[1..]).unwrap();
             let buckets = (start..start + width).map(|bucket| usize::from(bucket) % BUCKETS);
             buckets.for_each(|bucket| loads[bucket] += f64::from(*count) / f64::from(width));

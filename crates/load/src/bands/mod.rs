@@ -102,7 +102,7 @@ fn read_sample(cluster: &Cluster, args: &BandsArgs, settings: &Settings) -> Resu
 
 fn print(list: &[Band], shards: usize) {
     println!("buckets     shards  namespace");
-    for &Band { ref prefix, start, width } in list {
+    for &Band { ref prefix, start, width, .. } in list {
         let name = match prefix.strip_prefix('<') {
             Some(namespace) => namespace,
             None if prefix == choice::LITERAL_PREFIXES[0] => LITERALS_NAME,
@@ -121,7 +121,7 @@ pub(crate) fn restore(cluster: &Cluster, list: &[Band]) -> Result<()> {
     match cluster
         .layout()
         .format
-        .require(Bands::SINCE, "that")
+        .require(Band::since(list), "that")
         .and_then(|()| cluster.ask_anyone(&SetBands(list.to_vec())))
     {
         Err(Error::Invalid(reason)) => eprintln!("warning: the backup's bands are left out: {reason}."),

@@ -217,7 +217,7 @@ mod tests {
                 terms.iter().for_each(|term| push_segment_term(&mut segment, TermRef::from_encoded(term)));
                 kept.put_compressed(&segment).unwrap()
             };
-            let bands = Bands::new(vec![Band { prefix: "<aéé".into(), start: 4090, width: 32 }], 1).unwrap();
+            let bands = Bands::new(vec![Band::new("<aéé", 4090, 32)], 1).unwrap();
             let (batches, numbers) = sort(segments.iter().map(put).collect(), &bands, &mut TermTable::default(), bytes_max, &kept, &mut sorted)?;
             let (batches, sorted): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
             let (mut terms, mut used) = (Vec::new(), BTreeMap::new());

@@ -8,6 +8,7 @@ use crate::entry::Slice;
 use crate::record::ShardEvent;
 
 /// One event for each commit. A load's files cannot be cut, so a range that they do not fit gets `None`.
+/// Nor can a slice that may have entries of an erased hub.
 pub(crate) fn events_for(
     range: ShardId,
     slices: &[Slice],
@@ -19,6 +20,9 @@ pub(crate) fn events_for(
         if slices[0].shard == range {
             events.push((commit, slices[0].decode()?));
             continue;
+        }
+        if commit <= hubs.known_from() && slices.iter().any(|slice| !range.covers(slice.shard)) {
+            return Ok(None);
         }
         let (mut fitted, mut erasure) = (ShardChanges::default(), None::<Erasure>);
         for slice in slices {
@@ -70,4 +74,19 @@ fn add_within(
             }
         }
     }
+}
+
+#[test]
+fn a_slice_from_before_a_hub_was_erased_is_not_cut() {
+    let data = crate::entry::encode_payload(
+        &Default::default(),
+        &[(ShardId::ALL, ShardEvent::Changes(ShardChanges::default()))],
+    );
+    let ([half, _], mut hubs) = (ShardId::ALL.halves().unwrap(), Hubs::default());
+    hubs.erase(&[], 5);
+    let fits = |range, index| {
+        let entry = raft::prelude::Entry { index, data: data.clone().into(), ..Default::default() };
+        events_for(range, &Vec::from_iter(crate::entry::slices_of(&entry, range)), &hubs).unwrap().is_some()
+    };
+    assert_eq!([fits(half, 5), fits(half, 6), fits(ShardId::ALL, 5)], [false, true, true]);
 }

@@ -294,6 +294,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         .awaiting_second_zone(awaits_second_zone)
         .with_retired(retired)
         .with_hubs(hubs.iter().collect())
+        .with_all_hubs((hubs.known_from() > 0).then_some(hubs))
         .with_timeline(timeline)
         .with_access(access)
         .with_prefixes((format >= hexad_model::Format::V14).then_some(prefixes))

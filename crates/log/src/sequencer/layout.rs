@@ -189,7 +189,7 @@ impl Sequencer {
         let layout = &self.state.layout;
         let bands = Bands::new(list.to_vec(), draft.commit).or_else(|error| refuse(error.to_string()))?;
         // The earlier entry may not be committed yet, so this one is needed to vouch for it.
-        if layout.bands.list() == bands.list() {
+        if layout.bands.are_like(bands.list()) {
             return Ok(draft.committed());
         }
         if !layout.bands.is_empty() {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hexad_model::{Commit, Erasure, Id, Purge, Timeline};
+use hexad_model::{Bands, Commit, Erasure, Hubs, Id, Purge, Timeline};
 
 use super::terms::RecentTerms;
 use super::{Draft, Sequencer, Verdict};
@@ -73,6 +73,10 @@ impl Sequencer {
                 let mut timeline = Timeline::clone(&layout.timeline);
                 timeline.raise_floor(through);
                 let purge = Purge { through, began_at: commit, ..layout.purge };
+                let change = change.with_bands(match layout.format >= Bands::HASHED_SINCE {
+                    true => layout.bands.without_text(),
+                    false => Bands::NONE,
+                });
                 Some(change.with_timeline(Arc::new(timeline)).with_purge(purge))
             }
             PurgeStep::Erase { began_at, .. } | PurgeStep::End { began_at }
@@ -82,7 +86,7 @@ impl Sequencer {
             }
             PurgeStep::Erase { ref ids, unused_through, base, .. } => {
                 self.check_may_erase(base, draft.effect.time_ms)?;
-                self.erase(ids, unused_through, draft)?;
+                let change = change.with_all_hubs(self.erase(ids, unused_through, draft)?);
                 self.purge_needs.turn = None;
                 Some(change.with_purge(Purge { erased_at: commit, ..layout.purge }))
             }
@@ -127,7 +131,13 @@ impl Sequencer {
         Err(Outcome::Refused("it waits for the zones to sync the latest commits".into()))
     }
 
-    fn erase(&mut self, ids: &[Id], unused_through: Commit, draft: &mut Draft) -> Result<(), Outcome> {
+    /// Gives the hubs that stay, if any go.
+    fn erase(
+        &mut self,
+        ids: &[Id],
+        unused_through: Commit,
+        draft: &mut Draft,
+    ) -> Result<Option<Arc<Hubs>>, Outcome> {
         let mut ids = BTreeSet::from_iter(ids.iter().copied());
         for quad in self.window.inserted_since(unused_through).ok_or(Outcome::Conflict)? {
             [quad.subject, quad.predicate, quad.object, quad.graph].iter().for_each(|id| _ = ids.remove(id));
@@ -136,6 +146,16 @@ impl Sequencer {
         let tagged = layout.timeline.tags().values().flat_map(|&tag| layout.snapshots_kept_for(tag));
         let tagged = Vec::from_iter(BTreeSet::from_iter(tagged));
         let (floor, horizon) = (layout.timeline.floor(), layout.erasure_horizon());
+        let (mut values, ids): (Vec<Id>, Vec<Id>) = ids.into_iter().partition(|id| id.is_inline());
+        values.retain(|&value| layout.hubs.get(value).is_some());
+        if values.iter().any(|&value| layout.hubs.get(value).is_some_and(|hub| hub.spread_from.is_none())) {
+            return Err(Outcome::Refused("it waits for a hub to spread".into()));
+        }
+        let hubs = (!values.is_empty()).then(|| {
+            let mut hubs = Hubs::clone(&layout.hubs);
+            hubs.erase(&values, floor);
+            Arc::new(hubs)
+        });
         let mut slices = vec![Vec::new(); layout.placement.shards().len()];
         ids.into_iter().for_each(|id| slices[layout.placement.index_of(id.bucket())].push(id));
         for (shard, ids) in layout.placement.shards().iter().zip(slices).filter(|(_, ids)| !ids.is_empty()) {
@@ -145,6 +165,6 @@ impl Sequencer {
         }
         self.terms = RecentTerms::new(draft.commit, self.limits.terms_bytes);
         self.window.record_unknown(draft.commit);
-        Ok(())
+        Ok(hubs)
     }
 }

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Bands, Commit, CommitNumber, Copies, Format, Hub, Id, Layout, Member, NodeId, Placement,
-    Prefixes, Purge, Revoked, Shard, ShardId, Timeline, Token, TokenId,
+    AccessPolicy, Bands, Commit, CommitNumber, Copies, Format, Hub, Hubs, Id, Layout, Member, NodeId,
+    Placement, Prefixes, Purge, Revoked, Shard, ShardId, Timeline, Token, TokenId,
 };
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,9 @@ pub(crate) struct LayoutChange {
     /// The first commit of a new leader, and the number that it has drawn.
     #[serde(default, skip_serializing_if = "is_default")]
     first_number: Option<(Commit, CommitNumber)>,
+    /// Set if some go. To name those would keep what a purge erases.
+    #[serde(default, skip_serializing_if = "is_default")]
+    all_hubs: Option<Arc<Hubs>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,11 +85,16 @@ impl LayoutChange {
             purge: Purge::default(),
             revoked: Vec::new(),
             first_number: None,
+            all_hubs: None,
         }
     }
 
     pub fn with_hubs(self, hubs: Vec<(Id, Hub)>) -> Self {
         Self { hubs, ..self }
+    }
+
+    pub fn with_all_hubs(self, all_hubs: Option<Arc<Hubs>>) -> Self {
+        Self { all_hubs, ..self }
     }
 
     pub fn with_loads(self, loads: Vec<Commit>) -> Self {
@@ -158,6 +166,7 @@ impl LayoutChange {
         let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
         layout.awaits_second_zone = self.awaits_second_zone;
         layout.retired.clone_from(&self.retired);
+        layout.hubs = self.all_hubs.clone().unwrap_or(layout.hubs);
         for &(object, hub) in &self.hubs {
             Arc::make_mut(&mut layout.hubs).insert(object, hub);
         }

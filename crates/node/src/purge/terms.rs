@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_log::{Outcome, PurgeStep, Record};
-use hexad_model::{Commit, Error, GraphRule, Id, Purge, Result, ShardId, Term};
+use hexad_model::{Commit, Error, GraphRule, Hubs, Id, Purge, Result, ShardId, Term};
 use hexad_runtime::Reservation;
 use hexad_store::IdSet;
 use tokio::time::{Instant, sleep};
@@ -49,12 +49,22 @@ struct Search<'a> {
     /// No quad up to this commit uses any of them. It is zero until the store has been scanned for them.
     unused_through: Commit,
     memory: Option<Reservation>,
+    has_reached_hubs: bool,
 }
 
 impl<'a> Search<'a> {
     fn new(node: &'a Node, purge: Purge) -> Self {
         let (unread, batch_words) = (vec![(ShardId::ALL, [0; 3])], set_words_max(node));
-        Self { node, purge, unread, batch: IdSet::default(), batch_words, unused_through: 0, memory: None }
+        Self {
+            node,
+            purge,
+            unread,
+            batch: IdSet::default(),
+            batch_words,
+            unused_through: 0,
+            memory: None,
+            has_reached_hubs: false,
+        }
     }
 
     /// False once the purge has ended. After an error it can be called again.
@@ -74,6 +84,13 @@ impl<'a> Search<'a> {
             self.unread.pop();
             self.unread.extend(rest);
             self.batch.insert_all(&ids);
+        } else if self.batch.is_empty() && !std::mem::replace(&mut self.has_reached_hubs, true) {
+            // A number or a date is in no dictionary, but the layout has those that are hubs. They come last, since they
+            // wait for members that are away.
+            let layout = self.node.log().layout();
+            if layout.format >= Hubs::ERASED_SINCE {
+                self.batch = layout.hubs.iter().map(|(id, _)| id).filter(|id| id.is_inline()).collect();
+            }
         } else if self.batch.is_empty() {
             return self.append(PurgeStep::End { began_at }).await.map(|_| false);
         } else {
@@ -85,7 +102,7 @@ impl<'a> Search<'a> {
     /// Takes the terms that are used out of the batch, and tries to erase the first of the rest.
     async fn erase_some(&mut self) -> Result<()> {
         let (node, Purge { through, began_at, .. }) = (self.node, self.purge);
-        let base = self.base_once_swept().await?;
+        let (base, have_all_answered) = self.base_once_swept().await?;
         if self.memory.is_none() {
             self.memory = Some(reserve(node, self.batch.words()).await?);
         }
@@ -99,6 +116,10 @@ impl<'a> Search<'a> {
         }
 
         let ids = Vec::from_iter(self.batch.iter().take(self.batch_words));
+        // A member that is behind needs the hub to split or recover its stores.
+        if self.has_reached_hubs && !ids.is_empty() && !have_all_answered {
+            return Err(Error::Unavailable("it waits for every member before it erases a hub".into()));
+        }
         let erased = IdSet::from_iter(ids.iter().copied());
         if !ids.is_empty() && self.append(PurgeStep::Erase { began_at, ids, unused_through, base }).await? {
             self.batch.remove_all(&erased);
@@ -106,8 +127,8 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    /// The lowest base of the members that answer. It fails while one is sweeping, or has no room to erase.
-    async fn base_once_swept(&self) -> Result<Commit> {
+    /// The lowest base of the members that answer, and whether all do. It fails while one is sweeping, or has no room to erase.
+    async fn base_once_swept(&self) -> Result<(Commit, bool)> {
         let answers = self.node.ask_for_remains(&self.node.log().layout()).await;
         let remains = || answers.iter().flat_map(|(_, remains)| remains);
         if remains().any(|it| it.has_unswept_store) {
@@ -115,7 +136,7 @@ impl<'a> Search<'a> {
                 "it waits for the replicas to be merged, and to have room".into(),
             ));
         }
-        Ok(remains().map(|it| it.base).min().unwrap_or(0))
+        Ok((remains().map(|it| it.base).min().unwrap_or(0), remains().count() == answers.len()))
     }
 
     /// False for a conflict.

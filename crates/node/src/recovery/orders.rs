@@ -44,7 +44,7 @@ pub(super) fn dropped_orders(kept: &Layout, dropped: &Layout, shared: Commit) ->
         changed(&kept.prefixes.0, &prefixes.0)
             .map(|(name, change)| format!("the {change} of the prefix {name}:")),
     );
-    if kept.bands.in_force_by(0) != bands.in_force_by(0) {
+    if !kept.bands.are_like(bands.list()) {
         orders.push("the setting of bands".to_owned());
     }
     if purge.began_at > shared && purge.began_at != kept.purge.recovered(shared).began_at {

@@ -514,6 +514,7 @@ impl<'a> Survivors<'a> {
 
         // A hub's history is in every later layout.
         let mut hubs = Hubs::default();
+        hubs.erase(&[], newest.hubs.known_from().min(cut.commit));
         for (object, hub) in newest.hubs.iter().filter(|(_, hub)| hub.spreading_from <= cut.commit) {
             let spread_from = hub.spread_from.filter(|&from| from <= cut.commit);
             let always = Hub { spreading_from: FOUNDING_VERSION, spread_from: Some(FOUNDING_VERSION) };

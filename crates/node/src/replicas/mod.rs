@@ -236,14 +236,16 @@ impl Replicas {
     }
 
     /// The objects with at least `entries_min(the shard's number of quads)` entries in the shard.
+    /// It also gives [`ShardStore::swept_through`] as of before they were counted.
     pub(crate) async fn heavy_objects(
         &self,
         shard: ShardId,
         entries_min: impl FnOnce(u64) -> u64,
-    ) -> Result<Vec<Id>> {
+    ) -> Result<(Vec<Id>, Commit)> {
         let store = self.0.store_at(shard, 0).await?;
+        let swept_through = store.swept_through();
         let heavy = store.heavy_objects(entries_min(store.stats().entries));
-        Ok(heavy.into_iter().map(|(object, _)| object).collect())
+        Ok((heavy.into_iter().map(|(object, _)| object).collect(), swept_through))
     }
 
     /// Takes a replica out of service and has it rebuilt, if `error` says that it is corrupt.

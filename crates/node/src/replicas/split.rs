@@ -152,6 +152,11 @@ fn test_for(
     at: Commit,
     layout: Arc<Layout>,
 ) -> Result<impl Fn(Side, Quad) -> bool + Send + Sync> {
+    if at < layout.hubs.known_from() {
+        return Err(Error::Unavailable(format!(
+            "shard {whole} cannot be split at commit {at}, which is purged"
+        )));
+    }
     // While a hub spreads, nothing says which of the halves has an entry whose two ends are both in the whole.
     if layout.hubs.iter().any(|(object, _)| layout.hubs.state(object, at) == HubState::Spreading) {
         return Err(Error::Unavailable(format!(

@@ -455,7 +455,7 @@ mod tests {
             let (node, term) = (cluster.node(1), TermRef::from_encoded("<a/1"));
             let placement = &cluster.layout().placement;
             let by_hash = placement.shards()[placement.index_of(term.hashed_bucket())].id;
-            let band = Band { prefix: "<a/".into(), start: by_hash.end % 4096, width: 64 };
+            let band = Band::new("<a/", by_hash.end % 4096, 64);
             SetBands(vec![band]).answer(&node).await.unwrap();
             let written = cluster.insert(2, &[["<a/1", "<p", "<o"]]).await.unwrap();
 

@@ -29,7 +29,7 @@ use hexad_runtime::{Disk, Env};
 
 pub use self::catch_up::OrderingCopy;
 use self::patch::Patch;
-pub use self::patch::{TermVisitor, for_each_term_in};
+pub use self::patch::{TermVisitor, for_each_term_in, has_entry_with};
 pub use self::rebuild::LoggedTerms;
 use self::rebuild::Rebuild;
 pub(crate) use self::sort::Sorter;

@@ -65,7 +65,7 @@ fn prepare(
     progress: &ProgressBar,
 ) -> Result<Result<Vec<StageBackup>, Obstacle>> {
     let (manifest, layout) = (restore.manifest, session.fetch_layout(session.load)?);
-    if layout.bands.list() != manifest.bands {
+    if !layout.bands.are_like(&manifest.bands) {
         return Ok(Err("this cluster has other bands than the backup"));
     }
     let place = PlaceAddress::from_env(&restore.place.name)?;
