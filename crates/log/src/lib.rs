@@ -49,8 +49,9 @@ pub use loads::{
 };
 pub use order::{OrderDate, OrderedName};
 pub use record::{
-    Additions, Authorship, IdempotencyKey, KeyState, Outcome, PurgeStep, ReadPattern, ReadPoint, Reads,
-    Record, SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness, Write,
+    Additions, Authorship, IdempotencyKey, KeyState, Outcome, Provisos, PurgeStep, ReadPattern, ReadPoint,
+    Reads, Record, SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness,
+    Write,
 };
 pub use sequencer::{ClearRoom, PatternIndex};
 pub use state::{CommitNote, GraphsPage, Notes, StoreId};

@@ -104,6 +104,7 @@ pub enum Record {
     /// A write whose client cannot see these graphs, and maybe others. Changes to them do not conflict with its reads.
     /// The outcome may be [`Outcome::ConflictIn`].
     WriteBeside(Write, Vec<Id>),
+    LargeWriteWith(Write, StagedChanges, Provisos),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -222,7 +223,7 @@ impl Record {
             Self::Revert(..) | Self::ListGraphs { .. } => Format::V15,
             Self::Withdraw | Self::WithdrawSendings(_) => Self::WITHDRAW_SINCE,
             Self::SetPrefix { .. } => Format::V14,
-            Self::WriteBeside(..) => Format::V16,
+            Self::WriteBeside(..) | Self::LargeWriteWith(..) => Format::V16,
             Self::Warranted(..) => Warrant::SINCE,
             Self::Revoke(_) => Revoked::SINCE,
             Self::Timeline(_) | Self::ReadNotes | Self::Authored(..) => hexad_model::Timeline::SINCE,
@@ -278,7 +279,8 @@ impl Record {
             Self::Write(write)
             | Self::BoundedWrite(write, _)
             | Self::WriteBeside(write, _)
-            | Self::LargeWrite(write, _) => write.key,
+            | Self::LargeWrite(write, _)
+            | Self::LargeWriteWith(write, ..) => write.key,
             Self::LookUpKey { key, .. } | Self::WithdrawSendings(key) => Some(*key),
             Self::Authored(_, record)
             | Self::Revert(.., record)
@@ -313,7 +315,11 @@ impl Record {
     /// none of those steps.
     pub(crate) fn adds_data(&self) -> bool {
         match self {
-            Self::Write(_) | Self::BoundedWrite(..) | Self::WriteBeside(..) | Self::LargeWrite(..) => true,
+            Self::Write(_)
+            | Self::BoundedWrite(..)
+            | Self::WriteBeside(..)
+            | Self::LargeWrite(..)
+            | Self::LargeWriteWith(..) => true,
             Self::Load(LoadRecord::Step(_, step)) => {
                 matches!(
                     step,
@@ -328,6 +334,10 @@ impl Record {
         }
     }
 
+    pub(crate) fn provisos(&self) -> Option<&Provisos> {
+        if let Self::LargeWriteWith(.., provisos) = self { Some(provisos) } else { None }
+    }
+
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
         const FIXED_BYTES: usize = 256;
@@ -338,9 +348,12 @@ impl Record {
                     let quads = size_of_val(&*write.deletes) + size_of_val(&*write.inserts);
                     write.terms.size_bytes() + size_of_val(&*write.clears) + quads + patterns
                 }
-                Self::LargeWrite(write, changes) => {
+                Self::LargeWrite(write, changes) | Self::LargeWriteWith(write, changes, _) => {
                     let patterns = write.reads.as_ref().map_or(0, |reads| size_of_val(&*reads.patterns));
-                    size_of_val(&*write.clears) + patterns + named::size_bytes(changes)
+                    size_of_val(&*write.clears)
+                        + patterns
+                        + named::size_bytes(changes)
+                        + self.provisos().map_or(0, |it| size_of_val(&*it.absent))
                 }
                 Self::MoveHubEntries { quads, .. } => size_of_val(&**quads),
                 Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
@@ -406,6 +419,15 @@ pub struct Write {
     pub inserts: Vec<Quad>,
     pub reads: Option<Reads>,
     pub seen_graph: Option<SeenGraph>,
+}
+
+/// What a large write may say besides, from format 16 on.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Provisos {
+    /// As in [`Record::WriteBeside`].
+    pub hidden: Option<Vec<Id>>,
+    /// The stable hashes of terms that had no id at [`Write::looked_up_at`]. It is a conflict if one has got one since.
+    pub absent: Vec<u64>,
 }
 
 /// The deletes and inserts of a [`Record::LargeWrite`].

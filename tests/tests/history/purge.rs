@@ -353,3 +353,33 @@ fn the_prefix_of_a_band_is_in_no_file_afterwards_and_terms_are_still_found() {
     fill();
     assert_eq!(cluster.select(2, COUNT), [["12000", "12000"]]);
 }
+
+#[test]
+fn nor_do_large_updates_or_those_that_read_their_own_changes_store_erased_text() {
+    let cluster = Cluster::builder().nodes(1).set("shards", "2").start();
+    let quad = format!("GRAPH <urn:{SECRET}> {{ <urn:a> <urn:name> '{SECRET}' }}");
+    let numbers = String::from_iter((0..330).map(|it| format!("{it} ")));
+    let many = format!("VALUES ?a {{ {numbers} }} VALUES ?b {{ {numbers} }} BIND(1000 * ?a + ?b AS ?o)");
+    let large = |verb, more: &str| {
+        format!("{verb} {{ GRAPH <urn:g> {{ <urn:a> <urn:p> ?o }} {more} }} WHERE {{ {many} }}")
+    };
+    update(&cluster, &format!("INSERT DATA {{ {quad} }}"));
+    update(&cluster, "DROP ALL");
+    run(&cluster, &["purge"]).unwrap();
+    let new = "GRAPH <urn:new> { <urn:new> <urn:new> 'new' }";
+    for (request, count) in [
+        (format!("DELETE DATA {{ {quad} }} ; DELETE WHERE {{ GRAPH ?g {{ ?s ?p ?o }} }}"), "0"),
+        (
+            format!("DROP SILENT GRAPH <urn:{SECRET}> ; DELETE WHERE {{ {quad} }} ; {}", large("INSERT", "")),
+            "108900",
+        ),
+        (format!("DELETE DATA {{ {quad} }} ; {}", large("DELETE", &quad)), "0"),
+        (format!("{} ; INSERT DATA {{ {new} }}", large("DELETE", new)), "1"),
+        (large("DELETE", new), "0"),
+    ] {
+        cluster.update(1, &request).ok();
+        assert_eq!(cluster.select(1, COUNT)[0][0], count);
+    }
+    cluster.down();
+    assert_eq!(files_with_secret(cluster.data_dir(1)), [] as [PathBuf; 0]);
+}

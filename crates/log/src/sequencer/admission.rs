@@ -128,7 +128,8 @@ impl Sequencer {
             Record::Write(write)
             | Record::BoundedWrite(write, _)
             | Record::WriteBeside(write, _)
-            | Record::LargeWrite(write, _) => self.delivered_clears(write).count(),
+            | Record::LargeWrite(write, _)
+            | Record::LargeWriteWith(write, ..) => self.delivered_clears(write).count(),
             Record::Load(LoadRecord::Step(_, LoadStep::ClearAtCommit(_))) => 1,
             _ => 0,
         }

@@ -2,39 +2,63 @@
 //!
 //! It is checked as a write is, and its entry is that of the load's commit. Only the leader sees the difference.
 
-use hexad_model::Format;
+use hexad_model::{BUCKETS, Bucket, Commit, Format, Id};
 
 use super::{Draft, Sequencer, Verdict};
 use crate::loads::{LoadOutcome, LoadRecord, LoadStep};
-use crate::record::{Outcome, StagedChanges, Write};
+use crate::record::{Outcome, Provisos, StagedChanges, Write};
 
 impl Sequencer {
     pub(super) fn large_write(
         &mut self,
         write: &Write,
         changes: &StagedChanges,
+        Provisos { hidden, absent }: &Provisos,
         draft: &mut Draft,
     ) -> Verdict {
         let StagedChanges { load, ref staged, additions, .. } = *changes;
         let time_ms = draft.effect.time_ms;
         // One that has ended is told how. It may be its own commit that has changed what it read.
-        if self.state.layout.loads.contains(&load) && self.has_conflict(write, |id| id) {
-            if self.state.layout.format >= Format::V16
+        if self.state.layout.loads.contains(&load)
+            && let Err(refusal) = self
+                .check_absent(absent, write.looked_up_at)
+                .and_then(|()| self.check_reads(write, hidden.as_deref()))
+        {
+            if refusal == Outcome::Conflict
+                && self.state.layout.format >= Format::V16
                 && let Some(opened_ms) = self.heartbeats.opened_ms.get(&load)
             {
                 self.claim.note_conflict(write, load, time_ms.saturating_sub(*opened_ms), time_ms);
             }
-            return Err(Outcome::Conflict);
+            return Err(refusal);
         }
         let step = LoadStep::CommitBounded { staged: staged.clone(), additions, bound: None };
         let outcome = self.enter_load(&LoadRecord::Step(load, step), &write.clears, draft)?;
         if outcome == Outcome::Load(LoadOutcome::Committed(draft.commit)) {
-            // Unlike a load, it may have deleted any quad.
-            self.window.record_unknown(draft.commit);
+            self.window.record_removals(draft.commit);
             self.claim.note_commit(write, time_ms);
         } else {
             draft.effect.key = None;
         }
         Ok(outcome)
+    }
+
+    fn check_reads(&self, write: &Write, hidden: Option<&[Id]>) -> Result<(), Outcome> {
+        if !self.has_conflict(write, |id| id) {
+            return Ok(());
+        }
+        self.check_conflicts_are_hidden(write, |id| id, hidden.ok_or(Outcome::Conflict)?)
+    }
+
+    fn check_absent(&self, hashes: &[u64], looked_up_at: Commit) -> Result<(), Outcome> {
+        if hashes.is_empty() {
+            return Ok(());
+        }
+        let adoptions = (0..BUCKETS as Bucket).map(|bucket| self.state.loads.terms_adopted_at(bucket));
+        let at_least = adoptions.fold(self.terms.forgotten_through(), Ord::max);
+        if looked_up_at < at_least {
+            return Err(Outcome::StaleLookup { at_least });
+        }
+        if hashes.iter().any(|&hash| self.terms.has_hash(hash)) { Err(Outcome::Conflict) } else { Ok(()) }
     }
 }

@@ -109,8 +109,8 @@ impl Sequencer {
             Vec::from_iter(clears.iter().copied().chain(effects.cleared_graph.map(GraphTarget::One)));
         if effects.changes_quads || !clears.is_empty() {
             draft.effect.is_write = true;
+            self.window.record_load(draft.commit, clears.clone(), draft.loaded_graphs());
             draft.note_clears(&clears);
-            self.window.record_load(draft.commit, clears.clone());
             self.growth.record_load(draft.commit, &clears, added);
         }
         let (hubs, open) = (self.new_hubs(&effects.hubs, draft.commit), self.state.loads.open());

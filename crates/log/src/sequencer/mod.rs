@@ -158,8 +158,8 @@ impl Sequencer {
             Some((commit, Outcome::Key(KeyState::Used { commit, fingerprint })))
         } else if fingerprint == key.fingerprint {
             // A large write leaves no name behind, but its load does.
-            let is_own =
-                matches!(record, Record::LargeWrite(_, it) if self.state.loads.has_committed(it.load));
+            let is_own = matches!(record, Record::LargeWrite(_, it) | Record::LargeWriteWith(_, it, _)
+                if self.state.loads.has_committed(it.load));
             match is_own || self.state.layout.format < Outcome::KEY_REPEATED_SINCE {
                 true => Some((commit, Outcome::Repeated { commit })),
                 false => Some((commit, Outcome::KeyRepeated { commit })),
@@ -210,10 +210,17 @@ impl Sequencer {
                 let hidden = if let Record::WriteBeside(_, hidden) = record { Some(&**hidden) } else { None };
                 self.write(write, bound, hidden, &mut draft)
             }
-            Record::LargeWrite(write, changes) => match self.refusal_of_key(write, time_ms)? {
-                Some(refusal) => Err(refusal),
-                None => self.large_write(write, changes, &mut draft),
-            },
+            Record::LargeWrite(write, changes) | Record::LargeWriteWith(write, changes, _) => {
+                match self.refusal_of_key(write, time_ms)? {
+                    Some(refusal) => Err(refusal),
+                    None => self.large_write(
+                        write,
+                        changes,
+                        record.provisos().unwrap_or(&Default::default()),
+                        &mut draft,
+                    ),
+                }
+            }
             Record::MoveHubEntries { read_at, quads } => self.move_hub_entries(*read_at, quads, &mut draft),
             Record::SetPlacement { layout_version, placement } => {
                 self.set_placement(*layout_version, placement, &mut draft)
@@ -351,6 +358,7 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
         }
         Record::Load(_)
         | Record::LargeWrite(..)
+        | Record::LargeWriteWith(..)
         | Record::LookUpKey { .. }
         | Record::WithdrawSendings(_)
         | Record::ReadNotes

@@ -37,6 +37,11 @@ impl Provenance {
 }
 
 impl Draft {
+    /// Those of a load's files, if its sender has listed them all.
+    pub(super) fn loaded_graphs(&self) -> Option<Vec<GraphTarget>> {
+        self.effect.note.as_ref().filter(|note| !note.has_more_graphs).map(|note| note.graphs.clone())
+    }
+
     pub(super) fn note_clears(&mut self, clears: &[GraphTarget]) {
         self.note_graphs(clears.iter().copied().filter(|it| !matches!(it, GraphTarget::One(_))));
         self.note_graphs(clears.iter().copied());

@@ -59,6 +59,15 @@ impl RecentTerms {
         })
     }
 
+    pub fn has_hash(&self, stable_hash: u64) -> bool {
+        let wanted = Fingerprint((stable_hash >> 32) as u32);
+        self.generations.iter().any(|Generation { terms, positions, .. }| {
+            let is_it =
+                |&(it, at): &(_, u32)| it == wanted && terms.get(at as usize).stable_hash() == stable_hash;
+            positions.find(wanted.hash(), is_it).is_some()
+        })
+    }
+
     pub fn insert(&mut self, term: TermRef<'_>, id: Id, commit: Commit) {
         if self.generations.back().is_none_or(|newest| newest.size_bytes() >= self.bytes_max / GENERATIONS) {
             self.generations.push_back(Generation::default());

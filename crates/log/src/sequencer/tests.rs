@@ -83,8 +83,8 @@ fn deletes_and_loads_leave_no_doubt_about_a_graph_that_outlasts_them() {
                 0 | 1 => window.record(commit, vec![], vec![changed], vec![]),
                 2 | 3 => window.record(commit, vec![], vec![], vec![changed]),
                 // Loads: of another graph, into this one, in its place, and of nothing in its place.
-                4 | 5 => window.record_load(commit, Vec::new()),
-                6 | 7 => window.record_load(commit, vec![GraphTarget::One(graph)]),
+                4 | 5 => window.record_load(commit, Vec::new(), None),
+                6 | 7 => window.record_load(commit, vec![GraphTarget::One(graph)], None),
                 _ => window.record(commit, vec![GraphTarget::One(graph)], vec![], vec![]),
             }
             held.retain(|it| kind == 4 || kind < 6 && *it != changed);

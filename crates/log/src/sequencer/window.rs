@@ -17,8 +17,10 @@ pub(super) struct Window {
     commits: VecDeque<Written>,
     bytes: usize,
     bytes_max: usize,
-    /// Nothing at all is known of the commits up to this one.
+    /// The commits up to this one may have inserted or removed any quad.
     unknown_through: Commit,
+    /// Up to this one, it is not even known in which graphs.
+    graphs_unknown_through: Commit,
     /// The last bulk load, which may have inserted any quad.
     last_load: Commit,
     /// The last forgotten commit that cleared a graph, and the last that cleared more than one.
@@ -42,14 +44,21 @@ struct Written {
     clears: Vec<GraphTarget>,
     deletes: Vec<Quad>,
     inserts: Vec<Quad>,
+    /// The graphs in which a load may have changed any quad.
+    loaded: Vec<GraphTarget>,
 }
 
 impl Written {
+    fn whole_graphs(&self) -> impl Iterator<Item = &GraphTarget> {
+        self.clears.iter().chain(&self.loaded)
+    }
+
     fn size_bytes(&self) -> usize {
         size_of::<Self>()
             + size_of_val(&*self.clears)
             + size_of_val(&*self.deletes)
             + size_of_val(&*self.inserts)
+            + size_of_val(&*self.loaded)
     }
 }
 
@@ -60,6 +69,7 @@ impl Window {
             bytes: 0,
             bytes_max,
             unknown_through,
+            graphs_unknown_through: unknown_through,
             last_load: 0,
             forgotten_clear: 0,
             forgotten_wide_clear: 0,
@@ -79,13 +89,32 @@ impl Window {
 
     /// Notes a commit that may have changed any quad.
     pub fn record_unknown(&mut self, commit: Commit) {
+        (self.unknown_through, self.graphs_unknown_through) = (commit, commit);
+    }
+
+    /// Notes that the load of this commit may also have removed any quad of its graphs.
+    pub fn record_removals(&mut self, commit: Commit) {
         self.unknown_through = commit;
     }
 
-    /// Notes a bulk load, which removes no quad outside the graphs that it `clears`.
-    pub fn record_load(&mut self, commit: Commit, clears: Vec<GraphTarget>) {
+    /// Notes a bulk load, which removes no quad outside the graphs that it `clears`. Without `graphs`, it may insert anywhere.
+    pub fn record_load(
+        &mut self,
+        commit: Commit,
+        clears: Vec<GraphTarget>,
+        graphs: Option<Vec<GraphTarget>>,
+    ) {
         self.last_load = commit;
-        self.record(commit, clears, Vec::new(), Vec::new());
+        if graphs.is_none() {
+            self.graphs_unknown_through = commit;
+        }
+        self.keep(Written {
+            commit,
+            clears,
+            deletes: Vec::new(),
+            inserts: Vec::new(),
+            loaded: graphs.unwrap_or_default(),
+        });
     }
 
     pub fn record(
@@ -95,14 +124,18 @@ impl Window {
         deletes: Vec<Quad>,
         inserts: Vec<Quad>,
     ) {
-        if clears.is_empty() && deletes.is_empty() && inserts.is_empty() {
+        self.keep(Written { commit, clears, deletes, inserts, loaded: Vec::new() });
+    }
+
+    fn keep(&mut self, written: Written) {
+        let Written { commit, ref clears, ref deletes, ref inserts, ref loaded } = written;
+        if clears.is_empty() && deletes.is_empty() && inserts.is_empty() && loaded.is_empty() {
             return;
         }
         if !clears.is_empty() {
             self.last_clear = commit;
         }
-        deletes.iter().chain(&inserts).for_each(|quad| self.last_predicates[slot(quad.predicate)] = commit);
-        let written = Written { commit, clears, deletes, inserts };
+        deletes.iter().chain(inserts).for_each(|quad| self.last_predicates[slot(quad.predicate)] = commit);
         self.bytes += written.size_bytes();
         self.commits.push_back(written);
         while self.bytes > self.bytes_max
@@ -118,7 +151,7 @@ impl Window {
         if !written.deletes.is_empty() {
             self.forgotten_delete = written.commit;
         }
-        for target in &written.clears {
+        for target in written.whole_graphs() {
             self.forgotten_clear = written.commit;
             match *target {
                 GraphTarget::One(graph) => self.forgotten_graph_removals[slot(graph)] = written.commit,
@@ -152,7 +185,7 @@ impl Window {
     pub fn may_have_changed(&self, snapshot: Commit, patterns: impl Iterator<Item = ReadPattern>) -> bool {
         let Some(index) = self.index_if_exact(snapshot, patterns) else { return true };
         self.since(snapshot).any(|written| {
-            written.clears.iter().any(|&target| index.reads_graph(target))
+            written.whole_graphs().any(|&target| index.reads_graph(target))
                 || written.deletes.iter().chain(&written.inserts).any(|&quad| index.matches(quad))
         })
     }
@@ -165,7 +198,7 @@ impl Window {
     ) -> Option<BTreeSet<Id>> {
         let (index, mut graphs) = (self.index_if_exact(snapshot, patterns)?, BTreeSet::new());
         for written in self.since(snapshot) {
-            for &target in written.clears.iter().filter(|&&target| index.reads_graph(target)) {
+            for &target in written.whole_graphs().filter(|&&target| index.reads_graph(target)) {
                 let GraphTarget::One(graph) = target else { return None };
                 graphs.insert(graph);
             }
@@ -193,7 +226,7 @@ impl Window {
                 GraphTarget::Named | GraphTarget::All => Commit::MAX,
             };
             let forgotten = of_predicate.max(self.forgotten_clear).min(of_graph);
-            if snapshot < forgotten.max(self.last_load).max(self.unknown_through) {
+            if snapshot < forgotten.max(self.graphs_unknown_through) {
                 return None;
             }
             index.insert(pattern);

@@ -179,7 +179,7 @@ impl Sequencer {
     }
 
     /// The log knows graphs only by their ids, so the writer must say which of them its client cannot see.
-    fn check_conflicts_are_hidden(
+    pub(super) fn check_conflicts_are_hidden(
         &self,
         write: &Write,
         resolve: impl Fn(Id) -> Id + Copy,

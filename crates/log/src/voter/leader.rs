@@ -347,7 +347,8 @@ impl Voter {
                 | Record::WriteBeside(..)
                 | Record::MoveHubEntries { .. }
         );
-        if is_bulky || matches!(record, Record::Load(_) | Record::LargeWrite(..)) {
+        if is_bulky || matches!(record, Record::Load(_) | Record::LargeWrite(..) | Record::LargeWriteWith(..))
+        {
             self.check_followers_disks()?;
         }
         if is_bulky && self.store.disk_bytes() >= self.shared.config.full_bytes {

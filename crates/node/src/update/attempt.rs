@@ -119,7 +119,7 @@ pub(super) async fn run(
     }
     let (commit, counts) = match document {
         Some(staged) => Box::pin(staged.commit(&write)).await?,
-        None => spooled::commit(node, write, spooled, allowance).await?,
+        None => spooled::commit(node, write, spooled, allowance, conflicts).await?,
     };
     Ok(Updated { commit, was_graph_empty, counts })
 }

@@ -14,6 +14,7 @@ use crate::{Node, Spool, WriteRequest};
 
 /// With more of them, the changes may be anywhere.
 const PLACES_MAX: usize = 1024;
+const CONFLICTS_BEFORE_NUMBERING: usize = 2;
 
 /// The predicate and the graph of some quads. `None` stands for any.
 pub(super) type Place = (Option<Id>, Option<Id>);
@@ -65,6 +66,7 @@ pub(super) async fn commit(
     write: WriteRequest,
     spooled: Spooled,
     mut allowance: Allowance,
+    conflicts: usize,
 ) -> Result<(Commit, Option<ChangeCounts>)> {
     let counts = ChangeCounts { deletes: write.deletes.len() as u64, inserts: write.inserts.len() as u64 };
     let spool = match spooled.spool {
@@ -86,17 +88,23 @@ pub(super) async fn commit(
         },
     };
     // Boxed, or every small update's future would be as large.
-    Box::pin(commit_as_load(spool, &spooled.later_clears, write)).await
+    Box::pin(commit_as_load(spool, &spooled.later_clears, write, conflicts)).await
 }
 
 async fn commit_as_load(
     mut spool: Spool,
     clears: &[GraphTarget],
     mut write: WriteRequest,
+    conflicts: usize,
 ) -> Result<(Commit, Option<ChangeCounts>)> {
     let (deletes, inserts) = (std::mem::take(&mut write.deletes), std::mem::take(&mut write.inserts));
     spool.add_changes(write.terms.terms(), clears, &deletes, &inserts).await?;
     drop((deletes, inserts));
     let staged = spool.stage().await?;
-    staged.commit(&write.without_unused_terms()).await
+    match staged.commit(&write.without_unused_terms()).await {
+        Err(Error::Conflict(_)) if conflicts >= CONFLICTS_BEFORE_NUMBERING => {
+            Err(staged.secure_next_attempt().await)
+        }
+        outcome => outcome,
+    }
 }

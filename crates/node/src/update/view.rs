@@ -1,5 +1,6 @@
 //! What one operation sees: a snapshot, with the changes of the operations before it laid over.
 
+use std::slice::from_mut;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,13 @@ impl<'a> View<'a> {
         {
             return Err(hexad_model::Error::Conflict("a purge may have erased the overlay's terms".into()));
         }
+        let overlay = match overlay {
+            Some(mut overlay) => {
+                Box::pin(find_removed(node, request, &mut overlay, changes, at.commit)).await?;
+                Some(Arc::new(node.share_overlay(overlay, changes.allowance.request_bytes())))
+            }
+            None => None,
+        };
         Ok(Self { node, request, dataset, base_iri: None, at, overlay, statement: Statement::Parsed })
     }
 
@@ -248,14 +256,14 @@ impl<'a> View<'a> {
     }
 }
 
-/// The changes that `reads` can see, over real ids. Most requests have none, and so need no commit to number
+/// The changes that `reads` can see, with real ids in the inserts. Most requests have none, and so need no commit to number
 /// terms before their own.
 async fn overlay(
     node: &Node,
     request: &UpdateRequest,
     reads: &[Read],
     changes: &mut Changes,
-) -> Result<Option<Arc<SharedOverlay>>> {
+) -> Result<Option<Overlay>> {
     let patterns: Vec<_> = reads.iter().map(|read| changes.pattern(read)).collect();
     // A clause of plain triple patterns can see only the quads that match one. Any other clause is shown every
     // change, so that its answer never rests on what we infer about paths or graphs.
@@ -272,29 +280,49 @@ async fn overlay(
     }
 
     changes.note_overlay(node.log().layout().placement.shards().len())?;
-    let mut used = Placeholders::default();
-    for id in placeholders_in(&mut overlay) {
-        *id = used.id(changes.terms.terms().get(id.counter() as usize));
+    let used = renumber(placeholders_in(&mut [], &mut overlay.inserts), changes);
+    if !used.terms().is_empty() {
+        let ids = node.intern(used.terms(), request.deadline).await?;
+        placeholders_in(&mut [], &mut overlay.inserts).for_each(|id| *id = ids[id.counter() as usize]);
     }
-    let ids = if used.terms().is_empty() {
-        Vec::new()
-    } else {
-        node.intern(used.terms(), request.deadline).await?
-    };
-    for id in placeholders_in(&mut overlay) {
-        *id = ids[id.counter() as usize];
-    }
-    Ok(Some(Arc::new(node.share_overlay(overlay, changes.allowance.request_bytes()))))
+    Ok(Some(overlay))
 }
 
-fn placeholders_in(overlay: &mut Overlay) -> impl Iterator<Item = &mut Id> {
-    let graphs = overlay.clears.iter_mut().filter_map(|target| match target {
+/// Gives the clears and deletes real ids, and drops those with a term that the snapshot `at` lacks. To number such a term
+/// could store what a purge has erased.
+async fn find_removed(
+    node: &Node,
+    request: &UpdateRequest,
+    Overlay { clears, deletes, inserts: _ }: &mut Overlay,
+    changes: &mut Changes,
+    at: Commit,
+) -> Result<()> {
+    let used = renumber(placeholders_in(clears, deletes), changes);
+    let ids = node.find(used.terms(), at, request.deadline).await?.ids;
+    placeholders_in(clears, deletes).for_each(|id| *id = ids[id.counter() as usize].unwrap_or(*id));
+    clears.retain_mut(|target| placeholders_in(from_mut(target), &mut []).next().is_none());
+    deletes.retain_mut(|quad| placeholders_in(&mut [], from_mut(quad)).next().is_none());
+    Ok(())
+}
+
+/// Makes placeholders of the `changes` into those of a list that has only their terms.
+fn renumber<'a>(ids: impl Iterator<Item = &'a mut Id>, changes: &Changes) -> Placeholders {
+    let mut used = Placeholders::default();
+    ids.for_each(|id| *id = used.id(changes.terms.terms().get(id.counter() as usize)));
+    used
+}
+
+fn placeholders_in<'a>(
+    clears: &'a mut [GraphTarget],
+    quads: &'a mut [Quad],
+) -> impl Iterator<Item = &'a mut Id> {
+    let graphs = clears.iter_mut().filter_map(|target| match target {
         GraphTarget::One(graph) => Some(graph),
         GraphTarget::Named | GraphTarget::All => None,
     });
-    let quads = overlay.deletes.iter_mut().chain(&mut overlay.inserts);
-    let ids =
-        quads.flat_map(|Quad { subject, predicate, object, graph }| [subject, predicate, object, graph]);
+    let ids = quads
+        .iter_mut()
+        .flat_map(|Quad { subject, predicate, object, graph }| [subject, predicate, object, graph]);
     graphs.chain(ids).filter(|id| id.is_temporary())
 }
 

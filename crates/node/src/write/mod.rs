@@ -73,9 +73,8 @@ impl Node {
         self.check_look_up_fits(terms)?;
         let (mut at_least, mut stale_look_ups) = (0, 0);
         let mut erased_at = self.log().layout().purge.erased_at;
-        let may_hide = request.reads.is_some() && !request.readable.allows_all_named();
-        let mut hidden = (may_hide && self.log().layout().format >= Format::V16).then(Vec::new);
         let mut seat = None;
+        let mut hidden = self.may_hide_conflicts(request).then(Vec::new);
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
             let began = Instant::now();
@@ -122,6 +121,22 @@ impl Node {
                 other => return Err(Error::Internal(format!("the log answered a write with {other:?}"))),
             }
         }
+    }
+
+    /// Whether the log must say in which graphs `request` has conflicts.
+    fn may_hide_conflicts(&self, request: &WriteRequest) -> bool {
+        request.reads.is_some()
+            && !request.readable.allows_all_named()
+            && self.log().layout().format >= Format::V16
+    }
+
+    /// The ids that `terms` have at the commit `at_least`, or later. They must differ, and not be inline.
+    pub(crate) async fn find(&self, terms: &TermList, at_least: Commit, deadline: Instant) -> Result<Found> {
+        self.check_look_up_fits(terms)?;
+        let mut request =
+            WriteRequest { terms: Placeholders::with_room_for(terms), ..WriteRequest::new(deadline) };
+        terms.iter().for_each(|term| _ = request.terms.id(term));
+        self.dictionary.look_up(&request, at_least, self.log().layout().purge.erased_at).await
     }
 
     /// Fails if the client may read any of the `graphs`, whose names the commit `through` has.

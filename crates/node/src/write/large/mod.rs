@@ -7,6 +7,7 @@
 //! ```text
 //! session   the open load
 //! room      its part of the disk
+//! terms     their ids
 //! lists     the quads on disk
 //! staged    sorting them, and the commit
 //! ```
@@ -17,19 +18,20 @@ mod lists;
 mod room;
 mod session;
 mod staged;
+mod terms;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use hexad_model::{Error, GraphTarget, Id, Quad, Result, TermList};
+use hexad_model::{GraphTarget, Quad, Result, TermList};
 use hexad_runtime::Task;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::lists::{Dealt, ListFile, Lists};
 use self::room::{Room, blame_node};
-use self::session::{AbortOnDrop, Session, pause};
+use self::session::{AbortOnDrop, Session};
 pub use self::staged::StagedWrite;
 use super::{Placeholders, resolve};
 use crate::Node;
@@ -125,11 +127,13 @@ impl Spool {
         if clears.is_empty() && deletes.is_empty() && inserts.is_empty() {
             return Ok(());
         }
-        let (mut step, ids) = (self.new_step(), intern(&self.session.0, terms).await?);
+        let (mut step, ids) =
+            (self.new_step(), terms::of_changes(&self.session.0, terms, clears, deletes, inserts).await?);
         let resolve = |id| resolve(id, &ids);
         self.clears.extend(clears.iter().map(|target| (self.steps.len(), target.map_ids(resolve))));
         let quads_max = step.part_bytes() / size_of::<Quad>();
-        let resolved = |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolve)).collect();
+        let resolved =
+            |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolve)).filter(terms::has_ids).collect();
         for quads in deletes.chunks(quads_max) {
             step.push(Part { deletes: resolved(quads), ..Part::default() }).await?;
         }
@@ -160,13 +164,15 @@ impl Step {
         self.leave_writing(PARTS_AT_ONCE - 1).await?;
         let (session, file, lists) = (self.session.clone(), self.file.clone(), self.lists.clone());
         let write = async move {
-            let (ids, tasks) =
-                (intern(&session, part.terms.terms()).await?, session.node.env().tasks.clone());
+            let ids =
+                terms::of_changes(&session, part.terms.terms(), &[], &part.deletes, &part.inserts).await?;
+            let tasks = session.node.env().tasks.clone();
             let append = move || {
                 session.check_alive()?;
                 for quad in part.deletes.iter_mut().chain(&mut part.inserts) {
                     *quad = quad.map_ids(|id| resolve(id, &ids));
                 }
+                part.deletes.retain(terms::has_ids);
                 file.append(&lists, Dealt::new(&session.layout, &part.deletes, &part.inserts))
                     .map_err(|error| file.room.explain(error))
             };
@@ -182,26 +188,4 @@ impl Step {
         }
         Ok(())
     }
-}
-
-/// The ids of any number of terms, which are numbered if they are new.
-async fn intern(session: &Session, terms: &TermList) -> Result<Vec<Id>> {
-    let (node, deadline) = (&session.node, session.deadline);
-    let bytes_max = node.log().record_bytes_max() / (2 * PARTS_AT_ONCE);
-    let (mut ids, mut rest) = (Vec::with_capacity(terms.len()), terms.iter().peekable());
-    while let Some(first) = rest.next() {
-        let mut some = TermList::from_iter([first]);
-        while let Some(term) = rest.next_if(|term| some.size_bytes() + term.encoded().len() < bytes_max) {
-            some.push(term);
-        }
-        ids.extend(loop {
-            match node.intern(&some, deadline).await {
-                // To number terms twice does no harm.
-                Err(Error::Timeout(_)) => pause(session::NO_ANSWER, deadline).await?,
-                Err(Error::Overloaded(reason)) => pause(&reason, deadline).await?,
-                outcome => break outcome?,
-            }
-        });
-    }
-    Ok(ids)
 }

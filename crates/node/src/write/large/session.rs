@@ -9,6 +9,7 @@ use hexad_runtime::{Memory, Pool, Reservation, Task};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::terms::Absent;
 use crate::Node;
 use crate::load::Call;
 
@@ -29,6 +30,8 @@ pub(super) struct Session {
     pub layout: Arc<Layout>,
     pub deadline: Instant,
     pub memory: Reservation,
+    /// The terms whose deletes have been left out.
+    pub absent: Absent,
     _heartbeat: Task<()>,
     _turn: OwnedSemaphorePermit,
 }
@@ -69,8 +72,16 @@ impl Session {
                 let _ = LoadRecord::Step(load, LoadStep::Heartbeat).answer(&own_node).await;
             }
         });
-        let mut session =
-            Self { node: node.clone(), load, layout: log.layout(), deadline, memory, _heartbeat, _turn };
+        let mut session = Self {
+            node: node.clone(),
+            load,
+            layout: log.layout(),
+            deadline,
+            memory,
+            absent: Absent::new(node),
+            _heartbeat,
+            _turn,
+        };
         take(node, LoadRecord::Step(load, LoadStep::PinHubs(Vec::new())), deadline).await?;
         session.layout = session.current_layout().await?.1;
         Ok(session)

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use hexad_log::{Additions, LoadOutcome, Outcome, Record, Staged, StagedChanges, Write};
-use hexad_model::{Commit, Error, GraphTarget, Id, Layout, NodeId, Order, Result, ShardId};
+use hexad_log::{Additions, LoadOutcome, Outcome, Provisos, Record, Staged, StagedChanges, Write};
+use hexad_model::{Commit, Error, GraphTarget, Id, Layout, NodeId, Order, Result, ShardId, TermList};
 use hexad_runtime::Env;
 use hexad_store::{ChangeCounts, ChangeSink, ChangeSort};
 use parking_lot::Mutex;
@@ -15,12 +15,13 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::{timeout, timeout_at};
 
+use super::Spool;
 use super::lists::{ListFile, Lists, note_graphs};
 use super::session::{AbortOnDrop, Session, aborted, pause};
-use super::{Spool, intern};
+use super::terms::{self, Absent};
 use crate::load::{StagedFiles, admit_commit, load_folder};
 use crate::replicas::{FetchStaged, are_unchanged};
-use crate::write::{WriteRequest, resolved_write};
+use crate::write::{WriteRequest, conflict, resolved_write};
 
 /// Half of a node's blocking threads. Sorts also leave a quarter of its cores to queries.
 const SORTS_AT_ONCE_MAX: usize = 8;
@@ -215,6 +216,21 @@ impl StagedWrite {
         }
     }
 
+    /// After several conflicts. If others are storing the very terms that it left out, every attempt might fail.
+    pub(crate) async fn secure_next_attempt(&self) -> Error {
+        let session = &*self.session.0;
+        let absent = session.absent.united_with(&Absent::new(&session.node));
+        match terms::find(session, &absent).await {
+            Ok((ids, _)) if ids.iter().any(Option::is_some) => self.give_up_on(&absent).await,
+            _ => conflict(),
+        }
+    }
+
+    /// Numbers the `absent` terms after all, so that the next attempt need not vouch for them.
+    async fn give_up_on(&self, absent: &TermList) -> Error {
+        terms::intern(&self.session.0, absent).await.err().unwrap_or_else(conflict)
+    }
+
     /// Gives the write's reads the latest snapshot, if they are the same there.
     async fn bring_forward(&self, write: &mut Write) -> Result<bool> {
         let Session { node, deadline, .. } = &*self.session.0;
@@ -236,10 +252,17 @@ impl StagedWrite {
         if request.reads.as_ref().is_some_and(|reads| reads.snapshot < session.layout.purge.erased_at) {
             return Err(Error::Conflict("a purge has erased terms meanwhile".into()));
         }
-        let mut write = resolved_write(request, &intern(session, request.terms.terms()).await?);
+        let absent = Absent::new(node);
+        let mut write = resolved_write(request, &terms::of_commit(session, request, &absent).await?);
+        write.clears.retain(|target| !matches!(target, GraphTarget::One(id) if id.is_temporary()));
+        let absent = session.absent.united_with(&absent);
+        let mut provisos = Provisos {
+            hidden: node.may_hide_conflicts(request).then(Vec::new),
+            absent: absent.iter().map(|term| term.stable_hash()).collect(),
+        };
         let graph = if let [only] = *self.graphs { Some(only) } else { None };
         let additions = Additions { graph, quads: self.counts.inserts };
-        let mut rechecks = 0;
+        let (mut rechecks, mut stale_look_ups) = (0, 0);
         // Each round waits a little, and the deadline bounds them.
         loop {
             // Each replica is asked again, since it may have moved or lost its disk.
@@ -259,7 +282,16 @@ impl StagedWrite {
             let changes =
                 StagedChanges { load: session.load, staged, additions, graphs: self.graphs.clone() };
             let graphs = Some(self.graphs.clone()).filter(|it| !it.is_empty() || self.files.is_empty());
-            let record = node.write_by(Record::LargeWrite(write.clone(), changes), request, graphs);
+            let ids;
+            (ids, write.looked_up_at) = terms::find(session, &absent).await?;
+            if ids.iter().any(Option::is_some) {
+                return Err(conflict());
+            }
+            let record = match provisos == Provisos::default() {
+                true => Record::LargeWrite(write.clone(), changes),
+                false => Record::LargeWriteWith(write.clone(), changes, provisos.clone()),
+            };
+            let record = node.write_by(record, request, graphs);
             let reason = match node.log().append(record, deadline).await {
                 Ok(Outcome::Load(LoadOutcome::Committed(commit))) => {
                     turn.into_iter().for_each(|mut turn| *turn = Some((commit, tokio::time::Instant::now())));
@@ -274,10 +306,28 @@ impl StagedWrite {
                 Ok(Outcome::KeyReused { commit }) => {
                     return Err(Error::KeyReused { commit: node.log().number_of_appended(commit).await? });
                 }
+                Ok(Outcome::ConflictIn { graphs, through }) => {
+                    drop(turn);
+                    match node.check_hidden(request, &graphs, through).await {
+                        Ok(()) => provisos.hidden.get_or_insert_default().extend(graphs),
+                        // The log then gives it a turn.
+                        Err(_) => provisos.hidden = None,
+                    }
+                    continue;
+                }
+                Ok(Outcome::StaleLookup { .. }) if stale_look_ups < RECHECKS_MAX => {
+                    stale_look_ups += 1;
+                    continue;
+                }
+                Ok(Outcome::StaleLookup { .. }) | Err(Error::OverBudget(_)) if !absent.is_empty() => {
+                    drop(turn);
+                    return Err(self.give_up_on(&absent).await);
+                }
                 Ok(Outcome::Conflict) => {
                     drop(turn);
                     rechecks += 1;
                     if rechecks <= RECHECKS_MAX && self.bring_forward(&mut write).await? {
+                        provisos.hidden = node.may_hide_conflicts(request).then(Vec::new);
                         continue;
                     }
                     return Err(Error::Conflict("what the update read has changed".into()));
