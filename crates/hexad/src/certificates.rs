@@ -75,7 +75,7 @@ pub fn issue(folder: &Path, mut machines: Vec<Vec<String>>) -> Result<usize> {
     if machines.is_empty() {
         return Ok(0);
     }
-    let authority = authority(folder)?;
+    let (authority, subject) = authority(folder)?;
     let roots = roots_of(read_all(&folder.join("ca.pem"))?)?;
     let peer = WebPkiClientVerifier::builder_with_provider(roots, cryptography()).build()?;
     for names in &machines {
@@ -83,8 +83,8 @@ pub fn issue(folder: &Path, mut machines: Vec<Vec<String>>) -> Result<usize> {
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
         params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
-        let certificate = params.signed_by(&key, &authority)?;
-        peer.verify_client_cert(certificate.der(), &[], UnixTime::now())
+        let certificate = with_issuer(params.signed_by(&key, &authority)?.der(), &subject, authority.key())?;
+        peer.verify_client_cert(&certificate, &[], UnixTime::now())
             .with_context(|| format!("the authority in ca.pem cannot vouch for {}", names[0]))?;
         save(folder, &names[0], &key, &certificate)?;
     }
@@ -101,7 +101,25 @@ fn check_file_name(host: &str) -> Result<()> {
     Ok(())
 }
 
-fn authority(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
+/// Signs `certificate` anew, with `name` as its issuer. The library keeps only one of each attribute, such as `DC`.
+fn with_issuer(certificate: &[u8], name: &[u8], key: &KeyPair) -> Result<CertificateDer<'static>> {
+    const ISSUER_FIELD: usize = 3;
+    let split = |der: &[u8]| yasna::parse_der(der, |it| it.collect_sequence_of(|field| field.read_der()));
+    let join =
+        |contents: &[u8]| yasna::construct_der(|it| it.write_sequence(|it| it.next().write_der(contents)));
+    let mut parts = split(certificate)?;
+    let mut fields = split(&parts[0])?;
+    fields[ISSUER_FIELD] = join(name);
+    parts[0] = join(&fields.concat());
+    let signature = rcgen::SigningKey::sign(key, &parts[0])?;
+    parts[2] = yasna::construct_der(|it| it.write_bitvec_bytes(&signature, 8 * signature.len()));
+    Ok(join(&parts.concat()).into())
+}
+
+/// With the contents of its subject, in DER.
+type Authority = (Issuer<'static, KeyPair>, Vec<u8>);
+
+fn authority(folder: &Path) -> Result<Authority> {
     let mut params = valid_for(AUTHORITY_DAYS, "hexad cluster authority", CertificateParams::default());
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -112,16 +130,20 @@ fn authority(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
     ensure!(!folder.join("ca.key").try_exists()?, "{} has a ca.key but no ca.pem", folder.display());
     fs::create_dir_all(folder)?;
     let key = new_key()?;
-    save(folder, "ca", &key, &params.self_signed(&key)?)?;
-    Ok(Issuer::new(params, key))
+    save(folder, "ca", &key, params.self_signed(&key)?.der())?;
+    issuer_among(&read_all(&folder.join("ca.pem"))?, &key.serialize_pem())
 }
 
 /// The one of the `authorities` whose key this is. A rotation lists several.
-fn issuer_among(authorities: &[CertificateDer<'_>], key: &str) -> Result<Issuer<'static, KeyPair>> {
+fn issuer_among(authorities: &[CertificateDer<'_>], key: &str) -> Result<Authority> {
     let key = KeyPair::from_pem(key).context("ca.key must be in PKCS #8, which `openssl pkey` writes")?;
     let public = rcgen::PublicKeyData::der_bytes(&key);
     let own = authorities.iter().find(|it| it.windows(public.len()).any(|bytes| bytes == public));
-    Ok(Issuer::from_ca_cert_der(own.context("ca.key is not the key of any authority in ca.pem")?, key)?)
+    let own = own.context("ca.key is not the key of any authority in ca.pem")?;
+    Ok((
+        Issuer::from_ca_cert_der(own, key)?,
+        roots_of(vec![own.clone().into_owned()])?.roots[0].subject.to_vec(),
+    ))
 }
 
 /// The library's default is P-384, whose handshakes are so slow that hundreds of nodes can starve each other with them
@@ -138,10 +160,12 @@ fn valid_for(days: u32, name: &str, mut params: CertificateParams) -> Certificat
     params
 }
 
-fn save(folder: &Path, name: &str, key: &KeyPair, certificate: &rcgen::Certificate) -> Result<()> {
+fn save(folder: &Path, name: &str, key: &KeyPair, certificate: &[u8]) -> Result<()> {
     // Renaming never writes through a link, which could lead to another key. The file is private from the start.
     let (private, path) = (durable::draft(folder, &key.serialize_pem())?, folder.join(format!("{name}.key")));
-    let public = durable::draft(folder, &certificate.pem())?;
+    let lines = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    let public =
+        durable::draft(folder, &pem::encode_config(&pem::Pem::new("CERTIFICATE", certificate), lines))?;
     public.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
     // A machine's key is of no use once its certificate has been deleted. The authority's cannot be made again.
     if name == "ca" { private.persist_noclobber(path) } else { private.persist(path) }?;
@@ -237,7 +261,7 @@ mod tests {
         let roots =
             former.self_signed(&former_key).unwrap().pem() + &root.self_signed(&root_key).unwrap().pem();
         let middle = middle.signed_by(&key, &Issuer::new(root, root_key)).unwrap();
-        save(folder, "ca", &former_key, &middle).unwrap();
+        save(folder, "ca", &former_key, middle.der()).unwrap();
         assert!(issue(folder, host()).is_err(), "the key is another authority's");
         fs::write(folder.join("ca.key"), key.serialize_pem()).unwrap();
         issue(folder, host()).unwrap();

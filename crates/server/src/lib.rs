@@ -23,6 +23,7 @@ mod counting_allocator;
 mod description;
 mod documents;
 mod fingerprint;
+mod form_timeout;
 mod graph_store;
 mod guard;
 mod gzip;

@@ -23,8 +23,8 @@ use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
 use crate::access::Client;
 use crate::{
-    Problem, Role, Server, admin, conditions, description, graph_store, guard, history, metrics, prefixes,
-    probes, protocol, workbench,
+    Problem, Role, Server, admin, conditions, description, form_timeout, graph_store, guard, history,
+    metrics, prefixes, probes, protocol, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -71,8 +71,15 @@ fn serve_page(server: Arc<Server>, endpoint: Endpoint, request: Request) -> BoxF
 
 /// The handlers take updates too, and ask for the write role once they know that a request is one.
 async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Response {
-    let (mut head, body) = request.into_parts();
-    let _under_way = match guard::admit(server, Role::Read, &mut head).await {
+    let (mut head, mut body) = request.into_parts();
+    let admitted = match matches!(endpoint, Endpoint::Sparql) && form_timeout::may_have(&head, &body) {
+        true => {
+            Box::pin(form_timeout::bound(server, &mut body, guard::admit(server, Role::Read, &mut head)))
+                .await
+        }
+        false => guard::admit(server, Role::Read, &mut head).await,
+    };
+    let _under_way = match admitted {
         Ok(under_way) => under_way,
         Err(problem) => return problem.into_response(),
     };

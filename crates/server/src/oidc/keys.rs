@@ -10,7 +10,7 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use ring::signature::ED25519_PUBLIC_KEY_LEN;
 use tokio::time::Instant;
 
-use super::{claims, invalid};
+use super::{claims, es512, invalid};
 use crate::Problem;
 use crate::access::Subject;
 
@@ -25,11 +25,15 @@ const ENTRY_BYTES: usize = 768;
 pub struct Signer {
     id: Option<String>,
     algorithm: Algorithm,
+    is_es512: bool,
 }
 
 impl Signer {
     pub fn of(jwt: &str) -> Result<Self, Problem> {
-        let header = jsonwebtoken::decode_header(jwt).map_err(invalid)?;
+        let (header, is_es512) = match jsonwebtoken::decode_header(jwt) {
+            Ok(header) => (header, false),
+            Err(error) => (es512::header(jwt).ok_or_else(|| invalid(error))?, true),
+        };
         // Its secret would be a key that the provider publishes.
         if header.alg.family() == AlgorithmFamily::Hmac {
             return Err(invalid("it must be signed with RSA, ECDSA or EdDSA"));
@@ -37,7 +41,7 @@ impl Signer {
         if header.crit.is_some() {
             return Err(invalid("it has extensions that are marked as critical"));
         }
-        Ok(Self { id: header.kid, algorithm: header.alg })
+        Ok(Self { id: header.kid, algorithm: header.alg, is_es512 })
     }
 }
 
@@ -45,6 +49,7 @@ struct Key {
     id: Option<String>,
     algorithm: Option<KeyAlgorithm>,
     public: DecodingKey,
+    for_es512: Option<p521::ecdsa::VerifyingKey>,
 }
 
 impl Key {
@@ -60,13 +65,20 @@ impl Key {
         {
             return None;
         }
-        Some(Self { id: common.key_id.clone(), algorithm: common.key_algorithm, public })
+        Some(Self {
+            id: common.key_id.clone(),
+            algorithm: common.key_algorithm,
+            for_es512: es512::key(&public),
+            public,
+        })
     }
 
     fn suits(&self, signer: &Signer) -> bool {
+        let wanted = if signer.is_es512 { KeyAlgorithm::UNKNOWN_ALGORITHM } else { signer.algorithm.into() };
         (signer.id.is_none() || signer.id == self.id)
             && self.public.family() == signer.algorithm.family()
-            && self.algorithm.is_none_or(|algorithm| algorithm == signer.algorithm.into())
+            && self.algorithm.is_none_or(|algorithm| algorithm == wanted)
+            && self.for_es512.is_some() == signer.is_es512
     }
 }
 
@@ -132,14 +144,17 @@ impl KeySet {
         validation.set_audience(&[audience]);
         (validation.validate_exp, validation.validate_nbf, validation.leeway) =
             (false, true, CLOCK_SKEW_SECONDS);
-        let decoded =
-            jsonwebtoken::decode(jwt, &key.public, &validation).map_err(|error| match error.kind() {
-                ErrorKind::InvalidIssuer => invalid(format_args!("its issuer must be {issuer}")),
-                ErrorKind::InvalidAudience => invalid(format_args!("its audience must be {audience}")),
-                ErrorKind::ImmatureSignature => invalid("it is not valid yet"),
-                ErrorKind::InvalidSignature => invalid("its signature is wrong"),
-                _ => invalid(error),
-            })?;
+        let decoded = match &key.for_es512 {
+            Some(key) => es512::decode(jwt, key, &validation),
+            None => jsonwebtoken::decode(jwt, &key.public, &validation),
+        };
+        let decoded = decoded.map_err(|error| match error.kind() {
+            ErrorKind::InvalidIssuer => invalid(format_args!("its issuer must be {issuer}")),
+            ErrorKind::InvalidAudience => invalid(format_args!("its audience must be {audience}")),
+            ErrorKind::ImmatureSignature => invalid("it is not valid yet"),
+            ErrorKind::InvalidSignature => invalid("its signature is wrong"),
+            _ => invalid(error),
+        })?;
         let subject = claims::subject(&self.provider, &decoded.claims)?;
         self.verified.insert(sha256.into(), subject.clone());
         Ok(subject)

@@ -8,6 +8,7 @@
 
 mod claims;
 mod discovery;
+mod es512;
 mod keys;
 
 use std::sync::Arc;
