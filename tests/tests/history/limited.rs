@@ -248,3 +248,42 @@ fn the_graphs_of_a_commit_are_stored_long_before_its_snapshot_goes() {
     };
     wait_until(&format!("the log has the list of commit {many}"), || pages() >= 2);
 }
+
+#[test]
+fn the_order_of_a_patch_does_not_tell_which_terms_a_hidden_graph_had_first() {
+    let mut cluster = start();
+    let ann = token(&cluster, "ann", &["--write-graph", "urn:open"]);
+    let insert = |cluster: &Cluster, graph, names: &mut dyn Iterator<Item = String>| {
+        let objects = Vec::from_iter(names.map(|it| format!("'{it}'"))).join(",");
+        update(cluster, &format!("INSERT DATA {{ GRAPH <urn:{graph}> {{ <urn:s> <urn:p> {objects} }} }}"))
+    };
+    let names = |kind: &'static str, count| (0..count).map(move |it| format!("{kind}{it}"));
+    insert(&cluster, "hidden", &mut names("donor", 100));
+    cluster.token = ann;
+    let after = insert(&cluster, "open", &mut names("filler", 40_000));
+    insert(&cluster, "open", &mut names("donor", 100).chain(names("other", 100)));
+    let patch = |after| {
+        let reply = cluster.request(1, "GET", &format!("/changes?after={after}&stream=true")).send().ok();
+        Vec::from_iter(reply.text().lines().filter(|it| it.starts_with("A ")).map(String::from))
+    };
+    let early = patch(after)[..100].iter().filter(|it| it.contains("donor")).count();
+    assert!((20..=80).contains(&early), "{early} of the first 100 are donors");
+    let all = patch(0);
+    assert_eq!([all.len(), std::collections::BTreeSet::from_iter(all).len()], [40_200; 2]);
+}
+
+#[test]
+fn the_revert_of_an_idle_write_is_refused_as_that_of_a_hidden_one_is() {
+    let mut cluster = start();
+    let ann = token(&cluster, "ann", &["--write-graph", "urn:open"]);
+    let hidden = insert(&cluster, ["urn:hidden".into()]);
+    let idle = update(&cluster, "DELETE DATA { GRAPH <urn:hidden> { <urn:s> <urn:p> 2 } }");
+    let admin = std::mem::replace(&mut cluster.token, ann);
+    let revert = |cluster: &Cluster, commit: u64| {
+        let reply = cluster.request(1, "POST", &format!("/log/{commit}/revert")).send();
+        (reply.status, reply.text().replace(&commit.to_string(), ""))
+    };
+    assert_eq!(revert(&cluster, idle), (400, revert(&cluster, hidden).1));
+    cluster.token = admin;
+    assert_eq!(revert(&cluster, idle).0, 204);
+}

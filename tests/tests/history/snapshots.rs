@@ -124,3 +124,11 @@ fn no_number_of_one_cluster_names_anything_in_another() {
         }
     }
 }
+
+#[test]
+fn an_idle_history_is_no_failing_job() {
+    let cluster = Cluster::builder().nodes(1).set("history", "1s").set("review_interval", "100ms").start();
+    // A job counts once it has failed for a minute.
+    std::thread::sleep(std::time::Duration::from_secs(70));
+    assert_eq!(cluster.metric(1, "hexad_failing_jobs"), 0.0);
+}

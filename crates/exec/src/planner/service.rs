@@ -4,7 +4,7 @@
 //! parts of the rows. So with `SILENT` all of them must count as having worked, or all as having failed.
 
 use hexad_model::{Error, Id, Result};
-use hexad_plan::{Service, Var, VarSet};
+use hexad_plan::{Service, TieBreakers, Var, VarSet};
 use hexad_sparql::{Expr, Function};
 use rustc_hash::FxHashMap;
 
@@ -62,7 +62,8 @@ impl Planner<'_> {
             // Many small requests are kinder to the endpoint, but their answers must add up to one. They may not if they
             // have blank nodes, whose labels hold for one answer only, or if some of the requests fail.
             if service.remote.takes_values {
-                let found = self.share(call(seed.clone(), false), &kept).await?;
+                let values = self.in_sending_order(seed.clone(), &keys).await?;
+                let found = self.share(call(values, false), &kept).await?;
                 let failed = self.failed_endpoints(service, &found, failed_endpoint).await?;
                 if !failed.is_empty() && by_endpoint.is_empty() {
                     self.note_failures(service, &seed, &failed).await?;
@@ -79,6 +80,7 @@ impl Planner<'_> {
         }
         let mut found = match seed.is_unit() {
             true => call(seed.clone(), true),
+            false if self.must_guess() => call(self.in_sending_order(seed.clone(), &keys).await?, true),
             false => call(self.gather(seed.clone(), &seed.vars.intersection(&by_endpoint)).await?, true),
         };
         if service.remote.is_silent {
@@ -91,6 +93,27 @@ impl Planner<'_> {
         } else {
             self.join_on(rows, found, &keys, JoinKind::Inner, required).await
         }
+    }
+
+    /// The order of ids would tell a limited client, by way of the endpoint, which terms a hidden graph had first.
+    async fn in_sending_order(&mut self, seed: Fragment, keys: &VarSet) -> Result<Fragment> {
+        if !self.must_guess() {
+            return Ok(seed);
+        }
+        let tie_breakers = TieBreakers { by_term: keys.to_vec(), ..TieBreakers::default() };
+        let keyed = seed.then(Op::SortKeys {
+            partition: Vec::new(),
+            keys: Vec::new(),
+            tie_breakers,
+            top: None,
+            distinct: None,
+        });
+        // The slice keeps every row, and drops the sort keys.
+        Ok(self
+            .gather(keyed, &VarSet::default())
+            .await?
+            .then(Op::Sort)
+            .then(Op::Slice { offset: 0, limit: None }))
     }
 
     /// The endpoints that have failed silently for some of the rows that were `found`, sorted.

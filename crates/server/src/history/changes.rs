@@ -15,6 +15,7 @@ use hexad_runtime::Pool;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use super::shuffle::Shuffle;
 use crate::access::Client;
 use crate::answer::COMMIT;
 use crate::connections::Connection;
@@ -47,6 +48,7 @@ pub async fn get(State(server): State<Arc<Server>>, head: Parts) -> Result<Respo
     let connection = Connection::of(&head);
     let number = Arc::new(OnceLock::new());
     let (shared, found) = (server.clone(), number.clone());
+    let shuffle = (!graphs.is_all()).then(|| Shuffle::new(server.clone(), connection.clone()));
     let write = |mut destination: Destination| async move {
         let work = async move {
             let [after, through] = find_commits(&node, after, through, deadline).await?;
@@ -56,7 +58,7 @@ pub async fn get(State(server): State<Arc<Server>>, head: Parts) -> Result<Respo
                 true => Changes::open_stream(&node, commits, &graphs).await?,
                 false => Changes::open(&node, commits, &graphs).await?,
             };
-            Ok((write_patch(&node, changes, through, &mut destination).await?, destination))
+            Ok((write_patch(&node, changes, shuffle, through, &mut destination).await?, destination))
         };
         // Only the changes are under the deadline: the end of a whole patch may wait for its client.
         let (end, mut destination) = job.supervise(&shared, work).await?;
@@ -103,11 +105,20 @@ async fn find_commits(
 async fn write_patch(
     node: &Node,
     mut changes: Changes<'_>,
+    mut shuffle: Option<Shuffle>,
     through: Commit,
     destination: &mut Destination,
 ) -> Result<Vec<u8>> {
     let mut chunk = b"TX .\n".to_vec();
-    while let Some(batch) = changes.next().await? {
+    while let Some(shuffle) = &mut shuffle
+        && let Some(batch) = changes.next().await?
+    {
+        shuffle.add(batch).await?;
+    }
+    while let Some(batch) = match &mut shuffle {
+        Some(shuffle) => shuffle.next().await?,
+        None => changes.next().await?,
+    } {
         let (mut rest, mut step) = (&batch[..], batch.len());
         while !rest.is_empty() {
             let some = &rest[..step.min(rest.len())];

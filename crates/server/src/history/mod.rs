@@ -2,6 +2,7 @@
 
 mod changes;
 mod commits;
+mod shuffle;
 mod tags;
 
 use std::sync::Arc;
