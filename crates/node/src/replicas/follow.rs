@@ -156,11 +156,18 @@ async fn try_apply(
     // A store that finds no memory flushes, which must not happen on this thread.
     let has_room = || memory.used(Pool::Memtable) < memory.limit(Pool::Memtable) / 4 * 3;
     let applied = if tick.events.is_empty() || is_small(tick) && has_room() {
-        apply_through(store, tick, through)
+        apply_through(store, tick, through, ShardStore::erase_in_memory)
     } else {
         let (store, tick) = (store.clone(), tick.clone());
-        shared.env.tasks.blocking(move || apply_through(&store, &tick, through)).await
+        shared
+            .env
+            .tasks
+            .blocking(move || apply_through(&store, &tick, through, ShardStore::erase_in_memory))
+            .await
     };
+    if tick.events.iter().any(|(_, event)| matches!(event, ShardEvent::Erase(_))) {
+        replica.flush_wanted.notify_one();
+    }
     match applied {
         Err((commit, error @ Error::Disk(_))) if adoption_at(tick, commit).is_none() => {
             replica.note_disk(Some(&error));
@@ -218,10 +225,15 @@ fn is_small(tick: &Tick) -> bool {
 
 /// Applies those of the tick's commits that the store lacks. This may block.
 pub(crate) fn apply_tick(store: &ShardStore, tick: &Tick) -> Applied {
-    apply_through(store, tick, tick.through)
+    apply_through(store, tick, tick.through, ShardStore::erase)
 }
 
-fn apply_through(store: &ShardStore, tick: &Tick, through: Commit) -> Applied {
+fn apply_through(
+    store: &ShardStore,
+    tick: &Tick,
+    through: Commit,
+    erase: fn(&ShardStore, Commit, &hexad_model::Erasure) -> hexad_model::Result<()>,
+) -> Applied {
     store.note_lineage(&tick.terms, tick.layout_version);
     let lacking = || tick.events.iter().filter(|(commit, _)| *commit > store.applied() && *commit <= through);
     store.try_apply_together(&Vec::from_iter(lacking().map_while(|(commit, event)| match event {
@@ -231,7 +243,7 @@ fn apply_through(store: &ShardStore, tick: &Tick, through: Commit) -> Applied {
     for (commit, event) in lacking() {
         let applied = match event {
             ShardEvent::Changes(changes) => store.apply(*commit, changes),
-            ShardEvent::Erase(erasure) => store.erase(*commit, erasure),
+            ShardEvent::Erase(erasure) => erase(store, *commit, erasure),
             ShardEvent::Adopt { load, files, clears } => {
                 crate::load::adopt(store, *commit, *load, files, clears)
             }

@@ -117,6 +117,17 @@ impl ShardStore {
     /// Applies a commit that removes terms, durably if the disk allows. Does nothing if it is applied already. After an
     /// error it is not applied, and the call can be repeated.
     pub fn erase(&self, commit: Commit, erasure: &Erasure) -> Result<()> {
+        self.erase_in_memory(commit, erasure)?;
+        if self.has_hidden_terms()
+            && let Err(error) = self.flush()
+        {
+            tracing::warn!(shard = %self.shard(), %error, "erased terms stay on disk until a flush succeeds");
+        }
+        Ok(())
+    }
+
+    /// As [`Self::erase`], but it leaves the files to the next flush, so that later commits need not wait for that.
+    pub fn erase_in_memory(&self, commit: Commit, erasure: &Erasure) -> Result<()> {
         let _applying = self.applying.lock();
         if commit <= self.applied() {
             return Ok(());
@@ -124,9 +135,6 @@ impl ShardStore {
         self.advance(commit - 1);
         self.flush().or_else(|error| if self.can_hide(&erasure.ids)? { Ok(()) } else { Err(error) })?;
         self.hide(commit, erasure);
-        if let Err(error) = self.flush() {
-            tracing::warn!(shard = %self.shard(), %error, "erased terms stay on disk until a flush succeeds");
-        }
         Ok(())
     }
 
