@@ -6,7 +6,8 @@
 
 **Fix.** A node opens a bucket only with the client's keys, or with `AWS_SKIP_SIGNATURE=true`.
 
-**What is left.** A write token's open load still holds up splits and purges, until `confined_load_time_max`.
+**What is left.** A write token's open load still holds up splits and purges, until `confined_load_time_max`. For purges, `tests/known_bugs/J44-open-load-holds-up-a-purge.py` shows that.
+A slow pipe does not, since the input is read before the load opens. An open load holds ids that an erasure could take, and files that a split cannot cut. So either must wait, or end a load that may be sound, which a shorter setting does.
 
 **Test.** `a_node_opens_no_bucket_under_its_machines_own_role`.
 
