@@ -383,3 +383,24 @@ fn nor_do_large_updates_or_those_that_read_their_own_changes_store_erased_text()
     cluster.down();
     assert_eq!(files_with_secret(cluster.data_dir(1)), [] as [PathBuf; 0]);
 }
+
+#[test]
+fn a_large_delete_takes_a_triple_whose_term_is_first_stored_while_it_runs() {
+    let cluster = Cluster::builder().nodes(1).set("shards", "2").start();
+    run(&cluster, &["purge"]).unwrap();
+    let numbers = String::from_iter((0..330).map(|it| format!("{it} ")));
+    let delete = format!(
+        "DELETE {{ <urn:a> <urn:p> ?o, ?name }} WHERE {{ VALUES ?a {{ {numbers} }} VALUES ?b {{ {numbers} }}
+         BIND(1000 * ?a + ?b AS ?o) BIND(STR(?a) AS ?name) }}"
+    );
+    std::thread::scope(|scope| {
+        let (deleting, mut inserted_at) = (scope.spawn(|| update(&cluster, &delete)), Vec::new());
+        for name in (0..330).take_while(|_| !deleting.is_finished()) {
+            inserted_at.push(update(&cluster, &format!("INSERT DATA {{ <urn:a> <urn:p> '{name}' }}")));
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        let deleted_at = deleting.join().unwrap();
+        let later = inserted_at.iter().filter(|&&commit| commit > deleted_at).count();
+        assert_eq!(cluster.select(1, "SELECT * { <urn:a> <urn:p> ?o }").len(), later);
+    });
+}
