@@ -12,4 +12,4 @@
 
 - **Tests.** `a_form_with_one_empty_file_replaces_no_graph`, `a_missing_source_costs_no_graph_by_way_of_another` and `a_file_without_triples_is_loaded_by_an_update_that_removes_none`. The differential model now sees transfers of a graph to itself.
 - **Cost.** More departures from SPARQL, which the changelog names.
-- **What remains.** `ADD SILENT missing TO stage` is taken at its word, and a staging graph is not followed through `INSERT … WHERE`.
+- **What remained.** [`ADD SILENT` and `INSERT … WHERE` into a staging graph](X21-staging-graph.md).

@@ -241,7 +241,9 @@ impl Trial<'_> {
         ensure!(is_refused.is_none_or(|is_refused| is_refused == (outcome.0 == 403)), "{outcome:?}");
         let modelled = reference::spell_out_self_transfers(&text.replace("DROP SILENT ", "CLEAR SILENT "));
         let modelled = SparqlParser::new().parse_update(&modelled)?;
-        let fails_to_refill = reference::fails_to_refill(&modelled, &visible, &visible, &mut visible.clone());
+        let mut trail = reference::Trail::new(&visible);
+        let fails_to_refill = reference::fails_to_refill(&modelled, &visible, &visible, &mut trail)
+            || trail.loses_by_staging(&visible, &updated);
         ensure!(!fails_to_refill || outcome.0 != 204, "it left a graph emptied");
         match outcome.0 {
             204 if updated == visible => self.count("updates without effect"),

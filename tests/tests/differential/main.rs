@@ -310,7 +310,9 @@ impl Fuzzer {
             reference::apply(update, store).ok().filter(|updated| updated.len() < 2 * store.len() + 100);
         let Some(updated) = updated else { return Ok(None) };
         self.count("updates");
-        let is_refused = reference::fails_to_refill(update, store, store, &mut store.clone());
+        let mut trail = reference::Trail::new(store);
+        let is_refused = reference::fails_to_refill(update, store, store, &mut trail)
+            || trail.loses_by_staging(store, &updated);
         let updated = if is_refused { store.clone() } else { updated };
         if let Some((writer, reader)) = self.endpoint().zip(self.endpoint()) {
             let expected = Answer::of_quads(updated.iter().map(|quad| quad.into_owned()));

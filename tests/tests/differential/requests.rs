@@ -166,7 +166,8 @@ impl<'a> Session<'a> {
     /// `None` if the specification leaves the outcome open, or it is too large.
     fn update(&mut self) -> Result<Option<Write>> {
         let given = self.chance(35).then(|| self.dataset(["using-graph-uri", "using-named-graph-uri"]));
-        let (mut store, mut kept, mut is_refused) = (self.store.clone(), self.store.clone(), false);
+        let (mut store, mut trail, mut is_refused) =
+            (self.store.clone(), reference::Trail::new(&self.store), false);
         let (mut prologues, mut texts) = (String::new(), Vec::new());
         for index in 0..self.random.random_range(1..6) {
             let prologue = if index == 0 { self.world.prologue.clone() } else { self.prologue() };
@@ -190,12 +191,13 @@ impl<'a> Session<'a> {
                 }
                 _ => {}
             }
-            is_refused |= reference::fails_to_refill(&update, &store, &self.store, &mut kept);
+            is_refused |= reference::fails_to_refill(&update, &store, &self.store, &mut trail);
             match reference::apply(&update, &store) {
                 Ok(updated) if updated.len() < 1000 => store = updated,
                 _ => return Ok(None),
             }
         }
+        is_refused |= trail.loses_by_staging(&self.store, &store);
 
         let mut parameters = given.map_or_else(Vec::new, |(_, parameters)| parameters);
         let body = if self.chance(30) {

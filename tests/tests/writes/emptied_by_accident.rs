@@ -153,13 +153,23 @@ fn a_graph_is_not_removed_after_a_mistyped_copy_of_it() {
     }
 }
 
-#[test]
-fn a_missing_source_costs_no_graph_by_way_of_another() {
+/// Checks each update's status, and the size of `:g` after it. A `#` stands for a staging graph that lacks a part.
+fn assert_outcomes(cases: &[(&str, u16, usize)]) {
     let cluster = Cluster::start(1);
     let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
     let staged = "ADD :a TO :stage ; LOAD SILENT :typo INTO GRAPH :stage";
     let mut wrong = Vec::new();
-    for (text, status, size_after) in [
+    for &(text, status, size_after) in cases {
+        update("DROP ALL ; INSERT DATA { GRAPH :a { :s :p 0 } GRAPH :g { :s :p 1, 2 } }").ok();
+        let outcome = (update(&text.replace('#', staged)).status, size(&cluster));
+        wrong.extend((outcome != (status, size_after)).then_some((text, outcome)));
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+}
+
+#[test]
+fn a_missing_source_costs_no_graph_by_way_of_another() {
+    assert_outcomes(&[
         ("# ; MOVE :stage TO :g", 400, 2),
         ("# ; CLEAR GRAPH :g ; ADD :stage TO :g", 400, 2),
         ("# ; MOVE :stage TO :next ; COPY SILENT :next TO :g", 400, 2),
@@ -173,12 +183,67 @@ fn a_missing_source_costs_no_graph_by_way_of_another() {
         ("CLEAR GRAPH :g ; ADD :g TO :g", 400, 2),
         ("CLEAR GRAPH :g ; COPY SILENT :g TO :g", 400, 2),
         ("CLEAR GRAPH :a ; MOVE :g TO :g ; COPY :new TO :new", 204, 2),
-    ] {
-        update("DROP ALL ; INSERT DATA { GRAPH :a { :s :p 0 } GRAPH :g { :s :p 1, 2 } }").ok();
-        let outcome = (update(&text.replace('#', staged)).status, size(&cluster));
-        wrong.extend((outcome != (status, size_after)).then_some((text, outcome)));
-    }
-    assert!(wrong.is_empty(), "{wrong:?}");
+        ("ADD :a TO :stage ; ADD SILENT :typo TO :stage ; MOVE :stage TO :g", 400, 2),
+        ("COPY SILENT :typo TO :stage ; ADD :a TO :stage ; COPY :stage TO :g", 400, 2),
+        ("ADD SILENT :typo TO :a ; MOVE :a TO :g", 400, 2),
+        ("ADD SILENT :typo TO :a ; COPY :a TO :g ; DROP GRAPH :a", 400, 2),
+        ("LOAD SILENT :typo INTO GRAPH :a ; COPY :a TO :g", 400, 2),
+        ("# ; DELETE WHERE { GRAPH :g { ?s :p ?o } } ; ADD :stage TO :g", 400, 2),
+        ("CLEAR GRAPH :g ; INSERT DATA { GRAPH :g { :s :version 2, 3 } } ; COPY :g TO :g", 400, 2),
+    ]);
+}
+
+#[test]
+fn a_copy_that_is_written_with_a_pattern_needs_its_source_too() {
+    let refused = [
+        "CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s ?p ?o } } WHERE { GRAPH :typo { ?s ?p ?o } }",
+        "DELETE WHERE { GRAPH :g { ?s ?p ?o } } ; WITH :g INSERT { ?a ?b ?c } USING :typo WHERE { ?a ?b ?c }",
+        "DELETE WHERE { GRAPH ?g { ?s ?p ?o } } ; INSERT { GRAPH :g { ?s ?p ?o } } WHERE { ?s ?p ?o }",
+        "CLEAR GRAPH :g ; WITH :g INSERT { ?s ?p ?o } USING :a WHERE { GRAPH :a { ?s ?p ?o } }",
+        "WITH :g DELETE { ?s ?p ?o } INSERT { ?a ?b ?c } WHERE { { ?s ?p ?o } UNION { GRAPH :typo { ?a ?b ?c } } }",
+        "WITH :stage INSERT { ?s ?p ?o } USING :a USING :typo WHERE { ?s ?p ?o } ; MOVE :stage TO :g",
+        "ADD :a TO :b ; INSERT { GRAPH :b { ?s ?p ?o } } WHERE { GRAPH :typo { ?s ?p ?o } } ; MOVE :b TO :g",
+        "# ; CLEAR GRAPH :g ; WITH :g INSERT { ?s ?p ?o . :g :at ?t } USING :stage WHERE { ?s ?p ?o BIND(1 AS ?t) }",
+    ];
+    assert_outcomes(&refused.map(|text| (text, 400, 2)));
+}
+
+#[test]
+fn a_source_may_be_missing_if_that_costs_no_triple() {
+    assert_outcomes(&[
+        ("# ; CLEAR ALL ; INSERT DATA { GRAPH :stage { :s :p 9 } } ; MOVE :stage TO :g", 204, 1),
+        ("# ; DELETE WHERE { GRAPH :stage { ?s ?p ?o } } ; ADD :a TO :stage ; MOVE :stage TO :g", 204, 1),
+        ("MOVE :g TO :t ; MOVE :t TO :g ; MOVE :g TO :g", 204, 2),
+        ("ADD SILENT :typo TO :g ; MOVE :g TO :h ; MOVE :h TO :g", 204, 2),
+        ("COPY :g TO :stage ; ADD SILENT :typo TO :stage ; ADD :a TO :stage ; MOVE :stage TO :g", 204, 3),
+        ("MOVE SILENT :typo TO :a ; COPY :a TO :g", 204, 1),
+        ("ADD :a TO :t ; ADD SILENT :inbox TO :t ; ADD :t TO :a ; COPY :a TO :g", 204, 1),
+        ("MOVE SILENT :old TO :older ; MOVE :g TO :old ; MOVE :a TO :g", 204, 1),
+        (
+            "WITH :b INSERT { ?s ?p ?o } WHERE { GRAPH :a { ?s ?p ?o } MINUS { GRAPH :no { ?s ?p ?o } } } ; MOVE :b TO :g",
+            204,
+            1,
+        ),
+        (
+            "WITH :b INSERT { ?s ?p ?o } WHERE { GRAPH :a { ?s ?p ?o } OPTIONAL { GRAPH :no { ?s :q ?n } } } ; MOVE :b TO :g",
+            204,
+            1,
+        ),
+        ("CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s a :Open } } WHERE { GRAPH :inbox { ?s ?p ?o } }", 204, 0),
+        ("CLEAR GRAPH :g ; WITH :g INSERT { ?s ?p ?o } USING :inbox WHERE { ?s a :Open ; ?p ?o }", 204, 0),
+        (
+            "WITH :inbox DELETE { ?s ?p ?o } INSERT { GRAPH :a { ?s ?p ?o } } WHERE { ?s ?p ?o } ; \
+             CLEAR GRAPH :g ; WITH :g INSERT { ?s ?p ?o } USING :a WHERE { ?s ?p ?o }",
+            204,
+            1,
+        ),
+        (
+            "DELETE WHERE { GRAPH :g { ?s :p ?o } } ; WITH :g INSERT { ?s ?p ?o } USING :inbox WHERE { ?s ?p ?o }",
+            204,
+            0,
+        ),
+        ("WITH :a INSERT { ?s :flag true } USING :inbox WHERE { ?s :p ?o } ; MOVE :a TO :g", 204, 1),
+    ]);
 }
 
 #[test]

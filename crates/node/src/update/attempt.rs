@@ -7,7 +7,7 @@ use hexad_log::{ReadPattern, Reads};
 use hexad_model::{Commit, Error, GraphTarget, Id, Result};
 use hexad_runtime::Pool;
 use hexad_sparql::{Operation, Transfer};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use spargebra::algebra::{self, GraphPattern};
 use spargebra::term::{GraphName, TriplePattern, Variable};
 use tokio::sync::OnceCell;
@@ -15,8 +15,10 @@ use tokio::time::Instant;
 
 use super::changes::{Allowance, Changes};
 use super::filling::{self, Fill, Filled, Filling};
+use super::staging::{self, Missing, Source, Trail};
 use super::template::{self, Templates};
 use super::view::View;
+use super::whole_graphs::{GraphCopy, WholeGraphs};
 use super::{
     Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, spooled, transfer, union,
 };
@@ -29,13 +31,12 @@ const SMALL_QUADS_MAX: usize = 10_000;
 
 /// What the operations have read so far.
 #[derive(Default)]
-struct Seen {
+pub(super) struct Seen {
     /// The first snapshot. Later operations may read later ones, which agree with it on all that was read if
     /// the commit goes through.
     snapshot: Option<Commit>,
     patterns: Vec<ReadPattern>,
-    /// The graphs that lack the document of a failed `LOAD`, until an operation after the given one clears them.
-    incomplete: FxHashMap<GraphName, usize>,
+    pub trail: Trail,
 }
 
 pub(super) async fn run(
@@ -82,9 +83,15 @@ pub(super) async fn run(
     }
 
     let mut index = 0;
-    while index < operations.len() {
+    while index < operations.len() || seen.trail.has_missing_source() {
         let earlier_patterns = seen.patterns.len();
-        match run_operation(node, request, index, &mut changes, &mut seen, &cancel).await {
+        let outcome = match index < operations.len() {
+            true => run_operation(node, request, index, &mut changes, &mut seen, &cancel).await,
+            false => {
+                Box::pin(staging::refuse_loss(node, request, &mut changes, &mut seen)).await.map(|()| index)
+            }
+        };
+        match outcome {
             Ok(next) => index = next,
             Err(error) => {
                 if matches!(error, Error::Invalid(_) | Error::OverBudget(_) | Error::Forbidden(_)) {
@@ -135,7 +142,7 @@ async fn run_operation(
 ) -> Result<usize> {
     let operation = &request.update.operations[index];
     if let Operation::Clear { graph: target, .. } | Operation::Drop { graph: target, .. } = operation {
-        seen.incomplete.retain(|graph, since| *since >= index || *target != graph.clone().into());
+        seen.trail.note(vec![target.clone()], Vec::new());
     }
     match operation {
         Operation::InsertData { data } if data.len() <= INLINE_QUADS_MAX => {
@@ -173,10 +180,13 @@ async fn run_operation(
                      why, or leave out the LOAD to go on without it"
                 )));
             }
-            seen.incomplete.insert(destination.clone(), index);
+            let missing = Source::Missing(Missing::Document(source.clone()));
+            seen.trail.note(Vec::new(), vec![(missing, destination.clone())]);
         }
         Operation::Transfer { from, to, .. } if from == to => {
-            if is_emptied(node, request, to, changes, seen).await? {
+            if is_emptied(node, request, to, changes, seen).await?
+                && Box::pin(staging::may_lose_triple(node, request, to, changes, seen)).await?
+            {
                 return Err(Error::Invalid(format!(
                     "this update has emptied the graph {to}, and cannot fill it from itself; correct the source's name"
                 )));
@@ -208,9 +218,8 @@ async fn run_operation(
                                 && request.rights.read.allows(graph_name(to)))
                         && !reduces_named_graph(node, request, changes, seen).await?;
                 if is_harmless {
-                    if *kind == Transfer::Move {
-                        seen.incomplete.remove(from);
-                    }
+                    let moved = Vec::from_iter((*kind == Transfer::Move).then(|| from.clone().into()));
+                    seen.trail.note(moved, vec![(Source::Missing(Missing::Graph(from.clone())), to.clone())]);
                     return Ok(index + 1 + transfer::step_count(*kind));
                 }
                 return Err(Error::Invalid(match is_default {
@@ -219,22 +228,6 @@ async fn run_operation(
                         "there is no graph {from} to add, copy or move; correct its name, or write SILENT to skip this operation"
                     ),
                 }));
-            }
-            if seen.incomplete.contains_key(from) {
-                let replaces_triples = match kind {
-                    Transfer::Add => is_emptied(node, request, to, changes, seen).await?,
-                    Transfer::Copy | Transfer::Move => {
-                        may_have_had_triples(node, request, to, changes, seen).await?
-                    }
-                };
-                if replaces_triples {
-                    return Err(Error::Invalid(format!(
-                        "this update has emptied the graph {to} to fill it from {from}, for which a LOAD has failed; \
-                         leave out SILENT to see why, or leave out the LOAD to go on without it"
-                    )));
-                }
-                // The first step may be the transfer's own `DROP`.
-                seen.incomplete.insert(to.clone(), index + 1);
             }
         }
         Operation::Load { source, .. } => {
@@ -247,12 +240,27 @@ async fn run_operation(
             }
         }
         Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
+            // A lone insert replaces nothing.
+            if request.update.operations.len() > 1 || !delete.is_empty() {
+                let whole = WholeGraphs::read_by(pattern, using.as_deref());
+                let mut filled = Vec::new();
+                for GraphCopy { from, to, is_excluded } in whole.copied_by(insert) {
+                    let exists = transfer::is_step(&request.update.operations, index)
+                        || !is_excluded
+                            && has_solution(node, request, &any_triple_of(&from), changes, seen).await?;
+                    filled.push((
+                        if exists { Source::Graph(from) } else { Source::Missing(Missing::Graph(from)) },
+                        to,
+                    ));
+                }
+                seen.trail.note(whole.cleared_by(delete), filled);
+            }
             let templates = Templates::new(delete, insert, reads::calls_service(pattern));
             let reads = reads::reads_of(pattern, using.as_deref());
             let view = View::open(node, request, using.as_deref(), &reads, changes).await?;
             let view = view.with_base(base_iri.as_ref());
             let (room_bytes, spool) =
-                (room_bytes(node, request, index, changes), changes.spooled.spool.take());
+                (room_bytes(node, request, index, changes, seen), changes.spooled.spool.take());
             let fill =
                 Fill { node, request, templates: &templates, room_bytes, spool: OnceCell::new_with(spool) };
             let needs_distinct =
@@ -299,7 +307,7 @@ async fn run_operation(
 }
 
 /// How much memory the changes of the operation at `index` may take before they are spooled.
-fn room_bytes(node: &Node, request: &UpdateRequest, index: usize, changes: &Changes) -> usize {
+fn room_bytes(node: &Node, request: &UpdateRequest, index: usize, changes: &Changes, seen: &Seen) -> usize {
     let is_blind = |operation: &Operation| {
         matches!(
             operation,
@@ -307,7 +315,10 @@ fn room_bytes(node: &Node, request: &UpdateRequest, index: usize, changes: &Chan
         )
     };
     match node.settings().logged_quads_max {
-        Some(quads) if request.update.operations[index + 1..].iter().all(is_blind) => {
+        Some(quads)
+            if !seen.trail.has_missing_source()
+                && request.update.operations[index + 1..].iter().all(is_blind) =>
+        {
             Changes::bytes_for(quads, 0)
         }
         _ => changes.allowance.room_bytes(),
@@ -373,7 +384,7 @@ async fn has_solution(
 }
 
 /// A view for `pattern`, which counts as read.
-async fn read<'a>(
+pub(super) async fn read<'a>(
     node: &'a Arc<Node>,
     request: &'a UpdateRequest,
     pattern: &GraphPattern,
@@ -389,7 +400,7 @@ async fn read<'a>(
 
 /// Whether `graph` had triples, and the operations so far have removed them all. What they have put in their place does
 /// not count, since it may be only one part of a release.
-async fn is_emptied(
+pub(super) async fn is_emptied(
     node: &Arc<Node>,
     request: &UpdateRequest,
     graph: &GraphName,
@@ -476,7 +487,7 @@ async fn had_named_graph(
 }
 
 /// Whether `graph` has triples without the `changes`. One that the client cannot read is guarded as if it had.
-async fn may_have_had_triples(
+pub(super) async fn may_have_had_triples(
     node: &Arc<Node>,
     request: &UpdateRequest,
     graph: &GraphName,

@@ -18,10 +18,12 @@ mod precondition;
 mod reads;
 mod rights;
 mod spooled;
+mod staging;
 mod template;
 mod transfer;
 mod union;
 mod view;
+mod whole_graphs;
 
 use std::sync::Arc;
 use std::time::Duration;

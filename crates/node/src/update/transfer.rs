@@ -90,6 +90,15 @@ pub(super) fn step_count(kind: Transfer) -> usize {
     }
 }
 
+/// Whether the `INSERT` at `index` is the step of a transfer, which has found its source.
+pub(super) fn is_step(operations: &[Operation], index: usize) -> bool {
+    match &operations[..index] {
+        [.., Operation::Transfer { kind: Transfer::Add, from, to, .. }]
+        | [.., Operation::Transfer { kind: Transfer::Copy | Transfer::Move, from, to, .. }, _] => from != to,
+        _ => false,
+    }
+}
+
 fn insert_all(from: &GraphName, to: GraphName) -> Operation {
     let [subject, predicate, object] = ["s", "p", "o"].map(Variable::new_unchecked);
     let triple =

@@ -10,8 +10,12 @@ use spargebra::term::{self, GraphNamePattern, NamedNodePattern, TermPattern, Tri
 use spargebra::{GraphUpdateOperation as Operation, Query, Update};
 
 use super::modifiers::Selection;
+use super::staging::{Step, Trail};
 use super::{Place, Reference, Result};
 use crate::departures::Departure;
+
+/// Stands for the source of a transfer of a graph to itself.
+const ITSELF: &str = "<urn:no-such-graph> ";
 
 /// What a query's answer must be.
 pub struct Expected {
@@ -108,12 +112,16 @@ fn described_iris(pattern: &GraphPattern) -> Vec<Term> {
 }
 
 /// Whether a transfer in `update`, which runs on `store`, finds no source for a graph that has been emptied since the
-/// request began, on `original`. hexad refuses such a request. `kept` follows the original quads that were never removed.
-pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, kept: &mut Dataset) -> bool {
+/// request began, on `original`. hexad refuses such a request.
+pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, trail: &mut Trail) -> bool {
+    let Trail { kept, steps } = trail;
     let mut store = store.clone();
     for (index, operation) in update.operations.iter().enumerate() {
         if crate::failed_transfer::begins(&update.operations[index..], &store) {
             continue;
+        }
+        if let Operation::Clear { graph, .. } | Operation::Drop { graph, .. } = operation {
+            steps.push(Step::Cleared(graph.clone()));
         }
         let mut removal = operation.clone();
         if let Operation::DeleteInsert { insert, pattern, .. } = &mut removal
@@ -126,12 +134,14 @@ pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, kep
             };
             // spargebra's rewriting of each kind of transfer has this step.
             let add = spargebra::SparqlParser::new().parse_update(&format!("ADD {from} TO {to}"));
-            if add.is_ok_and(|add| add.operations.first() == Some(operation))
-                && store.graph(&from).is_empty()
-                && !original.graph(&to).is_empty()
-                && kept.graph(&to).is_empty()
-            {
-                return true;
+            if add.is_ok_and(|add| add.operations.first() == Some(operation)) {
+                let (is_missing, is_itself) =
+                    (store.graph(&from).is_empty(), from.to_string() == ITSELF.trim());
+                let is_at_stake = |triple| !is_itself || !store.graph(&to).contains(triple);
+                if is_missing && kept.graph(&to).is_empty() && original.graph(&to).iter().any(is_at_stake) {
+                    return true;
+                }
+                steps.extend((!is_itself).then_some(Step::Added { from, to, is_missing }));
             }
         }
         let after = |operation| apply(&Update { operations: vec![operation], ..update.clone() }, &store);
@@ -151,7 +161,7 @@ pub fn spell_out_self_transfers(text: &str) -> String {
             && from.trim() == to.trim()
         {
             // Straight after the `DROP` that ends a `MOVE`, it would be taken for a `COPY`.
-            (*verb, *from) = ("INSERT DATA { } ; ADD ", "<urn:no-such-graph> ");
+            (*verb, *from) = ("INSERT DATA { } ; ADD ", ITSELF);
         }
     }
     words.concat()

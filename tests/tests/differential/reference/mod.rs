@@ -11,6 +11,7 @@ mod expressions;
 mod forms;
 mod modifiers;
 mod paths;
+mod staging;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
@@ -20,6 +21,7 @@ use hexad_tests::answers::Solution;
 use oxrdf::{Dataset, Graph, GraphNameRef, NamedNode, NamedOrBlankNode, Term, Triple, TripleRef};
 use spargebra::algebra::{GraphPattern, QueryDataset};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
+pub use staging::Trail;
 
 use crate::departures::Departure;
 

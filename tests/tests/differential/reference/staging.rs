@@ -1,0 +1,57 @@
+//! hexad refuses an update in which a missing source costs a graph a triple by way of staging graphs.
+
+use oxrdf::{Dataset, GraphName};
+use spargebra::algebra::GraphTarget;
+
+/// What the operations of one request have done so far.
+pub struct Trail {
+    /// The original quads that were never removed.
+    pub(super) kept: Dataset,
+    pub(super) steps: Vec<Step>,
+}
+
+pub(super) enum Step {
+    Cleared(GraphTarget),
+    Added { from: GraphName, to: GraphName, is_missing: bool },
+}
+
+impl Step {
+    fn clears(&self, graph: &GraphName) -> bool {
+        match self {
+            Self::Cleared(GraphTarget::AllGraphs) => true,
+            Self::Cleared(GraphTarget::NamedGraphs) => !graph.is_default_graph(),
+            Self::Cleared(GraphTarget::DefaultGraph) => graph.is_default_graph(),
+            Self::Cleared(GraphTarget::NamedNode(iri)) => *graph == iri.clone().into(),
+            Self::Added { .. } => false,
+        }
+    }
+}
+
+impl Trail {
+    pub fn new(original: &Dataset) -> Self {
+        Self { kept: original.clone(), steps: Vec::new() }
+    }
+
+    /// Whether the whole request, which turns `original` into `updated`, is such an update.
+    pub fn loses_by_staging(&self, original: &Dataset, updated: &Dataset) -> bool {
+        let mut lost = original.iter().filter(|&quad| !updated.contains(quad));
+        lost.any(|quad| {
+            self.kept.graph(quad.graph_name).is_empty()
+                && self.lacks_part(&quad.graph_name.into_owned(), self.steps.len(), original)
+        })
+    }
+
+    /// Looks back from the step `end` to the last clear of `graph`.
+    fn lacks_part(&self, graph: &GraphName, end: usize, original: &Dataset) -> bool {
+        let is_staging =
+            |it: &GraphName| original.graph(it).is_empty() || self.steps.iter().any(|step| step.clears(it));
+        let mut since_clear =
+            self.steps[..end].iter().enumerate().rev().take_while(|(_, step)| !step.clears(graph));
+        since_clear.any(|(index, step)| match step {
+            Step::Added { from, to, is_missing } if to == graph => {
+                *is_missing || is_staging(from) && self.lacks_part(from, index, original)
+            }
+            _ => false,
+        })
+    }
+}
