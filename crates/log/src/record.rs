@@ -105,6 +105,8 @@ pub enum Record {
     /// The outcome may be [`Outcome::ConflictIn`].
     WriteBeside(Write, Vec<Id>),
     LargeWriteWith(Write, StagedChanges, Provisos),
+    /// As [`Record::WithdrawSendings`], for a key that another request has used. It still holds when that use is forgotten.
+    WithdrawReuses(IdempotencyKey),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -221,7 +223,7 @@ impl Record {
         match self {
             Self::Purge(_) | Self::FoundSince(..) => Purge::SINCE,
             Self::Revert(..) | Self::ListGraphs { .. } => Format::V15,
-            Self::Withdraw | Self::WithdrawSendings(_) => Self::WITHDRAW_SINCE,
+            Self::Withdraw | Self::WithdrawSendings(_) | Self::WithdrawReuses(_) => Self::WITHDRAW_SINCE,
             Self::SetPrefix { .. } => Format::V14,
             Self::WriteBeside(..) | Self::LargeWriteWith(..) => Format::V16,
             Self::Warranted(..) => Warrant::SINCE,
@@ -371,7 +373,7 @@ impl Record {
                 | Self::Warranted(_, record) => record.size_bytes() - FIXED_BYTES,
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
                 Self::ListGraphs { graphs, .. } => size_of_val(&**graphs),
-                Self::Purge(_) => 0,
+                Self::Purge(_) | Self::WithdrawReuses(_) => 0,
                 Self::Timeline(_) | Self::ReadNotes | Self::Withdraw | Self::WithdrawSendings(_) => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.

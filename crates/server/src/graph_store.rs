@@ -115,20 +115,26 @@ async fn run_write(
             }
             Err(problem) => return Err(key.refuse_unread(server, problem).await),
         };
-    let named = named?;
-    parameters.refuse_unknown("a write to /store")?;
-    conditions::refuse_unsupported(&head.headers)?;
-    let documents = if head.method != Method::DELETE {
-        if long.is_none() {
-            body::refuse_missing(&head.headers, &bytes)?;
-        }
-        documents::in_body(&head.headers, bytes.into()).await?
-    } else if bytes.is_empty() {
-        Vec::new()
-    } else {
-        let detail =
-            "DELETE removes a whole graph and takes no body; to remove triples, use DELETE DATA at /sparql";
-        return Err(Problem::bad_request(detail));
+    let understood = async {
+        let named = named?;
+        parameters.refuse_unknown("a write to /store")?;
+        conditions::refuse_unsupported(&head.headers)?;
+        let documents = if head.method != Method::DELETE {
+            if long.is_none() {
+                body::refuse_missing(&head.headers, &bytes)?;
+            }
+            documents::in_body(&head.headers, bytes.into()).await?
+        } else if bytes.is_empty() {
+            Vec::new()
+        } else {
+            let detail = "DELETE removes a whole graph and takes no body; to remove triples, use DELETE DATA at /sparql";
+            return Err(Problem::bad_request(detail));
+        };
+        Ok((named, documents))
+    };
+    let (named, documents) = match understood.await {
+        Ok(understood) => understood,
+        Err(problem) => return Err(Box::pin(key.refuse_parameters(server, problem)).await),
     };
     let key = request_key(server, key, head, named.as_ref(), &documents, long.clone()).await?;
     let key = key.as_ref();
@@ -139,11 +145,11 @@ async fn run_write(
         None if head.method == Method::POST => minted::name(server, key).into(),
         None => return Err(no_graph_named()),
     };
-    Client::of(head).graphs.require_write(graph_name(&graph))?;
     let mut operation = Operation { server, head, job: job.clone(), graph };
     let may_rename =
         is_minted && key.is_some() && server.node.log().layout().format >= minted::RENAMING_SINCE;
     let write = async {
+        operation.rights().require_write(graph_name(&operation.graph))?;
         if may_rename && (!operation.is_readable() || operation.has_triples().await?) {
             operation.graph = minted::name(server, None).into();
             operation.rights().require_write(graph_name(&operation.graph))?;

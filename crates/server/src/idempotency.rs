@@ -286,7 +286,13 @@ impl RequestKey {
                 Ok(Some(Written::new(commit, fingerprint & ABSENT_BIT != 0)))
             }
             KeyState::Used { commit, .. } => {
-                Err(Error::KeyReused { commit: server.node.log().number_of_appended(commit).await? })
+                // That use may be forgotten in a moment, and this refusal must last.
+                let (log, key) = (server.node.log(), &self.owned);
+                let verdict = StatusCode::UNPROCESSABLE_ENTITY.as_u16();
+                log.keep_verdict(&key.name_of_refusal(self.fingerprint, false), verdict, key.deadline)
+                    .await?;
+                log.withdraw_reuses(&key.name, key.deadline).await?;
+                Err(Error::KeyReused { commit: log.number_of_appended(commit).await? })
             }
         }
     }

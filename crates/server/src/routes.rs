@@ -116,7 +116,8 @@ pub fn router(server: &Arc<Server>) -> Router {
         let body = if takes_body(head.uri.path()) { body } else { refuse_body(body).await? };
         if head.method.is_safe() {
             conditions::refuse_if_match(&head.headers)?;
-        } else {
+        } else if !head.uri.path().starts_with("/log/") {
+            // A revert asks for its key first.
             conditions::refuse_unsupported(&head.headers)?;
             conditions::refuse_conditional(&head.headers, "this request")?;
         }

@@ -269,3 +269,15 @@ fn refused_parameters_do_not_say_that_a_used_key_has_changed_nothing() {
         [400, 204, 504].map(Some)
     );
 }
+
+#[test]
+fn refused_headers_do_not_say_that_a_graph_write_or_a_revert_has_changed_nothing() {
+    let cluster = Cluster::start(1);
+    let commit = cluster.update(1, "INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }").ok().commit();
+    cluster.update(1, "INSERT DATA { GRAPH <urn:h> { <urn:s> <urn:p> 1 } }").ok();
+    for (method, path) in [("DELETE", "/store?graph=urn:h"), ("POST", &format!("/log/{commit}/revert"))] {
+        let request = || cluster.request(1, method, path).header("Idempotency-Key", method);
+        let refused = || request().header("If-Unmodified-Since", "Thu, 01 Jan 2026 00:00:00 GMT");
+        assert_eq!([refused(), request(), refused()].map(|it| it.send().status), [400, 204, 504], "{path}");
+    }
+}

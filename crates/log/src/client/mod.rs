@@ -223,6 +223,15 @@ impl Log {
         self.refuse(name, 0, deadline).await
     }
 
+    /// As [`Log::withdraw_sendings`], before a request is refused because another has used its key.
+    pub async fn withdraw_reuses(&self, name: &str, deadline: Instant) -> Result<()> {
+        if self.has_withdrawals() {
+            append::ask_for_key(&self.0, Record::WithdrawReuses(IdempotencyKey::new(name, 0)), deadline)
+                .await?;
+        }
+        Ok(())
+    }
+
     /// Uses a key up without a write. Its fingerprint is the `verdict`, which is not 0. Before format 16 it does nothing.
     pub async fn keep_verdict(&self, name: &str, verdict: u16, deadline: Instant) -> Result<()> {
         self.refuse(name, verdict.into(), deadline).await.map(drop)

@@ -269,7 +269,7 @@ impl Sequencer {
                 self.check_room_for_key(time_ms)?;
                 Ok(Outcome::Key(KeyState::Used { commit: draft.commit, fingerprint }))
             }
-            Record::WithdrawSendings(key) => {
+            Record::WithdrawSendings(key) | Record::WithdrawReuses(key) => {
                 (draft.effect.key, draft.effect.refused_key) = (None, Some(*key));
                 Ok(Outcome::Key(KeyState::Refused { commit: draft.commit }))
             }
@@ -361,6 +361,7 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
         | Record::LargeWriteWith(..)
         | Record::LookUpKey { .. }
         | Record::WithdrawSendings(_)
+        | Record::WithdrawReuses(_)
         | Record::ReadNotes
         | Record::ListGraphs { .. } => true,
         _ => false,

@@ -53,7 +53,7 @@ pub(super) fn needs_two_zones(record: &Record, state: &State) -> bool {
             true
         }
         // A key that is found is answered like the write that it came with.
-        Record::LookUpKey { .. } | Record::WithdrawSendings(_) => true,
+        Record::LookUpKey { .. } | Record::WithdrawSendings(_) | Record::WithdrawReuses(_) => true,
         Record::Timeline(crate::TimelineChange::AddTag { .. }) => true,
         _ => record.adds_data(),
     }

@@ -45,6 +45,26 @@ fn a_refusal_holds_for_ten_minutes_however_many_follow() {
     assert_refusal_holds_for_ten_minutes(54_000);
 }
 
+#[test]
+fn the_refusal_of_a_reused_key_outlasts_its_use() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        cluster.upgrade().await;
+        let (log, soon) = (cluster.log(0), || Instant::now() + 10 * SECOND);
+        let look_up = async || log.look_up_key("key", log.known_commit(), soon()).await.unwrap();
+        log.keep_verdict("key", 2, soon()).await.unwrap();
+        sleep(PROMISED).await;
+        log.withdraw_reuses("key", soon()).await.unwrap();
+        assert!(matches!(look_up().await, KeyState::Used { fingerprint: 2, .. }));
+        // Keys are forgotten only as others come.
+        for minute in 0..10 {
+            sleep(60 * SECOND).await;
+            log.keep_verdict(&minute.to_string(), 2, soon()).await.unwrap();
+        }
+        assert!(matches!(look_up().await, KeyState::Refused { .. }));
+    });
+}
+
 fn assert_refusal_holds_for_ten_minutes(later_refusals: u32) {
     sim::run(1, async |world| {
         let cluster = Cluster::start(world, 3, 3).await;

@@ -15,7 +15,7 @@ use crate::connections::Connection;
 use crate::idempotency::{ClientKey, Written, write_once};
 use crate::parameters::Parameters;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, answer};
+use crate::{Problem, Role, Server, answer, conditions};
 
 const LIMIT_MAX: usize = 1000;
 
@@ -81,8 +81,13 @@ pub async fn revert(
     let (client, mut parameters) = (Client::of(&head).clone(), Parameters::of_url(&head)?);
     client.require(Role::Write)?;
     let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
-    parameters.refuse_unknown("a revert")?;
     let (commit, key) = (number("a commit", &commit)?, ClientKey::look_up(&server, &head, deadline));
+    if let Err(problem) = (parameters.refuse_unknown("a revert"))
+        .and_then(|()| conditions::refuse_unsupported(&head.headers))
+        .and_then(|()| conditions::refuse_conditional(&head.headers, "a revert"))
+    {
+        return Err(Box::pin(key.refuse_parameters(&server, problem)).await);
+    }
     let job =
         Job::new(&server, Kind::Update, &client.name, &format!("revert {commit}"), client.arrived, deadline);
     let shared = server.clone();
