@@ -107,7 +107,7 @@ fn a_mirror_follows_loads_drops_and_reverts_and_the_log_names_their_graphs() {
         assert_eq!(cluster.request(1, "GET", &format!("/changes?{path}")).send().status, status, "{path}");
     }
     assert!(revert(&cluster, 999_999).unwrap_err().contains("there is no commit"));
-    revert(&cluster, idle).unwrap();
+    assert!(revert(&cluster, idle).unwrap_err().contains("no triple"));
     assert_eq!(mirror.catch_up(&cluster), 0);
 }
 

@@ -59,11 +59,13 @@ fn a_removal_that_was_sent_again_is_reverted_after_its_repeats() {
     for removal in ["DELETE DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }", "DROP GRAPH <urn:g>", "DROP ALL"] {
         update(&cluster, "INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }");
         let [first, second, third] = [(); 3].map(|()| update(&cluster, removal));
+        let listed = run(&cluster, &["log", "--json"]);
         assert_eq!(
             [first, third, first, second].map(|it| revert(&cluster, it)),
-            [409, 204, 409, 204],
+            [409, 400, 409, 400],
             "{removal}"
         );
+        assert_eq!(run(&cluster, &["log", "--json"]), listed);
         // Their notes go to a page.
         (0..400).for_each(|n| _ = update(&cluster, &format!("INSERT DATA {{ <urn:{first}> <urn:p> {n} }}")));
         assert_eq!(revert(&cluster, first), 204, "{removal}");

@@ -108,7 +108,10 @@ impl Node {
         let mut graph_list = notes.graph_list;
         for _ in 0..PAGES_MAX {
             let is_wanted = |(commit, note): &&(Commit, CommitNote)| {
-                (first..end).contains(commit) && filter.wants_author_of(note)
+                let only_voids = note.graphs.is_empty()
+                    && !note.has_more_graphs
+                    && notes.reverts.iter().any(|(by, _)| by == commit);
+                (first..end).contains(commit) && filter.wants_author_of(note) && !only_voids
             };
             let wanted = Vec::from_iter(notes.latest().iter().rev().filter(is_wanted));
             let targets = Vec::from_iter(wanted.iter().flat_map(|(_, note)| &note.graphs).copied());

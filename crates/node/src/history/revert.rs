@@ -6,8 +6,8 @@
 //!
 //! A limited token reverts only the graphs that it can read. A later revert passes over those, as long as they stay so.
 //!
-//! A commit that changed nothing, such as a removal that was sent twice, stands in the way too. Its revert is an empty
-//! commit, which makes it *void*.
+//! A commit that changed nothing, such as a removal that was sent twice, stands in the way too. Its revert is refused,
+//! but leaves an empty commit, which makes it *void*.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -156,15 +156,19 @@ impl Node {
                 && self.log().layout().format >= Changes::IGNORING_SINCE
                 && self.last_write_through(commit, deadline).await? == commit
             {
-                // The log commits an empty write only for its key.
-                let key = key.or_else(|| Some(IdempotencyKey::new(self.env().random.u128().to_string(), 0)));
+                // The log commits an empty write only for a key. The client's would tell its repeat of a success.
+                let key = Some(IdempotencyKey::new(self.env().random.u128().to_string(), 0));
                 let write = WriteRequest {
                     key,
                     author: Some(client.clone()),
                     reverts: Some(commit),
                     ..WriteRequest::new(deadline)
                 };
-                return self.write(write).await.map(Some);
+                self.write(write).await?;
+                return Err(Error::Invalid(format!(
+                    "commit {number} has changed no triple, so there is nothing to restore. If it repeats an earlier \
+                     commit, revert that one now"
+                )));
             }
             // The same whether or not it has changed a hidden graph.
             let scope = match rights.read.is_all() {
