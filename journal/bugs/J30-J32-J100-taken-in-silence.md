@@ -1,4 +1,5 @@
 # J30 to J32 and J100: options and bad input that are taken in silence
+Status: J30 is reproduced and open. J100 is not reproduced. [J31](J31-source-that-cuts-its-answer.md) and [J32](J32-bad-input-is-stored.md) have their own entries.
 
 Status: J30 is fixed, but for names that come from variables. J32 is reproduced and open. J31 was not run again. J100 is not reproduced.
 

@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
-"""A load must not store a server's error page, a hole in a file, or a line of a literal that is never closed."""
+"""A load must not store a server's error page, or a line of a literal that is never closed."""
 from cases import answer, start_small
 from harness import expect, main
 
 FILES = {
-    "error-page.rdf": '<D:multistatus xmlns:D="DAV:"><D:responsedescription>Locked</D:responsedescription>'
-                      "</D:multistatus>",
-    "hole.nt": '<http://e/s> <http://e/p> "before' + "\0" * 4096 + 'after" .\n',
+    "error-page.rdf": '<Outage xmlns="http://e/api#"><reason>Locked</reason></Outage>',
     "unclosed.nt": '<http://e/s> <http://e/p> "As an example:\n<http://e/never> <http://e/was> <http://e/stated> .\n',
 }
 

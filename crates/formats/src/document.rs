@@ -11,6 +11,7 @@ use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
 use crate::broken_statements::{BrokenStatements, is_other_text};
 use crate::dump_marks::WholeDumps;
+use crate::holes::WithoutHoles;
 use crate::lines::{Block, Blocks};
 use crate::meter::{Meter, unreadable};
 use crate::plain::{self, PlainLine};
@@ -137,7 +138,7 @@ impl Document {
         is_lenient: bool,
     ) -> Blocks<impl Read + use<R>> {
         // A restore reads a backup part by part, and has the manifest to say whether it is whole.
-        let text = WholeDumps::new(text, !self.is_backup);
+        let text = WholeDumps::new(WithoutHoles::new(text), !self.is_backup);
         let broken = is_lenient.then(|| BrokenStatements::new(self.format.supports_datasets()));
         Blocks::new(text, block_bytes, broken)
     }
@@ -158,7 +159,7 @@ impl Document {
         if self.format != RdfFormat::RdfXml {
             foreign::refuse_wide_encoding(&start)?;
         }
-        let text = start.as_slice().chain(text);
+        let text = WithoutHoles::new(start.as_slice().chain(text));
         let mut sink = Scoped { prefix: &self.blank_prefix, sink };
         let (meter, base) = (Meter::new(&mut sink), self.base.clone());
         match self.format {
@@ -228,11 +229,6 @@ impl Document {
                 Err(_) if foreign::is_from_web_page(line) => {
                     let message =
                         "this is a web page, as a failed download leaves; fetch the file again".into();
-                    return Err(Error::Syntax { message, line: lines_before + 1, column: 1 });
-                }
-                // Any number of statements may be missing there, and would count as one.
-                Err(_) if foreign::has_hole(line) => {
-                    let message = "this is a run of zero bytes, as an unfinished download leaves".into();
                     return Err(Error::Syntax { message, line: lines_before + 1, column: 1 });
                 }
                 Err(error) => {

@@ -9,9 +9,6 @@ use crate::document::BYTE_ORDER_MARK;
 /// How much of a document is looked at.
 pub(crate) const START_BYTES: usize = 4096;
 
-/// The smallest sector of a disk.
-const HOLE_BYTES_MIN: usize = 512;
-
 const ROBOT: &str = "convert it with ROBOT: `robot convert --input FILE --output FILE.ttl`";
 
 struct Foreign {
@@ -88,14 +85,10 @@ pub(crate) fn is_root_of_error_page(namespace: &str, name: &str) -> bool {
     let name = name.to_ascii_lowercase();
     // A vocabulary's namespace ends in a separator, since names are appended to it. Other XML has no need of one.
     !namespace.ends_with(['#', '/', ':'])
+        || namespace == "DAV:"
         || ["html", "problem", "envelope", "status"].contains(&name.as_str())
         || ["error", "exception"].iter().any(|word| name.contains(word))
         || ["fault", "response", "result"].iter().any(|word| name.ends_with(word))
-}
-
-/// Whether an invalid line or IRI holds a hole, which a download leaves where a piece has not come.
-pub(crate) fn has_hole(line: &[u8]) -> bool {
-    memchr::memmem::find(line, &[0; HOLE_BYTES_MIN]).is_some()
 }
 
 /// Fails if a text begins as UTF-16 or UTF-32 does: with its mark, or with two characters of ASCII.

@@ -19,6 +19,7 @@
 //! json_ld        a subset of JSON-LD, in pieces; `places` limits where its contexts come from
 //! file_version   tells whether a file has changed while it was read
 //! foreign        names the formats that cannot be read
+//! holes          refuses the zero bytes of an unfinished download
 //! meter          counts memory and work for all of them
 //! ```
 
@@ -28,6 +29,7 @@ mod document;
 mod dump_marks;
 mod file_version;
 mod foreign;
+mod holes;
 mod json_ld;
 mod lines;
 mod meter;

@@ -19,7 +19,6 @@ use oxrdf::NamedNodeRef;
 use oxrdf::vocab::{rdf, xsd};
 
 use self::lexer::{Lexer, Position, Token};
-use crate::foreign::has_hole;
 use crate::meter::Meter;
 use crate::plain::is_plain_iri;
 
@@ -422,10 +421,7 @@ impl<R: Read> Parser<'_, R> {
 
     /// Marks `node` as invalid, or fails if the reader is not lenient or the token may have swallowed others.
     fn note_problem(&mut self, problem: Option<Error>) -> Result<()> {
-        let may_have_swallowed = || {
-            self.lexer.token == Token::Iri
-                && (has_other_tokens(&self.lexer.text) || has_hole(self.lexer.text.as_bytes()))
-        };
+        let may_have_swallowed = || self.lexer.token == Token::Iri && has_other_tokens(&self.lexer.text);
         match problem {
             Some(problem) if !self.is_lenient || may_have_swallowed() => {
                 return Err(self.lexer.position.error(problem));

@@ -131,6 +131,17 @@ fn a_hole_in_a_download_is_not_left_out_as_one_statement() {
 }
 
 #[test]
+fn a_hole_is_refused_even_where_the_grammar_allows_it() {
+    for format in [RdfFormat::NTriples, RdfFormat::NQuads, RdfFormat::Turtle, RdfFormat::TriG] {
+        for text in ["<e:s> <e:p> \"a_b\" .\n", "# a_b\n<e:s> <e:p> <e:o> .\n"] {
+            let is_read = |filling: String| read(format, text.replace('_', &filling)).is_ok();
+            let fillings = ["\0".repeat(512), "\0".repeat(511), "\0x".repeat(600), "\\u0000".repeat(600)];
+            assert_eq!(fillings.map(is_read), [false, true, true, true], "{format} {text}");
+        }
+    }
+}
+
+#[test]
 fn an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused() {
     for page in [
         "<html xmlns='http://www.w3.org/1999/xhtml'><body>Not found</body></html>",
@@ -139,6 +150,7 @@ fn an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused() {
         "<ams:fault xmlns:ams='http://wso2.org/apimanager/security'><ams:code>900901</ams:code></ams:fault>",
         "<ServiceExceptionReport xmlns='http://www.opengis.net/ogc'><ServiceException/></ServiceExceptionReport>",
         "<ApiError xmlns='http://e/api#'><Message>Not found</Message></ApiError>",
+        "<D:multistatus xmlns:D='DAV:'><D:responsedescription>Locked</D:responsedescription></D:multistatus>",
         "<a:ExceptionResponse xmlns:a='http://e/api/'/>",
         "<ListBucketResult xmlns='http://s3.amazonaws.com/doc/2006-03-01/'><Name>b</Name></ListBucketResult>",
         "<feed xmlns='http://www.w3.org/2005/Atom'><title>Moved</title></feed>",
