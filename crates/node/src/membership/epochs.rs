@@ -447,8 +447,15 @@ impl Bootstrap {
 
     async fn note(&self, write: impl FnOnce(&Disk) -> Result<()> + Send + 'static) -> Result<()> {
         let (disk, turn) = (self.env().disk.clone(), self.0.noting.clone().lock_owned().await);
+        let identity = self.0.identity.get().cloned();
         let write_in_turn = move || {
             let _turn = turn;
+            // A build of format 12 could not read the note.
+            if let Some(identity) = identity
+                && Identity::admits_format_12(&disk).unwrap_or(false)
+            {
+                identity.leave_format_12(&disk)?;
+            }
             write(&disk)
         };
         self.env().tasks.blocking(write_in_turn).await

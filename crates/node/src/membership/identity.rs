@@ -171,20 +171,22 @@ impl Identity {
         })
     }
 
-    /// Keeps the builds of format 12 out of this folder. It must succeed before any other file is written. Such a build
-    /// takes a later format in only one of the two files for damage, and starts. This blocks.
-    pub(super) fn leave_format_12(&self, disk: &Disk) -> Result<()> {
+    /// Whether a build of format 12 would start on this folder. It takes a later format in only one of the two files
+    /// for damage. This blocks.
+    pub(super) fn admits_format_12(disk: &Disk) -> Result<bool> {
         for name in [FILE, COPY_FILE] {
             if disk.read(name)?.is_some_and(|bytes| format_12::is_identity(&bytes)) {
-                tracing::info!(
-                    "moving this folder on to format {}, which earlier versions cannot open",
-                    self.format
-                );
-                return self.write(disk);
+                return Ok(true);
             }
         }
         // An earlier start may have been killed between its last rename and the sync.
-        disk.sync_dir("")
+        disk.sync_dir("").map(|()| false)
+    }
+
+    /// Keeps those builds out. It must succeed before any other file is written. This blocks.
+    pub(super) fn leave_format_12(&self, disk: &Disk) -> Result<()> {
+        tracing::info!("moving this folder on to format {}, which earlier versions cannot open", self.format);
+        self.write(disk)
     }
 
     /// Writes this identity again if the file or its copy is damaged. A folder that has lost the file is left alone,

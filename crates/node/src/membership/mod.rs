@@ -144,14 +144,15 @@ impl Bootstrap {
         let own = config.clone();
         let found = env.retry_io(move |disk| Identity::read_own(disk, &own)).await?;
         self.answer_survivors(found.as_ref().map(|identity| identity.epoch));
+        let is_of_format_12 = found.is_some() && env.retry_io(Identity::admits_format_12).await?;
         if let Some(identity) = &found {
-            let moved = identity.clone();
-            env.retry_io(move |disk| moved.leave_format_12(disk)).await?;
             self.enter_format(identity.format);
             if identity.has_joined {
                 env.net.admission().trust_format();
             }
-            self.repair_identity(identity.clone()).await;
+            if !is_of_format_12 {
+                self.repair_identity(identity.clone()).await;
+            }
             self.wait_for_survivors(identity.epoch, &survivors).await;
             // Before any peer is told of the epoch, since that is when they compare histories.
             let mut histories = crate::replicas::folders::histories(env).await?;
@@ -180,6 +181,11 @@ impl Bootstrap {
         identity.known_commit = identity.known_commit.max(census.newest_commit(identity.epoch));
         self.check_is_not_running(identity.epoch, &census).await?;
 
+        // Only now, since a stranger's own cluster may still need the folder as it is.
+        if is_of_format_12 {
+            let moved = identity.clone();
+            env.retry_io(move |disk| moved.leave_format_12(disk)).await?;
+        }
         self.note_if_log_is_gone(&mut identity).await?;
 
         let node = Node::open(env.clone(), config.clone(), identity).await?;
