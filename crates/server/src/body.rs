@@ -134,9 +134,14 @@ async fn read_all<'a>(
     let mut text = Text { server, head, share, spool: None, tail: Vec::new(), len_bytes: 0, may_be_long };
     text.check_length(usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX))?;
     let mut gzip_header_bytes = 0;
+    // With a key, a 400 would say that no other sending is applied either.
+    let if_broken = match headers.contains_key("idempotency-key") {
+        true => StatusCode::REQUEST_TIMEOUT,
+        false => StatusCode::BAD_REQUEST,
+    };
     let next_deadline = || deadline.min(Instant::now() + server.settings.patience);
     while let Some(frame) = timeout_at(next_deadline(), body.frame()).await.map_err(too_slow)? {
-        let frame = frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
+        let frame = frame.map_err(|error| Problem::new(if_broken, format!("the body broke off: {error}")))?;
         let Some(data) = frame.data_ref() else { continue };
         let may_spool = inflater.is_some() || text.tail.len() + data.len() >= TAIL_BYTES_MAX;
         let _turn = if may_spool { Some(take_turn(server, deadline).await?) } else { None };

@@ -89,6 +89,14 @@ impl ClientKey {
         Self(key_name(head).map(|name| name.map(start)))
     }
 
+    /// For a request whose form has turned out to name a timeout.
+    pub fn with_deadline(mut self, deadline: Instant) -> Self {
+        if let Ok(Some(LookUp { key, state: _ })) = &mut self.0 {
+            key.deadline = deadline;
+        }
+        self
+    }
+
     /// Ties the key to its request. `parts` are its texts in a fixed order; each is hashed with its length.
     pub async fn for_request(self, parts: &[&[u8]]) -> Result<Option<RequestKey>, Problem> {
         self.for_request_with(parts, None).await
@@ -127,21 +135,19 @@ impl ClientKey {
         Ok(Some(key))
     }
 
-    /// The answer to a request whose body was not read. If that was for a limit on memory, time or requests, it may be
-    /// a repeat of one that has committed, and must not be told that nothing changed.
+    /// The answer to a request whose body was not read. It may be a repeat of one that has committed, and must then
+    /// not be told that nothing changed.
     pub async fn refuse_unread(self, server: &Server, problem: Problem) -> Problem {
-        let could_be_read_before = matches!(
+        let is_for_limit = matches!(
             problem.status,
             StatusCode::REQUEST_TIMEOUT
                 | StatusCode::PAYLOAD_TOO_LARGE
                 | StatusCode::UNPROCESSABLE_ENTITY
                 | StatusCode::TOO_MANY_REQUESTS
         );
-        let (true, Ok(Some(LookUp { key, state }))) = (could_be_read_before, self.0) else {
-            return problem;
-        };
+        let Ok(Some(LookUp { key, state })) = self.0 else { return problem };
         let state = match state.await {
-            Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) if problem.is_final() => {
+            Ok(KeyState::Unused { .. } | KeyState::Refused { .. }) if is_for_limit && problem.is_final() => {
                 key.settle(server, UNREAD, &problem).await
             }
             other => other,

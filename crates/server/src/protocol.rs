@@ -36,6 +36,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
     };
     let deadline = server.deadline(arrived, timeout);
     room.deadline = deadline;
+    let key = key.with_deadline(deadline);
     let job = |kind, text: &str| Job::new(server, kind, &client.name, text, arrived, deadline);
 
     match (parameters.take("query")?, parameters.take("update")?) {

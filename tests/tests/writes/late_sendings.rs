@@ -281,3 +281,18 @@ fn refused_headers_do_not_say_that_a_graph_write_or_a_revert_has_changed_nothing
         assert_eq!([refused(), request(), refused()].map(|it| it.send().status), [400, 204, 504], "{path}");
     }
 }
+
+#[test]
+fn a_body_that_breaks_off_says_nothing_against_its_other_sendings() {
+    let (cluster, body) = (Cluster::start(1), "<urn:s> <urn:p> 1 .");
+    let send = |part: &str| {
+        let mut socket = connect(cluster.url(1));
+        socket.write_all((head_of_first_put(body) + part).as_bytes()).unwrap();
+        if part != body {
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            socket.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        status_of(socket)
+    };
+    assert_eq!([&body[..5], body, &body[..5]].map(send), ["408", "201", "504"]);
+}
