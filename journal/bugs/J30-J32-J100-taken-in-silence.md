@@ -1,5 +1,4 @@
 # J30 to J32 and J100: options and bad input that are taken in silence
-Status: J30 is reproduced and open. J100 is not reproduced. [J31](J31-source-that-cuts-its-answer.md) and [J32](J32-bad-input-is-stored.md) have their own entries.
 
 Status: J30 is fixed, but for names that come from variables. J32 is reproduced and open. J31 was not run again. J100 is not reproduced.
 
@@ -26,3 +25,5 @@ All exited with 0, with every answer checked. The build was not 09234df6, so thi
 
 A wrong answer makes the command exit with 1 only after it has printed and written its report. A search ends with 1 and no report if the store is not as expected at the start, or if all look-ups of the audit after a step fail.
 That audit does not wait for an overload to pass, and 09234df6 then gave a lone client many 429s. The lost run had one client and left no rate, so that is the likeliest cause. It was not reproduced.
+
+[J31](J31-source-that-cuts-its-answer.md) and [J32](J32-bad-input-is-stored.md) were taken up later.
