@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use hexad_tests::wait_until;
+use hexad_tests::{Cluster, wait_until};
 
 use crate::archive::OldFolder;
 use crate::run;
@@ -61,6 +61,51 @@ fn the_upgrade_is_refused_while_a_member_cannot_take_the_key() {
     old.check();
     fs::remove_dir(&path).unwrap();
     run(cluster, &["cluster", "upgrade"]);
+}
+
+/// Nodes 1 and 2 must be out of reach.
+fn recover_node_3(cluster: &Cluster) {
+    let dir = cluster.dir().display();
+    let [config, folder, report] =
+        [format!("--config={dir}/cluster.toml"), format!("--dir={dir}/node-3"), format!("{dir}/report.json")];
+    fs::write(&report, run(cluster, &["recover", &config, &folder, "--report"])).unwrap();
+    run(cluster, &["recover", &config, &folder, "--single-copy", "--give-up-absent", &report]);
+    cluster.restart(3);
+    wait_until("it answers", || cluster.query(3, "ASK { ?s ?p ?o }").is_ok());
+}
+
+fn write_through(cluster: &Cluster, node: u32) {
+    wait_until("it takes writes", || cluster.update(node, "INSERT DATA { [] <urn:p> 1 }").is_ok());
+}
+
+#[test]
+fn a_recovered_node_hears_of_later_writes_from_nodes_with_another_key() {
+    let (old, ..) = with_another_key_on_node_3();
+    let cluster = &old.cluster;
+    cluster.terminate(3);
+    write_through(cluster, 1);
+    [1, 2].into_iter().for_each(|node| cluster.pause(node));
+    recover_node_3(cluster);
+    [1, 2].into_iter().for_each(|node| cluster.resume(node));
+    wait_until("it has given way", || cluster.data_dir(3).join("contested.json").exists());
+}
+
+#[test]
+fn serving_nodes_stop_for_a_recovered_one_that_refuses_their_key() {
+    let (old, ..) = with_another_key_on_node_3();
+    let cluster = &old.cluster;
+    cluster.terminate(3);
+    [1, 2].into_iter().for_each(|node| cluster.pause(node));
+    recover_node_3(cluster);
+    run(cluster, &["cluster", "upgrade", "--endpoint", cluster.url(3)]);
+    write_through(cluster, 3);
+    cluster.terminate(3);
+    [1, 2].into_iter().for_each(|node| cluster.resume(node));
+    wait_until("they serve", || [1, 2].iter().all(|&node| cluster.query(node, "ASK { ?s ?p ?o }").is_ok()));
+    cluster.restart(3);
+    wait_until("they have given way", || {
+        [1, 2].iter().all(|&node| cluster.data_dir(node).join("superseded.json").exists())
+    });
 }
 
 #[test]

@@ -350,7 +350,9 @@ impl Bootstrap {
         meeting.standings.extend(self.0.caller.borrow().clone().filter(|_| !is_old));
 
         // Recovered nodes that are silent may have stopped for this very reason. If not, they are met again.
-        let may_be_contested = meeting.recovery().is_none() || meeting.is_contested();
+        let is_silent =
+            meeting.recovery().is_none() && !self.env().net.admission().is_shut_out_of_later_epoch();
+        let may_be_contested = is_silent || meeting.is_contested();
         match (is_old, meeting.reason_to_go_back(), meeting.lacks()) {
             (true, _, lacks) if !(may_be_contested && self.is_serving()) => {
                 let note = Superseded { by: new, lacks };

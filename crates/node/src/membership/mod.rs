@@ -147,7 +147,8 @@ impl Bootstrap {
         let is_of_format_12 = found.is_some() && env.retry_io(Identity::admits_format_12).await?;
         if let Some(identity) = &found {
             self.enter_format(identity.format);
-            if identity.has_joined {
+            // A recovery keeps the cluster's format.
+            if identity.has_joined || env.retry_io(crate::recovery::was_recovered).await? {
                 env.net.admission().trust_format();
             }
             if !is_of_format_12 {

@@ -29,6 +29,7 @@ pub struct Admission {
     /// A peer has demanded the proof. This node may have missed the coming of tokens.
     was_asked: AtomicBool,
     has_met_other_key: AtomicBool,
+    is_shut_out_of_later_epoch: AtomicBool,
 }
 
 impl Admission {
@@ -44,6 +45,15 @@ impl Admission {
 
     pub(super) fn note_demand(&self) {
         self.was_asked.store(true, Relaxed);
+    }
+
+    pub(super) fn note_demand_of_later_epoch(&self) {
+        self.is_shut_out_of_later_epoch.store(true, Relaxed);
+    }
+
+    /// Whether a recovered node runs, and will tell this one nothing more for want of its key.
+    pub fn is_shut_out_of_later_epoch(&self) -> bool {
+        self.is_shut_out_of_later_epoch.load(Relaxed)
     }
 
     /// Gives the error for a peer whose key is not ours. Only the first is logged, since dials are repeated.

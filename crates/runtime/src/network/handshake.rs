@@ -95,6 +95,9 @@ pub(super) async fn greet(
     if let (Some(theirs), Some(&ours)) = (refusal.epoch, network.epoch.get())
         && theirs.supersedes(ours)
     {
+        if refusal.reason == UNPROVEN {
+            network.admission.note_demand_of_later_epoch();
+        }
         network.later_epoch.send_replace(Some(theirs));
     }
     let is_member =

@@ -1,0 +1,8 @@
+# Before the upgrade, a recovered node shut out all nodes with another key
+
+- **Found by** the independent test of the operator's tools. It came with [the fix of S15](S15-stranger-joins-a-cluster-with-tokens.md).
+- **Showed** with tokens and no certificates, in format 15, where each machine has its own `peers.key`. Two survivors never started. One survivor went on answering without a later write of the old nodes. After a cut, both epochs acknowledged writes for good.
+- **Cause.** A recovered folder counted as one that does not know its cluster's format, and so demanded the proof. And the old nodes took a refusal for silence, beside which they go on serving.
+- **Fix.** A folder that a recovery has written trusts its format. An old node stops if a later epoch refuses its key, as after `cluster upgrade` there.
+- **Tests.** old_folders: `a_recovered_node_hears_of_later_writes_from_nodes_with_another_key` and `serving_nodes_stop_for_a_recovered_one_that_refuses_their_key`.
+- **Cost, and what is left.** Once the recovered side is upgraded, it cannot hear nodes with another key, or any local user could stop it. So there the upgrade makes the recovery final, as a write does. The old nodes stop, and say that they may hold writes that it lacks.
