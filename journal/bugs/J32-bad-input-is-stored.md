@@ -5,6 +5,7 @@
 - **Cause.** A hole was looked for only in invalid statements, so one in a comment passed too. `DAV:` ends in a separator, as a vocabulary's namespace does.
 - **Fix.** Every text is searched for holes before it is parsed. A root in `DAV:` counts as a service's answer.
 - **Tests.** `a_hole_is_refused_even_where_the_grammar_allows_it`, and a case of `an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused`.
+- **Changed test.** `xml_with_nothing_in_the_namespace_of_rdf_replaces_no_graph` demanded that a `multistatus` be stored in a new graph. It now has another unlisted root, and the same assertions.
 - **Cost.** One `memchr` over the input, which was not measured. A literal that really has 512 zero bytes in a row must escape them.
 
 ## What cannot be fixed

@@ -394,7 +394,7 @@ fn xml_with_nothing_in_the_namespace_of_rdf_replaces_no_graph() {
     load(&cluster, &[&write(folder.path(), "data.rdf", data)], 0);
     put("urn:g", data).ok();
     for (number, page) in [
-        "<multistatus xmlns='DAV:'><responsedescription>Locked</responsedescription></multistatus>",
+        "<Outage xmlns='urn:api:'><reason>Locked</reason></Outage>",
         "<Fehler xmlns='http://e/api#' ID='f1'><Grund>Nicht gefunden</Grund></Fehler>",
     ]
     .into_iter()
