@@ -294,6 +294,13 @@ step_known_bugs() {
   tests/known_bugs/run "$HEXAD_BINARY"
 }
 
+# Eighty nodes with TLS on one core, whose connections are all reset.
+step_cold_connections() {
+  needs packages quick-build
+  own_cores 4
+  PYTHONPATH=tests/known_bugs python3 -B tests/known_bugs/alone/Y3-cold-connections.py "$HEXAD_BINARY"
+}
+
 # The manual's procedures, on machines that are network namespaces. This one tests the fully optimised build.
 step_machines() {
   needs packages release-build

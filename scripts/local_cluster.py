@@ -29,6 +29,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--port", default=7878)
     parser.add_argument("--bands", nargs="?", const="all", choices=["all", "iris"], help="sets bands from a sample")
     parser.add_argument("--before-load", help="a shell command to run on the empty cluster, whose URL is $ENDPOINT")
+    parser.add_argument("--tls", action=argparse.BooleanOptionalAction, help="between nodes, and for clients")
     parser.add_argument("--results", type=Path, help="a folder that keeps the reports")
 
 
@@ -74,7 +75,11 @@ def loaded_cluster(args: argparse.Namespace) -> Iterator[Cluster]:
         cluster = Cluster(args, Path(folder))
         cluster.results.mkdir(parents=True, exist_ok=True)
         try:
-            cluster.command("up", f"--nodes={args.nodes}", f"--memory={args.memory}", f"--port={args.port}")
+            flags = [f"--nodes={args.nodes}", f"--memory={args.memory}", f"--port={args.port}"]
+            if args.tls:
+                flags.append(f"--certificates={folder}/certificates")
+                os.environ["HEXAD_CA"] = f"{folder}/certificates/ca.pem"
+            cluster.command("up", *flags)
             cluster.urls = [node["http"] for node in cluster.nodes()]
             if args.before_load:
                 subprocess.run(args.before_load, shell=True, check=True, env={**os.environ, "ENDPOINT": cluster.urls[0]})

@@ -561,6 +561,7 @@ macro_rules! messages {
             const NAME: &'static str = concat!("query.", stringify!($message));
             const TRAFFIC_CLASS: TrafficClass = TrafficClass::$traffic_class;
             const CANCELLABLE: bool = $cancellable;
+            const WATCHES_QUERIES: bool = matches!(Self::TRAFFIC_CLASS, TrafficClass::Control);
             type Reply = $reply;
         }
     )*};

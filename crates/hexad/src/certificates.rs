@@ -23,7 +23,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 
 use crate::config::Config;
 use crate::durable;
@@ -210,7 +210,10 @@ pub fn mutual_tls(
     let server = ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
     let server =
         server.with_client_cert_verifier(peers_only).with_single_cert(own.clone(), key.clone_key())?;
-    let client = ClientConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
+    // A server takes P-384 whenever it is offered, and that is then most of a handshake's cost. See `new_key`.
+    let mut offer = Arc::unwrap_or_clone(cryptography());
+    offer.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+    let client = ClientConfig::builder_with_provider(offer.into()).with_safe_default_protocol_versions()?;
     let client = client.with_root_certificates(roots).with_client_auth_cert(own, key)?;
     Ok(PeerTls { server: server.into(), client: client.into(), name: None, is_only_for_tokens: false })
 }
@@ -272,5 +275,16 @@ mod tests {
         let own = fs::read_to_string(folder.join("host.pem")).unwrap();
         fs::write(folder.join("host.pem"), own + &middle.pem()).unwrap();
         shake_hands(folder).unwrap();
+    }
+
+    #[test]
+    fn a_node_offers_its_peers_no_key_exchange_on_the_slow_curve() {
+        let folder = tempfile::tempdir().unwrap();
+        issue(folder.path(), vec![vec!["a".into()]]).unwrap();
+        let offered = load(folder.path(), "a").unwrap().1.client.crypto_provider().kx_groups.clone();
+        assert_eq!(
+            Vec::from_iter(offered.iter().map(|it| it.name())),
+            [NamedGroup::X25519, NamedGroup::secp256r1]
+        );
     }
 }

@@ -9,6 +9,7 @@ use hexad_runtime::{Env, EnvConfig, Message, Meter, Metered, PeerTls, RpcError, 
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::rustls::pki_types::PrivateKeyDer;
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
@@ -140,6 +141,40 @@ async fn with_tls_only_a_trusted_certificate_gets_in() {
         assert_eq!(one.net.call(2, echo(&"long ".repeat(500_000))).await.is_ok(), gets_in);
     }
     assert_eq!(two.net.traffic().messages_received, 1);
+}
+
+async fn two_with_tls() -> [(Env, TempDir); 2] {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    [real_with(1, "c", tls(&identity, &identity)).await, real_with(2, "c", tls(&identity, &identity)).await]
+}
+
+#[tokio::test]
+async fn a_late_handshake_fails_its_callers_but_is_not_made_again() {
+    let [(one, _first), (two, _second)] = two_with_tls().await;
+    let slow_peer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    one.net.set_address(2, &slow_peer.local_addr().unwrap().to_string());
+    assert!(matches!(one.net.try_call(2, echo("given up")).await, Err(RpcError::NotSent(_))));
+
+    let (mut first_dial, _) = slow_peer.accept().await.unwrap();
+    let mut onward = TcpStream::connect(two.net.address(2).unwrap()).await.unwrap();
+    tokio::select! {
+        biased;
+        _ = slow_peer.accept() => panic!("it has dialled again"),
+        _ = tokio::io::copy_bidirectional(&mut first_dial, &mut onward) => panic!("it has hung up"),
+        reply = one.net.call(2, echo("later")) => assert_eq!(reply.unwrap().1, "later"),
+    }
+    assert_eq!(two.net.traffic().messages_received, 1);
+}
+
+#[tokio::test]
+async fn the_handshakes_of_a_whole_cluster_do_not_end_each_other() {
+    let [(voter, _folder), _] = two_with_tls().await;
+    (2..=100).for_each(|node| voter.net.set_address(node, "127.0.0.1:1"));
+    let mut unfinished = Vec::new();
+    for _ in 0..200 {
+        unfinished.push(TcpStream::connect(voter.net.address(1).unwrap()).await.unwrap());
+    }
+    assert!(timeout(SECOND, unfinished[0].read_u8()).await.is_err(), "the oldest was closed");
 }
 
 struct NoMeter;

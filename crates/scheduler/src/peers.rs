@@ -61,6 +61,7 @@ struct Pong {
 impl Message for Ping {
     const NAME: &'static str = "peers.ping";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const WATCHES_QUERIES: bool = true;
     type Reply = Pong;
 }
 
@@ -326,6 +327,17 @@ impl Peers {
             };
             pong.health.is_outrun || state.lateness() >= TIMEOUT_MIN || pong.delays.iter().any(is_backed_up)
         })
+    }
+
+    /// What it costs to leave this node's copy of the graph, whose connections are open, if that is more than a hedge does.
+    pub fn detour_time(&self) -> Duration {
+        Some(self.0.env.net.opening_time()).filter(|&time| time > TIMEOUT_MAX).unwrap_or_default()
+    }
+
+    /// Whether the last ping to `node` that has ended showed it ready.
+    pub fn was_ready(&self, node: NodeId) -> bool {
+        let state = self.0.state.lock();
+        state.peers.get(&node).is_none_or(|peer| !peer.fails_pings(Duration::MAX))
     }
 
     /// Whether pings keep coming late, because this machine or others are short of cores.

@@ -528,7 +528,7 @@ async fn watch_for_freezes(shared: Arc<Shared>) {
 ///
 /// It also asks when the layout has this node at a new address. The voters then say whether it has been replaced.
 async fn keep_in_touch(shared: Arc<Shared>) {
-    let mut confirmed_address = None;
+    let (mut confirmed_address, mut looked_at) = (None, Instant::now());
     loop {
         let address =
             shared.layouts.current().placement.member(shared.env.node).map(|me| me.peer_address.clone());
@@ -537,7 +537,11 @@ async fn keep_in_touch(shared: Arc<Shared>) {
         if due.is_none() || address != confirmed_address {
             match shared.read_commit().await {
                 Ok(_) => confirmed_address = address,
-                Err(_) => shared.layouts.look_around().await,
+                Err(_) if looked_at.elapsed() < shared.env.net.rest_between_samples(1) => {}
+                Err(_) => {
+                    shared.layouts.look_around().await;
+                    looked_at = Instant::now();
+                }
             }
         }
         // Never longer than one interval, so that a node which wakes from a freeze asks at once.

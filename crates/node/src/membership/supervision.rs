@@ -203,11 +203,16 @@ impl Bootstrap {
         }
     }
 
+    async fn pause_between_samples(&self) {
+        let rest = self.env().net.rest_between_samples(super::discovery::SAMPLE_SIZE);
+        sleep(rest.max(self.discovery_pause() * PAUSES_PER_CENSUS)).await;
+    }
+
     /// Has a seed register this node, for as long as it has not managed that by itself.
     async fn seek_introduction(&self, node: &Node, saved: &Mutex<SavedIdentity>) -> Infallible {
         let identity = node.identity();
         loop {
-            sleep(self.discovery_pause() * PAUSES_PER_CENSUS).await;
+            self.pause_between_samples().await;
             // A node that is held up by its own disk must not become a member before that disk says what it is.
             drop(saved.lock().await);
             if node.arrival.get().is_some() {
@@ -250,7 +255,7 @@ impl Bootstrap {
     /// Returns only if they show that this node holds another history than the cluster's.
     async fn watch_seeds(&self, node: &Node) -> Result<Infallible> {
         loop {
-            sleep(self.discovery_pause() * PAUSES_PER_CENSUS).await;
+            self.pause_between_samples().await;
             let layout = node.log().layout();
             let lists_all = self.other_seeds().iter().all(|&seed| layout.placement.member(seed).is_some());
             if !lists_all || !node.log().status().is_in_touch {

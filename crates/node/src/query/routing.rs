@@ -2,7 +2,8 @@
 //!
 //! A query stays within one copy of the graph, of which each zone has one or more. That is its entry node's own,
 //! unless the queues there are long and another copy's are not. It leaves that copy for a single shard if the replica
-//! there is down, slow or not yet built. Other things being equal, it then stays in its zone.
+//! there is down, slow or not yet built. Other things being equal, it then stays in its zone. While connections are slow
+//! to open, each stage in another copy may wait for one, so a replica that is only late is not left.
 //!
 //! In a large cluster of small machines, it also goes round the leader of the commit log, for which every query waits.
 //!
@@ -122,15 +123,21 @@ impl<'a> Router<'a> {
         let zones_of_down: Vec<_> = down.map(|(&node, _)| placement.zone_of(node)).collect();
         let is_doubtful =
             |zone| zone != Some(self.own_zone) && zones_of_down.iter().filter(|&&it| it == zone).count() > 1;
+        let (own_copy, detour_time) =
+            ((self.own_zone, placement.copies.number_of(self.me)), self.peers.detour_time());
         let rank = |node: NodeId, (preferred_zone, preferred_copy): (&str, CopyNumber)| {
             let (zone, Condition { is_down, latency, .. }) = (placement.zone_of(node), condition(node));
             let (copy, is_in_other_zone) = (placement.copies.number_of(node), zone != Some(preferred_zone));
             let is_preferred = !is_in_other_zone && copy == preferred_copy;
             // More than another copy's replica costs when it is well, and less than when it is troubled.
             let surcharge = if Some(node) == self.spared { 2 * STEERING_MARGIN } else { Duration::ZERO };
+            let is_near = (zone, copy) == (Some(own_copy.0), own_copy.1);
+            let surcharge = surcharge + if is_near { Duration::ZERO } else { detour_time };
+            let is_worth_waiting_for =
+                || is_near && node != self.me && latency < detour_time && self.peers.was_ready(node);
             ReplicaRank {
                 last_failure: self.failures.iter().position(|failure| failure.node == node),
-                is_down,
+                is_down: is_down && !is_worth_waiting_for(),
                 zones_last_failure: failed_zones.iter().rposition(|&failed| failed == zone),
                 is_in_doubtful_zone: is_doubtful(zone),
                 cost: surcharge + if is_preferred { latency } else { 2 * latency + STEERING_MARGIN },
@@ -153,7 +160,6 @@ impl<'a> Router<'a> {
                 .or_else(|| shard.serving().min_by_key(|&node| rank(node, copy)))
         };
 
-        let own_copy = (self.own_zone, placement.copies.number_of(self.me));
         let least_busy =
             self.sample_of_each_copy(placement, &troubled).and_then(|shard| best(shard, own_copy));
         let copy = least_busy.and_then(|node| placement.copy_of(node)).unwrap_or(own_copy);

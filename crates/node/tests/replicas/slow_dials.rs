@@ -6,7 +6,7 @@ use futures::future::join_all;
 use hexad_model::Error;
 use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
 use hexad_runtime::sim::World;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::for_each_seed;
 
@@ -87,5 +87,62 @@ fn a_shard_that_is_cut_off_is_reported_within_five_seconds_with_every_replica() 
         let Err(Error::Unavailable(message)) = outcome else { panic!("{outcome:?}") };
         assert!((7..=9).all(|node| message.contains(&format!("node {node}: "))), "{message}");
         assert!(began.elapsed() < 5 * SECOND, "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn the_other_zones_go_on_while_the_leaders_zone_restarts() {
+    for_each_seed(async |world| {
+        let cluster = ring(world, 12).await;
+        sleep(300 * SECOND).await;
+        world.set_dial_time(3 * SECOND);
+        let zone = cluster.leader().unwrap() % 3;
+        let (struck, others): (Vec<u32>, Vec<u32>) = (1..=12).partition(|node| node % 3 == zone);
+        struck.iter().for_each(|&node| world.kill(node));
+        for &node in &struck {
+            cluster.launch(node).await.unwrap();
+        }
+        let began = Instant::now();
+        let client = async |(node, writes): (u32, bool)| {
+            while began.elapsed() < 15 * SECOND {
+                let sent = Instant::now();
+                match writes {
+                    true => {
+                        _ = cluster
+                            .insert(node, &[[&*format!("<s{:?}", sent - began), "<q", "<o"]])
+                            .await
+                            .unwrap()
+                    }
+                    false => assert_eq!(count_rows(&cluster.node(node), CHAIN).await, EDGES),
+                }
+                let (at, took) = (sent - began, sent.elapsed());
+                assert!(took < 2 * SECOND, "node {node} took {took:?} at {at:?}; writes: {writes}");
+                sleep(SECOND).await;
+            }
+        };
+        join_all(others.iter().flat_map(|&node| [(node, false), (node, true)]).map(&client)).await;
+    });
+}
+
+#[test]
+fn a_neighbour_that_serves_queries_is_not_silent_because_its_first_ping_needs_a_connection() {
+    for_each_seed(async |world| {
+        let cluster = ring(world, 12).await;
+        sleep(300 * SECOND).await;
+        world.set_dial_time(3 * SECOND);
+        let node = cluster.node(12);
+        assert!(timeout(5 * SECOND, node.peers().falls_silent(9)).await.is_err());
+    });
+}
+
+#[test]
+fn a_query_does_not_wait_for_connections_to_go_round_a_replica_that_was_only_late() {
+    for_each_seed(async |world| {
+        let node = ring(world, 12).await.node(12);
+        sleep(300 * SECOND).await;
+        world.set_dial_time(3 * SECOND);
+        assert!(node.peers().are_alive(2, &[10, 11]).await);
+        node.peers().blame(9);
+        assert_eq!(timeout(SECOND, count_rows(&node, CHAIN)).await, Ok(EDGES));
     });
 }

@@ -23,6 +23,7 @@ use super::forks::Claim;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, encode, malformed, seal, signal};
 use super::handlers::AnyHandler;
 use super::handshake::Peer;
+use super::opening::HANDSHAKE_TIME_MAX;
 use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
 use super::ticker::{Ticker, Watched};
@@ -30,7 +31,6 @@ use super::{Reader, Shared, Stream, TrafficClass, Writer, format_12, handshake};
 use crate::Task;
 use crate::threads::{Duty, putting_down};
 
-pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer that waits for a reply pings every second, so one that is silent for a whole tick is gone.
 pub(super) const TICK: Duration = Duration::from_secs(4);
 /// Requests beyond this many, on one connection, are refused as overload.
@@ -93,7 +93,7 @@ pub(super) async fn serve(
         let peer = handshake::answer(&network, is_proven, &mut reader, &mut writer).await?;
         io::Result::Ok((peer, reader, writer))
     };
-    let ((peer, claim), reader, writer) = match timeout(GREETING_TIMEOUT, greeting).await {
+    let ((peer, claim), reader, writer) = match timeout(HANDSHAKE_TIME_MAX, greeting).await {
         Ok(Ok(greeted)) => greeted,
         Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
             return tracing::warn!(%error, "refused a connection");

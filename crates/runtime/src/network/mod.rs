@@ -13,6 +13,7 @@ mod addresses;
 mod admission;
 mod arbitrary;
 mod backlog;
+mod borrowing;
 mod dormant;
 mod forks;
 mod format_12;
@@ -26,21 +27,23 @@ mod old_builds;
 mod opening;
 mod outbound;
 mod outbox;
+mod probing;
 mod read_ahead;
 mod sockets;
 mod strangers;
 mod tcp;
 mod ticker;
+mod turns;
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{Epoch, Error, Format, NodeId, Result};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -61,6 +64,8 @@ pub use self::tcp::PeerTls;
 use self::ticker::Tickers;
 use crate::{ActiveFormat, Memory, Tasks, ThreadPool};
 
+const FEW_NODES_MAX: usize = 48;
+const REST_PER_OPENING: u32 = 100;
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Mark large byte fields as `bytes::Bytes`: serde copies a `Vec<u8>` one byte at a time.
@@ -74,6 +79,8 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Whether its handler neither computes nor blocks, and is usually done at once. It is then begun by the task that
     /// reads the connection, and gets a task of its own only if it has to wait.
     const IS_BRIEF: bool = false;
+    /// Whether it is sent because queries are late. It then borrows their connection, until its own is open.
+    const WATCHES_QUERIES: bool = false;
     /// Whether it and its reply are sent with [named fields](hexad_stored::named), so that they can gain more. Otherwise
     /// they can never change, and nor can any type in them.
     const IS_NAMED: bool = matches!(Self::TRAFFIC_CLASS, TrafficClass::Discovery);
@@ -168,6 +175,19 @@ pub(crate) struct Stream {
     pub is_proven: bool,
 }
 
+/// A dial that the peer's machine has answered. Nothing has been computed for it yet, at either end.
+pub(crate) struct Answered<'a> {
+    pub stream: BoxFuture<'a, io::Result<Stream>>,
+    /// To be kept until the peer has answered the greeting.
+    probing: Option<probing::Probing>,
+}
+
+impl From<Stream> for Answered<'_> {
+    fn from(stream: Stream) -> Self {
+        Self { stream: Box::pin(std::future::ready(Ok(stream))), probing: None }
+    }
+}
+
 type Reader = Box<dyn AsyncRead + Send + Unpin>;
 type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
@@ -178,7 +198,7 @@ pub(crate) trait Dialer: Send + Sync {
         to: NodeId,
         address: Option<String>,
         traffic_class: TrafficClass,
-    ) -> BoxFuture<'_, io::Result<Stream>>;
+    ) -> BoxFuture<'_, io::Result<Answered<'_>>>;
 
     /// Says that `address` may be dialled later.
     fn expect(&self, _address: &str) {}
@@ -216,6 +236,8 @@ struct Shared {
     handlers: Handlers,
     addresses: AddressBook,
     outbound: RwLock<FxHashMap<(NodeId, TrafficClass), Arc<Outbound>>>,
+    opening_at_leisure: Mutex<Weak<Outbound>>,
+    opening_times: opening::OpeningTimes,
     sent: Counter,
     received: Counter,
     leaving: Arc<Backlog>,
@@ -258,6 +280,8 @@ impl Network {
             handlers: Handlers::default(),
             addresses: AddressBook::default(),
             outbound: RwLock::default(),
+            opening_at_leisure: Mutex::default(),
+            opening_times: Default::default(),
             sent: Counter::default(),
             received: Counter::default(),
             leaving: Backlog::new(memory),
@@ -275,7 +299,7 @@ impl Network {
                 _: NodeId,
                 _: Option<String>,
                 _: TrafficClass,
-            ) -> BoxFuture<'_, io::Result<Stream>> {
+            ) -> BoxFuture<'_, io::Result<Answered<'_>>> {
                 Box::pin(async { Err(io::ErrorKind::NetworkDown.into()) })
             }
         }
@@ -304,6 +328,7 @@ impl Network {
         if to == self.0.node {
             return Ok(self.0.handlers.call_locally(to, message).await?);
         }
+        let traffic_class = self.lane_for_call::<M>(to, traffic_class).await?;
         let mut connection = self.connection_with_room(to, traffic_class).await;
         let mut request = self.encode(&message)?;
         drop(message);
@@ -335,7 +360,7 @@ impl Network {
             Ok(request) if !self.0.leaving.takes(request.len()) => {}
             Ok(request) => {
                 self.0.sent.count(request.len());
-                self.connection(to, M::TRAFFIC_CLASS).send(frame::seal(
+                self.connection(to, self.lane_for_send::<M>(to)).send(frame::seal(
                     request,
                     Kind::Send,
                     message_type::<M>(),
@@ -371,8 +396,7 @@ impl Network {
 
     /// As [`Network::keep_open`], but it never dials.
     pub fn keep_if_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
-        let connection = self.0.outbound.read().get(&(to, traffic_class)).cloned();
-        connection.inspect(Outbound::keep_alive).is_some()
+        self.existing(to, traffic_class).inspect(Outbound::keep_alive).is_some()
     }
 
     /// Dials if need be, and waits until the connection is open.
@@ -380,9 +404,22 @@ impl Network {
         self.connection(to, traffic_class).opened.wait().await.clone()
     }
 
-    /// Whether `to` is being dialled, and its machine has yet to answer.
+    /// Whether a message that [watches queries](Message::WATCHES_QUERIES) must wait for the machine of `to` to answer a dial.
     pub fn is_dialling(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
-        self.0.outbound.read().get(&(to, traffic_class)).is_some_and(|it| it.is_dialling.load(Relaxed))
+        self.existing(to, self.lane_for_watching(to, traffic_class))
+            .is_some_and(|it| it.is_dialling.load(Relaxed))
+    }
+
+    /// How long this node's connections have lately taken to open, if it has opened any.
+    pub fn opening_time(&self) -> Duration {
+        self.0.opening_times.usual()
+    }
+
+    /// For whoever asks `count` random peers again and again. In a large cluster each needs a new connection, and if every node
+    /// does that while the log has no leader, the handshakes leave the voters no cores to elect one. So the slower they are, the longer it should rest.
+    pub fn rest_between_samples(&self, count: usize) -> Duration {
+        let new_connections = if self.known_nodes() > FEW_NODES_MAX { count as u32 } else { 0 };
+        (self.opening_time() * REST_PER_OPENING * new_connections).min(outbound::IDLE_TIMEOUT)
     }
 
     /// Handles messages of one type from now on, in place of any earlier handler. Until then, their callers
@@ -485,7 +522,9 @@ impl Network {
         if node == self.0.node || !self.0.admission.has_tokens() {
             return true;
         }
-        let dial = self.0.dialer.dial(node, self.address(node), TrafficClass::Discovery);
+        let dial = async {
+            self.0.dialer.dial(node, self.address(node), TrafficClass::Discovery).await?.stream.await
+        };
         matches!(
             tokio::time::timeout(outbound::SILENCE_MAX, dial).await,
             Ok(Ok(Stream { is_proven: true, .. }))
@@ -515,7 +554,7 @@ impl Network {
     async fn is_accepted_at(&self, node: NodeId, address: &str, is_hearsay: bool) -> bool {
         let greeting = async {
             let Stream { reader, mut writer, is_proven: _ } =
-                self.0.dialer.dial(node, Some(address.into()), TrafficClass::Discovery).await?;
+                self.0.dialer.dial(node, Some(address.into()), TrafficClass::Discovery).await?.stream.await?;
             let mut reader = FrameReader::new(reader, &self.0.arriving);
             handshake::greet(&self.0, node, TrafficClass::Control, is_hearsay, &mut reader, &mut writer).await
         };

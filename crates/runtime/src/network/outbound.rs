@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::dormant::Dormant;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
-use super::opening::{Opened, open};
+use super::opening::{Opened, Opener};
 use super::outbox::Outbox;
 use super::ticker::{Ticker, Watched};
 use super::{RpcError, Shared, TrafficClass};
@@ -42,6 +42,7 @@ pub(super) struct Outbound {
     pub peer: NodeId,
     pub traffic_class: TrafficClass,
     pub outbox: Outbox,
+    pub began: Instant,
     /// No dial has been answered yet.
     pub is_dialling: AtomicBool,
     /// Unset while the peer is being dialled and greeted.
@@ -50,6 +51,7 @@ pub(super) struct Outbound {
     ticker: Arc<Ticker>,
     /// A tick has found that the peer does not answer.
     silent: Notify,
+    ponged: Notify,
     /// Something arrived since the last tick.
     heard: AtomicBool,
 }
@@ -94,11 +96,13 @@ impl Outbound {
             peer,
             traffic_class,
             outbox: Outbox::new(&network.leaving, &network.tasks, traffic_class),
+            began: Instant::now(),
             is_dialling: AtomicBool::new(true),
             opened: SetOnce::new(),
             calls: Mutex::default(),
             ticker: network.outbound_tickers.of(traffic_class.caller_pool()),
             silent: Notify::new(),
+            ponged: Notify::new(),
             heard: AtomicBool::new(false),
         })
     }
@@ -111,6 +115,10 @@ impl Outbound {
             .in_pool(self.traffic_class.caller_pool())
             .spawn(async move { running.run().await })
             .detach();
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.opened.get(), Some(Ok(())))
     }
 
     /// Queues a request, or gives it back if the connection has just closed for being idle.
@@ -155,10 +163,33 @@ impl Outbound {
         }
     }
 
+    /// Pings the peer, and completes only if it answers.
+    pub async fn round_trip(self: &Arc<Self>) {
+        let ponged = self.ponged.notified();
+        self.push(signal(Kind::Ping, 0));
+        ponged.await;
+    }
+
     fn note_use(self: &Arc<Self>, calls: &mut Calls) {
         match calls.resting_since.take() {
             Some(_) => self.ticker.add(Arc::<Self>::downgrade(self)),
             None => calls.is_used = true,
+        }
+    }
+
+    fn fail(&self, reason: String) {
+        let error = Error::Unreachable { node: self.peer, cause: Cause::Failed(reason) };
+        // No request is written to a socket before the connection has opened.
+        let was_open = self.opened.set(Err(error.clone())).is_err();
+        let error = if was_open { RpcError::Failed(error) } else { RpcError::NotSent(error) };
+        let waiting = {
+            let mut calls = self.calls.lock();
+            calls.ending.get_or_insert(Ending::Failed(error.clone()));
+            std::mem::take(&mut calls.waiting)
+        };
+        self.outbox.close();
+        for caller in waiting.into_values() {
+            let _ = caller.send(Err(error.clone()));
         }
     }
 
@@ -171,7 +202,10 @@ impl Outbound {
             let frame = reader.next(MESSAGE_BYTES_MAX, || self.heard.store(true, Relaxed)).await?;
             self.heard.store(true, Relaxed);
             match frame.kind {
-                Kind::Pong => self.calls.lock().is_doubted = false,
+                Kind::Pong => {
+                    self.calls.lock().is_doubted = false;
+                    self.ponged.notify_waiters();
+                }
                 Kind::Reply => {
                     network.received.count(frame.size_bytes());
                     let mut calls = self.calls.lock();
@@ -253,15 +287,32 @@ struct Running {
 }
 
 impl Running {
+    async fn open(&mut self) -> Option<Opened> {
+        let opener = Opener::new(&self.network);
+        loop {
+            match self.connection.outbox.unless_stalled(opener.open(&self.connection)).await {
+                Ok(opened) => return Some(opened),
+                Err(error) if opener.has_unfinished() => {
+                    // What has been queued is never sent, as its callers are told. Later ones get a new queue.
+                    let &Outbound { peer, traffic_class, .. } = &*self.connection;
+                    let next = Outbound::new(&self.network, peer, traffic_class);
+                    self.network.outbound.write().insert((peer, traffic_class), next.clone());
+                    std::mem::replace(&mut self.connection, next).fail(format!("cannot connect: {error}"));
+                }
+                Err(error) => {
+                    self.reason = format!("cannot connect: {error}");
+                    return None;
+                }
+            }
+        }
+    }
+
     async fn run(&mut self) {
-        let (connection, network) = (&self.connection, &*self.network);
         // Boxed, so that an open connection does not keep the memory.
-        let opening = Box::pin(open(network, connection));
-        let Opened { mut reader, writer, claim, is_proven } =
-            match connection.outbox.unless_stalled(opening).await {
-                Ok(opened) => opened,
-                Err(error) => return self.reason = format!("cannot connect: {error}"),
-            };
+        let Some(Opened { mut reader, writer, claim, is_proven }) = Box::pin(self.open()).await else {
+            return;
+        };
+        let (connection, network) = (&self.connection, &*self.network);
         let _ = connection.opened.set(Ok(()));
         let mut upkeep = Dormant::new(async {
             tokio::select! {
@@ -288,22 +339,7 @@ impl Drop for Running {
     fn drop(&mut self) {
         let connection = &self.connection;
         self.network.outbound.write().remove(&(connection.peer, connection.traffic_class));
-        let error = Error::Unreachable {
-            node: connection.peer,
-            cause: Cause::Failed(std::mem::take(&mut self.reason)),
-        };
-        // No request is written to a socket before the connection has opened.
-        let was_open = connection.opened.set(Err(error.clone())).is_err();
-        let error = if was_open { RpcError::Failed(error) } else { RpcError::NotSent(error) };
-        let waiting = {
-            let mut calls = connection.calls.lock();
-            calls.ending.get_or_insert(Ending::Failed(error.clone()));
-            std::mem::take(&mut calls.waiting)
-        };
-        connection.outbox.close();
-        for caller in waiting.into_values() {
-            let _ = caller.send(Err(error.clone()));
-        }
+        connection.fail(std::mem::take(&mut self.reason));
     }
 }
 

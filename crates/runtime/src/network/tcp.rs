@@ -19,11 +19,13 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::{ClientConfig, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::inbound::GREETING_TIMEOUT;
 use super::metered::{Metered, TLS_SEND_BYTES_MAX};
+use super::opening::HANDSHAKE_TIME_MAX;
+use super::probing::Probing;
 use super::sockets::{PLAIN_BYTES, SocketMeter, Sockets, TLS_BYTES};
 use super::strangers::Strangers;
-use super::{Admission, Dialer, Names, Network, Stream, TrafficClass};
+use super::turns::Turns;
+use super::{Admission, Answered, Dialer, Names, Network, Stream, TrafficClass};
 use crate::{EnvConfig, Memory, Tasks, ThreadPool};
 
 /// A bit of the first byte. Builds before format 16 hang up on it.
@@ -60,6 +62,7 @@ impl Network {
             names: Names::default(),
             admission: Arc::default(),
             sockets: Sockets::new(memory),
+            turns: Arc::default(),
         };
         let network = Self::new(config.node, &config.cluster, memory, tasks, tcp.clone());
         network.set_address(config.node, &address.to_string());
@@ -74,16 +77,16 @@ impl Network {
             match listener.accept().await {
                 Ok((socket, from)) => {
                     let handshake =
-                        timeout(GREETING_TIMEOUT, self.clone().hand_to_traffic_class(socket, tcp.clone()));
+                        timeout(HANDSHAKE_TIME_MAX, self.clone().hand_to_traffic_class(socket, tcp.clone()));
                     let handshake = control.spawn(async { _ = handshake.await });
                     // Without TLS there are no strangers: whoever reaches the port is trusted.
                     if tcp.offered_tls().is_none() {
                         handshake.detach();
                         continue;
                     }
-                    strangers.add(from.ip(), handshake);
-                    // A burst of real peers gets on with its handshakes before more are let in.
-                    tokio::task::yield_now().await;
+                    strangers.add(from.ip(), handshake, self.known_nodes());
+                    // A burst of real peers gets on with its handshakes before more are let in. Those wait in the kernel.
+                    tcp.turns.run(ready(())).await;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer's connection");
@@ -113,6 +116,7 @@ struct Tcp {
     own_address: IpAddr,
     tls: Arc<parking_lot::Mutex<Option<PeerTls>>>,
     sockets: Arc<Sockets>,
+    turns: Arc<Turns>,
     names: Names,
     admission: Arc<Admission>,
 }
@@ -146,17 +150,12 @@ impl Tcp {
         Ok(socket)
     }
 
-    async fn dial_with(
-        &self,
-        tls: &PeerTls,
-        address: &str,
-        peer: SocketAddr,
-        traffic_class: TrafficClass,
-    ) -> io::Result<Stream> {
-        let flag = if tls.is_only_for_tokens { PROOF_FOLLOWS } else { 0 };
-        let socket = self.connect(peer, traffic_class.number() | flag).await?;
+    async fn secure(&self, tls: &PeerTls, address: &str, socket: TcpStream) -> io::Result<Stream> {
         let name = tls.name.clone().map_or_else(|| host_name(address), Ok)?;
-        let stream = TlsConnector::from(tls.client.clone()).connect(name, Metered::tls(socket)).await;
+        // Making the future already makes a key.
+        let handshake =
+            async { TlsConnector::from(tls.client.clone()).connect(name, Metered::tls(socket)).await };
+        let stream = self.turns.run(Box::pin(handshake)).await;
         let mut stream = stream.map_err(|error| match error.kind() {
             io::ErrorKind::InvalidData if tls.is_only_for_tokens => self.admission.note_other_key(address),
             _ => error,
@@ -207,18 +206,24 @@ impl Dialer for Tcp {
         _: NodeId,
         address: Option<String>,
         traffic_class: TrafficClass,
-    ) -> BoxFuture<'_, io::Result<Stream>> {
+    ) -> BoxFuture<'_, io::Result<Answered<'_>>> {
         Box::pin(async move {
             let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
-            let peer = self.resolve(&address).await?;
-            if let Some(tls) = self.offered_tls() {
-                match Box::pin(self.dial_with(&tls, &address, peer, traffic_class)).await {
+            let (peer, tls) = (self.resolve(&address).await?, self.offered_tls());
+            let flag = if tls.as_ref().is_some_and(|tls| tls.is_only_for_tokens) { PROOF_FOLLOWS } else { 0 };
+            let socket = self.connect(peer, traffic_class.number() | flag).await?;
+            let probing = Some(Probing::start(&socket)?);
+            let stream = Box::pin(async move {
+                let Some(tls) = tls else { return Ok(plain(socket, &self.sockets)) };
+                match self.secure(&tls, &address, socket).await {
                     // It may be an old build, or have yet to be given the key.
-                    Err(_) if tls.is_only_for_tokens && !self.admission.demands_proof() => {}
-                    outcome => return outcome,
+                    Err(_) if tls.is_only_for_tokens && !self.admission.demands_proof() => {
+                        Ok(plain(self.connect(peer, traffic_class.number()).await?, &self.sockets))
+                    }
+                    outcome => outcome,
                 }
-            }
-            Ok(plain(self.connect(peer, traffic_class.number()).await?, &self.sockets))
+            });
+            Ok(Answered { stream, probing })
         })
     }
 }
@@ -251,7 +256,8 @@ async fn accepted(socket: std::net::TcpStream, has_proof: bool, tcp: Tcp) -> io:
     let Some(tls) = tcp.tls.lock().clone().filter(|tls| has_proof || !tls.is_only_for_tokens) else {
         return Ok(plain(socket, &tcp.sockets));
     };
-    let mut stream = Box::pin(TlsAcceptor::from(tls.server).accept(Metered::tls(socket))).await?;
+    let mut stream =
+        tcp.turns.run(Box::pin(TlsAcceptor::from(tls.server).accept(Metered::tls(socket)))).await?;
     if tls.is_only_for_tokens {
         stream.write_u8(tcp.admission.may_have_old_builds().into()).await?;
         stream.flush().await?;

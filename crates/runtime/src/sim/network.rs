@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::World;
-use crate::network::{Dialer, Stream, TrafficClass};
+use crate::network::{Answered, Dialer, Stream, TrafficClass};
 use crate::{Memory, Network, Random, Tasks};
 
 /// A writer waits once this much is on its way.
@@ -169,7 +169,7 @@ impl Dialer for Port {
         to: NodeId,
         address: Option<String>,
         traffic_class: TrafficClass,
-    ) -> BoxFuture<'_, io::Result<Stream>> {
+    ) -> BoxFuture<'_, io::Result<Answered<'_>>> {
         Box::pin(async move {
             let delay = {
                 let mut state = self.switch.0.lock();
@@ -199,7 +199,7 @@ impl Dialer for Port {
             listener.accept(traffic_class, async {
                 Ok(Stream { reader: their_reader, writer: their_writer, is_proven: true })
             });
-            Ok(Stream { reader: our_reader, writer: our_writer, is_proven: true })
+            Ok(Stream { reader: our_reader, writer: our_writer, is_proven: true }.into())
         })
     }
 }
