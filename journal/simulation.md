@@ -149,7 +149,7 @@ cuts its half out, and follows the log from there. With that change on e5fb20b, 
 or the log has been trimmed past it, the shard stays out of service, and queries that need it fail explicitly.
 
 **Another way to mend the founders' case** was tried: every founding voter writes the founding commit for itself, and none votes until all have it. The nine seeds passed with it too, though with another timing.
-It needs no message and no field in the identity, but one voter's full disk holds the founding up. It would also close a gap that the announcement leaves, and that is **not mended**: a founder that restarts between
+It needs no message and no field in the identity, but one voter's full disk holds the founding up. It would also close a gap that the announcement leaves, and that was [mended later](bugs/J60-founder-restarts-before-it-joins.md): a founder that restarts between
 the announcement and joining is not marked as the original. If it then goes down again before its first entry, and another zone loses a disk, the log waits for `hexad recover`. No seed has shown that.
 
 ### Four recoveries that fail at 2d7a9b3

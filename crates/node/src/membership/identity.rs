@@ -240,7 +240,9 @@ impl Identity {
     /// replaces files in its folder without asking whose they are.
     pub(super) fn require_unused(disk: &Disk) -> Result<()> {
         let is_harmless = |name: &str| {
-            name == "lost+found" || [FILE, COPY_FILE].contains(&name.strip_suffix(".tmp").unwrap_or(name))
+            name == "lost+found"
+                || [FILE, COPY_FILE, super::announcement::FILE]
+                    .contains(&name.strip_suffix(".tmp").unwrap_or(name))
         };
         match disk.list("")?.iter().find(|name| !is_harmless(name)) {
             None => Ok(()),

@@ -19,6 +19,7 @@
 //! - [`Bootstrap`] takes a process through these steps to a running [`Node`].
 
 mod access;
+mod announcement;
 mod discovery;
 mod epochs;
 mod founding;
@@ -262,7 +263,11 @@ impl Bootstrap {
         let this = self.clone();
         net.handle(move |_, Announce(epoch)| {
             *this.0.announced.lock() = Some(epoch);
-            ready(Ok(()))
+            let this = this.clone();
+            async move {
+                let (_claiming, disk) = (this.0.claiming.lock().await, this.0.env.disk.clone());
+                this.0.env.tasks.blocking(move || announcement::note(&disk, epoch)).await
+            }
         });
         let this = self.clone();
         net.handle(move |_, request: Found| {
@@ -315,8 +320,8 @@ impl Bootstrap {
     async fn claim(&self, identity: Identity) -> Result<()> {
         // The node may have waited long for its cluster since it found the folder empty.
         self.0.env.retry_io(Identity::require_unused).await?;
-        self.save(identity.clone()).await?;
-        self.adopt(identity);
+        let disk = self.0.env.disk.clone();
+        self.adopt(self.0.env.tasks.blocking(move || announcement::replace_with(&disk, identity)).await?);
         Ok(())
     }
 

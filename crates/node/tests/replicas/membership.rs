@@ -358,6 +358,15 @@ fn a_voter_that_lagged_does_not_go_on_with_two_whose_disks_are_unmounted() {
 
 #[test]
 fn a_founder_that_never_got_an_entry_is_not_taken_for_one_that_has_lost_its_disk() {
+    lose_a_disk_beside_a_founder_without_entries(false);
+}
+
+#[test]
+fn a_founder_that_restarted_before_it_joined_is_not_taken_for_one_that_has_lost_its_disk() {
+    lose_a_disk_beside_a_founder_without_entries(true);
+}
+
+fn lose_a_disk_beside_a_founder_without_entries(restarts: bool) {
     for_each_seed(async |world| {
         let config = TestConfig::new(3);
         let nodes = [1, 2, 3].map(|id| Bootstrap::new(world.start(id), config.node(id)));
@@ -365,6 +374,12 @@ fn a_founder_that_never_got_an_entry_is_not_taken_for_one_that_has_lost_its_disk
             nodes.clone().map(|node| node.env().tasks.clone().spawn(async move { node.start().await }));
         sleep(Duration::from_secs(1)).await;
         nodes[0].found().await.unwrap();
+        let _restarting = restarts.then(|| {
+            world.crash(3);
+            assert!(!world.disk(3).contents().contains_key("identity.json"));
+            let node = Bootstrap::new(world.start(3), config.node(3));
+            node.env().tasks.clone().spawn(async move { node.start().await })
+        });
         while !world.disk(3).files().iter().any(|file| file == "identity.copy") {
             sleep(Duration::from_millis(1)).await;
         }
