@@ -36,7 +36,8 @@ fn a_split_takes_less_than_three_tenths_of_its_shard_until_the_whole_is_deleted(
     for_each_seed(async |world| {
         let cluster = filled(world, TestConfig::with_three_voters(6)).await;
         let (disk, shard) = (world.disk(4), cluster.node(4).status().replicas[0].shard);
-        let (before, bytes, peak) = (disk.held_bytes(), shard_bytes(&cluster, 4), Cell::new(0));
+        let (before, bytes) = (disk.held_bytes(), shard_bytes(&cluster, 4));
+        let peak = Cell::new(before);
         let deadline = Instant::now() + Duration::from_secs(30);
         cluster.node(1).order(&PlacementOrder::Split(shard), deadline).await.unwrap();
         let has_only_halves = || {
