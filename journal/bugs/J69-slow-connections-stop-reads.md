@@ -13,13 +13,14 @@ Found by: the checker's `slow-dials:zone` [on 99 nodes](../runs/overload-on-six-
 
 The first three were found in the simulation and by reading, and the last by reading the logs of a real run.
 
-Seed 40099 on 99 nodes, with two such faults in each run. The stops include the clients' rest of 1.5 s. Four cores were full even without the fault, and the old build was not run on eight.
+Seed 40099 on 99 nodes, with two such faults in each run. The stops include the clients' rest of 1.5 s. Four cores were full even without the fault.
 
 | build | cores | reads stopped, s | writes |
 | --- | --- | --- | --- |
 | before | 4 | 12.3, 8.4 | 9.3, 7.2 |
 | the first three fixes, in their first form | 4 | 12.1, 17.5 | 4.1, 5.7 |
-| all four, likewise | 8 | 4.6, 6.4 | 2.5, 2.6 |
+| before | 8 | 7.8, 7.0 | 6.3, 5.0 |
+| all four, in their first form | 8 | 4.6, 6.4 | 2.5, 2.6 |
 
 **What is left.** A few queries in the other zones still took 3 to 5.5 s. I suppose that they had been steered to another zone before their node knew that connections were slow. The restarted nodes themselves need about three dials in a row before they answer.
 

@@ -35,7 +35,7 @@ Each is one run. The disk was shared with compilers.
 **What failed.** To offer X25519 first does nothing, since the library's server takes P-384 whenever it is offered.
 
 **On the disk the log still had no leader for 29 s in one of those two runs,** and for some seconds in the other. There all voters answered and were in one term, so I suppose that their votes waited for the disk. That was not proved.
-The lead still moves once or twice after the reset.
+The lead still moves one to three times after the reset. A second run of the last build, with compilers beside its client, also had all 105, but 53 failures before them.
 
 `scripts/many-nodes` ran on eight cores, with the folders in memory, at 4 queries a second. An idle node of so large a cluster takes nearly 1% of a core.
 
