@@ -16,3 +16,6 @@ Found by: the developers, and shown by a tester of the known limits.
 
 **Looked at again.** Below the floor, merges round stamps up and drop what was deleted, so a later scan would both miss commits and show hidden ones. For format 14 nothing else is left to go by.
 The seconds before a list is stored could be closed by holding the acknowledgement back until then, or by [a rebuilt side that keeps its history](J20-every-manifest-is-gone.md). Neither has been tried.
+
+**Since a rebuilt side [keeps its history](rebuilt-side-loses-the-history.md),** those seconds no longer show the bug. With `review_interval=1h`, so that no list is stored, 056c5d77 lost the load for two of five choices of lost files, and de77e613 for none.
+That is now `fixed/J28-recovery-just-after-a-load.py`. By reading, a recovery still moves the floor if a store keeps less than the layout promises. No case of that was built, so the limit stays in the manual.

@@ -27,3 +27,5 @@ The test is unchanged. Later commits redraw the seed, which proves nothing about
 **Test.** `a_lender_counts_as_busy_while_another_node_of_its_zone_builds_one_of_its_shards`, of the count only.
 
 **Cost.** None.
+
+`copies-from-one-lender.py` is expected to fail. It holds if the node's own zone has no lender, but only once the log is trimmed: a node that replays a load from the log fetched all eight shards' files from one of two peers.

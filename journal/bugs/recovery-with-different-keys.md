@@ -5,4 +5,4 @@
 - **Cause.** A recovered folder counted as one that does not know its cluster's format, and so demanded the proof. And the old nodes took a refusal for silence, beside which they go on serving.
 - **Fix.** A folder that a recovery has written trusts its format. An old node stops if a later epoch refuses its key, as after `cluster upgrade` there.
 - **Tests.** old_folders: `a_recovered_node_hears_of_later_writes_from_nodes_with_another_key` and `serving_nodes_stop_for_a_recovered_one_that_refuses_their_key`.
-- **Cost, and what is left.** Once the recovered side is upgraded, it cannot hear nodes with another key, or any local user could stop it. So there the upgrade makes the recovery final, as a write does. The old nodes stop, and say that they may hold writes that it lacks.
+- **Cost, and what is left.** Once the recovered side is upgraded, it cannot hear nodes with another key, or any local user could stop it. So there the upgrade makes the recovery final, as a write does. The old nodes stop, and say that they may hold writes that it lacks. `upgraded-recovery-does-not-hear-old-nodes.py` is expected to fail.

@@ -15,4 +15,4 @@ Found by: a tester of [the fix](second-zone-leaves-one-log.md) that brought it.
 **Test.** placement: `in_format_15_no_zone_has_a_majority_beside_the_votes_of_another`.
 
 **An open lead.** The model of orders now demands that no step strengthens a zone's majority. Its 2,000 cases pass, but `PROPTEST_CASES=5000` finds one that does:
-at 3 + 1 the new zone's only voter dies, and loses its vote. That is the state from before it got one. Keeping the vote would stop writes until it is back or retired. This was not tried on real processes.
+at 3 + 1 the new zone's only voter dies, and loses its vote. That is the state from before it got one. Keeping the vote would stop writes until it is back or retired. Real processes show it too, in `new-zone-loses-its-only-vote.py`, which is expected to fail. There, writes get a 503 without the vote as well.
