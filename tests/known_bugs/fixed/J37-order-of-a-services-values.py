@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """The values that a `SERVICE` is sent must not tell a limited token which of them a hidden graph has."""
+import itertools
 import re
 
 import service
@@ -24,7 +25,7 @@ def case(cluster):
         sent.clear()
         must(cluster.query(f"SELECT * {{ {pattern} SERVICE <{service.URL}> {{ ?x ?y ?o }} }}", headers=token))
         assert len(sent) == len(names)
-        alike = sum(a % 2 == b % 2 for a, b in zip(sent, sent[1:]))
+        alike = sum(a % 2 == b % 2 for a, b in itertools.pairwise(sent))
         expect(alike < 450, f"from {pattern[:10]}, {alike} of 599 neighbours are both stored or both not")
         for part in range(8):
             must(cluster.update(f"INSERT DATA {{ GRAPH :lab {{ :s :q {','.join(f':f{part}_{n}' for n in range(5000))} }} }}", headers=token))
