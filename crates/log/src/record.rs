@@ -292,6 +292,26 @@ impl Record {
         }
     }
 
+    pub(crate) fn key_of_write_mut(&mut self) -> Option<&mut IdempotencyKey> {
+        match self {
+            Self::Write(write)
+            | Self::BoundedWrite(write, _)
+            | Self::WriteBeside(write, _)
+            | Self::LargeWrite(write, _)
+            | Self::LargeWriteWith(write, ..) => write.key.as_mut(),
+            Self::Authored(_, record)
+            | Self::Revert(.., record)
+            | Self::FoundSince(_, record)
+            | Self::Warranted(_, record) => record.key_of_write_mut(),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a look-up that carries an earlier one forward. It is refused whenever a write with its key would be.
+    pub(crate) fn renews_key(&self) -> bool {
+        matches!(self, Self::LookUpKey { key, sent_after } if key.unused_through.is_some_and(|it| it < *sent_after))
+    }
+
     /// Whether it changes nothing, whenever it arrives.
     pub(crate) fn is_question(&self) -> bool {
         matches!(

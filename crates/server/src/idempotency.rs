@@ -12,10 +12,12 @@
 //! every later sending of that request gets it again. The key stays free for other requests.
 //! A sending that is under way may commit beside a kept refusal, so that is told only once all of those are withdrawn.
 
+use std::sync::{Arc, OnceLock};
+
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use futures::TryFutureExt;
-use hexad_log::{IdempotencyKey, KeyState, Warrant};
+use hexad_log::{IdempotencyKey, KeyHold, KeyState, Warrant};
 use hexad_model::{Commit, CommitNumber, Error, Format, GraphRights, NEW_KEY_HEADER, Role};
 use hexad_node::ChangeCounts;
 use hexad_runtime::Task;
@@ -73,6 +75,8 @@ impl ClientKey {
             let (node, asked) = (server.node.clone(), name.clone());
             let is_new =
                 head.headers.get(NEW_KEY_HEADER).is_some_and(|it| Some(it) == last_recovery(server).as_ref());
+            let hold = Arc::new(OnceLock::new());
+            let _hold = hold.clone();
             let state = async move {
                 let (log, began) = (node.log(), Instant::now());
                 let state = match is_new {
@@ -80,10 +84,10 @@ impl ClientKey {
                     false => log.look_up_key(&asked, commit, deadline).await,
                 };
                 node.write_steps.note("key", began);
-                state
+                state.inspect(|&state| _ = hold.set(log.hold_key(&asked, state)))
             };
             let (rights, warrant) = (Client::of(head).graphs.clone(), Client::of(head).warrant);
-            let key = OwnedKey { name, rights, warrant, sent_after: commit, deadline };
+            let key = OwnedKey { name, rights, warrant, sent_after: commit, deadline, _hold };
             LookUp { key, state: server.node.env().tasks.spawn(state) }
         };
         Self(key_name(head).map(|name| name.map(start)))
@@ -187,6 +191,8 @@ struct OwnedKey {
     warrant: Warrant,
     sent_after: Commit,
     deadline: Instant,
+    /// Set by the look-up, which may end long before the body.
+    _hold: Arc<OnceLock<Option<KeyHold>>>,
 }
 
 impl OwnedKey {

@@ -44,7 +44,7 @@ pub struct CallName {
 
 pub(super) async fn append(
     shared: &Shared,
-    record: Record,
+    mut record: Record,
     call: Option<CallName>,
     deadline: Instant,
 ) -> Result<Outcome> {
@@ -54,6 +54,7 @@ pub(super) async fn append(
         record.size_bytes(),
         "use `hexad load`",
     )?;
+    shared.held_keys.bring_up_to_date(&mut record);
     let mut delivery = Delivery { shared, call, deadline, is_astray: false, is_in_flight: false };
     let result = timeout_at(deadline, delivery.run(Arc::new(record))).await;
     match result {

@@ -4,6 +4,7 @@ mod append;
 mod contact;
 mod detour;
 mod guess;
+mod held_keys;
 mod history;
 mod layouts;
 pub(crate) mod outage;
@@ -27,6 +28,8 @@ pub use self::append::CallName;
 use self::contact::Contact;
 pub use self::guess::Guess;
 use self::guess::Guesses;
+use self::held_keys::HeldKeys;
+pub use self::held_keys::KeyHold;
 pub use self::history::learn_from_entries;
 use self::layouts::Layouts;
 pub(crate) use self::layouts::{LAYOUT_FILE, SavedLayout};
@@ -117,6 +120,7 @@ pub(crate) struct Shared {
     leader: watch::Sender<Option<(NodeId, u64)>>,
     contact: Mutex<Contact>,
     guesses: Mutex<Guesses>,
+    held_keys: HeldKeys,
     reader: Reader,
     pub sharing: Sharing,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
@@ -156,6 +160,7 @@ impl Log {
             leader: watch::Sender::default(),
             contact: Mutex::new(Contact::new()),
             guesses: Mutex::default(),
+            held_keys: HeldKeys::default(),
             reader: Reader::default(),
             sharing: Sharing::default(),
             durable: Mutex::default(),

@@ -247,6 +247,10 @@ impl Sequencer {
             Record::SetPrefix { name, iri } => self.set_prefix(name, iri.as_deref(), &mut draft),
             Record::Revoke(revoked) => self.revoke(revoked.ids(), &mut draft),
             Record::SetAccess(policy) => self.set_access(policy, &mut draft),
+            &Record::LookUpKey { key, sent_after } if record.renews_key() => {
+                let renewed = KeyState::Unused { through: self.last.min(sent_after) };
+                Err(self.lapse_of_look_up(key).unwrap_or(Outcome::Key(renewed)))
+            }
             Record::LookUpKey { key, sent_after } if self.state.keys.remembers_for(*sent_after) => {
                 if let (Some(left), None) = (self.state.keys.loss_left(time_ms), key.unused_through) {
                     return Err(Error::Unavailable(format!(
@@ -290,16 +294,20 @@ impl Sequencer {
     }
 
     fn refusal_of_key(&self, write: &Write, time_ms: u64) -> Result<Option<Outcome>> {
-        let unused_through = write.key.and_then(|key| key.unused_through);
-        if unused_through.is_some_and(|commit| commit < self.state.keys.expired_through()) {
-            return Ok(Some(Outcome::KeyTooOld));
+        let Some(key) = write.key else { return Ok(None) };
+        match self.lapse_of_look_up(key) {
+            None => self.check_room_for_key(time_ms).map(|()| None),
+            refusal => Ok(refusal),
         }
-        if let Some((key, through)) = write.key.zip(unused_through)
-            && self.is_withdrawn(key.name, through)
-        {
-            return Ok(Some(Outcome::Refused(KeyState::WITHDRAWN.into())));
+    }
+
+    /// The refusal of a key that may have been used or withdrawn since it was looked up.
+    fn lapse_of_look_up(&self, key: IdempotencyKey) -> Option<Outcome> {
+        let through = key.unused_through?;
+        if through < self.state.keys.expired_through() {
+            return Some(Outcome::KeyTooOld);
         }
-        write.key.map_or(Ok(()), |_| self.check_room_for_key(time_ms)).map(|()| None)
+        self.is_withdrawn(key.name, through).then(|| Outcome::Refused(KeyState::WITHDRAWN.into()))
     }
 
     fn check_room_for_key(&self, time_ms: u64) -> Result<()> {

@@ -294,6 +294,12 @@ impl Voter {
                 Decision::Answer(outcome @ Outcome::Key(KeyState::Refused { commit, .. })) => {
                     Answer::After(commit, outcome)
                 }
+                // A deposed leader's own proposals say nothing of the commits that took their numbers.
+                Decision::Answer(outcome @ Outcome::Key(KeyState::Unused { through }))
+                    if record.renews_key() =>
+                {
+                    Answer::After(through, outcome)
+                }
                 Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
                 Decision::Propose(proposal, outcome) => {
                     let commit = proposal.commit;

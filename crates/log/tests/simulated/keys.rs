@@ -343,3 +343,74 @@ fn a_request_that_outlives_the_key_of_its_first_sending_is_refused() {
             .await;
     });
 }
+
+/// What a write gets through node 2, half an hour after its key was looked up there. After five minutes comes the `event`.
+fn outcome_of_long_write(
+    event: impl AsyncFnOnce(&Cluster),
+    check: impl FnOnce(Result<Outcome, Error>) -> bool,
+) {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        cluster.upgrade().await;
+        let (log, soon) = (cluster.log(2), || Instant::now() + 10 * SECOND);
+        let state = log.look_up_key("1", log.known_commit(), soon()).await.unwrap();
+        let KeyState::Unused { through } = state else { panic!("it is new") };
+        let _hold = log.hold_key("1", state);
+        others_use_keys(&cluster, 10..15).await;
+        event(&cluster).await;
+        others_use_keys(&cluster, 15..40).await;
+        let write = Write { key: keyed(1).key.map(|key| key.unused_through(through)), ..keyed(1) };
+        let outcome = cluster.append(2, Record::Write(write)).await;
+        assert!(check(outcome.clone()), "{outcome:?}");
+    });
+}
+
+/// A write and a refusal for each number, a minute apart.
+async fn others_use_keys(cluster: &Cluster, numbers: std::ops::Range<u64>) {
+    for number in numbers {
+        sleep(61 * SECOND).await;
+        cluster.write(0, keyed(number)).await;
+        let refused = format!("refused {number}");
+        cluster.log(0).withdraw_sendings(&refused, Instant::now() + 10 * SECOND).await.unwrap();
+    }
+}
+
+fn is_turned_away(outcome: Result<Outcome, Error>) -> bool {
+    matches!(outcome, Err(Error::Timeout(reason)) if reason.contains("not applied now"))
+}
+
+#[test]
+fn a_long_write_commits_although_keys_and_refusals_expire_meanwhile() {
+    outcome_of_long_write(async |_| {}, |outcome| matches!(outcome, Ok(Outcome::Committed { .. })));
+}
+
+#[test]
+fn a_long_write_does_not_commit_after_a_forgotten_sending() {
+    outcome_of_long_write(async |cluster| _ = cluster.write(0, keyed(1)).await, is_turned_away);
+}
+
+#[test]
+fn a_long_write_does_not_commit_after_a_forgotten_refusal() {
+    let refuse = async |cluster: &Cluster| {
+        cluster.log(0).withdraw_sendings("1", Instant::now() + 10 * SECOND).await.unwrap();
+    };
+    outcome_of_long_write(refuse, is_turned_away);
+}
+
+#[test]
+fn a_long_write_does_not_commit_after_what_was_forgotten_during_its_pause() {
+    for is_refused in [false, true] {
+        let pause = async |cluster: &Cluster| {
+            cluster.world.pause(2);
+            sleep(10 * SECOND).await;
+            if is_refused {
+                cluster.log(0).withdraw_sendings("1", Instant::now() + 10 * SECOND).await.unwrap();
+            } else {
+                cluster.write(0, keyed(1)).await;
+            }
+            others_use_keys(cluster, 50..70).await;
+            cluster.world.resume(2);
+        };
+        outcome_of_long_write(pause, is_turned_away);
+    }
+}
