@@ -45,6 +45,16 @@ impl TieBreakers {
     }
 }
 
+/// Makes a page of which only some variables are `read` cost what a `SELECT` of those would.
+pub(crate) fn narrow_page(select: &mut Select, read: &VarSet) {
+    let ties = &select.tie_breakers;
+    if select.distinct || !ties.by_volatile_term.is_empty() || !ties.vars().any(|var| read.contains(var)) {
+        return;
+    }
+    select.needless_ties = ties.by_id.iter().copied().filter(|&var| !read.contains(var)).collect();
+    select.columns.retain(|&var| !select.needless_ties.contains(var));
+}
+
 /// Where a plan's variables get their values, other than from the indexes.
 #[derive(Default)]
 pub(crate) struct Origins {

@@ -269,6 +269,8 @@ pub struct Select {
     pub input: Plan,
     pub order: Vec<SortKey>,
     pub tie_breakers: TieBreakers,
+    /// Tie-breakers that a `CONSTRUCT`'s template does not read. Pages fit together without them too, in another order.
+    pub needless_ties: VarSet,
     /// The variable that it is ordered by first, if its first solutions can be found from the first values of that.
     pub lead: Option<Var>,
     /// Whether it takes any solutions for its `LIMIT`, if the first in its order are too costly to find.
@@ -298,9 +300,14 @@ impl Select {
 
     /// The variables that its order depends on.
     pub fn sorted_by(&self) -> VarSet {
-        self.order.iter().fold(self.tie_breakers.vars().chain(self.lead).collect(), |vars, key| {
-            vars.union(&key.formula.mentions())
-        })
+        self.sorted_with(&self.tie_breakers)
+    }
+
+    /// As [`Select::sorted_by`], with other tie-breakers.
+    pub fn sorted_with(&self, ties: &TieBreakers) -> VarSet {
+        self.order
+            .iter()
+            .fold(ties.vars().chain(self.lead).collect(), |vars, key| vars.union(&key.formula.mentions()))
     }
 
     /// How many solutions there must be to fill its slice.

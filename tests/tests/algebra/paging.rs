@@ -155,6 +155,28 @@ fn an_early_page_of_a_huge_join_is_answered() {
 }
 
 #[test]
+fn a_page_of_a_construct_costs_nothing_for_variables_that_its_template_does_not_read() {
+    let cluster = start(Cluster::builder(), 20_000);
+    let query =
+        "CONSTRUCT { ?s <is> ?k } { { ?s <kind> ?k } UNION { ?t <next> <i1> } OPTIONAL { ?a ?p ?x } }";
+    for slice in ["LIMIT 1", "LIMIT 1 OFFSET 0"] {
+        assert_eq!(lines(&cluster, 1, &format!("{query} ORDER BY DESC(?k) {slice}")).len(), 1);
+    }
+}
+
+#[test]
+fn pages_of_a_construct_make_the_answer_if_its_template_reads_only_some_variables() {
+    let cluster = start(scrambled(), ITEMS);
+    for query in [
+        "CONSTRUCT { ?s <is> ?k } { ?s <next> ?a . ?a <kind> ?k }",
+        "CONSTRUCT { ?s <is> ?k } { ?s <kind> ?k ; <digit> ?d ; <next> ?a } ORDER BY ?d",
+        "CONSTRUCT { ?u <is> 1 } { ?s <digit> ?d BIND(IRI(CONCAT(STR(?s), '!')) AS ?u) }",
+    ] {
+        assert_pages_make_the_answer(&cluster, query, "OFFSET 0");
+    }
+}
+
+#[test]
 fn pages_agree_on_what_the_standard_leaves_open() {
     let cluster = start(scrambled(), ITEMS);
     for query in [

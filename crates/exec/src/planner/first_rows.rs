@@ -30,6 +30,9 @@ impl Planner<'_> {
     /// Those of `select`, with its lead first.
     pub(super) fn tie_breakers(&self, select: &Select) -> TieBreakers {
         let mut ties = select.tie_breakers.clone();
+        if self.layout.format >= Format::V16 {
+            ties.by_id.retain(|&var| !select.needless_ties.contains(var));
+        }
         if let Some(lead) = self.lead(select).filter(|lead| !ties.by_term.contains(lead)) {
             ties.by_id.retain(|&var| var != lead);
             ties.by_id.insert(0, lead);

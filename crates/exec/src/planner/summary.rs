@@ -217,7 +217,8 @@ impl Planner<'_> {
         cap: Option<u64>,
         outer: &VarSet,
     ) -> Result<Fragment> {
-        let (columns, sorted_by) = (outer.with(select.columns.iter().copied()), select.sorted_by());
+        let columns = outer.with(select.columns.iter().copied());
+        let sorted_by = select.sorted_with(&self.tie_breakers(select));
         // Each partition has a slice of its own, so no task can tell that it has enough.
         let is_partitioned = select.is_positional() && !outer.is_empty();
         let needed = select.rows_needed().filter(|_| !is_partitioned);

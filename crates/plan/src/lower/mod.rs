@@ -24,10 +24,10 @@ use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 pub use self::equality::{Keyed, equals_only_itself};
 use self::language_tags::LanguageTags;
-use crate::paging::{Origins, RowOrder};
+use crate::paging::{Origins, RowOrder, narrow_page};
 use crate::{
     Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, TieBreakers, Triple, Var,
-    rank_order,
+    VarSet, rank_order,
 };
 
 /// Rows are as wide as their variables, and planning takes time that grows faster than their number.
@@ -92,7 +92,7 @@ fn lower_measured(
                 hexad_sparql::variables(query).iter().map(|name| lowering.variable(name)).collect();
         }
         Query::Ask { .. } => select = Select { limit: Some(1), ..plain_select(subquery(select), Vec::new()) },
-        Query::Construct { template, .. } => select = lowering.construct(subquery(select), template)?,
+        Query::Construct { template, .. } => select = lowering.construct(select, template)?,
         Query::Describe { .. } => select = lowering.describe(select)?,
     }
     if row_order == RowOrder::ByTerms && !select.is_sliced() {
@@ -175,6 +175,7 @@ fn plain_select(input: Plan, columns: Vec<Var>) -> Select {
         input,
         order: Vec::new(),
         tie_breakers: TieBreakers::default(),
+        needless_ties: VarSet::default(),
         lead: None,
         stops_early: true,
         columns,
@@ -376,10 +377,12 @@ impl Lowering {
         }
     }
 
-    fn construct(&mut self, mut input: Plan, triples: &[TriplePattern]) -> Result<Select> {
+    fn construct(&mut self, mut select: Select, triples: &[TriplePattern]) -> Result<Select> {
         self.blanks.clear();
-        let triples = triples.iter().map(|triple| self.slots(triple)).collect();
+        let triples: Vec<_> = triples.iter().map(|triple| self.slots(triple)).collect();
         self.check_size()?;
+        narrow_page(&mut select, &triples.iter().flatten().filter_map(|slot| slot.var()).collect());
+        let mut input = subquery(select);
         let mut blanks: Vec<Var> = self.blanks.values().copied().collect();
         blanks.sort_unstable();
         for var in blanks {
