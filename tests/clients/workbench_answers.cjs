@@ -102,6 +102,7 @@ const checks = {
     const values = `10 100 2.5 9 -2.5 -2.55 0 1e-9 -1e300 9007199254740993 9007199254740992 "NA" "a" "B" "B"@en "😀" "ﬁ" <urn:b> UNDEF
       true false ${typed("double", "NaN INF -INF")} ${typed("integer", "x")} ${typed("date", "-0044-03-15 -0500-01-01 0001-01-01 2023-02-30")}
       ${typed("dateTime", "2020-01-01T12:00:00+09:00 2020-01-01T05:00:00.5Z 2020-01-01T05:00:00Z 2020-01-01T04:45:00-00:30")}
+      ${typed("byte", "300 127 -128 -129")} ${typed("positiveInteger", "0")} ${typed("long", "9223372036854775807 9223372036854775808")}
       ${typed("duration", "P1Y P2M -P1D PT9.5S PT10S")} ${typed("gYear", "999999 2000")} ${typed("time", "09:00:00+05:00 08:00:00Z")}`;
     for (const padding of [1, 2001]) {
       const query = `SELECT ?v { { VALUES ?v { ${values} } } UNION { ${numbers(padding)} BIND("z"^^<urn:z> AS ?v) } }`;

@@ -5,7 +5,22 @@
 const XSD = "http://www.w3.org/2001/XMLSchema#";
 const [BLANK, IRI, NUMBER, BOOLEAN, MOMENT, DURATION, STRING, UNKNOWN] = "abcdefgh";
 const [NAN, NEGATIVE_INFINITY, NEGATIVE, ZERO, POSITIVE, INFINITY] = "abcdef";
-const INTEGER_TYPE = /^(integer|long|int|short|byte|unsigned(Long|Int|Short|Byte)|(nonNegative|positive|nonPositive|negative)Integer)$/;
+/** Each from its least value to the first that is too large. @type {Map<string, number[]>} */
+const INTEGER_RANGES = new Map([
+  ["integer", [-Infinity, Infinity]],
+  ["long", [-(2 ** 63), 2 ** 63]],
+  ["int", [-(2 ** 31), 2 ** 31]],
+  ["short", [-(2 ** 15), 2 ** 15]],
+  ["byte", [-(2 ** 7), 2 ** 7]],
+  ["unsignedLong", [0, 2 ** 64]],
+  ["unsignedInt", [0, 2 ** 32]],
+  ["unsignedShort", [0, 2 ** 16]],
+  ["unsignedByte", [0, 2 ** 8]],
+  ["nonNegativeInteger", [0, Infinity]],
+  ["positiveInteger", [1, Infinity]],
+  ["nonPositiveInteger", [-Infinity, 1]],
+  ["negativeInteger", [-Infinity, 0]],
+]);
 const NUMERAL = /^([-+]?)(?=\.?\d)(\d*)(?:\.(\d*))?(?:[eE]([-+]?\d+))?$/;
 const [YEAR, MONTH, DAY] = ["(?<year>-?\\d{4,})", "(?<month>0[1-9]|1[0-2])", "(?<day>\\d\\d)"];
 const TIME = "(?<hour>[01]\\d|2[0-4]):(?<minute>[0-5]\\d):(?<second>[0-5]\\d)(?:\\.(?<fraction>\\d+))?";
@@ -40,7 +55,8 @@ const byCodePoint = (text) =>
 
 /** @param {string} value @param {string} name */
 function valueKey(value, name) {
-  if (INTEGER_TYPE.test(name)) return /^[-+]?\d+$/.test(value) && NUMBER + numeralKey(value);
+  const range = INTEGER_RANGES.get(name);
+  if (range) return /^[-+]?\d+$/.test(value) && range[0] <= BigInt(value) && BigInt(value) < range[1] && NUMBER + numeralKey(value);
   if (name === "decimal") return NUMERAL.test(value) && !/e/i.test(value) && NUMBER + numeralKey(value);
   if (name === "double" || name === "float") return floatKey(value, name === "float" ? Math.fround : Number);
   if (name === "boolean") return /^(true|1|false|0)$/.test(value) && BOOLEAN + Number(/^[t1]/.test(value));
