@@ -29,6 +29,7 @@ const SEARCH_STEPS: u64 = 16;
 /// The least and the most by which a search of the varied mix multiplies a rate that passed.
 const SEARCH_GROWTH: (f64, f64) = (1.3, 8.0);
 const COOL_DOWN_PROBES: usize = 120;
+const COOL_DOWN_GAP: Duration = Duration::from_millis(500);
 
 /// Queries that a run sends besides its own, at so many a second.
 #[derive(Clone, Copy)]
@@ -178,7 +179,7 @@ impl Session {
             if self.readers.one_at_a_time(lookups.clone()).await.iter().all(is_prompt) {
                 return;
             }
-            tokio::time::sleep(Duration::from_millis(500)).await;
+            tokio::time::sleep(COOL_DOWN_GAP).await;
         }
     }
 
@@ -330,11 +331,30 @@ impl Session {
             }
         }
         let queries = entities.into_iter().chain(unwritten).map(|entity| Query::Lookup { entity }).collect();
-        let asked = self.readers.several_at_a_time(queries).await;
+        let asked = self.outlasting_overload(queries).await;
         if let Some(why) = asked.iter().map(|asked| asked.answer.as_ref().err()).collect::<Option<Vec<_>>>() {
             return Err(anyhow!("{}", why[0]).context("the store does not answer"));
         }
         self.check(verdict, &asked)
+    }
+
+    /// Repeats the queries that get a 429, for as long as [`Session::cool_down`] would wait.
+    async fn outlasting_overload(&self, mut queries: Vec<Query>) -> Vec<Asked> {
+        let mut settled = Vec::new();
+        for tries_left in (0..COOL_DOWN_PROBES).rev() {
+            let replies = self.readers.several_at_a_time(queries.clone()).await;
+            for (query, asked) in std::mem::take(&mut queries).into_iter().zip(replies) {
+                match &asked.answer {
+                    Err(failure) if failure.is_overload() && tries_left > 0 => queries.push(query),
+                    _ => settled.push(asked),
+                }
+            }
+            if queries.is_empty() {
+                break;
+            }
+            tokio::time::sleep(COOL_DOWN_GAP).await;
+        }
+        settled
     }
 
     /// Only digests were kept, so asks the wrong queries again to show which rows are wrong.

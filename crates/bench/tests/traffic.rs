@@ -40,6 +40,9 @@ enum Quirk {
     NegatesAsk,
     /// One query holds up all others until well after the run's end.
     Stalls,
+    /// Answers the first query, and then none for three seconds.
+    GetsOverloaded,
+    IsOverloadedSince(tokio::time::Instant),
 }
 
 struct Store {
@@ -69,6 +72,10 @@ impl Store {
             Quirk::Stalls if self.commit > 0 => {
                 self.quirk = Quirk::None;
                 std::thread::sleep(std::time::Duration::from_secs(7));
+            }
+            Quirk::GetsOverloaded => self.quirk = Quirk::IsOverloadedSince(tokio::time::Instant::now()),
+            Quirk::IsOverloadedSince(began) if began.elapsed().as_secs() < 3 => {
+                return StatusCode::TOO_MANY_REQUESTS.into_response();
             }
             Quirk::RefusesTriangles if text.contains("?a, ?b") => {
                 return StatusCode::TOO_MANY_REQUESTS.into_response();
@@ -369,4 +376,10 @@ fn a_refused_query_is_infinitely_slow() {
 fn failover_hides_a_dead_endpoint_and_says_so() {
     let report = Rig::start(Quirk::None).run("--endpoint http://127.0.0.1:1 --failover 30").unwrap();
     assert!(number(&report, "/queries/errors") == 0.0 && number(&report, "/failovers") > 0.0);
+}
+
+#[test]
+fn an_audit_outlasts_an_overload() {
+    let report = Rig::start(Quirk::GetsOverloaded).run("--only lookup").unwrap();
+    assert_eq!(number(&report, "/queries/errors"), 0.0);
 }
