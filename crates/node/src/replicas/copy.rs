@@ -12,14 +12,15 @@ use futures::{StreamExt, stream};
 use hexad_model::{Cause, Commit, Error, NodeId, Placement, Result, ShardId};
 use hexad_runtime::{Message, Pool};
 use hexad_store::{Damage, MANIFEST_FILE, ShardStore, verify_file};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::folders::Folder;
-use super::lend::{Borrow, CHUNK_BYTES, GiveBack, Lent, ReadChunk};
+use super::lend::{Borrow, CHUNK_BYTES, GiveBack, LOAN_IDLE_MAX, Lent, ReadChunk};
 use super::room::bytes_to_copy;
 use super::{Replica, Shared};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_GAP: Duration = Duration::from_millis(250);
 /// Syncing as it goes keeps the commit log's own syncs from queueing behind gigabytes.
 pub(super) const UNSYNCED_BYTES_MAX: u64 = 16 << 20;
 /// How many files one copy fetches at a time, each with one chunk in flight.
@@ -99,7 +100,8 @@ pub(super) async fn copy_from(
     let shard = folder.shard;
     let lent = call(shared, lender, Borrow { shard, at_least, takes_damaged: false }).await?;
     *replica.pin.lock() = Some(shared.log.pin(shard, lent.commit));
-    let transfer = Transfer { shared, replica, lender, folder, loan: lent.loan, verifies: true };
+    let transfer =
+        Transfer { shared, replica, lender, folder, loan: lent.loan, verifies: true, began: Instant::now() };
     let fetched = async {
         transfer.begin().await?;
         transfer.fetch(lent.files).await
@@ -130,7 +132,7 @@ pub(super) async fn copy_for_repair(
     let (shard, disk) = (folder.shard, shared.env.disk.clone());
     let Lent { loan, mut files, .. } =
         call(shared, lender, Borrow { shard, at_least: 0, takes_damaged: true }).await?;
-    let transfer = Transfer { shared, replica, lender, folder, loan, verifies: false };
+    let transfer = Transfer { shared, replica, lender, folder, loan, verifies: false, began: Instant::now() };
     let fetch = async {
         transfer.begin().await?;
         transfer.fetch(files.extract_if(.., |(name, _)| name == MANIFEST_FILE).collect()).await?;
@@ -153,6 +155,7 @@ struct Transfer<'a> {
     loan: u64,
     /// Whether a damaged file fails the transfer.
     verifies: bool,
+    began: Instant,
 }
 
 impl Transfer<'_> {
@@ -198,7 +201,7 @@ impl Transfer<'_> {
 
     /// It gives up once another stream has set `failure`.
     async fn fetch_file(&self, name: &str, len: u64, failure: &OnceLock<Error>) -> Result<()> {
-        let Self { shared, replica, lender, folder, loan, verifies } = *self;
+        let Self { shared, replica, lender, folder, loan, verifies, began } = *self;
         let (tasks, path) = (&shared.env.tasks, format!("{}/{name}", folder.unfinished_path()));
         if name.contains('/') {
             return Err(Error::Corrupt(format!("a checkpoint lists {name}, which is outside its folder")));
@@ -209,10 +212,18 @@ impl Transfer<'_> {
         let file = Arc::new(tasks.blocking(move || disk.create(created)).await?);
         let (mut offset, mut synced) = (0, 0);
         while offset < len {
-            check_going_on()?;
-            let chunk =
-                call(shared, lender, ReadChunk { shard: folder.shard, loan, name: name.into(), offset })
-                    .await?;
+            // A new loan begins from nothing, so this one is worth more patience the further it has got.
+            let gives_up_at = Instant::now() + (began.elapsed() / 2).min(LOAN_IDLE_MAX);
+            let chunk = loop {
+                check_going_on()?;
+                let read = ReadChunk { shard: folder.shard, loan, name: name.into(), offset };
+                match call(shared, lender, read).await {
+                    Err(Error::Unreachable { .. }) if Instant::now() + RETRY_GAP < gives_up_at => {
+                        sleep(RETRY_GAP).await
+                    }
+                    reply => break reply?,
+                }
+            };
             let (written, chunk_bytes) = (file.clone(), chunk.len() as u64);
             if chunk_bytes == 0 {
                 return Err(Error::Corrupt(format!("{name} ends at byte {offset} of {len}")));

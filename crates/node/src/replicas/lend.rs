@@ -30,7 +30,7 @@ const LOANS_MAX: usize = 8;
 const LOANS_PER_SHARD_MAX: usize = 2;
 /// A loan stays exclusive for at most this long without a read.
 const EXCLUSIVE_IDLE_MAX: Duration = Duration::from_secs(1);
-const LOAN_IDLE_MAX: Duration = Duration::from_secs(20);
+pub(super) const LOAN_IDLE_MAX: Duration = Duration::from_secs(20);
 
 /// Asks for a fresh checkpoint, in place of any that the caller has of this shard.
 #[derive(Serialize, Deserialize)]

@@ -130,3 +130,33 @@ fn a_borrower_in_trouble_keeps_no_other_waiting() {
         });
     }
 }
+
+#[test]
+fn a_copy_ends_although_its_node_is_cut_off_again_and_again() {
+    assert_copy_ends_amid_cuts(Duration::from_secs(8));
+}
+
+/// A known issue. The loan lapses, and the next one begins from nothing.
+#[test]
+#[should_panic(expected = "the copy never ends")]
+fn a_copy_ends_although_its_node_is_cut_off_for_a_minute_again_and_again() {
+    assert_copy_ends_amid_cuts(Duration::from_secs(60));
+}
+
+fn assert_copy_ends_amid_cuts(cut: Duration) {
+    for_each_seed(async |world| {
+        let cluster = stopped_cluster(world, TestConfig::new(3), 4 * COPY).await;
+        world.start(3).disk.remove_dir("shards").unwrap();
+        for node in 1..=3 {
+            cluster.launch(node).await.unwrap();
+        }
+        cluster.wait_until("it copies", || is_copying(world, 3)).await;
+        for _ in 0..8 {
+            sleep(COPY).await;
+            world.isolate(3);
+            sleep(cut).await;
+            world.heal();
+        }
+        assert!(cluster.node(3).status().replicas[0].durable > 0, "the copy never ends");
+    });
+}
