@@ -27,3 +27,5 @@ A wrong answer makes the command exit with 1 only after it has printed and writt
 That audit does not wait for an overload to pass, and 09234df6 then gave a lone client many 429s. The lost run had one client and left no rate, so that is the likeliest cause. It was not reproduced.
 
 [J31](J31-source-that-cuts-its-answer.md) and [J32](J32-bad-input-is-stored.md) were taken up later.
+
+The audit now repeats look-ups that get a 429, for up to a minute. Those were also left unchecked if any other was answered. The test is `an_audit_outlasts_an_overload` in crates/bench/tests/traffic.rs.

@@ -815,3 +815,34 @@ fn many_new_addresses_are_recorded_by_few_commits() {
         assert!(commits < moved.len() as u64 / 2, "{commits}");
     });
 }
+
+/// The leader gives up waiting for the removal, which is in its log all the same.
+#[test]
+fn a_returning_voter_is_not_ready_while_its_removal_may_yet_commit() {
+    for quarters in 10..24 {
+        hexad_runtime::sim::run(quarters.into(), async |world| {
+            let mut config = TestConfig::new(6);
+            config.settings.dead_after = Duration::from_secs(3);
+            let cluster = TestCluster::start_with(&world, config).await;
+            let leader = cluster.leader().unwrap();
+            let away = if leader == 6 { 5 } else { 6 };
+            let starve_followers = |is_starved| {
+                (1..=6).filter(|&id| id != leader).for_each(|id| world.disk(id).starve(is_starved));
+            };
+            world.isolate(away);
+            sleep(Duration::from_millis(250) * quarters).await;
+            starve_followers(true);
+            sleep(Duration::from_secs(4)).await;
+            world.heal();
+            sleep(Duration::from_secs(12)).await;
+            let node = cluster.node(away);
+            let has_vote = || node.log().layout().placement.voters().any(|it| it.id == away);
+            let was_ready = node.is_ready() && has_vote();
+            starve_followers(false);
+            for _ in 0..300 {
+                sleep(Duration::from_millis(10)).await;
+                assert!(has_vote() || !was_ready, "it was ready, and lost its vote: {quarters} quarters");
+            }
+        });
+    }
+}
