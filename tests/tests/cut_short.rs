@@ -622,3 +622,15 @@ fn a_piped_update_removes_nothing_without_the_users_word() {
     assert!(update.status().unwrap().success());
     assert_eq!(size(&cluster), 0);
 }
+
+#[test]
+fn a_retirement_that_fails_after_its_nodes_were_declared_lost_is_in_doubt() {
+    let node = web_server(|mut visit| {
+        let status = if visit.path.contains("/admin/lost") { "204 No Content" } else { "409 Conflict" };
+        let _ = write!(visit.socket, "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+    });
+    for (flags, status) in [(&["--lost"][..], 3), (&[], 1)] {
+        let args = [&["cluster", "retire", "--endpoint", &node, "7"], flags].concat();
+        assert!(finish(start(&node, &args), b"", status).contains("409"));
+    }
+}

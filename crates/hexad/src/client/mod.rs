@@ -66,6 +66,13 @@ pub fn parse_endpoint(url: &str) -> Result<String> {
 #[derive(Debug)]
 pub struct InDoubt;
 
+impl InDoubt {
+    /// For a failure after the command has already changed something.
+    pub fn mark(error: anyhow::Error) -> anyhow::Error {
+        if error.is::<Self>() { error } else { error.context(Self) }
+    }
+}
+
 impl std::fmt::Display for InDoubt {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         out.write_str("the outcome is unknown")
@@ -209,9 +216,7 @@ impl Endpoint {
                 shown = waits;
             }
             tokio::time::sleep(ORDER_INTERVAL).await;
-            let in_doubt =
-                |error: anyhow::Error| if error.is::<InDoubt>() { error } else { error.context(InDoubt) };
-            response = self.call(method.clone(), path).await.map_err(in_doubt)?;
+            response = self.call(method.clone(), path).await.map_err(InDoubt::mark)?;
         }
     }
 

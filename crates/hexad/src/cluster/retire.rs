@@ -10,7 +10,7 @@ use reqwest::Method;
 
 use super::Folder;
 use super::status::Prober;
-use crate::client::{Endpoint, parse_endpoint};
+use crate::client::{Endpoint, InDoubt, parse_endpoint};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -80,7 +80,9 @@ async fn retire(args: &Args, endpoint: &Endpoint) -> Result<String> {
         eprintln!("The cluster goes on without them.");
     }
     let path = format!("/admin/nodes/{nodes}?fewer-zones={}", args.fewer_zones);
-    let first = endpoint.call(Method::DELETE, &path).await?;
+    let first = endpoint.call(Method::DELETE, &path).await;
+    // That they are lost stands, whatever becomes of this order.
+    let first = first.map_err(|error| if args.lost { InDoubt::mark(error) } else { error })?;
     let outsiders = first.headers().get(hexad_server::NOT_MEMBERS).cloned();
     eprintln!("Moving their replicas and votes to other nodes. Interrupting this stops only the wait.");
     endpoint.see_through_after(first, Method::DELETE, &path).await?;
