@@ -78,6 +78,30 @@ fn a_recovery_keeps_a_revocation_that_only_the_folders_set_aside_know() {
 }
 
 #[test]
+fn a_recovery_keeps_the_revocations_of_a_nameless_folder_unless_it_is_a_strangers() {
+    let stranger = start(1);
+    (0..100).for_each(|_| drop(stranger.update(1, INSERT).ok()));
+    stranger.down();
+    let mut cluster = start(3);
+    let tokens = leaver_and_stayer(&cluster);
+    cluster.update(3, INSERT).ok();
+    cluster.terminate(3);
+    wait_until("the others go on", || cluster.update(1, INSERT).is_ok());
+    run(&cluster, &["token", "revoke", "leaver"]);
+    cluster.down();
+    std::fs::remove_dir_all(cluster.data_dir(2)).unwrap();
+    std::fs::rename(stranger.data_dir(1), cluster.data_dir(2)).unwrap();
+    let files =
+        [1, 2].into_iter().flat_map(|node| std::fs::read_dir(cluster.data_dir(node)).unwrap().flatten());
+    for file in files.filter(|it| it.file_name().to_string_lossy().contains("identity")) {
+        std::fs::remove_file(file.path()).unwrap();
+    }
+    recover(&cluster, &["--zone=c", "--give-up-absent"]);
+    cluster.up();
+    assert_eq!(statuses(&mut cluster, 3, &tokens), [401, 200]);
+}
+
+#[test]
 fn undoing_a_recovery_keeps_revocations_and_a_new_first_token() {
     let mut cluster = start(1);
     let ([leaver, stayer], (hash, new_admin)) = (leaver_and_stayer(&cluster), first_token());

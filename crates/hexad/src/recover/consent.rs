@@ -81,6 +81,7 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
         },
         flags.join(" ")
     );
+    set_aside.extend(nameless.into_iter().filter(|folder| plan.recognizes(folder)));
     Ok(plan.withdrawn_in(&set_aside))
 }
 

@@ -9,6 +9,17 @@ use super::{Plan, SetAside};
 use crate::{Identity, Withdrawn};
 
 impl Plan {
+    /// Whether the layout in a nameless folder shows it to be of this history. A stranger's must not change who has access.
+    pub fn recognizes(&self, folder: &SetAside) -> bool {
+        let own = &self.last_layout;
+        let number = own.timeline.number_of(own.version);
+        folder.log.layouts_known_committed().max_by_key(|it| it.version).is_some_and(|other| {
+            // All clusters that have never drawn a number count alike.
+            other.timeline.number_of(own.version) == number
+                && (number.0 != own.version || other.access == own.access)
+        })
+    }
+
     /// What `folders` show to have been taken away after the last commit that is kept.
     pub fn withdrawn_in(&self, folders: &[SetAside]) -> Withdrawn {
         let of_epoch = folders.iter().filter(|folder| folder.identity.epoch == self.recovery.from);
