@@ -92,6 +92,8 @@ fn read_note(disk: &Disk) -> Result<Vec<u8>> {
             || copied.doubted < last.doubted
             || copied.ballot < last.ballot
             || (copied != last && records.iter().any(|it| *it == *record))
+            // No second write begins before the first has been copied.
+            || (copied == last && bytes.len() > intact_len + WRITE_BYTES)
     };
     if !last.is_some_and(is_older) {
         bytes.resize(intact_len, 0);
@@ -267,4 +269,37 @@ impl SyncedNote {
         let _ = file.allocate(ALLOCATED_BYTES);
         file.len().map(|len| (file, len))
     }
+}
+
+#[test]
+fn a_copy_vouches_for_no_note_that_has_more_than_one_write_behind_its_record() {
+    hexad_runtime::sim::run(1, async |world| {
+        let (disk, record) = (world.start(1).disk, Synced::default().encode());
+        disk.create_dir(super::FOLDER).unwrap();
+        disk.format().raise(hexad_model::Format::NEWEST);
+        note_copy::write(&disk, &record, || true).unwrap();
+        for garbled_writes in [1, 2] {
+            let note = [record.repeat(COPIES), vec![0; garbled_writes * WRITE_BYTES]].concat();
+            disk.write_atomically(NOTE_FILE, &note).unwrap();
+            assert_eq!(is_synced_note_intact(&disk), Ok(garbled_writes == 1));
+        }
+    });
+}
+
+/// A known issue. These are also the files of a voter that has lost only its note, and never acknowledged the second entry.
+#[test]
+#[should_panic(expected = "the old copy is trusted")]
+fn an_old_copy_does_not_pass_for_a_note_that_is_gone() {
+    hexad_runtime::sim::run(1, async |world| {
+        let disk = world.start(1).disk;
+        disk.create_dir(super::FOLDER).unwrap();
+        disk.format().raise(hexad_model::Format::NEWEST);
+        let [old, new] =
+            [1, 2].map(|index| Synced { last: Position { term: 1, index }, ..Synced::default() });
+        note_copy::write(&disk, &old.encode(), || true).unwrap();
+        disk.write_atomically(NOTE_FILE, &[old, new].map(|it| it.encode().repeat(COPIES)).concat()).unwrap();
+        assert!(Synced::read(&disk).unwrap() == new);
+        disk.remove(NOTE_FILE).unwrap();
+        assert!(Synced::read(&disk).unwrap() != old, "the old copy is trusted");
+    });
 }

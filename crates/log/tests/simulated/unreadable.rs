@@ -500,6 +500,26 @@ fn logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other() 
     });
 }
 
+/// A known issue. The copy stands in only for a note that can be read.
+#[test]
+#[should_panic(expected = "the log stays stopped")]
+fn most_voters_go_on_although_their_notes_cannot_be_read() {
+    sim::run(1, async |world| {
+        let (mut cluster, holders, _) = crash_with(world, 0, true).await;
+        for node in holders {
+            cluster.world.disk(node).fail_reads(sim::ReadFaults::File("log/voter/synced".into()));
+        }
+        let comes_back = async {
+            restart_all(&mut cluster).await;
+            assert_comes_back(&cluster, 0).await;
+        };
+        assert!(
+            tokio::time::timeout(std::time::Duration::from_secs(9), comes_back).await.is_ok(),
+            "the log stays stopped"
+        );
+    });
+}
+
 #[test]
 fn most_voters_go_on_without_their_notes_or_with_a_damaged_or_old_copy() {
     const COPY: &str = "log/voter/last-synced";
